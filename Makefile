@@ -1,0 +1,23 @@
+PYTHON ?= python3
+export PATH := $(CURDIR)/.venv/bin:$(PATH)
+
+.PHONY: setup demo test lint
+
+setup: .venv/.installed
+	@scripts/install-etcd.sh .venv
+
+.venv/.installed: pyproject.toml constraints.txt src/layerfold/learning/_kernel.c
+	test -d .venv || $(PYTHON) -m venv .venv
+	.venv/bin/pip install --quiet --constraint constraints.txt --editable '.[dev]'
+	touch $@
+
+demo: setup
+	.venv/bin/layerfold demo
+
+test: setup
+	.venv/bin/pytest -q --numprocesses auto --maxprocesses 10 --dist worksteal
+
+lint: setup
+	.venv/bin/ruff check .
+	.venv/bin/ruff format --check .
+	.venv/bin/mypy

@@ -1,0 +1,27 @@
+#!/usr/bin/env bash
+# Puts etcd in VENV/bin unless it is on PATH. Unpacks a package; installs no service.
+set -euo pipefail
+venv=$(cd "$1" && pwd)
+if [ -x "$venv/bin/etcd" ] || command -v etcd >/dev/null; then exit 0; fi
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+
+from_debian() {
+  command -v apt-get >/dev/null || return 1
+  mkdir -p "$work/lists/partial"
+  local private=(-qq -o "Dir::State::Lists=$work/lists" -o "Dir::Cache=$work" -o "APT::Sandbox::User=$(id -un)")
+  (cd "$work" && apt-get "${private[@]}" update && apt-get "${private[@]}" download etcd-server) &&
+    dpkg -x "$work"/etcd-server*.deb "$work/root" && cp "$work/root/usr/bin/etcd" "$venv/bin/"
+}
+
+from_conda_forge() {
+  local conda
+  conda=$(command -v micromamba || command -v mamba || command -v conda) || return 1
+  "$conda" create -q -y -p "$venv/etcd" -c conda-forge --override-channels etcd &&
+    ln -s "$venv/etcd/bin/etcd" "$venv/bin/etcd"
+}
+
+from_debian || from_conda_forge || {
+  echo "Could not get etcd from Debian or conda-forge. Put etcd 3.4 or later on PATH." >&2
+  exit 1
+}

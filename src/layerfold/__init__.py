@@ -1,0 +1,1 @@
+"""Federated fine-tuning in which each phone trains only the layers it can afford."""

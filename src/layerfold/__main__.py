@@ -1,0 +1,4 @@
+from layerfold.cli import main
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,1 @@
+"""The server that phones talk to. It keeps nothing durable of its own."""

@@ -1,0 +1,9 @@
+"""The two failures that every part of Layerfold shares."""
+
+
+class LayerfoldError(Exception):
+    """A mistake in what the user gave us. The message names the cause."""
+
+
+class Unavailable(LayerfoldError):
+    """Too few servers answered. A write that raises this may still land, even much later."""

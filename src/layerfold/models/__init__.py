@@ -1,0 +1,1 @@
+"""Turns a checkpoint into layers, and layers back into a checkpoint."""

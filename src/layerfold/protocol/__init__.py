@@ -1,0 +1,1 @@
+"""What phones, aggregators and storage nodes agree on. Nothing here does I/O."""

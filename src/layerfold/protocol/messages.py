@@ -1,0 +1,138 @@
+"""The JSON messages of the phone protocol. `docs/protocol.md` is their reference."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from layerfold.protocol.layout import Layout
+
+PROTOCOL_VERSION = 1
+MANIFEST_FORMAT = 1
+
+Index = Annotated[int, Meta(ge=0, le=65_535)]
+
+
+class Profile(Struct, frozen=True):
+    """What a phone says that it can afford."""
+
+    budget: Annotated[int, Meta(ge=1, le=65_535)]
+    """How many layers it can train."""
+    reach: Index = 0
+    """The lowest layer that it can train."""
+    device_class: Annotated[int, Meta(ge=0, le=7)] = 0
+    """Its hardware tier, 0 being the cheapest."""
+
+
+class CheckIn(Struct, frozen=True):
+    profile: Profile
+    seen_version: Annotated[int, Meta(ge=0)] = 0
+
+
+class VersionRef(Struct, frozen=True):
+    version: int
+    manifest: str
+    """A file name. Every file's name ends in "." and the BLAKE3 hash of its bytes."""
+    signature: str
+    """Ed25519 over the manifest's bytes, in hex."""
+
+
+class ComeBack(Struct, frozen=True, tag_field="status", tag="come_back"):
+    reason: Literal["not_sampled", "already_counted", "maker_full", "round_closing", "paused"]
+    after_s: float
+    before_s: float
+
+
+class Invitation(Struct, frozen=True, tag_field="status", tag="invited"):
+    ticket: str
+    round: int
+    base: VersionRef
+    deadline_s: float
+    """Seconds from now until the round's deadline."""
+    prices: list[float]
+    max_layers: int
+    files_url: str
+    """Put this before a file's name. It may be relative to the server that answered."""
+
+
+class CountedLayer(Struct, frozen=True):
+    """How one layer of an update entered the total: `rint(value * multiplier) << shift`."""
+
+    layer: int
+    norm: float
+    weight: int
+    multiplier: float
+    shift: int
+
+
+class Receipt(Struct, frozen=True):
+    round: int
+    maker: str
+    phone: str
+    digest: str
+    examples: int
+    profile: Profile
+    layers: tuple[CountedLayer, ...]
+
+
+class FileRef(Struct, frozen=True):
+    name: str
+    size_bytes: int
+
+
+class LayerFiles(Struct, frozen=True):
+    float32: FileRef
+    bfloat16: FileRef
+    state: FileRef | None = None
+    """The server optimiser's state. Never served to phones."""
+    steps: int = 0
+    """How many rounds have changed this layer."""
+
+
+class LayerOutcome(Struct, frozen=True):
+    """What the round that made a version did to one layer."""
+
+    phones: int
+    weight: int
+    applied: bool
+    clip: float
+    unit_exponent: int
+    total_hash: str | None
+    """None when no phone trained the layer."""
+    rate: float = 0.0
+    """The rate that the server optimiser stepped with."""
+
+
+class RoundRecord(Struct, frozen=True):
+    phones: int
+    quorum: int
+    optimiser: str
+    layers: tuple[LayerOutcome, ...]
+    receipts: tuple[FileRef, ...]
+    """Shards of the round's receipts. Never served to phones."""
+
+
+class Manifest(Struct, frozen=True, kw_only=True):
+    format: int = MANIFEST_FORMAT
+    version: int
+    previous: str | None
+    """The name of the manifest before this one."""
+    layout: Layout
+    layers: tuple[LayerFiles, ...]
+    frozen: FileRef | None
+    assets: dict[str, FileRef] = {}
+    """The checkpoint's other files, such as `config.json`."""
+    learning: FileRef
+    """The learning state that the next round starts from. Never served to phones."""
+    round: RoundRecord | None
+    """None for a version that was loaded or restored, not trained."""
+
+
+class Release(Struct, frozen=True):
+    number: int
+    target: VersionRef
+
+
+class ServerInfo(Struct, frozen=True):
+    protocol: int
+    manifest_key: str
+    """The Ed25519 public key that signs manifests, in hex."""

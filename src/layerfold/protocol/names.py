@@ -1,0 +1,54 @@
+"""Blob names. Each ends in the BLAKE3 hash of its bytes, so a blob verifies itself."""
+
+import re
+from typing import Literal, NamedTuple
+
+from blake3 import blake3
+
+from layerfold.protocol.messages import FileRef
+
+Bytes = bytes | bytearray | memoryview
+Kind = Literal["weights", "asset", "manifest", "state", "learning", "receipts", "published"]
+"""A "published" blob holds a `VersionRef`. It lets disks alone tell which manifest won."""
+
+PUBLIC_KINDS = ("weights", "asset", "manifest")
+
+_VERSION_FILE = re.compile(r"v([0-9]{1,18})-([a-z]{1,16})\.[0-9a-f]{64}")
+_SUM = re.compile(r"sum-([0-9]{1,18})-([0-9a-f]{1,32})-([0-9]{1,18})-[0-9]{1,5}-[0-9]{1,9}\.[0-9a-f]{64}")
+
+
+class VersionFileName(NamedTuple):
+    version: int
+    kind: str
+
+
+class SumName(NamedTuple):
+    round: int
+    incarnation: str
+    sequence: int
+
+
+def digest(data: Bytes) -> str:
+    return blake3(data).hexdigest()
+
+
+def matches(name: str, data: Bytes) -> bool:
+    return name.rpartition(".")[2] == digest(data)
+
+
+def version_file(version: int, kind: Kind, data: Bytes) -> FileRef:
+    """Name a file by the version that first holds it. No later version can make that name again."""
+    return FileRef(f"v{version}-{kind}.{digest(data)}", len(data))
+
+
+def sum_file(commit: SumName, layer: int, part: int, data: Bytes) -> str:
+    """Equal bytes in two sums get two names, so that deleting one cannot take the other."""
+    return f"sum-{commit.round}-{commit.incarnation}-{commit.sequence}-{layer}-{part}.{digest(data)}"
+
+
+def parse(name: str) -> VersionFileName | SumName | None:
+    if found := _VERSION_FILE.fullmatch(name):
+        return VersionFileName(int(found[1]), found[2])
+    if found := _SUM.fullmatch(name):
+        return SumName(int(found[1]), found[2], int(found[3]))
+    return None

@@ -1,0 +1,76 @@
+"""The JSON messages of the operators' routes, under /v1/admin/."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from layerfold.protocol.messages import Release
+from layerfold.protocol.settings import Retention, RoundSettings
+
+
+class Score(Struct, frozen=True, forbid_unknown_fields=True):
+    loss: float
+    top1: float
+    top3: float
+
+
+class Evaluation(Struct, frozen=True, forbid_unknown_fields=True):
+    version: int
+    overall: Score
+    makers: dict[str, Score]
+
+
+class NodeHealth(Struct, frozen=True):
+    name: str
+    url: str
+    ready: bool
+    detail: str
+    """Why it is not ready, or what it is doing."""
+
+
+class AggregatorHealth(Struct, frozen=True):
+    name: str
+    incarnation: str
+    leader: bool
+    open_uploads: int
+
+
+class RoundStatus(Struct, frozen=True, kw_only=True):
+    number: int
+    phase: Literal["open", "closing", "sealed"]
+    elapsed_s: float
+    invited: int
+    counted: int
+    by_layer: list[int]
+    by_maker: dict[str, int]
+    settings: RoundSettings
+
+
+class VersionSummary(Struct, frozen=True, kw_only=True):
+    version: int
+    published_at: float
+    close_s: float
+    phones: int
+    quorum: int
+    by_layer: list[int]
+    evaluation: Evaluation | None
+
+
+class Status(Struct, frozen=True, kw_only=True):
+    version: int
+    layers: list[str]
+    round: RoundStatus
+    waiting_for: str
+    """One sentence: why the round has not been published yet."""
+    warnings: list[str]
+    paused: bool
+    next_settings: RoundSettings
+    retention: Retention
+    release: Release | None
+    makers: dict[str, list[str]]
+    """Maker -> its key ids."""
+    history: list[VersionSummary]
+    """The newest versions, oldest first."""
+    refusals: dict[str, int]
+    aggregators: list[AggregatorHealth]
+    storage: list[NodeHealth]

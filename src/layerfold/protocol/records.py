@@ -1,0 +1,129 @@
+"""What the ledger holds: every key, and the JSON record under it."""
+
+from typing import Literal
+
+from msgspec import Struct, field
+
+from layerfold.protocol.messages import LayerFiles, VersionRef
+from layerfold.protocol.settings import Retention, RoundSettings
+
+LEDGER_FORMAT = 1
+
+# Small keys that every aggregator polls with one read.
+LIVE = "live/"
+ROUND = "live/round"  # Round
+CONFIG = "live/config"  # Config
+SECRETS = "live/secrets"  # Secrets
+STORAGE = "live/storage"  # StorageMap
+LEADER = "live/leader"  # the incarnation that leads, as a JSON string
+RELEASE = "live/release"  # messages.Release
+MEMBER = "live/member/"  # + incarnation: Member. Deleting it fences the incarnation for good.
+BEAT = "live/beat/"  # + incarnation: Beat
+SEQUENCE = "live/sequence/"  # + incarnation: the number of its last commit in this round
+
+# The open round's work. Publishing deletes all of it, and SEQUENCE too.
+WORK = "work/"
+CLAIM = "work/claim/"  # + maker/phone: the incarnation that holds it, as a JSON string
+COMMIT = "work/commit/"  # + round/incarnation/sequence: list[messages.Receipt]
+SUMS = "work/sums/"  # + incarnation: list[Part]
+REDUCED = "work/reduced/"  # + layer: Reduced
+
+VERSION = "version/"  # VersionEntry
+EVALUATION = "evaluation/"  # operator.Evaluation
+
+
+def version_key(version: int, prefix: str = VERSION) -> str:
+    return f"{prefix}{version:018d}"
+
+
+class Round(Struct, frozen=True, kw_only=True):
+    """The round that will publish version `base.version + 1`."""
+
+    format: int = LEDGER_FORMAT
+    base: VersionRef
+    settings: RoundSettings
+    phase: Literal["open", "closing", "sealed"] = "open"
+    opened_at: float
+    service_age_s: float = 0.0
+    """The length of all earlier rounds on monotonic clocks. A jump of the date cannot age receipts."""
+    reducers: tuple[str, ...] = ()
+    """Set by the seal: the incarnations that share out the layers."""
+
+    @property
+    def number(self) -> int:
+        return self.base.version + 1
+
+
+class Config(Struct, frozen=True, kw_only=True):
+    """What operators change."""
+
+    settings: RoundSettings
+    """For the next round."""
+    retention: Retention = field(default_factory=Retention)
+    paused: bool = False
+    makers: dict[str, dict[str, str]] = {}
+    """Maker -> key id -> Ed25519 public key in hex."""
+    operators: dict[str, str] = {}
+    """Key id -> Ed25519 public key in hex."""
+
+
+class Secrets(Struct, frozen=True):
+    ticket_key: bytes
+    manifest_key: bytes
+    """The 32 bytes of an Ed25519 private key."""
+
+    def __repr__(self) -> str:
+        return "Secrets(...)"
+
+
+class StorageMap(Struct, frozen=True):
+    """The storage nodes. The revision of this key is the storage epoch: any write to it is a bump."""
+
+    nodes: dict[str, str]
+    """Name -> blob server URL."""
+
+
+class Member(Struct, frozen=True):
+    name: str
+
+
+class Beat(Struct, frozen=True, kw_only=True):
+    """An incarnation's sign of life, with the counts that aggregators share."""
+
+    round: int = 0
+    flushed: bool = False
+    """It saw `round` closing, and has committed all that it claimed."""
+    invited: int = 0
+    invited_recently: int = 0
+    open_uploads: int = 0
+    refusals: dict[str, int] = {}
+
+
+class Part(Struct, frozen=True):
+    """A blob of little-endian integers. A layer's total is the sum of its parts, each `<< shift`."""
+
+    layer: int
+    name: str
+    dtype: Literal["<i4", "<i8"]
+    shift: int
+
+
+class Reduced(Struct, frozen=True):
+    """One attempt at one layer. Its weights and state are published together or not at all."""
+
+    epoch: int
+    total_hash: str
+    files: LayerFiles
+    rate: float
+
+
+class VersionEntry(Struct, frozen=True, kw_only=True):
+    """A published version. Retention only ever clears the flags, and deletes an entry with neither."""
+
+    ref: VersionRef
+    published_at: float
+    service_age_s: float = 0.0
+    close_s: float = 0.0
+    """From the seal to the publishing transaction."""
+    has_weights: bool = True
+    has_receipts: bool = True

@@ -1,0 +1,39 @@
+"""The settings of a round. They are copied into the round when it opens."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct, field
+
+from layerfold.learning.settings import LearningSettings
+
+Count = Annotated[int, Meta(ge=1, le=10_000_000)]
+Seconds = Annotated[float, Meta(ge=0, le=30 * 86_400)]
+Share = Annotated[float, Meta(gt=0, le=1)]
+
+
+class RoundSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    goal: Count = 5000
+    """The round closes when this many phones are counted."""
+    deadline_s: Seconds = 600.0
+    """Or this long after it opened."""
+    quorum: Count = 20
+    """Q: a layer changes only if this many phones trained it."""
+    quorum_wait_s: Seconds = 60.0
+    """How much longer a round that could close waits for layers below Q."""
+    invite_s: Seconds = 360.0
+    """Invitations are spread over this time. 0 invites the whole cohort at once."""
+    phone_s: Seconds = 180.0
+    """A phone that has not uploaded this long after its invitation is replaced."""
+    return_rate: Share = 0.85
+    """The share of invited phones that is expected to upload."""
+    max_layers: Count = 8
+    """The most layers in one update."""
+    max_maker_share: Share = 0.5
+    """The most that one maker may have of the goal, and of the weight in a layer's step."""
+    learning: LearningSettings = field(default_factory=LearningSettings)
+
+
+class Retention(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    versions: Count | None = None
+    """How many of the newest versions keep their weights. None keeps all."""
+    receipt_days: Annotated[float, Meta(ge=0, le=36_500)] = 7.0

@@ -1,0 +1,1 @@
+"""Storage nodes, and the ledger and blob store that they make up."""

@@ -1,0 +1,81 @@
+"""The two services that the storage nodes give. Every call is bounded in time."""
+
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple, Protocol
+
+from layerfold.protocol.names import Bytes
+from layerfold.protocol.operator import NodeHealth
+from layerfold.protocol.records import StorageMap
+
+
+class Entry(NamedTuple):
+    value: bytes
+    revision: int
+    """The ledger's revision when this key was last written."""
+
+
+class Span(NamedTuple):
+    """The keys from `start` up to, but not including, `end`. A `limit` keeps the lowest ones."""
+
+    start: str
+    end: str
+    limit: int = 0
+
+
+def under(prefix: str, limit: int = 0) -> Span:
+    return Span(prefix, prefix[:-1] + chr(ord(prefix[-1]) + 1), limit)
+
+
+class Snapshot(NamedTuple):
+    revision: int
+    entries: dict[str, Entry]
+
+    def revision_of(self, key: str) -> int:
+        """The guard that says "as it was in this snapshot". 0 means absent."""
+        entry = self.entries.get(key)
+        return entry.revision if entry else 0
+
+
+@dataclass(frozen=True)
+class Transaction:
+    label: str
+    """What it is for, such as "commit". Not stored."""
+    guards: Mapping[str, int]
+    """Key -> the revision that it must have."""
+    puts: Mapping[str, bytes] = field(default_factory=dict)
+    deletes: Sequence[str | Span] = ()
+
+
+class Ledger(Protocol):
+    """At most 128 keys or spans a call, and 1.5 MiB a write. Failures raise `Unavailable`."""
+
+    async def read(self, *keys: str | Span) -> Snapshot:
+        """Read all of these at one linearizable point."""
+
+    async def write(self, transaction: Transaction) -> int | None:
+        """Apply all of it and return the new revision, or return None if a guard failed.
+
+        The client resends it on failover, so None may also mean that an earlier copy landed.
+        """
+
+
+class Blobs(Protocol):
+    """Failures raise `Unavailable`."""
+
+    def use(self, storage: StorageMap) -> None:
+        """Take the newest list of nodes."""
+
+    async def put(self, blobs: Mapping[str, Bytes], storage: StorageMap) -> None:
+        """Return once each blob is on the disks of a majority of `storage`'s nodes.
+
+        The caller may reuse its buffers as soon as this returns.
+        """
+
+    async def get(self, name: str) -> Bytes:
+        """Return the bytes, checked against the name, from any node that has them."""
+
+    async def delete(self, names: Collection[str]) -> None:
+        """Delete from the nodes that answer. Never fails: the others sweep for themselves."""
+
+    async def health(self) -> list[NodeHealth]: ...
