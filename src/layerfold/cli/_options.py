@@ -1,0 +1,17 @@
+"""Options that the operator's commands share."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+ConfigOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--config",
+        "-c",
+        envvar="LAYERFOLD_CONFIG",
+        help="The operator's settings file. Default: operator.toml, then .layerfold/operator.toml.",
+    ),
+]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as one line of JSON.")]
