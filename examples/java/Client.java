@@ -1,0 +1,162 @@
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.Signature;
+import java.security.spec.X509EncodedKeySpec;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import javax.net.ssl.SSLContext;
+
+/** The phone's side of docs/protocol.md: check in, download, upload, and the rules for trying again. */
+final class Client {
+    private static final int MAX_ATTEMPTS = 30;
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
+    /** The DER prefix that turns the protocol's 32-byte Ed25519 key into the form that Java reads. */
+    private static final String ED25519_PREFIX = "302a300506032b6570032100";
+
+    /** The server said no, with a reason code. */
+    static final class Refusal extends Exception {
+        final String reason;
+        final Json retryAfterSeconds;
+        final int uploadOffset;
+
+        Refusal(Json body, int uploadOffset) {
+            super(body.get("reason").text() + ": " + body.get("message").text());
+            this.reason = body.get("reason").text();
+            this.retryAfterSeconds = body.get("retry_after_s");
+            this.uploadOffset = uploadOffset;
+        }
+    }
+
+    private interface Attempt<T> {
+        T against(URI server) throws IOException, InterruptedException, Refusal;
+    }
+
+    private final HttpClient http;
+    private final List<URI> servers;
+    private final String token, manifestKey;
+    private int current, seenVersion;
+
+    Client(List<URI> servers, String token, String manifestKey, SSLContext tls) {
+        this.http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(tls)
+                .connectTimeout(Duration.ofSeconds(10)).build();
+        this.servers = servers;
+        this.token = token;
+        this.manifestKey = manifestKey;
+    }
+
+    /** Checks in until invited. An app would leave the waiting to the system's job scheduler. */
+    Json invitation(int budget) throws IOException, InterruptedException, Refusal {
+        while (true) {
+            byte[] body = new Json(Map.of("profile", Map.of("budget", budget), "seen_version", seenVersion)).bytes();
+            Json answer = retrying(server -> json(request(server.resolve("/v1/check-in"), token)
+                    .header("Content-Type", "application/json").POST(BodyPublishers.ofByteArray(body))));
+            if (answer.get("status").text().equals("invited")) return answer;
+            System.err.println("told to come back: " + answer.get("reason").text());
+            sleep(answer.get("after_s").number(), answer.get("before_s").number());
+        }
+    }
+
+    /** The manifest of the version to train. Its signature vouches for every file that it names. */
+    Json manifest(Json invitation) throws IOException, InterruptedException, Refusal, GeneralSecurityException {
+        Json base = invitation.get("base");
+        byte[] bytes = download(invitation, base.get("manifest").text());
+        Signature check = Signature.getInstance("Ed25519");
+        byte[] key = HexFormat.of().parseHex(ED25519_PREFIX + manifestKey);
+        check.initVerify(KeyFactory.getInstance("Ed25519").generatePublic(new X509EncodedKeySpec(key)));
+        check.update(bytes);
+        if (!check.verify(HexFormat.of().parseHex(base.get("signature").text()))) {
+            throw new GeneralSecurityException("the manifest was not signed with the manifest key");
+        }
+        Json manifest = Json.parse(bytes);
+        if (manifest.get("format").integer() != 1) throw new IOException("unknown manifest format " + manifest.get("format"));
+        int version = manifest.get("version").integer();
+        if (version != base.get("version").integer() || version < seenVersion) {
+            throw new GeneralSecurityException("the manifest is for another version: " + version);
+        }
+        seenVersion = version;
+        return manifest;
+    }
+
+    byte[] download(Json invitation, String name) throws IOException, InterruptedException, Refusal {
+        return retrying(server -> {
+            byte[] bytes = send(HttpRequest.newBuilder(server.resolve(invitation.get("files_url").text() + name)));
+            if (!name.endsWith("." + Blake3.hex(bytes))) throw new IOException(name + " does not match its hash");
+            return bytes;
+        });
+    }
+
+    /** Returns the receipt. Every attempt asks first, so the body moves only when, and as far as, it is missing. */
+    Json upload(Json invitation, byte[] body) throws IOException, InterruptedException, Refusal {
+        String ticket = invitation.get("ticket").text(), path = "/v1/updates/" + Blake3.hex(body);
+        return retrying(server -> {
+            int offset;
+            try {
+                return json(request(server.resolve(path), ticket));
+            } catch (Refusal refusal) {
+                if (!refusal.reason.equals("not_received")) throw refusal;
+                offset = refusal.uploadOffset;
+            }
+            var rest = BodyPublishers.ofByteArray(body, offset, body.length - offset);
+            var request = request(server.resolve(path), ticket);
+            return json(offset == 0 ? request.PUT(rest) : request.header("Upload-Offset", "" + offset).method("PATCH", rest));
+        });
+    }
+
+    private <T> T retrying(Attempt<T> attempt) throws IOException, InterruptedException, Refusal {
+        for (int attempts = 1; ; attempts++) {
+            double waitSeconds = Math.min(0.1 * Math.pow(2, attempts), 30);
+            try {
+                return attempt.against(servers.get(current));
+            } catch (Refusal refusal) {
+                if (refusal.retryAfterSeconds.isNull() || attempts == MAX_ATTEMPTS) throw refusal;
+                System.err.println("trying again after " + refusal.getMessage());
+                waitSeconds = refusal.retryAfterSeconds.number();
+                current = (current + 1) % servers.size();
+            } catch (IOException failure) {
+                if (attempts == MAX_ATTEMPTS) throw failure;
+                System.err.println("trying again after " + failure);
+                // Only this server holds the start of a cut upload, so it gets a second chance.
+                if (attempts % 2 == 0) current = (current + 1) % servers.size();
+            }
+            sleep(waitSeconds, 1.5 * waitSeconds);
+        }
+    }
+
+    private static HttpRequest.Builder request(URI address, String credential) {
+        return HttpRequest.newBuilder(address).header("Authorization", "Bearer " + credential);
+    }
+
+    private Json json(HttpRequest.Builder request) throws IOException, InterruptedException, Refusal {
+        return parse(send(request));
+    }
+
+    private byte[] send(HttpRequest.Builder request) throws IOException, InterruptedException, Refusal {
+        var response = http.send(request.timeout(PATIENCE).build(), HttpResponse.BodyHandlers.ofByteArray());
+        if (response.statusCode() == 200) return response.body();
+        Json body = parse(response.body());
+        if (body.get("reason").isNull()) throw new IOException("status " + response.statusCode() + " with no reason");
+        throw new Refusal(body, (int) response.headers().firstValueAsLong("Upload-Offset").orElse(0));
+    }
+
+    /** An answer that is not JSON comes from something in between, such as a proxy, and is worth a retry. */
+    private static Json parse(byte[] body) throws IOException {
+        try {
+            return Json.parse(body);
+        } catch (IllegalArgumentException notJson) {
+            throw new IOException("an answer that is not JSON", notJson);
+        }
+    }
+
+    private static void sleep(double fromSeconds, double toSeconds) throws InterruptedException {
+        Thread.sleep((long) (1000 * (fromSeconds + ThreadLocalRandom.current().nextDouble() * (toSeconds - fromSeconds))));
+    }
+}
