@@ -1,0 +1,53 @@
+"""`layerfold certs`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+
+def register(app: typer.Typer) -> None:
+    app.command()(certs)
+
+
+def certs(
+    folder: Annotated[Path, typer.Argument(help="Where to write. It holds every key: keep it private.")],
+    storage: Annotated[
+        list[str] | None, typer.Option(metavar="HOST[:PORT],...", help="Storage hosts to add (port 7400).")
+    ] = None,
+    aggregator: Annotated[
+        list[str] | None, typer.Option(metavar="HOST[:PORT],...", help="Aggregator hosts to add (port 8443).")
+    ] = None,
+    public_name: Annotated[
+        list[str] | None,
+        typer.Option(metavar="NAME,...", help="Other names by which phones reach the aggregators."),
+    ] = None,
+    forget: Annotated[
+        list[str] | None, typer.Option(metavar="HOST,...", help="Retired hosts to take out of the settings.")
+    ] = None,
+    data_dir: Annotated[
+        str | None, typer.Option(help="Where new hosts keep their data.", show_default="/var/lib/layerfold")
+    ] = None,
+) -> None:
+    """Make certificates, keys and settings for a list of hosts, one folder a host.
+
+    Run it again to add hosts, or to renew certificates with under a year left. It never replaces a key.
+    """
+    from layerfold.trust import deployment
+
+    hosts = deployment.read_hosts(folder).changed(
+        storage=storage or (),
+        aggregators=aggregator or (),
+        public_names=public_name or (),
+        forget=forget or (),
+        data_dir=data_dir,
+    )
+    changed = deployment.write(folder, hosts)
+    for place in changed:
+        typer.echo(f"wrote {place}")
+    if changed:
+        typer.echo(
+            f"Copy each host's folder to /etc/layerfold on that host. Phones trust {folder}/authority/ca.crt."
+        )
+    else:
+        typer.echo(f"Everything in {folder} is up to date.")

@@ -1,0 +1,1 @@
+"""Certificates, keys and settings for the hosts of a cluster."""

@@ -1,0 +1,164 @@
+"""A cluster's own certificate authority.
+
+Keys are ECDSA P-256, which OpenSSL, Go, Java and phones' TLS stacks all accept. A key is made once and
+never replaced. Its certificate is signed again when it nears its end or its names change.
+"""
+
+import ipaddress
+import secrets
+from collections.abc import Iterable
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from layerfold.errors import LayerfoldError
+from layerfold.tls import Identity
+from layerfold.trust import files
+
+CA_FILE = "ca.crt"
+AUTHORITY_LIFE = timedelta(days=20 * 365)
+CERTIFICATE_LIFE = timedelta(days=2 * 365)  # Apple's phones refuse more than 825 days.
+RENEW_WITHIN = timedelta(days=365)
+CLOCK_SLACK = timedelta(days=1)
+LOOPBACK = ("localhost", "127.0.0.1", "::1")
+
+_PEM = serialization.Encoding.PEM
+
+
+class Authority:
+    def __init__(self, folder: Path, key: ec.EllipticCurvePrivateKey, certificate: x509.Certificate) -> None:
+        self._folder = folder
+        self._key = key
+        self._certificate = certificate
+        self.ca = str(folder / CA_FILE)
+        """The path of the certificate that clients must trust."""
+
+    @classmethod
+    def open_or_create(cls, folder: Path) -> "Authority":
+        folder = folder.resolve()
+        path = folder / CA_FILE
+        key = _key_for(path)
+        if not path.exists():
+            # Two clusters' authorities get two names, so that a client can trust both.
+            name = _subject(f"authority {secrets.token_hex(4)}")
+            draft = _draft(name, name, key, AUTHORITY_LIFE, is_authority=True)
+            files.write(path, draft.sign(key, hashes.SHA256()).public_bytes(_PEM))
+        return cls(folder, key, _read_certificate(path, key))
+
+    def issue(
+        self, name: str, hosts: Iterable[str], *, folder: Path | None = None, for_phones: bool = False
+    ) -> Identity:
+        """Make sure that NAME.key, NAME.crt and the authority's certificate are in `folder`.
+
+        A cluster certificate serves both ends of a connection, as etcd's peers and gateway need. One that is
+        `for_phones` can only serve, so a proxy that holds it gains no way into the cluster.
+        """
+        folder = (folder or self._folder).resolve()
+        path, trusted = folder / f"{name}.crt", folder / CA_FILE
+        key = _key_for(path)
+        names = x509.SubjectAlternativeName(map(_alternative_name, dict.fromkeys([*hosts, *LOOPBACK])))
+        if not (path.exists() and self._is_current(_read_certificate(path, key), names)):
+            uses = [ExtendedKeyUsageOID.SERVER_AUTH] + (
+                [] if for_phones else [ExtendedKeyUsageOID.CLIENT_AUTH]
+            )
+            draft = (
+                _draft(_subject(name), self._certificate.subject, key, CERTIFICATE_LIFE, is_authority=False)
+                .add_extension(names, critical=False)
+                .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
+                .add_extension(
+                    x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key()), critical=False
+                )
+            )
+            files.write(path, draft.sign(self._key, hashes.SHA256()).public_bytes(_PEM))
+        files.write(trusted, self._certificate.public_bytes(_PEM))
+        return Identity(str(path), str(path.with_suffix(".key")), None if for_phones else str(trusted))
+
+    def _is_current(self, certificate: x509.Certificate, names: x509.SubjectAlternativeName) -> bool:
+        return (
+            certificate.issuer == self._certificate.subject
+            and certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value == names
+            and certificate.not_valid_after_utc > datetime.now(UTC) + RENEW_WITHIN
+        )
+
+
+def _key_for(certificate: Path) -> ec.EllipticCurvePrivateKey:
+    path = certificate.with_suffix(".key")
+    if not path.exists():
+        if certificate.exists():
+            raise LayerfoldError(f"{path} is missing: put it back, or delete {certificate} to get a new key")
+        pem = ec.generate_private_key(ec.SECP256R1()).private_bytes(
+            _PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+        )
+        files.write(path, pem, secret=True)
+    try:
+        key = serialization.load_pem_private_key(path.read_bytes(), password=None)
+    except (ValueError, TypeError):
+        key = None
+    if not isinstance(key, ec.EllipticCurvePrivateKey):
+        raise LayerfoldError(f"{path} is not an unencrypted ECDSA key in PEM")
+    return key
+
+
+def _read_certificate(path: Path, key: ec.EllipticCurvePrivateKey) -> x509.Certificate:
+    try:
+        certificate = x509.load_pem_x509_certificate(path.read_bytes())
+    except ValueError:
+        raise LayerfoldError(f"{path} is not a certificate in PEM") from None
+    if certificate.public_key() != key.public_key():
+        raise LayerfoldError(f"{path} is not the certificate of {path.with_suffix('.key')}")
+    return certificate
+
+
+def _subject(unit: str) -> x509.Name:
+    """No common name: once etcd's own users are turned on, its gateway refuses a client that has one."""
+    return x509.Name(
+        [
+            x509.NameAttribute(NameOID.ORGANIZATION_NAME, "Layerfold"),
+            x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, unit),
+        ]
+    )
+
+
+def _alternative_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _draft(
+    subject: x509.Name,
+    issuer: x509.Name,
+    key: ec.EllipticCurvePrivateKey,
+    life: timedelta,
+    *,
+    is_authority: bool,
+) -> x509.CertificateBuilder:
+    now = datetime.now(UTC)
+    usage = x509.KeyUsage(
+        digital_signature=not is_authority,
+        key_cert_sign=is_authority,
+        crl_sign=is_authority,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    return (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .issuer_name(issuer)
+        .public_key(key.public_key())
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - CLOCK_SLACK)
+        .not_valid_after(now + life)
+        .add_extension(x509.BasicConstraints(is_authority, 0 if is_authority else None), critical=True)
+        .add_extension(usage, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+    )

@@ -1,0 +1,114 @@
+"""The list of a cluster's hosts, and how it changes. No I/O."""
+
+import ipaddress
+import re
+from collections.abc import Iterable
+from typing import Literal
+from urllib.parse import urlsplit
+
+from msgspec import Struct
+
+from layerfold.errors import LayerfoldError
+
+STORAGE_PORT = 7400
+AGGREGATOR_PORT = 8443
+STORAGE_PORT_COUNT = 3  # The blob server, then etcd's client and peer ports.
+
+_LABEL = r"[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?"
+_HOST_NAME = re.compile(rf"(?=.{{1,253}}$)(?![0-9.]+$){_LABEL}(\.{_LABEL})*")
+
+Ports = dict[str, int]
+"""Host -> the port of its server."""
+
+
+class Hosts(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    format: Literal[1] = 1
+    storage: Ports = {}
+    aggregators: Ports = {}
+    public_names: list[str] = []
+    """Other names by which phones reach the aggregators, such as a load balancer's."""
+    data_dir: str = "/var/lib/layerfold"
+
+    def changed(
+        self,
+        *,
+        storage: Iterable[str] = (),
+        aggregators: Iterable[str] = (),
+        public_names: Iterable[str] = (),
+        forget: Iterable[str] = (),
+        data_dir: str | None = None,
+    ) -> "Hosts":
+        gone = {_parse(text)[0] for text in _split(forget)}
+        if unknown := gone - {*self.storage, *self.aggregators, *self.public_names}:
+            raise LayerfoldError(f"cannot forget {', '.join(sorted(unknown))}: not in the list of hosts")
+        names = {*self.public_names, *(_parse(text)[0] for text in _split(public_names))}
+        hosts = Hosts(
+            storage=_changed(self.storage, storage, gone, STORAGE_PORT),
+            aggregators=_changed(self.aggregators, aggregators, gone, AGGREGATOR_PORT),
+            public_names=sorted(names - gone),
+            data_dir=data_dir or self.data_dir,
+        )
+        hosts._check()
+        return hosts
+
+    def _check(self) -> None:
+        if not (self.storage and self.aggregators):
+            raise LayerfoldError("a cluster needs at least one --storage host and one --aggregator host")
+        for host in (*self.storage, *self.aggregators, *self.public_names):
+            _checked(host)
+        for host, port in self.storage.items():
+            ports = range(port, port + STORAGE_PORT_COUNT)
+            if ports[-1] > 65_535 or self.aggregators.get(host) in ports:
+                raise LayerfoldError(
+                    f"the storage node on {host} needs ports {port} to {ports[-1]} for itself"
+                )
+
+
+def address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def listen_address(host: str, port: int) -> str:
+    """A name may stand for any of its host's addresses, so its server listens on all of them."""
+    if host == "localhost":
+        return address("127.0.0.1", port)
+    return address("0.0.0.0" if _HOST_NAME.fullmatch(host) else host, port)
+
+
+def node_name(host: str) -> str:
+    return host.replace(":", "-")
+
+
+def _changed(known: Ports, added: Iterable[str], gone: set[str], default_port: int) -> Ports:
+    ports = {host: port for host, port in known.items() if host not in gone}
+    for host, port in map(_parse, _split(added)):
+        if ports.setdefault(host, port or default_port) != port and port is not None:
+            raise LayerfoldError(
+                f"{host} is already listed with port {ports[host]}: a host runs one server a role"
+            )
+    return ports
+
+
+def _split(lists: Iterable[str]) -> list[str]:
+    return " ".join(lists).replace(",", " ").split()
+
+
+def _parse(text: str) -> tuple[str, int | None]:
+    try:
+        parts = urlsplit(f"//{text}")
+        if parts.netloc == text and parts.hostname and parts.username is None and parts.port != 0:
+            return _checked(parts.hostname.removesuffix(".")), parts.port
+    except ValueError:
+        pass
+    raise LayerfoldError(f"{text!r} is not HOST or HOST:PORT (an IPv6 address goes in square brackets)")
+
+
+def _checked(host: str) -> str:
+    try:
+        ip = ipaddress.ip_address(host)
+        if not ip.is_unspecified and "%" not in host:
+            return str(ip)
+    except ValueError:
+        if _HOST_NAME.fullmatch(host):
+            return host
+    raise LayerfoldError(f"{host!r} is neither a host's name nor its IP address")
