@@ -7,3 +7,7 @@ class LayerfoldError(Exception):
 
 class Unavailable(LayerfoldError):
     """Too few servers answered. A write that raises this may still land, even much later."""
+
+
+class Missing(Unavailable):
+    """No node gave a blob, and a majority of them, all caught up, said that they do not have it."""

@@ -1,6 +1,7 @@
 """The `layerfold` command. Each module here adds its own commands with `register(app)`."""
 
 import importlib
+import os
 import pkgutil
 import sys
 
@@ -10,6 +11,8 @@ from layerfold.errors import LayerfoldError
 
 
 def main() -> None:
+    # Layers are reduced in parallel already, and OpenBLAS's idle threads spin.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     app = typer.Typer(
         help="Federated fine-tuning in which each phone trains only the layers it can afford.",
         no_args_is_help=True,

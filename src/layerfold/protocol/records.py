@@ -42,6 +42,8 @@ class Round(Struct, frozen=True, kw_only=True):
     format: int = LEDGER_FORMAT
     base: VersionRef
     settings: RoundSettings
+    maker_count: int = 1
+    """How many makers had keys when it opened."""
     phase: Literal["open", "closing", "sealed"] = "open"
     opened_at: float
     service_age_s: float = 0.0

@@ -73,7 +73,7 @@ class Blobs(Protocol):
         """
 
     async def get(self, name: str) -> Bytes:
-        """Return the bytes, checked against the name, from any node that has them."""
+        """Return the bytes, checked against the name, from any node that has them. May raise `Missing`."""
 
     async def delete(self, names: Collection[str]) -> None:
         """Delete from the nodes that answer. Never fails: the others sweep for themselves."""

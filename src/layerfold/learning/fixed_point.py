@@ -1,0 +1,53 @@
+"""How one layer of one update becomes integers. `docs/protocol.md` states the same arithmetic.
+
+Each update is rounded to about 15 bits of its own size and then shifted onto the round's grid. So its
+precision does not depend on guessing the size of updates in advance, and it still fits 32-bit sums.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from layerfold.learning import _kernel
+from layerfold.protocol.messages import CountedLayer
+from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.update import Values
+
+PRECISION_BITS = 15
+GRID_BITS = 40
+"""A value at the clip, with the largest weight of 2^20, is 2^60 units: it fits a 64-bit part."""
+
+
+class Scaled(NamedTuple):
+    """A layer that is ready to fold."""
+
+    counted: CountedLayer
+    values: Sequence[Values]
+    peak: int
+    """No rounded value is larger than this in magnitude, before the shift."""
+
+
+def unit_exponent(clip: float) -> int:
+    return math.frexp(clip)[1] - GRID_BITS
+
+
+def scale(layer: int, values: Sequence[Values], weight: int, clip: float) -> Scaled:
+    squares, largest, count = 0.0, 0.0, 0
+    for tensor in values:
+        tensor_squares, tensor_largest = _kernel.measure(*tensor)
+        squares += tensor_squares
+        largest = max(largest, tensor_largest)
+        count += len(tensor.data) // tensor.width_bytes
+    if not math.isfinite(squares):
+        raise Refusal(Reason.NOT_FINITE, f"layer {layer} has a value that is NaN or infinite")
+    norm = math.sqrt(squares)
+    if norm == 0:
+        return Scaled(CountedLayer(layer, 0.0, weight, 0.0, 0), values, 0)
+    factor = weight * min(1.0, clip / norm)
+    unit = unit_exponent(clip)
+    exponent = max(unit, math.frexp(factor * norm / math.sqrt(count))[1] - PRECISION_BITS)
+    multiplier = np.float32(math.ldexp(factor, -exponent))
+    peak = int(np.rint(np.float32(largest) * multiplier))
+    return Scaled(CountedLayer(layer, norm, weight, float(multiplier), exponent - unit), values, peak)

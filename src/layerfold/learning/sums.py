@@ -1,0 +1,104 @@
+"""Exact sums of a layer's updates. Nothing here can overflow: each addition first checks a bound."""
+
+from typing import Literal, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from layerfold.learning import _kernel
+from layerfold.learning.fixed_point import Scaled
+from layerfold.protocol import names
+from layerfold.protocol.weights import Floats
+
+_NARROW_LIMIT = 1 << 31
+_WIDE_LIMIT = 1 << 63
+_LOW_BITS = (1 << 32) - 1
+_BLOCK = 1 << 15
+"""Values at a time, so that temporaries stay in the processor's cache."""
+
+
+class SumPart(NamedTuple):
+    data: memoryview
+    dtype: Literal["<i4", "<i8"]
+    shift: int
+
+
+class RunningSum:
+    """One aggregator's sum of one layer.
+
+    Updates go into a 32-bit part, number 0, which every commit stores. When one would not fit, that part is
+    emptied into a 64-bit part, which is stored only then. A full 64-bit part is followed by a new one.
+    """
+
+    def __init__(self, size: int) -> None:
+        self._narrow = np.zeros(size, np.int32)
+        self._frozen = np.empty(size, np.int32)
+        self._shift = 0
+        self._narrow_bound = 0
+        self._wide = np.zeros(0, np.int64)
+        self._wide_number = 0
+        self._wide_bound = _WIDE_LIMIT
+        self._unsaved_wide: dict[int, NDArray[np.int64]] = {}
+
+    def add(self, update: Scaled) -> None:
+        if update.peak == 0:
+            return
+        counted = update.counted
+        shift = min(self._shift, counted.shift) if self._narrow_bound else counted.shift
+        held = self._narrow_bound << max(0, self._shift - shift)
+        if held + (update.peak << counted.shift - shift) >= min(_NARROW_LIMIT, _WIDE_LIMIT >> shift):
+            self._empty_narrow()
+            shift, held = counted.shift, 0
+        elif held and shift < self._shift:
+            self._narrow <<= self._shift - shift
+        self._shift, self._narrow_bound = shift, held + (update.peak << counted.shift - shift)
+        start = 0
+        for tensor in update.values:
+            end = start + len(tensor.data) // tensor.width_bytes
+            _kernel.fold(self._narrow[start:end], *tensor, counted.multiplier, counted.shift - shift)
+            start = end
+
+    def _empty_narrow(self) -> None:
+        bound = self._narrow_bound << self._shift
+        if self._wide_bound + bound >= _WIDE_LIMIT:
+            self._wide = np.zeros(len(self._narrow), np.int64)
+            self._wide_number += 1
+            self._wide_bound = 0
+        self._wide += self._narrow.astype(np.int64) << self._shift
+        self._wide_bound += bound
+        self._unsaved_wide[self._wide_number] = self._wide
+        self._narrow[:] = 0
+
+    def freeze(self) -> dict[int, SumPart]:
+        """Copies of the parts that may have changed, by number. They hold until the next call."""
+        self._frozen[:] = self._narrow
+        parts = {0: SumPart(self._frozen.data.cast("B"), "<i4", self._shift)}
+        for number, wide in self._unsaved_wide.items():
+            parts[number] = SumPart(wide.copy().data.cast("B"), "<i8", 0)
+        self._unsaved_wide = {}
+        return parts
+
+
+class Total:
+    """The sum of any number of parts, as `high * 2^32 + low`."""
+
+    def __init__(self, size: int) -> None:
+        self._high = np.zeros(size, np.int64)
+        self._low = np.zeros(size, np.int64)
+
+    def add(self, part: SumPart) -> None:
+        values = np.frombuffer(part.data, part.dtype)
+        for start in range(0, len(values), _BLOCK):
+            block = slice(start, start + _BLOCK)
+            shifted = values[block].astype(np.int64) << part.shift
+            low = self._low[block] + (shifted & _LOW_BITS)
+            self._high[block] += (shifted >> 32) + (low >> 32)
+            self._low[block] = low & _LOW_BITS
+
+    def digest(self) -> str:
+        return names.digest((self._high << 32 | self._low).data.cast("B"))
+
+    def mean(self, unit_exponent: int, weight: int) -> Floats:
+        total = self._high * 2.0**32 + self._low
+        total *= 2.0**unit_exponent / weight
+        return total.astype(np.float32)

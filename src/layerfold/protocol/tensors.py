@@ -1,0 +1,87 @@
+"""Views into a safetensors file of float32, bfloat16 and int8 tensors.
+
+The safetensors library copies every tensor out of a buffer, which costs as much as the rest of an upload.
+"""
+
+import math
+from typing import Annotated, NamedTuple
+
+import ml_dtypes
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from layerfold.protocol.names import Bytes
+from layerfold.protocol.reasons import Reason, Refusal
+
+MAX_HEADER_BYTES = 1 << 20
+MAX_TENSORS = 4096
+DTYPES: dict[str, np.dtype[np.generic]] = {
+    "F32": np.dtype("<f4"),
+    "BF16": np.dtype(ml_dtypes.bfloat16),
+    "I8": np.dtype("i1"),
+}
+
+_Size = Annotated[int, msgspec.Meta(ge=0, le=1 << 48)]
+
+
+class _Entry(msgspec.Struct):
+    dtype: str
+    shape: Annotated[tuple[_Size, ...], msgspec.Meta(max_length=32)]
+    data_offsets: tuple[_Size, _Size]
+
+
+class Tensor(NamedTuple):
+    dtype: str
+    shape: tuple[int, ...]
+    data: memoryview
+
+    def array(self) -> NDArray[np.generic]:
+        return np.frombuffer(self.data, DTYPES[self.dtype]).reshape(self.shape)
+
+
+class TensorFile(NamedTuple):
+    metadata: dict[str, str]
+    tensors: dict[str, Tensor]
+
+
+_header = msgspec.json.Decoder(dict[str, msgspec.Raw])
+_entry = msgspec.json.Decoder(_Entry)
+_metadata = msgspec.json.Decoder(dict[str, str] | None)
+
+
+def view(data: Bytes) -> TensorFile:
+    whole = memoryview(data)
+    header_bytes = int.from_bytes(whole[:8], "little")
+    if 8 + header_bytes > len(whole):
+        raise Refusal(Reason.BAD_FORMAT, "not a safetensors file: it ends inside its header")
+    if header_bytes > MAX_HEADER_BYTES:
+        raise Refusal(Reason.TOO_LARGE, f"the safetensors header is over {MAX_HEADER_BYTES} bytes")
+    try:
+        header = _header.decode(whole[8 : 8 + header_bytes])
+        metadata = _metadata.decode(header.pop("__metadata__", b"null")) or {}
+        if len(header) > MAX_TENSORS:
+            raise Refusal(Reason.TOO_LARGE, f"the file has over {MAX_TENSORS} tensors")
+        entries = {name: _entry.decode(raw) for name, raw in header.items()}
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise Refusal(Reason.BAD_FORMAT, f"not a safetensors header: {error}") from None
+    return TensorFile(metadata, _cut(entries, whole[8 + header_bytes :]))
+
+
+def _cut(entries: dict[str, _Entry], payload: memoryview) -> dict[str, Tensor]:
+    tensors, position = {}, 0
+    for name, entry in sorted(entries.items(), key=lambda item: item[1].data_offsets):
+        if entry.dtype not in DTYPES:
+            raise Refusal(Reason.BAD_FORMAT, f"{name!r:.100} is {entry.dtype!r:.20}, not F32, BF16 or I8")
+        end = position + math.prod(entry.shape) * DTYPES[entry.dtype].itemsize
+        if entry.data_offsets != (position, end):
+            raise Refusal(
+                Reason.BAD_FORMAT, f"the offsets of {name!r:.100} overlap, leave a gap or miss its shape"
+            )
+        tensors[name] = Tensor(entry.dtype, entry.shape, payload[position:end])
+        position = end
+    if position != len(payload):
+        raise Refusal(
+            Reason.BAD_FORMAT, f"the header describes {position} bytes, and {len(payload)} follow it"
+        )
+    return tensors

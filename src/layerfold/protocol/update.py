@@ -1,0 +1,97 @@
+"""The body of an upload: the deltas of a few whole layers."""
+
+import re
+from collections.abc import Mapping
+from typing import Literal, NamedTuple
+
+import ml_dtypes
+import numpy as np
+import safetensors.numpy
+
+from layerfold.errors import LayerfoldError
+from layerfold.protocol import tensors
+from layerfold.protocol.layout import Layout
+from layerfold.protocol.names import Bytes
+from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.weights import Floats, split
+
+Wire = Literal["float32", "bfloat16", "int8"]
+MAX_EXAMPLES = 1_000_000_000
+
+_WHOLE = re.compile(r"[0-9]{1,10}")
+_DECIMAL = re.compile(r"[0-9]{1,64}(\.[0-9]{0,64})?([eE][-+]?[0-9]{1,3})?")
+
+
+class Values(NamedTuple):
+    """One tensor, still in the body's buffer."""
+
+    data: memoryview
+    width_bytes: int
+    scale: float
+
+
+class Update(NamedTuple):
+    examples: int
+    layers: dict[int, list[Values]]
+
+
+def encode_update(
+    layout: Layout, deltas: Mapping[int, Floats], examples: int, wire: Wire = "float32"
+) -> bytes:
+    arrays, metadata = {}, {"examples": str(examples)}
+    for index, delta in deltas.items():
+        values = np.ascontiguousarray(delta, np.float32)
+        if wire == "bfloat16":
+            values = values.astype(ml_dtypes.bfloat16)
+        elif wire == "int8":
+            scale = np.abs(values).max() / np.float32(127)
+            if not np.isfinite(scale):
+                raise LayerfoldError(f"layer {index} has a value that is NaN or infinite")
+            metadata[f"scale.{index}"] = repr(float(scale))
+            values = np.rint(values / (scale or 1)).clip(-127, 127).astype(np.int8)
+        arrays.update(split(layout.layers[index], values))
+    return safetensors.numpy.save(arrays, metadata)
+
+
+class UpdateFormat:
+    """What one round accepts. Its verdict on a body never changes, which is why its refusals are final."""
+
+    def __init__(self, layout: Layout, max_layers: int) -> None:
+        self._layout, self._max_layers = layout, max_layers
+        self._layer_of = {spec.name: i for i, layer in enumerate(layout.layers) for spec in layer.tensors}
+        largest = sorted((layer.size for layer in layout.layers), reverse=True)[:max_layers]
+        self.max_bytes = 8 + tensors.MAX_HEADER_BYTES + 4 * sum(largest)
+
+    def parse(self, body: Bytes) -> Update:
+        file = tensors.view(body)
+        if unknown := [name for name in file.tensors if name not in self._layer_of]:
+            raise Refusal(Reason.BAD_LAYOUT, f"{unknown[0]!r:.100} is not a tensor of any layer")
+        indices = sorted({self._layer_of[name] for name in file.tensors})
+        if not indices:
+            raise Refusal(Reason.BAD_LAYOUT, "the update has no layer")
+        if len(indices) > self._max_layers:
+            raise Refusal(
+                Reason.TOO_MANY_LAYERS, f"{len(indices)} layers, and the most is {self._max_layers}"
+            )
+        examples = file.metadata.get("examples", "")
+        if not (_WHOLE.fullmatch(examples) and 1 <= int(examples) <= MAX_EXAMPLES):
+            raise Refusal(
+                Reason.BAD_EXAMPLES, f'"examples" is {examples!r:.30}, not from 1 to {MAX_EXAMPLES}'
+            )
+        return Update(int(examples), {index: self._layer(file, index) for index in indices})
+
+    def _layer(self, file: tensors.TensorFile, index: int) -> list[Values]:
+        values = []
+        for spec in self._layout.layers[index].tensors:
+            tensor = file.tensors.get(spec.name)
+            if tensor is None:
+                raise Refusal(Reason.BAD_LAYOUT, f"layer {index} lacks its tensor {spec.name!r}")
+            if tensor.shape != spec.shape:
+                raise Refusal(Reason.BAD_LAYOUT, f"{spec.name!r} has shape {tensor.shape}, not {spec.shape}")
+            scale = file.metadata.get(f"scale.{index}", "") if tensor.dtype == "I8" else "1"
+            if not _DECIMAL.fullmatch(scale):
+                raise Refusal(
+                    Reason.BAD_FORMAT, f'"scale.{index}" is {scale!r:.30}, not a decimal of 0 or more'
+                )
+            values.append(Values(tensor.data, tensors.DTYPES[tensor.dtype].itemsize, float(scale)))
+        return values

@@ -1,0 +1,67 @@
+"""A version's files: its layers and its signed manifest."""
+
+from collections.abc import Mapping
+
+import ml_dtypes
+import msgspec
+import numpy as np
+import safetensors.numpy
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from numpy.typing import NDArray
+
+from layerfold.errors import LayerfoldError
+from layerfold.protocol import names, tensors
+from layerfold.protocol.layout import Layer
+from layerfold.protocol.messages import MANIFEST_FORMAT, LayerFiles, Manifest, VersionRef
+from layerfold.protocol.records import Secrets
+
+Floats = NDArray[np.float32]
+
+
+class _Format(msgspec.Struct):
+    format: int
+
+
+def split(layer: Layer, flat: Floats) -> dict[str, Floats]:
+    """The layer's tensors, as views of `flat`."""
+    pieces = np.split(flat, np.cumsum([tensor.size for tensor in layer.tensors])[:-1])
+    return {spec.name: piece.reshape(spec.shape) for spec, piece in zip(layer.tensors, pieces, strict=True)}
+
+
+def join(layer: Layer, arrays: Mapping[str, NDArray[np.generic]]) -> Floats:
+    pieces = [arrays[tensor.name].reshape(-1) for tensor in layer.tensors]
+    return np.concatenate(pieces, dtype=np.float32, casting="unsafe")
+
+
+def encode_layer(version: int, layer: Layer, flat: Floats) -> tuple[LayerFiles, dict[str, bytes]]:
+    full = safetensors.numpy.save(split(layer, flat))
+    half = safetensors.numpy.save(split(layer, flat.astype(ml_dtypes.bfloat16)))
+    files = LayerFiles(*(names.version_file(version, "weights", data) for data in (full, half)))
+    return files, {files.float32.name: full, files.bfloat16.name: half}
+
+
+def decode_layer(layer: Layer, data: names.Bytes) -> Floats:
+    """Read either of a layer's two files."""
+    return join(layer, {name: tensor.array() for name, tensor in tensors.view(data).tensors.items()})
+
+
+def signing_key(secrets: Secrets) -> Ed25519PrivateKey:
+    return Ed25519PrivateKey.from_private_bytes(secrets.manifest_key)
+
+
+def sign_manifest(manifest: Manifest, secrets: Secrets) -> tuple[VersionRef, bytes]:
+    data = msgspec.json.encode(manifest)
+    name = names.version_file(manifest.version, "manifest", data).name
+    return VersionRef(manifest.version, name, signing_key(secrets).sign(data).hex()), data
+
+
+def require_format(data: names.Bytes, known: int, what: str) -> None:
+    """Look at a record's format before its other fields, which another format may have changed."""
+    found = msgspec.json.decode(data, type=_Format).format
+    if found != known:
+        raise LayerfoldError(f"{what} has format {found}, and this release reads only format {known}")
+
+
+def decode_manifest(data: names.Bytes) -> Manifest:
+    require_format(data, MANIFEST_FORMAT, "the manifest")
+    return msgspec.json.decode(data, type=Manifest)
