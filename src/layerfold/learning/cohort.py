@@ -1,0 +1,68 @@
+"""A round's receipts as arrays. Every sum over them is of integers, so their order never matters."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from layerfold.protocol.messages import Receipt
+
+DEVICE_CLASSES = 8
+
+Integers = NDArray[np.int64]
+Reals = NDArray[np.float64]
+
+
+@dataclass(frozen=True)
+class Cohort:
+    makers: list[str]
+    layer_count: int
+    # One entry for each phone.
+    maker: Integers
+    device_class: Integers
+    reach: Integers
+    slots: Integers
+    """How many layers it trained, which a target can rely on more than on the declared budget."""
+    examples: Integers
+    # One entry for each layer of each update.
+    phone: Integers
+    layer: Integers
+    weight: Integers
+    norm: Reals
+
+    @classmethod
+    def of(cls, receipts: Sequence[Receipt], layer_count: int) -> "Cohort":
+        makers = sorted({receipt.maker for receipt in receipts})
+        index = {maker: number for number, maker in enumerate(makers)}
+        counted = [layer for receipt in receipts for layer in receipt.layers]
+        slots = np.array([len(receipt.layers) for receipt in receipts], np.int64)
+        phone = np.repeat(np.arange(len(receipts)), slots)
+        layer = np.array([each.layer for each in counted], np.int64)
+        reach = np.array([min(receipt.profile.reach, layer_count - 1) for receipt in receipts], np.int64)
+        np.minimum.at(reach, phone, layer)  # A phone that trained a layer can reach it.
+        return cls(
+            makers=makers,
+            layer_count=layer_count,
+            maker=np.array([index[receipt.maker] for receipt in receipts], np.int64),
+            device_class=np.array([receipt.profile.device_class for receipt in receipts], np.int64),
+            reach=reach,
+            slots=slots,
+            examples=np.array([receipt.examples for receipt in receipts], np.int64),
+            phone=phone,
+            layer=layer,
+            weight=np.array([each.weight for each in counted], np.int64),
+            norm=np.array([each.norm for each in counted], np.float64),
+        )
+
+    def by_maker_and_layer(self, values: Integers | int = 1) -> Reals:
+        return tally((len(self.makers), self.layer_count), (self.maker[self.phone], self.layer), values)
+
+    def by_maker_and_reach(self, values: Integers | int = 1) -> Reals:
+        return tally((len(self.makers), self.layer_count), (self.maker, self.reach), values)
+
+
+def tally(shape: tuple[int, ...], where: tuple[Integers, ...], values: Integers | int = 1) -> Reals:
+    totals = np.zeros(shape, np.int64)
+    np.add.at(totals, where, values)
+    return totals.astype(np.float64)

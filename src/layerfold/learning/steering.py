@@ -1,0 +1,73 @@
+"""Target coverage, and the prices that bring it about."""
+
+import math
+
+import numpy as np
+from msgspec import Struct
+
+from layerfold.learning.cohort import Cohort, Reals
+
+MAX_PRICE = 6.0
+MAX_ERROR = 2.5
+MIN_DAMPING = 0.1
+MAX_BOOST = 50.0
+"""How far a layer's odds may be raised to lift it above the quorum."""
+
+
+class Controller(Struct, frozen=True):
+    """One maker's prices, and what its next step needs to know of the last."""
+
+    prices: list[float]
+    errors: list[float]
+    damping: float = 1.0
+
+
+def targets(cohort: Cohort, quorum: int, slope: float) -> Reals:
+    """How many of each maker's phones should have trained each layer.
+
+    Every phone spreads its own budget over its own reach with the same odds. The targets can therefore
+    be met, and by one list of prices.
+    """
+    phones, slots = cohort.by_maker_and_reach(), cohort.by_maker_and_reach(cohort.slots)
+    all_phones, all_slots = phones.sum(axis=0), slots.sum(axis=0)
+    reaching = all_phones.cumsum()
+    wanted = np.exp(np.linspace(-slope, 0, cohort.layer_count))
+    # A small cohort spread over every layer would bring none to the quorum, so it keeps to the top.
+    affordable = max(1, int(all_slots.sum() / (quorum + math.sqrt(quorum))))
+    served = (reaching >= quorum) & (np.arange(cohort.layer_count)[::-1] < affordable)
+    wanted[~served] /= MAX_BOOST
+    floor = min(quorum + 4 * math.sqrt(quorum), all_slots.sum() / max(1, served.sum()))
+    floors = np.where(served, np.minimum(floor, reaching), 0)
+    odds = wanted
+    for _ in range(30):
+        counts = _spread(all_phones, all_slots, odds)
+        odds = np.clip(odds * floors / np.maximum(counts, 1e-9), wanted, wanted * MAX_BOOST)
+    return np.array([_spread(*maker, odds) for maker in zip(phones, slots, strict=True)])
+
+
+def _spread(phones: Reals, slots: Reals, odds: Reals) -> Reals:
+    """Phones on each layer, given the phones and their slots at each reach. None takes a layer twice."""
+    counts = np.zeros(len(odds))
+    for reach in np.flatnonzero(phones):
+        falling = np.sort(odds[reach:])[::-1]
+        # If the k likeliest layers take every phone, the others share what is left in proportion.
+        scales = (slots[reach] - phones[reach] * np.arange(len(falling))) / falling[::-1].cumsum()[::-1]
+        counts[reach:] += np.minimum(phones[reach], scales.max() * odds[reach:])
+    return counts
+
+
+def steer(controller: Controller, counts: Reals, target: Reals, gain: float) -> Controller:
+    """Move one maker's prices after a round.
+
+    A phone's odds are proportional to exp(-price), so the log of count over target is the whole
+    correction. Errors that reverse mean overshoot or mere noise, and both call for shorter steps.
+    """
+    errors = np.clip(np.log((counts + 1) / (target + 1)), -MAX_ERROR, MAX_ERROR)
+    reversed_ = errors @ np.array(controller.errors) < 0
+    damping = max(MIN_DAMPING, controller.damping / 2) if reversed_ else min(1.0, controller.damping * 1.5)
+    if np.abs(counts - target).sum() > 0.2 * target.sum() + 2 * np.sqrt(target).sum() and not reversed_:
+        damping = 1.0  # Far more than noise: the phones' tastes have changed.
+    prices = np.array(controller.prices) + gain * damping * errors
+    # The bound is what keeps phones that ignore prices from winding the controller up.
+    prices = np.clip(prices - prices.mean(), -MAX_PRICE, MAX_PRICE)
+    return Controller(prices.tolist(), errors.tolist(), damping)

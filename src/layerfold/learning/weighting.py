@@ -1,0 +1,63 @@
+"""Weights that make each layer's trainers stand for the whole population."""
+
+from collections.abc import Mapping
+
+import numpy as np
+from msgspec import Struct
+
+from layerfold.learning.cohort import DEVICE_CLASSES, Cohort, Reals, tally
+
+MAX_FACTOR = 10.0
+MEMORY = 0.9
+PRIOR_TRAINERS = 4.0
+"""A group's coverage is taken to be its parent's until it has shown about this many trainers."""
+FORGOTTEN_PHONES = 0.01
+
+
+class Coverage(Struct, frozen=True):
+    """One maker's recent phones, each round counting MEMORY times as much as the next."""
+
+    phones: list[float]
+    """By device class."""
+    trainers: list[list[float]]
+    """By device class and layer."""
+
+
+def observe(coverage: Mapping[str, Coverage], cohort: Cohort) -> dict[str, Coverage]:
+    """Add a round. Makers that have long been absent are dropped."""
+    shape = (len(cohort.makers), DEVICE_CLASSES, cohort.layer_count)
+    phones = tally(shape[:2], (cohort.maker, cohort.device_class))
+    trainers = tally(shape, (cohort.maker[cohort.phone], cohort.device_class[cohort.phone], cohort.layer))
+    seen = dict(zip(cohort.makers, zip(phones, trainers, strict=True), strict=True))
+    for maker, old in coverage.items():
+        new_phones, new_trainers = seen.get(maker, (0.0, 0.0))
+        seen[maker] = (
+            MEMORY * np.array(old.phones) + new_phones,
+            MEMORY * np.array(old.trainers) + new_trainers,
+        )
+    return {
+        maker: Coverage(phones.tolist(), trainers.tolist())
+        for maker, (phones, trainers) in sorted(seen.items())
+        if phones.sum() > FORGOTTEN_PHONES
+    }
+
+
+def factors(coverage: Mapping[str, Coverage], by_device: bool) -> dict[str, list[list[float]]]:
+    """For each maker, device class and layer: the population's coverage over that group's."""
+    if not coverage:
+        return {}
+    phones = np.array([maker.phones for maker in coverage.values()])[:, :, None]
+    trainers = np.array([maker.trainers for maker in coverage.values()])
+    expected = phones * trainers.sum(axis=(0, 1)) / phones.sum()
+    excess = _excess(trainers, expected, axis=1) * np.ones_like(trainers)
+    if by_device:
+        # A maker's device class is a small group. What that class does in all makers is known better.
+        excess *= _excess(trainers, expected * excess, axis=0)
+        excess *= _excess(trainers, expected * excess, axis=())
+    return dict(zip(coverage, np.clip(1 / excess, 1 / MAX_FACTOR, MAX_FACTOR).tolist(), strict=True))
+
+
+def _excess(trainers: Reals, expected: Reals, axis: int | tuple[()]) -> Reals:
+    seen: Reals = trainers.sum(axis=axis, keepdims=True) + PRIOR_TRAINERS
+    due: Reals = expected.sum(axis=axis, keepdims=True) + PRIOR_TRAINERS
+    return seen / due
