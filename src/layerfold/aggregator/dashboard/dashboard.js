@@ -1,0 +1,88 @@
+// Holds the operator's token, polls the status, and says so plainly when what is shown is old.
+
+import { byId, fill } from "./dom.js";
+import { draw } from "./view.js";
+
+const POLL_MS = 2000;
+const PATIENCE_MS = 10000;
+const TOKEN = "layerfold-token";
+
+const main = document.querySelector("main");
+let shown = null; // {status, at}
+let generation = 0; // Rises when the token changes, so that a late answer to the old one is dropped.
+
+function show({ link, trouble = "" }) {
+  const signedIn = link !== undefined;
+  byId("sign-in").hidden = signedIn;
+  byId("sign-out").hidden = byId("link").hidden = !signedIn;
+  byId("link").className = trouble ? "pill bad" : "pill good";
+  fill("link", link ?? "");
+  byId("trouble").hidden = !trouble;
+  fill("trouble", trouble && shown ? `${trouble} Showing the state at ${shown.at.toLocaleTimeString()}.` : trouble);
+  main.hidden = byId("versions").hidden = !shown;
+  main.classList.toggle("old", Boolean(trouble));
+}
+
+function signOut(trouble) {
+  generation++;
+  shown = null;
+  sessionStorage.removeItem(TOKEN);
+  show({ trouble });
+  byId("token").focus();
+}
+
+function signIn(pasted) {
+  const token = pasted.replace(/^\s*Bearer\s|\s/g, "");
+  if (!/^[\w-]+\.[\w-]+\.[\w-]+$/.test(token)) return signOut("That is not a token: a token is three parts joined by dots.");
+  sessionStorage.setItem(TOKEN, token);
+  show({ link: "connecting" });
+  poll(token, ++generation);
+}
+
+async function ask(token) {
+  try {
+    const response = await fetch("/v1/admin/status?history=50", {
+      headers: { Authorization: `Bearer ${token}` },
+      cache: "no-store",
+      signal: AbortSignal.timeout(PATIENCE_MS),
+    });
+    return { code: response.status, body: await response.json() };
+  } catch {
+    return {};
+  }
+}
+
+async function poll(token, mine) {
+  if (mine !== generation) return;
+  const { code, body } = await ask(token);
+  if (mine !== generation) return;
+  if (code === 401 || code === 403) return signOut(`The server refused the token: ${body.message}`);
+  setTimeout(poll, POLL_MS, token, mine);
+  if (code === 200) {
+    shown = { status: body, at: new Date() };
+    show({ link: "live" });
+    draw(body);
+  } else if (code) {
+    show({ link: "unavailable", trouble: `This aggregator cannot give the status: ${body.message}.` });
+  } else {
+    show({ link: "unreachable", trouble: "This aggregator does not answer. Any other one serves the same page." });
+  }
+}
+
+// A fragment never reaches a server or a proxy's log. It is taken out of the address bar at once.
+function start() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token") ?? sessionStorage.getItem(TOKEN);
+  history.replaceState(null, "", location.pathname);
+  if (token) signIn(token);
+  else signOut();
+}
+
+byId("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  signIn(byId("token").value);
+  event.target.reset();
+});
+byId("sign-out").addEventListener("click", () => signOut());
+addEventListener("resize", () => shown && draw(shown.status));
+addEventListener("hashchange", start);
+start();

@@ -1,0 +1,23 @@
+// The page's only way to make elements. Children are appended as text nodes, so a name is never markup.
+
+function build(node, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) node.setAttribute(name, value);
+  node.append(...children.flat());
+  return node;
+}
+
+export const html = (tag, attributes, ...children) => build(document.createElement(tag), attributes, children);
+
+export const svg = (tag, attributes, ...children) =>
+  build(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+export const byId = (id) => document.getElementById(id);
+
+export const count = (number) => number.toLocaleString("en");
+
+// Leaving equal content alone keeps a selection or an open tooltip alive across polls.
+export function fill(id, ...children) {
+  const node = byId(id);
+  const next = build(node.cloneNode(), {}, children);
+  if (!next.isEqualNode(node)) node.replaceChildren(...next.childNodes);
+}
