@@ -1,14 +1,23 @@
-"""A model as Layerfold takes it in."""
+"""A model as Layerfold takes it in, and the checks that it must pass."""
 
+import json
+import re
+from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from typing import Any
 
-from numpy.typing import NDArray
+import numpy as np
 
-from layerfold.protocol.layout import Layout
+from layerfold.errors import LayerfoldError
+from layerfold.models.tensors import DTYPES, FLOATS, TRAINABLE, Tensor
+from layerfold.protocol.layout import Layer, Layout, TensorSpec
+from layerfold.protocol.tensors import MAX_HEADER_BYTES, MAX_TENSORS
 
-Tensor = NDArray[Any]
+MAX_LAYERS = 1024
+
+_BUFFER = re.compile(
+    r"(^|[./])(masked_bias|\w*mask|\w*inv_freq|(cos|sin)_cached|running_(mean|var)|position_ids)$"
+)
 
 
 @dataclass(frozen=True)
@@ -18,3 +27,75 @@ class Checkpoint:
     """Every tensor of the layers and every frozen one. A tied tensor needs only its stored name."""
     assets: Mapping[str, bytes] = field(default_factory=dict)
     """Other files that travel with the weights, such as `config.json`."""
+
+    def check(self, max_layers: int) -> None:
+        """Raise unless a cluster can train this model with updates of `max_layers` layers."""
+        specs = all_specs(self.layout)
+        _check_names(self.layout, specs, set(self.tensors))
+        _check_layers(self.layout)
+        check_update_limits(self.layout, max_layers)
+        for spec in specs:
+            tensor = self.tensors[spec.name]
+            if tensor.shape != spec.shape:
+                raise LayerfoldError(f"{spec.name} has the shape {tensor.shape}, not {spec.shape}")
+            # An attention mask may hold minus infinity.
+            is_weight = spec.dtype in FLOATS and not (is_buffer(spec) and spec in self.layout.frozen)
+            if is_weight and not np.isfinite(tensor).all():
+                raise LayerfoldError(f"{spec.name} holds NaN or an infinity")
+
+
+def all_specs(layout: Layout) -> list[TensorSpec]:
+    return [spec for layer in layout.layers for spec in layer.tensors] + list(layout.frozen)
+
+
+def is_buffer(spec: TensorSpec) -> bool:
+    """A checkpoint does not say which tensors are parameters, so go by type, name and shape."""
+    causal_mask = spec.name.endswith(".bias") and len(spec.shape) == 4 and spec.shape[2] == spec.shape[3] > 1
+    return spec.dtype not in FLOATS or causal_mask or bool(_BUFFER.search(spec.name))
+
+
+def check_update_limits(layout: Layout, max_layers: int) -> None:
+    """Otherwise a phone could train for a round, and then be told that its update is too large."""
+    for what, limit, measure in (
+        ("tensors", MAX_TENSORS, lambda layer: len(layer.tensors)),
+        ("bytes of header", MAX_HEADER_BYTES, _header_bytes),
+    ):
+        largest = sorted(layout.layers, key=measure, reverse=True)[:max_layers]
+        if (total := sum(map(measure, largest))) > limit:
+            raise LayerfoldError(
+                f"an update of {len(largest)} layers, among them {largest[0].name}, could have {total:,} "
+                f"{what}, and the limit is {limit:,}: lower max_layers, or make the layers smaller"
+            )
+
+
+def _header_bytes(layer: Layer) -> int:
+    """An upper bound: 100 bytes cover a tensor's type and offsets, or a layer's scale."""
+    return 100 + sum(len(json.dumps([spec.name, spec.shape])) + 100 for spec in layer.tensors)
+
+
+def _check_names(layout: Layout, specs: list[TensorSpec], given: set[str]) -> None:
+    stored = {spec.name for spec in specs}
+    counts = Counter([*(spec.name for spec in specs), *layout.tied])
+    for names, problem in (
+        ({name for name, count in counts.items() if count > 1}, "is in the layout twice"),
+        (stored - given, "is in the layout but not in the checkpoint"),
+        (given - set(counts), "is in no layer and is not frozen"),
+        (set(layout.tied.values()) - stored, "is tied to, but is not stored"),
+        ({spec.name for spec in specs if spec.dtype not in DTYPES}, "has an unsupported type"),
+    ):
+        if names:
+            raise LayerfoldError(f"the tensor {min(names)} {problem}")
+
+
+def _check_layers(layout: Layout) -> None:
+    if not 1 <= len(layout.layers) <= MAX_LAYERS:
+        raise LayerfoldError(f"the model has {len(layout.layers):,} layers, and needs 1 to {MAX_LAYERS:,}")
+    for layer in layout.layers:
+        if layer.size == 0:
+            raise LayerfoldError(f"the layer {layer.name} has no values")
+        for spec in layer.tensors:
+            if spec.dtype not in TRAINABLE:
+                raise LayerfoldError(
+                    f"{spec.name} is {spec.dtype}, which layers cannot hold exactly: "
+                    f"freeze it, or convert it to one of {', '.join(TRAINABLE)}"
+                )

@@ -1,0 +1,127 @@
+"""Calls the operator routes on whichever aggregator answers."""
+
+import asyncio
+import ssl
+import time
+from collections.abc import Mapping, Sequence
+from typing import Any, TypeVar
+from urllib.parse import quote
+
+import aiohttp
+import msgspec
+
+from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.protocol.messages import Receipt, Release, VersionRef
+from layerfold.protocol.operator import Evaluation, Status
+from layerfold.protocol.reasons import Problem, Reason, Refusal
+
+T = TypeVar("T")
+
+
+class OperatorClient:
+    """Holds no connection, so it needs no closing.
+
+    A call tries each server in turn, and goes round again for `patience_s`. It raises `Refusal` when a
+    server says no, and `Unavailable` when none could answer.
+    """
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        token: str,
+        ssl_context: ssl.SSLContext | None = None,
+        *,
+        patience_s: float = 10.0,
+        timeout_s: float = 15.0,
+    ) -> None:
+        self._urls, self._token, self._ssl_context = list(urls), token, ssl_context
+        self._patience_s, self._timeout_s = patience_s, timeout_s
+
+    async def status(self, history: int = 50) -> Status:
+        return await self._get(f"/v1/admin/status?history={history}", Status)
+
+    async def pause(self) -> None:
+        await self._call("POST", "/v1/admin/pause")
+
+    async def resume(self) -> None:
+        await self._call("POST", "/v1/admin/resume")
+
+    async def change_settings(self, changes: Mapping[str, Any]) -> None:
+        """Merge `changes` into the settings of the next round."""
+        await self._call("PATCH", "/v1/admin/settings", changes)
+
+    async def change_retention(self, changes: Mapping[str, Any]) -> None:
+        await self._call("PATCH", "/v1/admin/retention", changes)
+
+    async def add_key(self, maker: str, public_hex: str) -> None:
+        await self._call("PUT", _key_path(maker, public_hex))
+
+    async def revoke_key(self, maker: str, key_id: str) -> None:
+        await self._call("DELETE", _key_path(maker, key_id))
+
+    async def release(self, version: int) -> Release:
+        await self._call("POST", "/v1/admin/release", {"version": version})
+        return await self.current_release()
+
+    async def current_release(self) -> Release:
+        return await self._get("/v1/release", Release)
+
+    async def record_evaluation(self, evaluation: Evaluation) -> None:
+        await self._call("POST", "/v1/admin/evaluations", evaluation)
+
+    async def version(self, version: int | None = None) -> VersionRef:
+        """None is the latest."""
+        return await self._get(f"/v1/versions/{'latest' if version is None else version}", VersionRef)
+
+    async def receipts(self, round_number: int) -> list[Receipt]:
+        """Needs a maker's token, and gives that maker's receipts."""
+        return await self._get(f"/v1/receipts/{round_number}", list[Receipt])
+
+    async def file(self, name: str) -> bytes:
+        """The caller checks the bytes against the name."""
+        return await self._call("GET", f"/v1/files/{quote(name, safe='')}")
+
+    async def _get(self, path: str, kind: type[T]) -> T:
+        try:
+            return msgspec.json.decode(await self._call("GET", path), type=kind)
+        except msgspec.DecodeError as error:
+            raise LayerfoldError(f"cannot understand the answer to {path}: {error}") from None
+
+    async def _call(self, method: str, path: str, message: object = None) -> bytes:
+        headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
+        body = None if message is None else msgspec.json.encode(message)
+        timeout = aiohttp.ClientTimeout(total=3600, connect=self._timeout_s, sock_read=self._timeout_s)
+        deadline, failures = time.monotonic() + self._patience_s, {}
+        async with aiohttp.ClientSession(headers=headers, timeout=timeout) as session:
+            while True:
+                for url in list(self._urls):
+                    try:
+                        async with session.request(
+                            method, url + path, data=body, ssl=self._ssl_context or True
+                        ) as response:
+                            answer = await response.read()
+                        if response.ok:
+                            return answer
+                        failures[url] = _why_try_again(response.status, answer)
+                    except (aiohttp.ClientError, TimeoutError) as error:
+                        failures[url] = str(error) or "no answer in time"
+                    self._urls.sort(key=url.__eq__)
+                if time.monotonic() >= deadline:
+                    causes = "".join(f"\n  {url}: {why}" for url, why in failures.items())
+                    raise Unavailable(f"no aggregator could answer{causes}")
+                await asyncio.sleep(0.5)
+
+
+def _key_path(maker: str, key: str) -> str:
+    return f"/v1/admin/makers/{quote(maker, safe='')}/keys/{quote(key, safe='')}"
+
+
+def _why_try_again(status: int, answer: bytes) -> str:
+    try:
+        problem = msgspec.json.decode(answer, type=Problem)
+        reason = Reason(problem.reason)
+    except ValueError:
+        return f"HTTP status {status}"
+    if problem.retry_after_s is None:
+        raise Refusal(reason, problem.message)
+    return problem.message

@@ -1,0 +1,107 @@
+"""Opens an empty cluster's first round. `init` and `restore` both end here."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from msgspec import json
+
+from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.protocol import names, records
+from layerfold.protocol.messages import VersionRef
+from layerfold.storage.interfaces import Blobs, Ledger, Snapshot, Transaction
+
+RESTORE = "restore"
+"""Present while a restore fills the ledger, which takes many transactions."""
+
+_ATTEMPTS = 20
+
+
+@dataclass
+class FirstRound:
+    config: records.Config
+    secrets: records.Secrets
+    write_files: Callable[[records.StorageMap], Awaitable[VersionRef]]
+    """Puts all that the first version needs on a majority. It gives the same reference every time."""
+    service_age_s: float = 0.0
+    restore_revision: int = 0
+    more_records: Mapping[str, bytes] = field(default_factory=dict)
+
+    async def open(self, ledger: Ledger, blobs: Blobs, patience_s: float) -> VersionRef:
+        ref, deadline, conflicts = None, None, 0
+        while conflicts < _ATTEMPTS:
+            try:
+                snapshot = await ledger.read(records.ROUND, records.STORAGE, RESTORE)
+                if ref and records.ROUND in snapshot.entries and await _is_published(ledger, ref):
+                    return await _mark_published(blobs, ref, _storage(snapshot))
+                refuse_if_it_has_a_model(snapshot)
+                if snapshot.revision_of(RESTORE) != self.restore_revision:
+                    raise LayerfoldError(
+                        "a restore into this cluster has begun: let it finish, or run it again"
+                    )
+                storage = _storage(snapshot)
+                blobs.use(storage)
+                ref = await self.write_files(storage)
+                if await ledger.write(self._transaction(snapshot, ref)) is not None:
+                    return await _mark_published(blobs, ref, storage)
+                conflicts += 1
+            except Unavailable:
+                deadline = deadline or time.monotonic() + patience_s
+                if time.monotonic() >= deadline:
+                    raise
+                await asyncio.sleep(0.2)
+        raise Unavailable("the storage nodes kept changing while the model was written: try again")
+
+    def _transaction(self, snapshot: Snapshot, ref: VersionRef) -> Transaction:
+        now, age_s = time.time(), self.service_age_s
+        puts = {
+            records.ROUND: records.Round(
+                base=ref,
+                settings=self.config.settings,
+                maker_count=max(1, len(self.config.makers)),
+                opened_at=now,
+                service_age_s=age_s,
+            ),
+            records.CONFIG: self.config,
+            records.SECRETS: self.secrets,
+            records.version_key(ref.version): records.VersionEntry(
+                ref=ref, published_at=now, service_age_s=age_s
+            ),
+        }
+        # The storage epoch was read before the files were written: a node wiped since then fails this.
+        guards = {key: snapshot.revision_of(key) for key in (records.ROUND, records.STORAGE, RESTORE)}
+        encoded = {key: json.encode(record) for key, record in puts.items()}
+        return Transaction("init", guards, {**encoded, **self.more_records}, [RESTORE])
+
+
+def refuse_if_it_has_a_model(snapshot: Snapshot) -> None:
+    if entry := snapshot.entries.get(records.ROUND):
+        version = json.decode(entry.value, type=records.Round).base.version
+        raise LayerfoldError(f"this cluster already has a model, at version {version}. Nothing was changed")
+
+
+def published_marker(ref: VersionRef) -> dict[str, bytes]:
+    data = json.encode(ref)
+    return {names.version_file(ref.version, "published", data).name: data}
+
+
+def _storage(snapshot: Snapshot) -> records.StorageMap:
+    if records.STORAGE not in snapshot.entries:
+        raise Unavailable("the storage nodes have not formed a cluster yet")
+    return json.decode(snapshot.entries[records.STORAGE].value, type=records.StorageMap)
+
+
+async def _is_published(ledger: Ledger, ref: VersionRef) -> bool:
+    """Whether a write of ours landed, although we were told that it failed or heard nothing."""
+    key = records.version_key(ref.version)
+    entry = (await ledger.read(key)).entries.get(key)
+    return entry is not None and json.decode(entry.value, type=records.VersionEntry).ref == ref
+
+
+async def _mark_published(blobs: Blobs, ref: VersionRef, storage: records.StorageMap) -> VersionRef:
+    # The version is published either way, and every new leader writes this marker again.
+    with suppress(Unavailable):
+        await blobs.put(published_marker(ref), storage)
+    return ref

@@ -1,0 +1,86 @@
+"""Gives an empty cluster its model, as version 0."""
+
+import asyncio
+import os
+from collections.abc import Mapping
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from layerfold.errors import LayerfoldError
+from layerfold.learning.policy import initial_state
+from layerfold.models import Checkpoint, tensors
+from layerfold.operator.first_round import FirstRound
+from layerfold.operator.tasks import each
+from layerfold.protocol import names, records, tokens, weights
+from layerfold.protocol.layout import Layer
+from layerfold.protocol.messages import FileRef, LayerFiles, Manifest, VersionRef
+from layerfold.protocol.settings import RoundSettings
+from layerfold.storage.interfaces import Blobs, Ledger
+
+
+def first_config(
+    settings: RoundSettings, operator_key: Ed25519PrivateKey, maker_keys: Mapping[str, Ed25519PrivateKey]
+) -> records.Config:
+    def trusted(key: Ed25519PrivateKey) -> dict[str, str]:
+        public = tokens.public_hex(key)
+        return {tokens.key_id(public): public}
+
+    makers = {check_name("a maker", maker): trusted(key) for maker, key in maker_keys.items()}
+    return records.Config(settings=settings, makers=makers, operators=trusted(operator_key))
+
+
+def check_name(what: str, name: str) -> str:
+    if not tokens.NAME.fullmatch(name):
+        raise LayerfoldError(f"{name!r} cannot be the name of {what}: it must match {tokens.NAME.pattern}")
+    return name
+
+
+async def initialise(
+    ledger: Ledger, blobs: Blobs, checkpoint: Checkpoint, config: records.Config, *, patience_s: float = 10.0
+) -> VersionRef:
+    """Publish version 0 and open round 1, or refuse if the cluster has a model. Safe to run again."""
+    await asyncio.to_thread(checkpoint.check, config.settings.max_layers)
+    secrets = records.Secrets(os.urandom(32), os.urandom(32))
+
+    async def write_files(storage: records.StorageMap) -> VersionRef:
+        ref, data = weights.sign_manifest(await _write_version_0(blobs, storage, checkpoint), secrets)
+        await blobs.put({ref.manifest: data}, storage)
+        return ref
+
+    return await FirstRound(config, secrets, write_files).open(ledger, blobs, patience_s)
+
+
+async def _write_version_0(blobs: Blobs, storage: records.StorageMap, checkpoint: Checkpoint) -> Manifest:
+    layout = checkpoint.layout
+
+    async def write(kind: names.Kind, data: bytes) -> FileRef:
+        file = names.version_file(0, kind, data)
+        await blobs.put({file.name: data}, storage)
+        return file
+
+    async def write_layer(layer: Layer) -> LayerFiles:
+        files, data = await asyncio.to_thread(
+            lambda: weights.encode_layer(0, layer, weights.join(layer, checkpoint.tensors))
+        )
+        await blobs.put(data, storage)
+        return files
+
+    def encode_frozen() -> bytes:
+        return tensors.encode(
+            {
+                spec.name: checkpoint.tensors[spec.name].astype(tensors.DTYPES[spec.dtype], copy=False)
+                for spec in layout.frozen
+            }
+        )
+
+    return Manifest(
+        version=0,
+        previous=None,
+        layout=layout,
+        layers=tuple(await each(layout.layers, write_layer)),
+        frozen=await write("weights", await asyncio.to_thread(encode_frozen)) if layout.frozen else None,
+        assets={name: await write("asset", data) for name, data in sorted(checkpoint.assets.items())},
+        learning=await write("learning", msgspec.json.encode(initial_state(layout))),
+        round=None,
+    )
