@@ -1,1 +1,32 @@
 """Storage nodes, and the ledger and blob store that they make up."""
+
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager
+from typing import TYPE_CHECKING, NamedTuple
+
+from layerfold import tls
+from layerfold.storage.interfaces import Blobs, Ledger
+
+if TYPE_CHECKING:
+    from layerfold.storage.peers import Peers
+
+
+class Cluster(NamedTuple):
+    ledger: Ledger
+    blobs: Blobs
+    peers: "Peers"
+
+
+@asynccontextmanager
+async def connect(urls: Iterable[str], identity: tls.Identity | None = None) -> AsyncIterator[Cluster]:
+    """Entering sends nothing, so it succeeds even while every node is down."""
+    # Imported here so that reading the interfaces or the settings does not load aiohttp.
+    from layerfold.storage.blobs import BlobClient
+    from layerfold.storage.ledger import LedgerClient
+    from layerfold.storage.peers import Peers
+
+    peers = Peers(urls, identity)
+    try:
+        yield Cluster(LedgerClient(peers), BlobClient(peers), peers)
+    finally:
+        await peers.close()

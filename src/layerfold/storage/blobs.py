@@ -1,0 +1,105 @@
+"""The client of the blob store."""
+
+import asyncio
+import contextlib
+from collections.abc import Collection, Mapping
+
+from layerfold.errors import Unavailable
+from layerfold.protocol import names
+from layerfold.protocol.operator import NodeHealth
+from layerfold.protocol.records import StorageMap
+from layerfold.storage import wire
+from layerfold.storage.peers import Peer, Peers, best_first
+from layerfold.storage.spread import PATIENCE_S, Pace, Spread
+from layerfold.storage.transfer import Absent, Damaged
+
+SLOW_BYTES_PER_S = 20e6
+NAMES_PER_DELETE = 2000
+
+
+class BlobClient:
+    def __init__(self, peers: Peers) -> None:
+        self._peers = peers
+        self._pace = Pace()
+
+    def use(self, storage: StorageMap) -> None:
+        self._peers.nodes = storage.nodes
+
+    async def put(self, blobs: Mapping[str, names.Bytes], storage: StorageMap) -> None:
+        await Spread(blobs, [self._peers.at(url) for url in storage.nodes.values()], self._pace).run()
+
+    async def get(self, name: str) -> bytes:
+        if names.parse(name) is None:
+            raise Absent(f"not a blob's name: {name[:200]!r}")
+        untried = best_first(map(self._peers.at, self._peers.urls))
+        asked: dict[asyncio.Task[bytes], Peer] = {}
+        failures: dict[str, Unavailable] = {}
+        sizes: list[int] = []
+        try:
+            while untried or asked:
+                if untried:
+                    peer = untried.pop(0)
+                    asked[asyncio.create_task(self._get_from(peer, name, sizes))] = peer
+                done = await _first(asked, PATIENCE_S)
+                if not done and sizes:
+                    done = await _first(asked, sizes[-1] / SLOW_BYTES_PER_S)
+                if not done:
+                    for peer in asked.values():
+                        peer.was_slow()
+                for task in done:
+                    try:
+                        return task.result()
+                    except Unavailable as error:
+                        failures[asked.pop(task).url] = error
+        finally:
+            for task in asked:
+                task.cancel()
+            await asyncio.gather(*asked, return_exceptions=True)
+        reasons = "; ".join(f"{url}: {error}" for url, error in failures.items())
+        raise Unavailable(f"no storage node gave {name} ({reasons})")
+
+    async def delete(self, names: Collection[str]) -> None:
+        listed = list(names)
+        await asyncio.gather(
+            *(
+                self._tell(peer, wire.DELETE, listed[start : start + NAMES_PER_DELETE])
+                for peer in map(self._peers.at, self._peers.urls)
+                for start in range(0, len(listed), NAMES_PER_DELETE)
+                if not peer.avoided
+            )
+        )
+
+    async def health(self) -> list[NodeHealth]:
+        known = {url: name for name, url in self._peers.nodes.items()}
+
+        async def ask(url: str) -> NodeHealth:
+            try:
+                info = await self._peers.info(url)
+            except Unavailable as error:
+                return NodeHealth(known.get(url, url), url, False, f"unreachable: {error}")
+            return NodeHealth(info.name, url, info.ready, info.detail)
+
+        return await asyncio.gather(*map(ask, self._peers.urls))
+
+    async def _get_from(self, peer: Peer, name: str, sizes: list[int]) -> bytes:
+        peer.transfers += 1
+        try:
+            return await peer.link.get(name, sizes.append)
+        except Absent:
+            raise
+        except Damaged:
+            await self._tell(peer, wire.CHECK, [name])
+            raise
+        except Unavailable:
+            peer.failed()
+            raise
+        finally:
+            peer.transfers -= 1
+
+    async def _tell(self, peer: Peer, path: str, listed: list[str]) -> None:
+        with contextlib.suppress(Unavailable):
+            await self._peers.call(peer.url + path, listed, bool, PATIENCE_S)
+
+
+async def _first(tasks: Collection[asyncio.Task[bytes]], timeout_s: float) -> set[asyncio.Task[bytes]]:
+    return (await asyncio.wait(tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED))[0]

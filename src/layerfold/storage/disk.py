@@ -1,0 +1,177 @@
+"""A node's blobs on its disk. Nothing else touches those files."""
+
+import contextlib
+import errno
+import mmap
+import os
+import secrets
+import shutil
+import threading
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from pathlib import Path
+
+from blake3 import blake3
+
+from layerfold.errors import LayerfoldError
+from layerfold.protocol import names
+
+CHUNK_BYTES = 4 << 20
+BLOCK_BYTES = 4096
+RESERVE_BYTES = 256 << 20
+"""Left free for the ledger, which would die on a full disk."""
+
+
+class BadBlob(LayerfoldError):
+    """Not a blob's name, or not the bytes that the name promises."""
+
+
+def sync_directory(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+class Disk:
+    """Sums lie in `sums/` and the files of version N in `vN/`, so either can be listed cheaply."""
+
+    def __init__(self, root: Path) -> None:
+        self.root = root
+        self._incoming = root / "incoming"
+        self._local = threading.local()
+
+    def prepare(self) -> None:
+        shutil.rmtree(self._incoming, ignore_errors=True)
+        self._incoming.mkdir(parents=True)
+        (self.root / "sums").mkdir(exist_ok=True)
+        sync_directory(self.root)
+        sync_directory(self.root.parent)
+
+    def write(self, sizes: Sequence[tuple[str, int]], fill: Callable[[memoryview], None]) -> None:
+        """Store these blobs durably. `fill` supplies their bytes in order."""
+        targets = [self._path(name) for name, _ in sizes]
+        if self.free_bytes() < sum(size for _, size in sizes) + RESERVE_BYTES:
+            raise OSError(errno.ENOSPC, "the disk is full")
+        with contextlib.ExitStack() as stack:
+            written = []
+            for name, size in sizes:
+                temporary = self._incoming / secrets.token_hex(8)
+                stack.callback(temporary.unlink, missing_ok=True)
+                descriptor = stack.enter_context(_direct(temporary, os.O_WRONLY | os.O_CREAT))
+                self._receive(descriptor, name, size, fill)
+                written.append((temporary, descriptor))
+            # Syncing after the last write lets one journal commit serve the whole batch.
+            for _, descriptor in written:
+                os.fsync(descriptor)
+            folders = {target.parent for target in targets}
+            for folder in folders:
+                folder.mkdir(exist_ok=True)
+            for (temporary, _), target in zip(written, targets, strict=True):
+                temporary.rename(target)
+        for folder in folders:
+            sync_directory(folder)
+        if folders != {self.root / "sums"}:
+            sync_directory(self.root)
+
+    def read(self, name: str) -> Iterator[memoryview]:
+        """Unchecked chunks. Each is valid until this thread next uses the disk."""
+        buffer = self._buffer()
+        with _direct(self._path(name), os.O_RDONLY) as descriptor:
+            left = os.fstat(descriptor).st_size
+            while left > 0 and (count := os.readv(descriptor, [buffer[: _whole_blocks(left)]])):
+                left -= count
+                yield buffer[:count]
+
+    def size(self, name: str) -> int:
+        return self._path(name).stat().st_size
+
+    def has(self, name: str) -> bool:
+        return self._path(name).exists()
+
+    def drop_if_damaged(self, name: str) -> bool:
+        hasher = blake3()
+        try:
+            for chunk in self.read(name):
+                hasher.update(chunk)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                return False
+        if damaged := not name.endswith(hasher.hexdigest()):
+            self.delete([name])
+        return damaged
+
+    def delete(self, blobs: Iterable[str]) -> None:
+        for name in blobs:
+            self._path(name).unlink(missing_ok=True)
+
+    def names(self, version: int | None) -> set[str]:
+        """The files that carry this version's number, or with None the sums."""
+        try:
+            found = os.listdir(self._folder(version))
+        except FileNotFoundError:
+            return set()
+        return {name for name in found if names.parse(name)}
+
+    def versions(self) -> list[int]:
+        folders = os.listdir(self.root)
+        return sorted(int(name[1:]) for name in folders if name[0] == "v" and name[1:].isdecimal())
+
+    def published(self) -> list[str]:
+        return [path.name for path in self.root.glob("v*/v*-published.*")]
+
+    def prune(self, version: int) -> None:
+        """Remove the version's folder if it is empty."""
+        with contextlib.suppress(OSError):
+            self._folder(version).rmdir()
+
+    def free_bytes(self) -> int:
+        return shutil.disk_usage(self.root).free
+
+    def _receive(self, descriptor: int, name: str, size: int, fill: Callable[[memoryview], None]) -> None:
+        buffer, hasher = self._buffer(), blake3()
+        for offset in range(0, size, CHUNK_BYTES):
+            chunk = buffer[: size - offset]
+            fill(chunk)
+            hasher.update(chunk)
+            padded = buffer[: _whole_blocks(len(chunk))]
+            if os.write(descriptor, padded) < len(padded):
+                raise OSError(errno.ENOSPC, "the disk is full")
+        if not name.endswith(hasher.hexdigest()):
+            raise BadBlob(f"the bytes sent for {name} have another hash")
+        os.ftruncate(descriptor, size)
+
+    def _buffer(self) -> memoryview:
+        """One for each thread: page-aligned for O_DIRECT, and reused because fresh pages are slow."""
+        if not hasattr(self._local, "buffer"):
+            self._local.buffer = memoryview(mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE))
+        buffer: memoryview = self._local.buffer
+        return buffer
+
+    def _folder(self, version: int | None) -> Path:
+        return self.root / ("sums" if version is None else f"v{version}")
+
+    def _path(self, name: str) -> Path:
+        parsed = names.parse(name)
+        if parsed is None:
+            raise BadBlob(f"not a blob's name: {name[:200]!r}")
+        return self._folder(parsed.version if isinstance(parsed, names.VersionFileName) else None) / name
+
+
+def _whole_blocks(size: int) -> int:
+    return -(-size // BLOCK_BYTES) * BLOCK_BYTES
+
+
+@contextlib.contextmanager
+def _direct(path: Path, flags: int) -> Iterator[int]:
+    """Bypass the page cache where the filesystem can: filling it costs more than all the rest."""
+    try:
+        descriptor = os.open(path, flags | getattr(os, "O_DIRECT", 0), 0o600)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        descriptor = os.open(path, flags, 0o600)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)

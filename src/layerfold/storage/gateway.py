@@ -1,0 +1,85 @@
+"""The part of etcd's JSON gateway that the ledger uses. The SQLite ledger speaks it too."""
+
+from msgspec import Struct, field
+
+from layerfold.storage.interfaces import Entry, Snapshot, Span, Transaction
+
+TXN = "/v3/kv/txn"
+MAX_OPERATIONS = 128
+MAX_WRITE_BYTES = 3 << 19
+
+
+class Range(Struct, omit_defaults=True):
+    key: bytes
+    range_end: bytes = b""
+    limit: int = 0
+    revision: int = 0
+
+
+class Put(Struct):
+    key: bytes
+    value: bytes
+
+
+class Operation(Struct, omit_defaults=True):
+    request_range: Range | None = None
+    request_put: Put | None = None
+    request_delete_range: Range | None = None
+
+
+class Compare(Struct):
+    key: bytes
+    mod_revision: int
+    target: str = "MOD"
+
+
+class Request(Struct):
+    compare: list[Compare]
+    success: list[Operation]
+
+
+class KeyValue(Struct):
+    key: bytes
+    mod_revision: int
+    value: bytes = b""
+
+
+class Found(Struct):
+    kvs: list[KeyValue] = []
+
+
+class Result(Struct):
+    response_range: Found = field(default_factory=Found)
+
+
+class Header(Struct):
+    revision: int = 0
+    member_id: int = 0
+
+
+class Reply(Struct):
+    header: Header
+    succeeded: bool = False
+    responses: list[Result] = []
+
+    def snapshot(self) -> Snapshot:
+        found = (item for result in self.responses for item in result.response_range.kvs)
+        return Snapshot(self.header.revision, {i.key.decode(): Entry(i.value, i.mod_revision) for i in found})
+
+
+def _range(key: str | Span) -> Range:
+    if isinstance(key, str):
+        return Range(key.encode())
+    return Range(key.start.encode(), key.end.encode(), key.limit)
+
+
+def read_request(*keys: str | Span) -> Request:
+    return Request([], [Operation(request_range=_range(key)) for key in keys])
+
+
+def write_request(transaction: Transaction) -> Request:
+    return Request(
+        [Compare(key.encode(), revision) for key, revision in transaction.guards.items()],
+        [Operation(request_delete_range=_range(key)) for key in transaction.deletes]
+        + [Operation(request_put=Put(key.encode(), value)) for key, value in transaction.puts.items()],
+    )

@@ -1,0 +1,90 @@
+"""The client of the ledger. It stays with one node for as long as that node answers promptly."""
+
+import asyncio
+import itertools
+import time
+
+from layerfold.errors import Unavailable
+from layerfold.storage import gateway
+from layerfold.storage.interfaces import Snapshot, Span, Transaction
+from layerfold.storage.peers import Peers, Rejected
+
+DEADLINE_S = 5.0
+PATIENCE_S = 0.6
+"""Then the same request also goes to the next node. A request to a dead etcd leader is never answered."""
+PAUSE_S = 0.1
+VOUCHED_S = 2.0
+"""A node that has not answered for this long may have restarted, and is asked again whether it serves."""
+FAIL_WITHOUT_LEADER = {"Grpc-Metadata-hasleader": "true"}
+
+
+class LedgerClient:
+    def __init__(self, peers: Peers, preferred: str | None = None) -> None:
+        self._peers = peers
+        self._preferred = preferred
+        self._vouched: dict[str, tuple[str, float]] = {}
+
+    async def read(self, *keys: str | Span) -> Snapshot:
+        return (await self._send(gateway.read_request(*keys))).snapshot()
+
+    async def write(self, transaction: Transaction) -> int | None:
+        reply = await self._send(gateway.write_request(transaction))
+        return reply.header.revision if reply.succeeded else None
+
+    async def _send(self, request: gateway.Request) -> gateway.Reply:
+        urls = sorted(self._peers.urls, key=lambda url: url != self._preferred)
+        deadline = time.monotonic() + DEADLINE_S
+        asked: dict[asyncio.Task[gateway.Reply], str] = {}
+        failures: dict[str, str] = {}
+        try:
+            for turn, url in enumerate(itertools.cycle(urls), 1):
+                left_s = deadline - time.monotonic()
+                if left_s <= 0:
+                    break
+                asked[asyncio.create_task(self._ask(url, request))] = url
+                failures.setdefault(url, "no answer")
+                done, _ = await asyncio.wait(
+                    asked, timeout=min(PATIENCE_S, left_s), return_when=asyncio.FIRST_COMPLETED
+                )
+                # An earlier copy first: if it landed, a later one can only say that its guards failed.
+                for task in [task for task in asked if task in done]:
+                    url = asked.pop(task)
+                    try:
+                        reply = task.result()
+                    except Unavailable as error:
+                        failures[url] = str(error)
+                    else:
+                        self._preferred = url
+                        return reply
+                if done and turn % len(urls) == 0:
+                    await asyncio.sleep(PAUSE_S)
+        finally:
+            for task in asked:
+                task.cancel()
+            await asyncio.gather(*asked, return_exceptions=True)
+        reasons = "; ".join(f"{url}: {why}" for url, why in failures.items())
+        raise Unavailable(f"the ledger did not answer ({reasons})")
+
+    async def _ask(self, url: str, request: gateway.Request) -> gateway.Reply:
+        endpoint, until = self._vouched.get(url, ("", 0.0))
+        if time.monotonic() > until:
+            info = await self._peers.info(url, DEADLINE_S)
+            if not info.serving:
+                raise Unavailable(info.detail)
+            endpoint = info.ledger_url
+        try:
+            reply = await self._peers.call(
+                endpoint + gateway.TXN, request, gateway.Reply, DEADLINE_S, FAIL_WITHOUT_LEADER
+            )
+        except Unavailable as error:
+            self._vouched.pop(url, None)
+            if isinstance(error, Rejected) and _is_malformed(error):
+                raise ValueError(f"the ledger can never accept this request: {error}") from None
+            raise
+        self._vouched[url] = (endpoint, time.monotonic() + VOUCHED_S)
+        return reply
+
+
+def _is_malformed(error: Rejected) -> bool:
+    causes = ("too many operations", "duplicate key", "too large", "larger than max")
+    return error.status in (400, 429) and any(cause in str(error) for cause in causes)

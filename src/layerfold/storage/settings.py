@@ -1,0 +1,102 @@
+"""What `layerfold storage` reads from its TOML file."""
+
+import re
+from typing import Annotated, Literal
+from urllib.parse import urlsplit
+
+from msgspec import Meta, Struct
+
+from layerfold import tls
+from layerfold.errors import LayerfoldError
+
+Port = Annotated[int, Meta(ge=1, le=65_535)]
+
+
+def checked_name(name: str) -> str:
+    if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}", name):
+        raise LayerfoldError(f"a storage node's name has only letters, digits, '.', '_' and '-': {name!r}")
+    return name
+
+
+def address(url: str) -> tuple[str, int]:
+    try:
+        parts = urlsplit(url)
+        if parts.scheme in ("http", "https") and parts.hostname and parts.port and parts.path in ("", "/"):
+            return parts.hostname, parts.port
+    except ValueError:
+        pass
+    raise LayerfoldError(f"a storage URL looks like https://HOST:PORT, not {url!r}")
+
+
+def origin(scheme: str, host: str, port: int) -> str:
+    return f"{scheme}://[{host}]:{port}" if ":" in host else f"{scheme}://{host}:{port}"
+
+
+def checked_url(url: str) -> str:
+    """One spelling for each node, so that URLs can be compared."""
+    host, port = address(url.strip())
+    return origin(urlsplit(url.strip()).scheme, host, port)
+
+
+class StorageSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    name: str
+    data_dir: str
+    nodes: dict[str, str]
+    """Name -> blob URL of every node, this one included. Once the cluster exists, the ledger's list wins."""
+    listen: str | None = None
+    """HOST:PORT. By default that of this node's URL."""
+    ledger: Literal["etcd", "sqlite"] = "etcd"
+    etcd_client_port: Port | None = None
+    etcd_peer_port: Port | None = None
+    private_network: bool = False
+    cluster_tls: tls.Identity | None = None
+    scrub_mb_per_s: Annotated[float, Meta(gt=0)] = 10.0
+
+    @property
+    def urls(self) -> dict[str, str]:
+        return {checked_name(name): checked_url(url) for name, url in self.nodes.items()}
+
+    @property
+    def url(self) -> str:
+        return self.urls[self.name]
+
+    @property
+    def scheme(self) -> str:
+        return "https" if self.cluster_tls else "http"
+
+    @property
+    def listen_address(self) -> tuple[str, int]:
+        try:
+            return address(f"http://{self.listen}" if self.listen else self.url)
+        except LayerfoldError:
+            raise LayerfoldError(f"listen looks like HOST:PORT, not {self.listen!r}") from None
+
+    @property
+    def etcd_client_url(self) -> str:
+        host, port = address(self.url)
+        return origin(self.scheme, host, self.etcd_client_port or port + 1)
+
+    @property
+    def etcd_peer_url(self) -> str:
+        host, port = address(self.url)
+        return origin(self.scheme, host, self.etcd_peer_port or port + 2)
+
+    def check(self) -> None:
+        urls = list(self.urls.values())
+        if self.name not in self.nodes:
+            raise LayerfoldError(f"nodes must include this node, {self.name!r}")
+        if len(set(urls)) < len(urls):
+            raise LayerfoldError("two storage nodes have the same URL")
+        if self.ledger == "sqlite" and len(urls) > 1:
+            raise LayerfoldError(f'ledger = "sqlite" is not replicated, so {len(urls)} nodes need "etcd"')
+        if self.cluster_tls and not self.cluster_tls.ca:
+            raise LayerfoldError("[cluster_tls] needs ca, or anyone could connect")
+        for url in urls:
+            if urlsplit(url).scheme != self.scheme:
+                having = "with" if self.cluster_tls else "without"
+                raise LayerfoldError(f"{having} [cluster_tls], {url} must start with {self.scheme}://")
+        for host, _ in (self.listen_address, *map(address, urls)):
+            if not (tls.is_loopback(host) or self.cluster_tls or self.private_network):
+                raise LayerfoldError(
+                    f"{host} is not loopback: add [cluster_tls], or state private_network = true"
+                )

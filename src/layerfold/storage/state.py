@@ -1,0 +1,108 @@
+"""What a node knows about itself. Its loops write this, and its HTTP threads read it."""
+
+import logging
+import time
+
+from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
+
+from layerfold import logs
+from layerfold.storage import wire
+from layerfold.storage.datadir import DataDir
+from layerfold.storage.disk import Disk
+from layerfold.storage.settings import StorageSettings
+
+log = logging.getLogger(__name__)
+
+DISK_FAILURE_SHOWN_S = 10.0
+
+
+class Metrics:
+    def __init__(self) -> None:
+        self.registry = CollectorRegistry()
+        ProcessCollector(registry=self.registry)
+        self.stored_bytes = self._counter("stored_bytes", "Blob bytes that clients wrote")
+        self.served_bytes = self._counter("served_bytes", "Blob bytes that clients read")
+        self.repaired_bytes = self._counter("repaired_bytes", "Blob bytes copied from other nodes")
+        self.scrubbed_bytes = self._counter("scrubbed_bytes", "Blob bytes checked against their names")
+        self.damaged_blobs = self._counter("damaged_blobs", "Blobs found damaged")
+        self.swept_blobs = self._counter("swept_blobs", "Blobs deleted as garbage")
+        self.disk_errors = self._counter("disk_errors", "Failed disk operations")
+        self.etcd_starts = self._counter("etcd_starts", "Starts of the etcd member")
+        self.write_seconds = Histogram(
+            "layerfold_storage_write_seconds", "Time to receive and sync a batch", registry=self.registry
+        )
+        self.missing_blobs = self._gauge("missing_blobs", "Blobs that this node still has to copy")
+        self.ready = self._gauge("ready", "1 if /readyz passes")
+        self.free_bytes = self._gauge("free_bytes", "Free space on the data disk")
+
+    def _counter(self, name: str, meaning: str) -> Counter:
+        return Counter(f"layerfold_storage_{name}", meaning, registry=self.registry)
+
+    def _gauge(self, name: str, meaning: str) -> Gauge:
+        return Gauge(f"layerfold_storage_{name}", meaning, registry=self.registry)
+
+
+class NodeState:
+    def __init__(self, settings: StorageSettings, data: DataDir, disk: Disk) -> None:
+        self.settings = settings
+        self.data = data
+        self.disk = disk
+        self.report: wire.Report | None = None
+        self.serving = False
+        self.takes_writes = False
+        self.synced_epoch = 0
+        self.lost: frozenset[str] = frozenset()
+        """Nodes that an operator has told this one not to wait for."""
+        self.damaged: set[str] = set()
+        """Blobs that were dropped, for repair to fetch again."""
+        self._obstacles = {"ledger": "starting", "blobs": "starting"}
+        self._disk_failure = ("", 0.0)
+        self.metrics = Metrics()
+        self.metrics.ready.set_function(lambda: self.info().ready)
+        self.metrics.free_bytes.set_function(disk.free_bytes)
+
+    @property
+    def nodes(self) -> dict[str, str]:
+        return self.data.memory.nodes or self.settings.urls
+
+    def say(self, part: str, obstacle: str) -> None:
+        """Record what keeps the "ledger" or the "blobs" from being ready: "" if nothing does."""
+        if self._obstacles[part] != obstacle:
+            self._obstacles[part] = obstacle
+            logs.event(log, f"{part}_status", node=self.settings.name, status=obstacle or "ready")
+
+    def disk_failed(self, reason: str) -> None:
+        if time.monotonic() > self._disk_failure[1]:
+            logs.event(log, "disk_failed", node=self.settings.name, reason=reason)
+        self._disk_failure = (f"cannot write: {reason}", time.monotonic() + DISK_FAILURE_SHOWN_S)
+        self.metrics.disk_errors.inc()
+
+    def disk_worked(self) -> None:
+        self._disk_failure = ("", 0.0)
+
+    def check(self, name: str) -> None:
+        if self.disk.drop_if_damaged(name):
+            self.damaged.add(name)
+            self.metrics.damaged_blobs.inc()
+            logs.event(log, "blob_damaged", node=self.settings.name, blob=name)
+
+    def info(self) -> wire.NodeInfo:
+        settings, memory = self.settings, self.data.memory
+        failure, shown_until = self._disk_failure
+        obstacles = [*self._obstacles.values(), failure if time.monotonic() < shown_until else ""]
+        obstacle = next(filter(None, obstacles), "")
+        return wire.NodeInfo(
+            name=settings.name,
+            ready=not obstacle,
+            detail=obstacle or "ready",
+            ledger=settings.ledger,
+            ledger_url=settings.etcd_client_url if settings.ledger == "etcd" else settings.url,
+            serving=self.serving,
+            peer_url=settings.etcd_peer_url,
+            nodes=self.nodes,
+            epoch=memory.epoch,
+            synced_epoch=self.synced_epoch,
+            disk_id=memory.disk_id,
+            cluster=memory.cluster,
+            report=self.report,
+        )

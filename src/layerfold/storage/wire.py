@@ -1,0 +1,57 @@
+"""What storage nodes say to their clients and to each other."""
+
+from typing import Literal, NamedTuple
+
+from msgspec import Struct
+
+NODE = "/v1/node"  # GET: NodeInfo
+LOST = "/v1/lost"  # POST a list of node names: stop waiting for them
+BLOBS = "/v1/blobs"  # POST: store the blobs that BATCH_HEADER lists. GET BLOBS/NAME: one blob.
+DELETE = "/v1/delete"  # POST a list of blob names
+CHECK = "/v1/check"  # POST a list of blob names: hash them, and drop those that are damaged
+PUBLISHED = "/v1/published"  # GET: the names of the node's "published" blobs
+
+BATCH_HEADER = "Layerfold-Blobs"
+"""NAME:SIZE,NAME:SIZE,... in the order of the body."""
+MAX_BATCH_BLOBS = 32
+
+
+def majority(count: int) -> int:
+    return count // 2 + 1
+
+
+class Position(NamedTuple):
+    """The last entry of a Raft log. Of two logs, the greater is the more up to date."""
+
+    term: int
+    entry: int
+
+
+class Report(Struct, frozen=True):
+    """What the start-up rule knows of one node."""
+
+    phase: Literal["waiting", "starting", "running"] = "waiting"
+    formed: bool = False
+    """It has been part of a working cluster."""
+    position: Position | None = None
+    """Of a waiting node's log. None if it has no usable one."""
+
+
+class NodeInfo(Struct, frozen=True, kw_only=True):
+    name: str
+    ready: bool
+    detail: str
+    ledger: Literal["etcd", "sqlite"]
+    ledger_url: str
+    serving: bool
+    """Clients may use `ledger_url`."""
+    peer_url: str
+    nodes: dict[str, str]
+    epoch: int
+    """The storage epoch at which it last read `nodes`. 0 if they come from its settings."""
+    synced_epoch: int
+    """It holds every blob that the ledger named when this epoch began."""
+    disk_id: str
+    cluster: str
+    report: Report | None
+    """None until it has read its disk."""

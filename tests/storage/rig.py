@@ -1,0 +1,136 @@
+"""Real storage nodes on loopback, each its own process, with no aggregators."""
+
+import asyncio
+import contextlib
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import time
+
+import msgspec
+import tomli_w
+
+from layerfold.errors import Unavailable
+from layerfold.protocol import names, records
+from layerfold.storage import connect
+from layerfold.storage.interfaces import Transaction
+
+
+def free_port():
+    """Below the range that the kernel hands to clients, so that it is still free after a restart."""
+    while True:
+        port = random.SystemRandom().randrange(10_000, 30_000)
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            return port
+
+
+async def until(condition, timeout_s=90):
+    deadline = time.monotonic() + timeout_s
+    while True:
+        with contextlib.suppress(Unavailable):
+            result = condition()
+            if result := await result if asyncio.iscoroutine(result) else result:
+                return result
+        assert time.monotonic() < deadline, "the condition never held"
+        await asyncio.sleep(0.1)
+
+
+def a_sum(data, sequence=1, layer=0, round=1, incarnation="aa"):
+    return names.sum_file(names.SumName(round, incarnation, sequence), layer, 0, data)
+
+
+class Node:
+    def __init__(self, rig, name):
+        self.rig, self.name = rig, name
+        self.url = f"{'https' if rig.identity else 'http'}://127.0.0.1:{free_port()}"
+        self.ports = {"etcd_client_port": free_port(), "etcd_peer_port": free_port()}
+        self.data = rig.directory / name
+        self.log = rig.directory / f"{name}.log"
+        self.process = None
+
+    def start(self):
+        settings = {"name": self.name, "data_dir": str(self.data), **self.ports, **self.rig.settings}
+        settings["nodes"] = {node.name: node.url for node in self.rig.nodes}
+        if self.rig.identity:
+            settings["cluster_tls"] = msgspec.to_builtins(self.rig.identity)
+        config = self.rig.directory / f"{self.name}.toml"
+        config.write_text(tomli_w.dumps(settings))
+        with self.log.open("ab") as log:
+            command = [sys.executable, "-m", "layerfold", "storage", "--config", config]
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+
+    def signal(self, number):
+        os.killpg(self.process.pid, number)
+
+    def kill(self):
+        if self.process:
+            with contextlib.suppress(ProcessLookupError):
+                self.signal(signal.SIGKILL)
+            self.process.wait()
+            self.process = None
+
+    def wipe(self):
+        self.kill()
+        shutil.rmtree(self.data)
+
+    def blobs(self):
+        return {path.name: path for path in self.data.glob("blobs/[sv]*/*")}
+
+    async def info(self):
+        return await self.rig.peers.info(self.url)
+
+    async def says(self, words):
+        async def said():
+            return words in (await self.info()).detail
+
+        await until(said)
+
+
+class Rig:
+    def __init__(self, directory, count, identity=None, **settings):
+        self.directory, self.identity, self.settings = directory, identity, settings
+        self.nodes = [Node(self, f"s{index}") for index in range(count)]
+        self._stack = contextlib.AsyncExitStack()
+
+    async def __aenter__(self):
+        cluster = connect([node.url for node in self.nodes], self.identity)
+        self.cluster = await self._stack.enter_async_context(cluster)
+        self.ledger, self.blobs, self.peers = self.cluster
+        try:
+            await self.start(*self.nodes)
+        except BaseException as error:
+            await self.__aexit__(type(error))
+            raise
+        return self
+
+    async def __aexit__(self, failure, *_):
+        for node in self.nodes:
+            node.kill()
+            if failure and node.log.exists():
+                print(node.name, node.log.read_text()[-4000:], sep="\n")
+        await self._stack.aclose()
+
+    async def start(self, *nodes):
+        for node in nodes:
+            node.start()
+        await self.ready(*nodes)
+
+    async def ready(self, *nodes):
+        async def all_ready():
+            return all([(await node.info()).ready for node in nodes or self.nodes])
+
+        await until(all_ready)
+
+    async def storage(self):
+        return msgspec.json.decode(await self.get(records.STORAGE), type=records.StorageMap)
+
+    async def get(self, key):
+        entry = (await until(lambda: self.ledger.read(key))).entries.get(key)
+        return entry and entry.value
+
+    async def set(self, puts, deletes=()):
+        await until(lambda: self.ledger.write(Transaction("test", {}, puts, deletes)))
