@@ -1,10 +1,14 @@
 """The stand-in: a small next-word transformer that simulated phones really train."""
 
+from collections.abc import Mapping
+from typing import Literal
+
 import msgspec
 import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
+from layerfold.errors import LayerfoldError
 from layerfold.models import Checkpoint
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 
@@ -15,6 +19,7 @@ SHAPE_ASSET = "standin.json"
 class Shape(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The defaults give 21M parameters, 0.79M in each block."""
 
+    format: Literal[1] = 1
     width: int = 256
     blocks: int = 24
     words: int = 4096
@@ -39,8 +44,8 @@ class Block(nn.Module):
         # At this short context two plain products beat PyTorch's fused attention on a CPU.
         attended = (query @ key.mT).mul_(key.shape[-1] ** -0.5).add_(mask).softmax(-1) @ value
         stream = stream + self.attention_out(attended.transpose(1, 2).flatten(2))
-        stream = stream + self.mlp_out(functional.relu(self.mlp_in(self.mlp_norm(stream))))
-        return stream
+        change: Tensor = self.mlp_out(functional.relu(self.mlp_in(self.mlp_norm(stream))))
+        return stream + change
 
 
 class Head(nn.Module):
@@ -96,6 +101,17 @@ def layout(shape: Shape) -> Layout:
 def checkpoint(model: StandIn) -> Checkpoint:
     tensors = {name: tensor.float().numpy().copy() for name, tensor in model.state_dict().items()}
     return Checkpoint(layout(model.shape), tensors, {SHAPE_ASSET: msgspec.json.encode(model.shape)})
+
+
+def shape_of(assets: Mapping[str, bytes]) -> Shape:
+    if SHAPE_ASSET not in assets:
+        raise LayerfoldError(
+            "the cluster's model is not the stand-in: load that with `layerfold init standin`"
+        )
+    try:
+        return msgspec.json.decode(assets[SHAPE_ASSET], type=Shape)
+    except msgspec.DecodeError as error:
+        raise LayerfoldError(f"cannot read {SHAPE_ASSET}: {error}") from None
 
 
 def fastest_dtype() -> torch.dtype:

@@ -1,0 +1,130 @@
+import copy
+
+import ml_dtypes
+import numpy as np
+import pytest
+import torch
+
+from benchmarks.standin_phone import peak_bytes
+from layerfold.client.training import Trainer
+from layerfold.client.training_budget import Device, measure
+from layerfold.errors import LayerfoldError
+from layerfold.learning.choice import choose
+from layerfold.protocol.messages import Profile
+from layerfold.sim import standin
+
+SHAPE = standin.Shape(width=32, blocks=8, words=50, context=16)
+LAYOUT = standin.layout(SHAPE)
+BATCHES = list(torch.randint(50, (4, 8, 17), generator=torch.Generator().manual_seed(0)))
+FREE = [0.0] * 9
+
+
+def make_trainer(dtype=torch.float32, rate=0.1, recompute=False):
+    model = standin.StandIn(SHAPE).to(dtype)
+    return Trainer(model, LAYOUT, model.loss, rate=rate, recompute=recompute)
+
+
+def flat(model, layer, attribute="data"):
+    parameters = [model.get_parameter(tensor.name) for tensor in LAYOUT.layers[layer].tensors]
+    return torch.cat([getattr(parameter, attribute).flatten() for parameter in parameters])
+
+
+def plain_sgd(layers, rate=0.1):
+    start = standin.StandIn(SHAPE)
+    model = copy.deepcopy(start)
+    names = [tensor.name for layer in layers for tensor in LAYOUT.layers[layer].tensors]
+    optimiser = torch.optim.SGD([model.get_parameter(name) for name in names], lr=rate)
+    for batch in BATCHES:
+        optimiser.zero_grad()
+        model.loss(batch).backward()
+        optimiser.step()
+    return {layer: (flat(model, layer) - flat(start, layer)).numpy() for layer in layers}
+
+
+def assert_untouched(model):
+    for mine, fresh in zip(model.parameters(), standin.StandIn(SHAPE).parameters(), strict=True):
+        assert torch.equal(mine, fresh) and mine.grad is None
+
+
+@pytest.mark.parametrize("recompute", [False, True])
+@pytest.mark.parametrize("seed", range(4))
+def test_streamed_probe_equals_a_full_probe_and_then_plain_sgd(seed, recompute):
+    trainer, profile = make_trainer(recompute=recompute), Profile(3, reach=seed)
+    prices = np.random.default_rng(seed).normal(size=9).tolist()
+    deltas = trainer.choose_and_train(BATCHES, profile, prices, 8, np.random.default_rng(seed))
+
+    probed = standin.StandIn(SHAPE)
+    probed.loss(BATCHES[0]).backward()
+    norms = [float(flat(probed, layer, "grad").norm()) for layer in range(9)]
+    same_draws = np.random.default_rng(np.random.default_rng(seed).integers(2**63))
+    assert sorted(deltas) == choose(LAYOUT, profile, prices, norms, 8, same_draws)
+    for layer, expected in plain_sgd(deltas).items():
+        np.testing.assert_allclose(deltas[layer], expected, atol=1e-6)
+    assert_untouched(trainer.module)
+
+
+def test_bfloat16_keeps_steps_that_are_too_small_for_its_weights():
+    delta = make_trainer(torch.bfloat16, rate=1e-6).train(BATCHES, [8])[8]
+    expected = plain_sgd([8], rate=1e-3)[8] / 1000
+    assert np.linalg.norm(delta - expected) < 0.05 * np.linalg.norm(expected)
+
+
+def test_prices_never_override_reach_or_the_servers_limit():
+    prices = [100.0 * layer for layer in range(9)]
+    deltas = make_trainer().choose_and_train(BATCHES, Profile(4, 5), prices, 2, np.random.default_rng(0))
+    assert sorted(deltas) == [5, 6]
+
+
+def test_a_run_that_diverges_says_so_and_restores_the_weights():
+    trainer = make_trainer(rate=1e30)
+    with pytest.raises(LayerfoldError, match="lower the rate"):
+        trainer.train(BATCHES, [0, 8])
+    assert_untouched(trainer.module)
+
+
+def test_nothing_to_train_is_named():
+    with pytest.raises(LayerfoldError, match="no batch"):
+        make_trainer().train([], [1])
+    with pytest.raises(LayerfoldError, match="top layer is 8"):
+        make_trainer().choose_and_train(BATCHES, Profile(1, 9), FREE, 8, np.random.default_rng(0))
+
+
+def test_a_module_that_does_not_match_is_named_and_not_half_loaded():
+    model = standin.StandIn(SHAPE)
+    with pytest.raises(LayerfoldError, match=r"blocks\.0\.attention_norm\.weight"):
+        Trainer(torch.nn.Sequential(model), LAYOUT, model.loss, rate=0.1)
+    trainer, tensors = make_trainer(), dict(standin.checkpoint(standin.StandIn(SHAPE, seed=1)).tensors)
+    with pytest.raises(LayerfoldError, match=r"head\.words\.bias"):
+        trainer.load({**tensors, "head.words.bias": np.zeros(1, np.float32)})
+    del tensors["positions.weight"]
+    with pytest.raises(LayerfoldError, match=r"positions\.weight"):
+        trainer.load(tensors)
+    assert_untouched(trainer.module)
+
+
+def test_loads_bfloat16_tensors():
+    other, trainer = standin.StandIn(SHAPE, seed=1), make_trainer()
+    tensors = standin.checkpoint(other).tensors
+    trainer.load({name: tensor.astype(ml_dtypes.bfloat16) for name, tensor in tensors.items()})
+    assert torch.equal(trainer.module.embedding.weight, other.embedding.weight.bfloat16().float())
+
+
+def test_recomputing_takes_a_small_memory_to_the_bottom_and_the_plan_holds():
+    costs = measure(make_trainer(), BATCHES[0])
+
+    def plan(memory_bytes, joules=1e9):
+        return costs.plan(Device(memory_bytes=memory_bytes, battery_joules=joules, flops_per_joule=1e9))
+
+    roomy = plan(10**9)
+    small = plan(roomy.memory_bytes // 2)
+    assert (roomy.profile, roomy.recompute) == (Profile(8, 0), False)
+    assert (small.profile.reach, small.recompute) == (0, True)
+    for each in (roomy, small):
+        trainer, rng = make_trainer(recompute=each.recompute), np.random.default_rng(0)
+        peak = peak_bytes(lambda: trainer.choose_and_train(BATCHES, each.profile, FREE, 8, rng))  # noqa: B023
+        assert each.memory_bytes / 2 < costs.weight_bytes + peak <= each.memory_bytes
+
+    flat_battery = plan(10**9, roomy.battery_joules / 2)
+    assert flat_battery.profile.reach > 0 and flat_battery.battery_joules <= roomy.battery_joules / 2
+    with pytest.raises(LayerfoldError, match="the top layer alone needs"):
+        plan(1000)
