@@ -1,0 +1,197 @@
+"""`layerfold bench`: generated load through a cluster, measured and verified."""
+
+import asyncio
+import json
+import random
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, Literal
+
+import typer
+
+from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.errors import LayerfoldError
+
+if TYPE_CHECKING:
+    from layerfold.sim.bench.load import Load
+
+Phones = Annotated[int, typer.Option(min=1, help="How many updates the round counts.")]
+PopulationSize = Annotated[int, typer.Option(min=1, help="How many phones are enrolled.")]
+WireType = Annotated[Literal["float32", "bfloat16", "int8"], typer.Option(help="The type of the uploads.")]
+Layers = Annotated[
+    Literal["skewed", "priced", "same"],
+    typer.Option(help="The customer's skew, that skew steered by prices, or the same four layers for all."),
+]
+Downloads = Annotated[bool, typer.Option("--downloads", help="Add a cold download for each phone.")]
+DownloadType = Annotated[Literal["float32", "bfloat16"], typer.Option(help="The type of the downloads.")]
+Paced = Annotated[bool, typer.Option("--paced", help="A ten-minute round with downloads, on phones' links.")]
+Speed = Annotated[float, typer.Option(min=0.01, help="Run --paced this many times as fast.")]
+CheckIns = Annotated[float, typer.Option(min=1, help="Check-ins a second with --paced, before --speed.")]
+Senders = Annotated[int, typer.Option(min=1, help="How many phones send at once, flat out.")]
+Processes = Annotated[int, typer.Option(min=1, help="Load processes.")]
+NoChurn = Annotated[bool, typer.Option("--no-churn", help="No phone vanishes, is late or retries.")]
+
+bench = typer.Typer()
+
+
+def register(app: typer.Typer) -> None:
+    app.add_typer(bench, name="bench")
+
+
+def _say(text: str) -> None:
+    print(text, file=sys.stderr, flush=True)
+
+
+def _finish(result: dict[str, Any], as_json: bool) -> None:
+    from layerfold.sim.bench.figures import rounded
+
+    result = rounded(result)
+    print(json.dumps(result) if as_json else "\n".join(f"{name:32}{value}" for name, value in result.items()))
+    if result.get("verified") is False:
+        raise typer.Exit(1)
+
+
+def _load(options: dict[str, Any], seed: int) -> "Load":
+    """Read the options that a local run and a slice have in common."""
+    from layerfold.sim.bench.load import Load
+    from layerfold.sim.fleet import Churn, FleetSettings
+
+    phones, paced, speed = options["phones"], options["paced"], options["speed"]
+    if options["population"] < 2 * phones:
+        raise LayerfoldError("--population must be at least twice --phones, because some phones vanish")
+    calm = Churn(vanish=0, late=0, cut=0, lost_receipt=0, duplicate=0)
+    fleet = FleetSettings(
+        workers=2 * phones if paced else options["senders"],
+        most_open=2 * phones if paced else 128 * options["senders"],
+        churn=calm if options["no_churn"] else Churn(),
+        quota=None if paced else phones,
+        check_ins_per_s=options["check_ins"] * speed if paced else None,
+        speed=speed if paced else None,
+        downloads=options["download_type"] if paced or options["downloads"] else None,
+    )
+    return Load(
+        seed=seed,
+        population=options["population"],
+        wire=options["wire"],
+        choice=options["layers"],
+        fleet=fleet,
+    )
+
+
+@bench.callback(invoke_without_command=True)
+def local(
+    context: typer.Context,
+    phones: Phones = 5000,
+    population: PopulationSize = 2_000_000,
+    model: Annotated[
+        Literal["tallow", "uneven", "large", "small"],
+        typer.Option(help="24 layers of 1,875,000 values; 100 times apart; ten times that; a hundredth."),
+    ] = "tallow",
+    wire: WireType = "float32",
+    layers: Layers = "skewed",
+    downloads: Downloads = False,
+    download_type: DownloadType = "float32",
+    paced: Paced = False,
+    speed: Speed = 1.0,
+    check_ins: CheckIns = 100.0,
+    kill: Annotated[
+        Literal["none", "aggregator", "leader", "storage"] | None,
+        typer.Option(help="Kill this server halfway. Default: an aggregator with --paced, else none."),
+    ] = None,
+    aggregators: Annotated[int, typer.Option(min=1)] = 2,
+    storage_nodes: Annotated[int, typer.Option(min=1)] = 5,
+    tls: Annotated[bool, typer.Option("--tls", help="TLS for phones and inside the cluster.")] = False,
+    round_settings: Annotated[
+        list[str] | None, typer.Option("--set", metavar="NAME=VALUE", help="Change a round setting.")
+    ] = None,
+    aggregator_settings: Annotated[
+        list[str] | None,
+        typer.Option("--aggregator-set", metavar="NAME=VALUE", help="Such as commit_interval_s=2."),
+    ] = None,
+    senders: Senders = 32,
+    processes: Processes = 2,
+    no_churn: NoChurn = False,
+    seed: Annotated[int | None, typer.Option(min=0, help="Default: a fresh one.")] = None,
+    directory: Annotated[
+        Path | None, typer.Option(exists=True, file_okay=False, help="Put the cluster's disks under this.")
+    ] = None,
+    timeout: Annotated[float, typer.Option(min=1, help="Give up on a round after these seconds.")] = 3600,
+    as_json: JsonOption = False,
+) -> None:
+    """Take one round through a fresh local cluster, measure it, and recompute its totals."""
+    if context.invoked_subcommand:
+        return
+    from layerfold.config import assignments
+    from layerfold.sim.bench.local import Bench, run
+
+    seed = random.randrange(1 << 31) if seed is None else seed
+    plan = Bench(
+        phones=phones,
+        load=_load(context.params, seed),
+        processes=processes,
+        shape=model,
+        aggregators=aggregators,
+        storage_nodes=storage_nodes,
+        tls=tls,
+        kill=kill or ("aggregator" if paced else "none"),
+        round_settings=assignments(round_settings or []),
+        aggregator_settings=assignments(aggregator_settings or []),
+        directory=directory,
+        timeout_s=timeout,
+    )
+    _finish({"seed": seed} | asyncio.run(run(plan, _say)), as_json)
+
+
+@bench.command("slice")
+def one_slice(
+    context: typer.Context,
+    index: Annotated[int, typer.Argument(min=0, help="This machine's number, from 0.")],
+    count: Annotated[int, typer.Argument(min=1, help="How many load machines there are.")],
+    out: Annotated[
+        typer.FileBinaryWrite, typer.Option(lazy=False, help="Where to write this slice's record.")
+    ],
+    config: ConfigOption = None,
+    phones: Phones = 5000,
+    population: PopulationSize = 2_000_000,
+    wire: WireType = "float32",
+    layers: Layers = "skewed",
+    downloads: Downloads = False,
+    download_type: DownloadType = "float32",
+    paced: Paced = False,
+    speed: Speed = 1.0,
+    check_ins: CheckIns = 100.0,
+    senders: Senders = 32,
+    processes: Processes = 2,
+    no_churn: NoChurn = False,
+    seed: Annotated[int, typer.Option(min=0)] = 0,
+    start_at: Annotated[float, typer.Option(help="Hold the load until this Unix time.")] = 0,
+) -> None:
+    """Send one machine's share of a round to an existing test cluster, whose goal must be --phones.
+
+    Give every machine the same options. --phones, --senders and --check-ins are totals over all of them.
+    """
+    import msgspec
+
+    from layerfold.operator import settings
+    from layerfold.sim.bench import figures, slices
+
+    if index >= count:
+        raise LayerfoldError(f"{count} slices are numbered from 0 to {count - 1}")
+    load = _load(context.params, seed).share(index, count)
+    record = asyncio.run(slices.send(settings.load(config), load, processes, start_at))
+    out.write(msgspec.json.encode(record))
+    _finish(figures.of_round(record), as_json=True)
+
+
+@bench.command()
+def verify(
+    records: Annotated[list[Path], typer.Argument(help="Every slice's record.")],
+    killed_at: Annotated[
+        float | None, typer.Option(help="The Unix time at which you killed a server.")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Recompute a round's totals from its slices' records. This needs no cluster."""
+    from layerfold.sim.bench.slices import verify_files
+
+    _finish(asyncio.run(verify_files(records, killed_at)), as_json)

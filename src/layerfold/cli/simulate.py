@@ -1,0 +1,95 @@
+"""`layerfold simulate`: a population of phones plays rounds on a running test cluster."""
+
+import asyncio
+import json
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.cli.bench import Layers, PopulationSize, WireType
+
+if TYPE_CHECKING:
+    from layerfold.sim.fleet import RoundReport
+
+
+def register(app: typer.Typer) -> None:
+    app.command()(simulate)
+
+
+def _print(report: "RoundReport", as_json: bool) -> None:
+    from collections import Counter
+
+    record, results = report.manifest.round, Counter(outcome.result for outcome in report.outcomes)
+    by_layer = [layer.phones for layer in record.layers] if record else []
+    if as_json:
+        line = {"version": report.manifest.version, "results": results, "by_layer": by_layer}
+        print(json.dumps(line | {"verified": not report.problems, "problems": report.problems}), flush=True)
+        return
+    counts = ", ".join(f"{count:,} {result}" for result, count in results.most_common())
+    print(f"Version {report.manifest.version}: {counts}", f"Phones by layer: {by_layer}", sep="\n  ")
+    print("  " + "\n  ".join(report.problems or ["Every receipt is in the totals exactly once."]), flush=True)
+
+
+def simulate(
+    config: ConfigOption = None,
+    rounds: Annotated[int, typer.Option(min=1)] = 1,
+    train: Annotated[
+        bool,
+        typer.Option("--train", help="Really train the stand-in model. Without it, send generated updates."),
+    ] = False,
+    population: PopulationSize = 2_000_000,
+    workers: Annotated[
+        int | None,
+        typer.Option(min=1, help="Phones at work at once. Default: 16, or one a core with --train."),
+    ] = None,
+    wire: WireType = "float32",
+    layers: Layers = "priced",
+    vanish: Annotated[float, typer.Option(min=0, max=0.9, help="The share that never finishes.")] = 0.15,
+    shuffled: Annotated[float, typer.Option(min=0, max=1, help="The share with a random maker label.")] = 0,
+    seed: Annotated[int, typer.Option(min=0)] = 0,
+    as_json: JsonOption = False,
+) -> None:
+    """Play rounds with simulated phones, and check each version against their receipts."""
+    import os
+    import tempfile
+    from contextlib import AsyncExitStack
+
+    from layerfold.operator import settings
+    from layerfold.sim.bench.load import allow_many_sockets
+    from layerfold.sim.bench.slices import current_layout
+    from layerfold.sim.fleet import Churn, Fleet, FleetSettings, Source
+    from layerfold.sim.payloads import open_pool, write_pool
+    from layerfold.sim.population import Population
+
+    cluster = settings.load(config)
+    busy = workers or (os.cpu_count() or 1 if train else 16)
+
+    async def play() -> bool:
+        layout, verified = await current_layout(cluster), True
+        blocks = sum(layer.kind == "block" for layer in layout.layers)
+        phones = Population(population, seed, blocks, shuffled)
+        async with AsyncExitStack() as stack:
+            source: Source
+            if train:
+                from layerfold.sim.trainers import Recipe, open_source
+
+                source = await stack.enter_async_context(open_source(phones, busy, Recipe(wire=wire)))
+            else:
+                pool = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="layerfold-pool-")))
+                write_pool(pool, layout, wire, seed)
+                source = stack.enter_context(open_pool(pool, layers))
+            # Two spare phones keep the training processes busy while others upload.
+            plan = FleetSettings(workers=busy + 2 * train, churn=Churn(vanish=vanish))
+            fleet = Fleet(
+                cluster.aggregators, cluster.load_maker_keys(), phones, source, plan, cluster.ssl_context()
+            )
+            async for report in fleet.rounds(rounds):
+                _print(report, as_json)
+                verified &= not report.problems
+        return verified
+
+    allow_many_sockets()
+    if not asyncio.run(play()):
+        raise typer.Exit(1)

@@ -1,0 +1,35 @@
+"""The bytes of an update, in a form that can be sent again from any offset."""
+
+from collections.abc import AsyncIterator, Sequence
+from typing import BinaryIO, NamedTuple
+
+from blake3 import blake3
+
+
+class Piece(NamedTuple):
+    data: memoryview
+    file: BinaryIO | None = None
+    """A file that holds the same bytes. Without TLS they are sent from it, with no copy."""
+    file_offset: int = 0
+
+    def cut(self, start: int, stop: int) -> "Piece":
+        return Piece(self.data[start:stop], self.file, self.file_offset + start)
+
+
+class Body:
+    """Hashes its parts once. The link must take a piece within each idle time-out."""
+
+    def __init__(self, parts: Sequence[Piece], piece_bytes: int = 256 << 10) -> None:
+        self.parts, self.piece_bytes = parts, piece_bytes
+        self.size_bytes = sum(len(part.data) for part in parts)
+        hasher = blake3()
+        for part in parts:
+            hasher.update(part.data)
+        self.digest = hasher.hexdigest()
+
+    async def pieces(self, offset: int) -> AsyncIterator[Piece]:
+        """One attempt's bytes. Override this to watch progress or to limit the rate."""
+        for part in self.parts:
+            for start in range(offset, len(part.data), self.piece_bytes):
+                yield part.cut(start, start + self.piece_bytes)
+            offset = max(0, offset - len(part.data))

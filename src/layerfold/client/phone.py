@@ -1,0 +1,215 @@
+"""The calls that a phone makes in a round."""
+
+import asyncio
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, Literal, NamedTuple, Self
+
+import aiohttp
+import numpy as np
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from numpy.typing import NDArray
+
+from layerfold.client import files, upload
+from layerfold.client.body import Body, Piece
+from layerfold.client.retry import Timeouts
+from layerfold.client.servers import Servers, Trust, open_session
+from layerfold.errors import LayerfoldError
+from layerfold.models.tensors import decode as decode_tensors
+from layerfold.protocol import tensors
+from layerfold.protocol.messages import (
+    PROTOCOL_VERSION,
+    CheckIn,
+    ComeBack,
+    FileRef,
+    Invitation,
+    Manifest,
+    Profile,
+    Receipt,
+    Release,
+    ServerInfo,
+    VersionRef,
+)
+from layerfold.protocol.weights import decode_manifest
+
+Precision = Literal["float32", "bfloat16"]
+
+_LONGEST_MANIFEST_BYTES = 64 << 20
+_FILES_AT_ONCE = 4
+
+
+class Model(NamedTuple):
+    manifest: Manifest
+    tensors: dict[str, NDArray[Any]]
+    """Every tensor, tied names included. Those of layers are float32, whichever file was fetched."""
+    assets: dict[str, bytes]
+
+
+class Client:
+    """One phone. Every call retries across the servers, and ends in a result, `Refusal` or `Unavailable`.
+
+    Ship `manifest_key` (hex) with the app. Without it, the first server to answer is believed.
+    Save `seen_version` and `seen_release` between runs, so that neither goes backward after a restart.
+    """
+
+    def __init__(
+        self,
+        urls: Sequence[str] | str,
+        token: str,
+        *,
+        manifest_key: str | None = None,
+        ca: Trust = None,
+        cache_dir: Path | str | None = None,
+        session: aiohttp.ClientSession | None = None,
+        timeouts: Timeouts | None = None,
+        seen_version: int = 0,
+        seen_release: int = 0,
+    ) -> None:
+        self._urls = [urls] if isinstance(urls, str) else list(urls)
+        if not self._urls or not all(url.startswith(("http://", "https://")) for url in self._urls):
+            raise LayerfoldError(f"expected addresses that start with http:// or https://, got {urls!r}")
+        if session and ca:
+            raise LayerfoldError("a shared session brings its own trust: pass `ca` to `open_session`")
+        self.token, self.seen_version, self.seen_release = token.strip(), seen_version, seen_release
+        self._key = _public_key(manifest_key) if manifest_key is not None else None
+        self._cache = files.Cache(Path(cache_dir)) if cache_dir is not None else None
+        self._ca, self._shared_session, self._timeouts = ca, session, timeouts or Timeouts()
+
+    async def __aenter__(self) -> Self:
+        self._servers = Servers(self._urls, self._shared_session or open_session(self._ca), self._timeouts)
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        if not self._shared_session:
+            await self._servers.session.close()
+
+    async def check_in(self, profile: Profile) -> Invitation | ComeBack:
+        answer: Invitation | ComeBack = await self._servers.call(
+            "/v1/check-in",
+            Invitation | ComeBack,
+            self.token,
+            CheckIn(profile, self.seen_version),
+            is_behind=lambda got: isinstance(got, Invitation) and got.base.version < self.seen_version,
+        )
+        if isinstance(answer, Invitation):
+            self._saw(answer.base)
+        return answer
+
+    async def latest(self) -> VersionRef:
+        ref = await self._servers.call(
+            f"/v1/versions/latest?seen={self.seen_version}",
+            VersionRef,
+            self.token,
+            is_behind=lambda got: got.version < self.seen_version,
+        )
+        return self._saw(ref)
+
+    async def version(self, number: int) -> VersionRef:
+        return self._saw(await self._servers.call(f"/v1/versions/{number}", VersionRef, self.token))
+
+    async def release(self) -> Release:
+        """The version that the operator wants phones to use. Raises `not_found` before the first."""
+        release: Release = await self._servers.call(
+            "/v1/release", Release, self.token, is_behind=lambda got: got.number < self.seen_release
+        )
+        self.seen_release = release.number
+        self._saw(release.target)
+        return release
+
+    async def manifest(self, source: Invitation | VersionRef) -> Manifest:
+        """Fetch a version's manifest and check its signature."""
+        ref, files_url = _locate(source)
+        data = await files.fetch(self._servers, self._cache, files_url, ref.manifest, _LONGEST_MANIFEST_BYTES)
+        key = await self._manifest_key()
+        try:
+            key.verify(bytes.fromhex(ref.signature), data)
+        except (InvalidSignature, ValueError):
+            raise LayerfoldError(f"version {ref.version}'s manifest is not signed by manifest_key") from None
+        manifest = decode_manifest(data)
+        if manifest.version != ref.version:
+            raise LayerfoldError(
+                f"version {ref.version} came with the manifest of version {manifest.version}"
+            )
+        return manifest
+
+    async def download(self, source: Invitation | VersionRef, precision: Precision = "float32") -> Model:
+        """Fetch and verify a whole version. bfloat16 is half the bytes."""
+        (ref, files_url), manifest = _locate(source), await self.manifest(source)
+        layers = [layer.bfloat16 if precision == "bfloat16" else layer.float32 for layer in manifest.layers]
+        wanted = {*layers, *manifest.assets.values(), *([manifest.frozen] if manifest.frozen else [])}
+        data = await self._fetch_all(files_url, wanted)
+        if self._cache:
+            kept = {ref.manifest, *(file.name for file in wanted)}
+            await asyncio.to_thread(self._cache.keep_only, kept, ref.version)
+        return await asyncio.to_thread(_assemble, manifest, layers, data)
+
+    async def upload(self, invitation: Invitation | str, body: bytes | Body) -> Receipt:
+        """Send an update under an invitation, or under its saved ticket. Calling it again is safe.
+
+        After a `Refusal` that is final, the update was not counted. After `Unavailable` it may have been.
+        """
+        if not isinstance(body, Body):
+            body = await asyncio.to_thread(Body, [Piece(memoryview(body))])
+        return await upload.upload(self._servers, _ticket(invitation), body)
+
+    async def receipt(self, invitation: Invitation | str, digest: str) -> Receipt | None:
+        """Look up an update by its hash. None means that the round is open and does not have it."""
+        known = await self._servers.persist(
+            lambda url: upload.look_up(self._servers, url, _ticket(invitation), digest),
+            self._timeouts.call_patience_s,
+        )
+        return known if isinstance(known, Receipt) else None
+
+    def _saw(self, ref: VersionRef) -> VersionRef:
+        self.seen_version = max(self.seen_version, ref.version)
+        return ref
+
+    async def _manifest_key(self) -> Ed25519PublicKey:
+        if self._key is None:
+            info: ServerInfo = await self._servers.call("/v1/info", ServerInfo)
+            if info.protocol != PROTOCOL_VERSION:
+                raise LayerfoldError(f"the server speaks protocol {info.protocol}, not {PROTOCOL_VERSION}")
+            self._key = _public_key(info.manifest_key)
+        return self._key
+
+    async def _fetch_all(self, files_url: str, wanted: set[FileRef]) -> dict[FileRef, bytearray]:
+        data, slots = {}, asyncio.Semaphore(_FILES_AT_ONCE)
+
+        async def fetch(file: FileRef) -> None:
+            async with slots:
+                data[file] = await files.fetch(
+                    self._servers, self._cache, files_url, file.name, file.size_bytes
+                )
+
+        try:
+            async with asyncio.TaskGroup() as group:
+                for file in wanted:
+                    group.create_task(fetch(file))
+        except ExceptionGroup as errors:
+            raise errors.exceptions[0] from None
+        return data
+
+
+def _public_key(text: str) -> Ed25519PublicKey:
+    try:
+        return Ed25519PublicKey.from_public_bytes(bytes.fromhex(text))
+    except ValueError:
+        raise LayerfoldError("manifest_key must be 64 hex digits") from None
+
+
+def _locate(source: Invitation | VersionRef) -> tuple[VersionRef, str]:
+    return (source.base, source.files_url) if isinstance(source, Invitation) else (source, "v1/files/")
+
+
+def _ticket(invitation: Invitation | str) -> str:
+    return invitation if isinstance(invitation, str) else invitation.ticket
+
+
+def _assemble(manifest: Manifest, layers: Sequence[FileRef], data: dict[FileRef, bytearray]) -> Model:
+    arrays = decode_tensors(data[manifest.frozen]) if manifest.frozen else {}
+    for file in layers:
+        for name, tensor in tensors.view(data[file]).tensors.items():
+            arrays[name] = tensor.array().astype(np.float32, copy=False)
+    arrays.update({alias: arrays[name] for alias, name in manifest.layout.tied.items()})
+    return Model(manifest, arrays, {name: bytes(data[file]) for name, file in manifest.assets.items()})

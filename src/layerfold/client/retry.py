@@ -1,0 +1,85 @@
+"""What to do after an attempt fails. Nothing here does I/O or reads a clock."""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.protocol.reasons import Problem, Reason, Refusal
+
+_FIRST_BACKOFF_S = 0.1
+_LONGEST_BACKOFF_S = 4.0
+_ABOUT_ONE_SERVER = {
+    reason.value for reason in (Reason.BEHIND, Reason.OVERLOADED, Reason.DRAINING, Reason.UNAVAILABLE)
+}
+
+
+@dataclass(frozen=True, kw_only=True)
+class Timeouts:
+    answer_s: float = 10.0
+    """For a connection and a short answer."""
+    idle_s: float = 30.0
+    """Silence within a download or an upload."""
+    receipt_s: float = 60.0
+    """From an upload's last byte to its receipt."""
+    call_patience_s: float = 60.0
+    """How long after its first failure a check-in or a look-up is given up."""
+    transfer_patience_s: float = 600.0
+    """The same for a download or an upload."""
+
+
+class Setback(Exception):
+    """An attempt failed, and another may succeed."""
+
+    def __init__(
+        self, message: str, *, retry_after_s: float = 0.0, stay: bool = False, hopeless: bool = False
+    ) -> None:
+        super().__init__(message)
+        self.retry_after_s = retry_after_s
+        self.stay = stay
+        """The same server is the best one to ask next."""
+        self.hopeless = hopeless
+        """Waiting will not mend this server: its certificate is wrong, say, or it is no aggregator."""
+
+
+def judge(status: int, problem: Problem | None) -> Setback | LayerfoldError:
+    """Turn an answer that is no success into the exception to raise. Only a `Setback` is retried."""
+    if problem is None:
+        hopeless = status < 500 and status not in (408, 429)
+        return Setback(f"HTTP status {status} without a reason", hopeless=hopeless)
+    text = f"{problem.reason}: {problem.message}"
+    if problem.retry_after_s is not None:
+        stay = problem.reason not in _ABOUT_ONE_SERVER
+        return Setback(text, retry_after_s=problem.retry_after_s, stay=stay)
+    try:
+        return Refusal(Reason(problem.reason), problem.message)
+    except ValueError:
+        return LayerfoldError(text)
+
+
+class Step(NamedTuple):
+    wait_s: float
+    move: bool
+    """Go on to the next server."""
+
+
+class Backoff:
+    """One call's retries. Every server is tried quickly before the waits begin to double."""
+
+    def __init__(self, servers: int, patience_s: float) -> None:
+        self._servers, self._patience_s = servers, patience_s
+        self._failures = self._hopeless = self._stays = 0
+        self._first_failure_at: float | None = None
+
+    def after(self, setback: Setback, now_s: float, jitter: float) -> Step:
+        """`jitter` is a random number from 0 to 1. Raises `Unavailable` when it is time to give up."""
+        if self._first_failure_at is None:
+            self._first_failure_at = now_s
+        backoff_s = min(_LONGEST_BACKOFF_S, _FIRST_BACKOFF_S * 2 ** min(16, self._failures // self._servers))
+        wait_s = setback.retry_after_s + backoff_s * jitter
+        self._failures += 1
+        self._hopeless = self._hopeless + 1 if setback.hopeless else 0
+        if self._hopeless > self._servers or now_s + wait_s > self._first_failure_at + self._patience_s:
+            raise Unavailable(f"gave up after {self._failures} attempts, the last with {setback}")
+        # A server that keeps failing in a way that invites us back must not hold us for good.
+        self._stays = (self._stays + 1) % 4 if setback.stay else 0
+        return Step(wait_s, move=self._stays == 0)

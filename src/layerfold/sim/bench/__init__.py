@@ -1,0 +1,1 @@
+"""Takes generated load through a cluster, measures it, and verifies the round."""

@@ -1,0 +1,154 @@
+"""A measured round on a fresh local cluster."""
+
+import asyncio
+import tempfile
+import time
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+
+from layerfold import config
+from layerfold.errors import LayerfoldError
+from layerfold.local import LocalCluster, Node
+from layerfold.operator import settings as operator_settings
+from layerfold.protocol.settings import RoundSettings
+from layerfold.sim import shapes
+from layerfold.sim.bench import figures
+from layerfold.sim.bench.load import Load, RunningLoad, prepare
+from layerfold.sim.bench.meter import Meter
+from layerfold.sim.bench.slices import verify
+from layerfold.sim.payloads import write_pool
+
+Victim = Literal["none", "aggregator", "leader", "storage"]
+_RESTART_S = 2.0
+
+
+@dataclass(frozen=True, kw_only=True)
+class Bench:
+    phones: int
+    load: Load
+    processes: int
+    shape: shapes.Shape
+    aggregators: int
+    storage_nodes: int
+    tls: bool
+    kill: Victim
+    round_settings: Mapping[str, Any]
+    aggregator_settings: Mapping[str, Any]
+    directory: Path | None
+    """Where the cluster's disks go. None is the system's temporary folder."""
+    timeout_s: float
+
+
+def round_settings(phones: int, speed: float | None, changes: Mapping[str, Any]) -> RoundSettings:
+    """The defaults, scaled to the cohort. Flat out, nothing is paced and only the goal closes the round."""
+    usual = RoundSettings()
+    values = msgspec.to_builtins(usual) | {"goal": phones, "quorum": max(1, min(usual.quorum, phones // 250))}
+    if speed:
+        values |= {
+            name: values[name] / speed for name in ("deadline_s", "quorum_wait_s", "invite_s", "phone_s")
+        }
+    else:
+        values |= {"deadline_s": 86_400, "quorum_wait_s": 0, "invite_s": 0, "return_rate": 0.1}
+    if phones < 100:
+        values["max_maker_share"] = 1
+    return config.convert(config.merged(values, changes), RoundSettings, "--set")
+
+
+async def run(bench: Bench, say: Callable[[str], object]) -> figures.Figures:
+    settings = round_settings(bench.phones, bench.load.fleet.speed, bench.round_settings)
+    if bench.kill == "aggregator" and bench.aggregators < 2:
+        raise LayerfoldError("the only aggregator is the leader: use --kill leader, or more aggregators")
+    with tempfile.TemporaryDirectory(prefix="layerfold-bench-", dir=bench.directory) as scratch:
+        pool = Path(scratch, "pool")
+        say(f"Starting {bench.storage_nodes} storage nodes and {bench.aggregators} aggregators in {scratch}")
+        async with LocalCluster(
+            Path(scratch, "cluster"),
+            storage_nodes=bench.storage_nodes,
+            aggregators=bench.aggregators,
+            ledger="etcd" if bench.storage_nodes > 1 else "sqlite",
+            aggregator_settings=bench.aggregator_settings,
+            tls=bench.tls,
+        ) as cluster:
+            await cluster.init(shapes.checkpoint(bench.shape, bench.load.seed), settings)
+            await asyncio.to_thread(
+                write_pool, pool, shapes.layout(bench.shape), bench.load.wire, bench.load.seed
+            )
+            if bench.kill == "none" or bench.load.fleet.speed:
+                return await _round(bench, cluster, pool, bench.kill, say)
+            say("An undisturbed round first, to compare with")
+            calm = await _round(bench, cluster, pool, "none", say)
+            result = await _round(bench, cluster, pool, bench.kill, say)
+            result["kill"]["round_delay_seconds"] = result["round_seconds"] - calm["round_seconds"]
+            result["problems"] += calm["problems"]
+            return result | {"verified": result["verified"] and calm["verified"]}
+
+
+async def _round(
+    bench: Bench, cluster: LocalCluster, pool: Path, kill: Victim, say: Callable[[str], object]
+) -> figures.Figures:
+    async with prepare(
+        operator_settings.load(cluster.config_path), pool, bench.load, bench.processes
+    ) as load:
+        meter = Meter(cluster)
+
+        async def measure() -> figures.Figures:
+            await load.published.wait()
+            return meter.read()
+
+        killer = asyncio.create_task(_kill(cluster, kill, load, bench.phones))
+        others = [asyncio.create_task(job) for job in (meter.watch(), _narrate(load, bench.phones, say))]
+        try:
+            async with asyncio.timeout(bench.timeout_s):
+                record, used, killed_at = await asyncio.gather(load.run(), measure(), killer)
+        except TimeoutError:
+            why = (await cluster.status()).waiting_for
+            raise LayerfoldError(f"no version after {bench.timeout_s:g} s: {why}") from None
+        finally:
+            for task in killer, *others:
+                task.cancel()
+    result = figures.of_round(record) | used
+    result["server_core_seconds_per_gb"] = used["server_core_seconds"] / result["uploaded_gb"]
+    result["close_seconds"] = await _close_seconds(cluster, record.manifest.version)
+    if bench.load.fleet.speed:
+        result |= figures.of_timeliness(record.outcomes)
+    if killed_at:
+        result["kill"] = {"victim": kill, **figures.of_kill(record.outcomes, killed_at)}
+    say("Recomputing the totals from what was sent")
+    return result | await verify(record, pool)
+
+
+async def _close_seconds(cluster: LocalCluster, version: int) -> float:
+    (summary,) = [one for one in (await cluster.status()).history if one.version == version]
+    return summary.close_s
+
+
+async def _narrate(load: RunningLoad, phones: int, say: Callable[[str], object]) -> None:
+    started = time.monotonic()
+    while not load.published.is_set():
+        await asyncio.sleep(5)
+        say(f"{time.monotonic() - started:5.0f} s: {load.counted:,} of {phones:,} acknowledged")
+
+
+async def _kill(cluster: LocalCluster, victim: Victim, load: RunningLoad, phones: int) -> float | None:
+    """Kill a server when half the cohort is counted, and start it again as a service manager would."""
+    if victim == "none":
+        return None
+    while load.counted < phones // 2 and not load.published.is_set():
+        await asyncio.sleep(0.02)
+    node = await _choose(cluster, victim)
+    killed_at = time.time()
+    await node.kill()
+    await asyncio.sleep(_RESTART_S)
+    await node.start()
+    return killed_at
+
+
+async def _choose(cluster: LocalCluster, victim: Victim) -> Node:
+    if victim == "storage":
+        return cluster.storage[0]
+    leaders = {one.name for one in (await cluster.status()).aggregators if one.leader}
+    return max(cluster.aggregators, key=lambda node: (node.name in leaders) == (victim == "leader"))

@@ -1,0 +1,76 @@
+"""Watches what a local cluster's processes use."""
+
+import asyncio
+import os
+import stat
+from collections import Counter
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+from layerfold.local import LocalCluster, Node
+
+_SAMPLE_S = 0.5
+
+
+def _disk_bytes(node: Node) -> int:
+    """Its files, and the unlinked ones that it holds open."""
+    total = 0
+    for folder, _, names in os.walk(node.data_dir):
+        for name in names:
+            with suppress(OSError):
+                total += os.stat(Path(folder, name)).st_blocks * 512
+    with suppress(OSError):
+        for link in Path(f"/proc/{node.pid}/fd").iterdir():
+            with suppress(OSError):
+                status = link.stat()
+                total += status.st_blocks * 512 if stat.S_ISREG(status.st_mode) and not status.st_nlink else 0
+    return total
+
+
+class Meter:
+    def __init__(self, cluster: LocalCluster) -> None:
+        self._roles = {"aggregator": cluster.aggregators, "storage": cluster.storage}
+        self._peak_memory: Counter[str] = Counter()
+        self._peak_disk: Counter[str] = Counter()
+        self._etcd_core_seconds: dict[int, float] = {}
+        self._start = self._core_seconds()
+
+    async def watch(self) -> None:
+        while True:
+            await asyncio.sleep(_SAMPLE_S)
+            await asyncio.to_thread(self._sample, disks=True)
+
+    def read(self) -> dict[str, Any]:
+        """Figures since the meter was made. Peaks are of the largest single process or node."""
+        used = {role: seconds - self._start[role] for role, seconds in self._core_seconds().items()}
+        return {
+            "server_core_seconds": sum(used.values()),
+            "core_seconds_by_role": used,
+            "peak_memory_gb": {role: peak / 1e9 for role, peak in self._peak_memory.items()},
+            "peak_disk_gb": {role: peak / 1e9 for role, peak in self._peak_disk.items()},
+        }
+
+    def _core_seconds(self) -> dict[str, float]:
+        used = {role: sum(node.core_seconds() for node in nodes) for role, nodes in self._roles.items()}
+        self._sample(disks=False)
+        etcd = sum(self._etcd_core_seconds.values())
+        return used | {"storage": used["storage"] - etcd, "etcd": etcd}
+
+    def _sample(self, disks: bool) -> None:
+        for role, nodes in self._roles.items():
+            for node in nodes:
+                with suppress(psutil.NoSuchProcess):
+                    leader = psutil.Process(node.pid)
+                    for process in leader, *leader.children(recursive=True):
+                        self._sample_process(process, role)
+                if disks:
+                    self._peak_disk[role] = max(self._peak_disk[role], _disk_bytes(node))
+
+    def _sample_process(self, process: psutil.Process, role: str) -> None:
+        if process.name() == "etcd":
+            role, times = "etcd", process.cpu_times()
+            self._etcd_core_seconds[process.pid] = times.user + times.system
+        self._peak_memory[role] = max(self._peak_memory[role], process.memory_info().rss)

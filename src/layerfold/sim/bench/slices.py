@@ -1,0 +1,62 @@
+"""Load on an existing cluster from several machines, each with a slice of the phones."""
+
+import asyncio
+import tempfile
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from layerfold.client import Client
+from layerfold.errors import LayerfoldError
+from layerfold.operator.settings import OperatorSettings
+from layerfold.protocol.layout import Layout
+from layerfold.protocol.weights import require_format
+from layerfold.sim.bench import figures
+from layerfold.sim.bench.load import RECORD_FORMAT, Load, Record, merge, prepare
+from layerfold.sim.outcomes import check_round, receipts_of
+from layerfold.sim.payloads import open_pool, write_pool
+
+_PROBLEMS_SHOWN = 10
+
+
+async def current_layout(cluster: OperatorSettings) -> Layout:
+    async with Client(cluster.aggregators, cluster.operator_token(), ca=cluster.ssl_context()) as client:
+        return (await client.manifest(await client.latest())).layout
+
+
+async def send(cluster: OperatorSettings, load: Load, processes: int, start_at: float) -> Record:
+    """Play the open round. `start_at`, in Unix seconds, lines this machine up with the others."""
+    layout = await current_layout(cluster)
+    with tempfile.TemporaryDirectory(prefix="layerfold-pool-") as pool:
+        write_pool(Path(pool), layout, load.wire, load.seed)
+        async with prepare(cluster, Path(pool), load, processes) as running:
+            await asyncio.sleep(start_at - time.time())
+            return await running.run()
+
+
+async def verify(record: Record, pool: Path) -> figures.Figures:
+    with open_pool(pool) as source:
+        hashes = await source.total_hashes(receipts_of(record.outcomes))
+    problems = check_round(record.manifest, record.outcomes, hashes)
+    return {"verified": not problems, "problems": problems[:_PROBLEMS_SHOWN]}
+
+
+async def verify_files(paths: Sequence[Path], killed_at: float | None) -> figures.Figures:
+    record = merge([_read(path) for path in paths])
+    result = figures.of_round(record) | figures.of_timeliness(record.outcomes)
+    if killed_at:
+        result["kill"] = figures.of_kill(record.outcomes, killed_at)
+    with tempfile.TemporaryDirectory(prefix="layerfold-pool-") as pool:
+        write_pool(Path(pool), record.manifest.layout, record.wire, record.seed)
+        return result | await verify(record, Path(pool))
+
+
+def _read(path: Path) -> Record:
+    try:
+        data = path.read_bytes()
+        require_format(data, RECORD_FORMAT, str(path))
+        return msgspec.json.decode(data, type=Record)
+    except (OSError, msgspec.DecodeError) as error:
+        raise LayerfoldError(f"cannot read the slice {path}: {error}") from None

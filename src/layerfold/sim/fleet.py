@@ -1,0 +1,238 @@
+"""Many phones in one process. Memory follows the phones that are busy, not the population."""
+
+import asyncio
+import functools
+import itertools
+import random
+import time
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from contextlib import ExitStack
+from typing import NamedTuple
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec import Struct, field
+
+from layerfold.client import Client, Timeouts, open_session
+from layerfold.client.phone import Precision
+from layerfold.client.servers import Servers, Trust
+from layerfold.errors import LayerfoldError
+from layerfold.protocol import tokens
+from layerfold.protocol.messages import Invitation, Manifest, VersionRef
+from layerfold.sim.downloads import ColdDownload
+from layerfold.sim.links import pause
+from layerfold.sim.outcomes import Outcome, check_round, receipts_of
+from layerfold.sim.payloads import PayloadSource
+from layerfold.sim.population import MAKERS, Phone, Population
+from layerfold.sim.totals import RunningTotals
+from layerfold.sim.visit import Churn, RoundLog, Source, Visit
+
+__all__ = ["Churn", "Fleet", "FleetSettings", "Outcome", "RoundReport", "Source"]
+
+_POLL_S = 0.2
+_IDLE_POLL_S = 2.0
+_TURNED_AWAY_S = 0.1
+
+
+class FleetSettings(Struct, frozen=True, kw_only=True):
+    workers: int = 8
+    """How many phones may be between their check-in and their last byte."""
+    most_open: int = 4000
+    """The same, but up to their receipt."""
+    churn: Churn = field(default_factory=Churn)
+    quota: int | None = None
+    """Stop once this many phones are counted."""
+    check_ins_per_s: float | None = None
+    """None checks a phone in whenever a worker is free."""
+    speed: float | None = None
+    """1 gives phones their real links and training times, and 10 ten times as fast. None never waits."""
+    downloads: Precision | None = None
+    """Fetch and discard the whole model for each phone. A source that trains does its own downloading."""
+    slice_index: int = 0
+    slices: int = 1
+    """Fleets with different indices of the same number of slices never share a phone."""
+    verify: bool = True
+    """One slice of many cannot check a round alone."""
+
+
+class RoundReport(NamedTuple):
+    manifest: Manifest
+    outcomes: list[Outcome]
+    problems: list[str]
+    """Empty if the version holds exactly what the receipts say."""
+    published_at: float
+
+
+class Fleet:
+    def __init__(
+        self,
+        urls: Sequence[str],
+        maker_keys: Mapping[str, Ed25519PrivateKey],
+        population: Population,
+        source: Source,
+        settings: FleetSettings,
+        tls: Trust = None,
+        on_outcome: Callable[[Outcome], object] = lambda _: None,
+    ) -> None:
+        if missing := [maker for maker in MAKERS if maker not in maker_keys]:
+            raise LayerfoldError(
+                f"simulated phones need the private key of {', '.join(missing)} (maker_keys)"
+            )
+        self._urls, self._keys, self._population, self._source = urls, maker_keys, population, source
+        self._settings, self._tls, self._on_outcome = settings, tls, on_outcome
+        self._workers, self._open = asyncio.Semaphore(settings.workers), asyncio.Semaphore(settings.most_open)
+        self._quota = asyncio.Semaphore(settings.quota if settings.quota is not None else 1 << 62)
+        self._logs: dict[int, RoundLog] = {}
+        self._manifests: dict[int, asyncio.Task[Manifest]] = {}
+        self._quota_filled = asyncio.Event()
+        self.on_published: Callable[[], object] = lambda: None
+        self.check_ins = self.counted = 0
+        self.making_s = 0.0
+        """How long workers spent making and hashing updates, and so gave the servers nothing to do."""
+
+    async def rounds(self, count: int) -> AsyncIterator[RoundReport]:
+        """Play the open round and those after it. Phones go on while the caller handles a report."""
+        reports: asyncio.Queue[RoundReport | None] = asyncio.Queue(count + 1)
+        runner = asyncio.create_task(self._run(count, reports.put_nowait))
+        runner.add_done_callback(lambda _: reports.put_nowait(None))
+        try:
+            while report := await reports.get():
+                yield report
+            await runner
+        except ExceptionGroup as errors:
+            raise errors.exceptions[0] from None
+        finally:
+            runner.cancel()
+            await asyncio.wait([runner])
+
+    async def _run(self, count: int, report: Callable[[RoundReport], None]) -> None:
+        async with (
+            open_session(self._tls) as self._session,
+            self._client(self._population.phone(0)) as self._observer,
+            asyncio.TaskGroup() as self._group,
+        ):
+            base = await self._observer.latest()
+            self._layout = (await self._manifest(base)).layout
+            self._numbers = range(base.version + 1, base.version + 1 + count)
+            self._arrivals = self._group.create_task(self._arrive())
+            for number in self._numbers:
+                report(await self._finish(number))
+
+    def _client(self, phone: Phone) -> Client:
+        token = tokens.sign(
+            self._keys[phone.maker], "phone", maker=phone.maker, subject=phone.name, valid_s=1e7
+        )
+        return Client(self._urls, token, session=self._session)
+
+    def _log(self, number: int) -> RoundLog:
+        if number not in self._logs:
+            self._logs[number] = RoundLog(self._layout, RunningTotals(self._layout))
+        return self._logs[number]
+
+    async def _manifest(self, ref: VersionRef) -> Manifest:
+        if ref.version not in self._manifests:
+            self._manifests[ref.version] = self._group.create_task(self._observer.manifest(ref))
+        return await asyncio.shield(self._manifests[ref.version])
+
+    async def _finish(self, number: int) -> RoundReport:
+        while (await self._observer.latest()).version < number:
+            await self._until_next_poll()
+        log, published_at = self._log(number), time.time()
+        log.published.set()
+        self.on_published()
+        if number == self._numbers[-1]:
+            self._arrivals.cancel()
+        while log.visits:
+            await asyncio.wait(log.visits)
+        self._numbers = range(number + 1, self._numbers.stop)
+        del self._logs[number]
+        self._manifests.pop(number - 1, None)
+        manifest, problems = await self._manifest(await self._observer.version(number)), []
+        if self._settings.verify:
+            if isinstance(self._source, PayloadSource):
+                hashes = await self._source.total_hashes(receipts_of(log.outcomes))
+            else:
+                hashes = await asyncio.to_thread(log.totals.hashes)
+            problems = check_round(manifest, log.outcomes, hashes)
+        return RoundReport(manifest, log.outcomes, problems, published_at)
+
+    async def _until_next_poll(self) -> None:
+        """The servers pay for every poll, so there are few while the round's end is far off."""
+        if self._settings.speed:
+            await asyncio.sleep(_IDLE_POLL_S / self._settings.speed)
+        elif self._settings.quota and not self._quota_filled.is_set():
+            await pause(_IDLE_POLL_S, self._quota_filled)
+        else:
+            await asyncio.sleep(_POLL_S)
+
+    async def _arrive(self) -> None:
+        """Phones are drawn by hash, so a run of neighbouring indices is a fair sample."""
+        settings, size, started = self._settings, self._population.size, time.monotonic()
+        mine = range(settings.slice_index, size, settings.slices)
+        if not mine:
+            raise LayerfoldError(f"{size} phones cannot fill {settings.slices} slices")
+        first = random.Random(f"{self._population.seed}/{self._numbers[0]}").randrange(len(mine))
+        for turn in itertools.count():
+            for places in (self._quota, self._open, self._workers):
+                await places.acquire()
+            if settings.check_ins_per_s:
+                await asyncio.sleep(started + turn / settings.check_ins_per_s - time.monotonic())
+            self._group.create_task(self._play(self._population.phone(mine[(first + turn) % len(mine)])))
+
+    async def _play(self, phone: Phone) -> None:
+        free_worker, free_quota = functools.cache(self._workers.release), functools.cache(self._quota.release)
+        with ExitStack() as held:
+            held.callback(self._open.release)
+            held.callback(free_worker)
+            async with self._client(phone) as client:
+                answer = await client.check_in(phone.profile)
+                self.check_ins += 1
+                if not self._takes_part(phone, answer):
+                    free_quota()
+                    await asyncio.sleep(0 if self._settings.check_ins_per_s else _TURNED_AWAY_S)
+                    return
+                assert isinstance(answer, Invitation)
+                log = self._log(answer.round)
+                visit = Visit(phone, answer, log, self._settings.churn, self._settings.speed)
+                if visit.outcome.fate == "late":
+                    free_quota()
+                log.invited.add(phone.index)
+                task = self._group.create_task(self._visit(visit, phone, answer, client, free_worker))
+                log.visits.add(task)
+                task.add_done_callback(log.visits.discard)
+                await task
+                if visit.outcome.receipt is None:
+                    free_quota()
+                    log.invited.discard(phone.index)
+
+    def _takes_part(self, phone: Phone, answer: object) -> bool:
+        """A phone never trains twice for one round, though a server may invite it twice."""
+        return (
+            isinstance(answer, Invitation)
+            and answer.round in self._numbers
+            and phone.index not in self._log(answer.round).invited
+        )
+
+    async def _visit(
+        self,
+        visit: Visit,
+        phone: Phone,
+        invitation: Invitation,
+        client: Client,
+        free_worker: Callable[[], None],
+    ) -> None:
+        log, download = self._log(invitation.round), None
+        if visit.outcome.fate != "vanish":
+            if precision := self._settings.downloads:
+                manifest = await self._manifest(invitation.base)
+                files = [getattr(layer, precision) for layer in manifest.layers]
+                files += [manifest.frozen] if manifest.frozen else []
+                servers = Servers(self._urls, self._session, Timeouts())
+                download = ColdDownload(servers, files, visit.throttle(phone.downlink_bytes_s), log.published)
+            async with Client(self._urls, client.token, session=self._session) as twin:
+                await visit.play(self._source, client, twin, download, free_worker)
+        self.making_s += visit.making_s
+        self.counted += visit.outcome.receipt is not None
+        if self.counted == self._settings.quota:
+            self._quota_filled.set()
+        log.outcomes.append(visit.outcome)
+        self._on_outcome(visit.outcome)

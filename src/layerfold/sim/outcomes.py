@@ -1,0 +1,89 @@
+"""What became of each invited phone, and whether a published round agrees with it."""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Literal
+
+from msgspec import Struct
+
+from layerfold.protocol.messages import Manifest, Receipt
+
+Fate = Literal["plain", "vanish", "vanish_sending", "late", "cut", "lost_receipt", "duplicate"]
+
+
+class Outcome(Struct, kw_only=True):
+    round: int
+    phone: str
+    maker: str
+    fate: Fate
+    result: str = "vanished"
+    """"counted", "vanished", "gave_up" or the reason of a final refusal."""
+    receipt: Receipt | None = None
+    layers: tuple[int, ...] = ()
+    examples: int = 0
+    size_bytes: int = 0
+    sent_bytes: int = 0
+    """Every attempt's bytes."""
+    downloaded_bytes: int = 0
+    on_time: bool = False
+    """Its link and its training let it finish before the deadline in its invitation."""
+    contradicted: bool = False
+    """Two attempts with the same bytes got different answers."""
+    first_byte_at: float | None = None
+    last_byte_at: float | None = None
+    """When it first finished sending. Times are Unix seconds."""
+    ended_at: float = 0.0
+
+
+def receipts_of(outcomes: Iterable[Outcome]) -> list[Receipt]:
+    return [outcome.receipt for outcome in outcomes if outcome.receipt]
+
+
+def _phone_problem(outcome: Outcome, version: int) -> str | None:
+    receipt = outcome.receipt
+    if outcome.contradicted:
+        return "got two different answers for one update"
+    if receipt is None:
+        return None if outcome.result in ("vanished", "stale") else f"ended with {outcome.result}"
+    if outcome.fate == "late":
+        return "was counted after the round was published"
+    stated = (receipt.round, receipt.maker, receipt.phone, receipt.examples)
+    if stated != (version, outcome.maker, outcome.phone, outcome.examples):
+        return "got a receipt for another update"
+    if sorted(counted.layer for counted in receipt.layers) != sorted(outcome.layers):
+        return "got a receipt for other layers than it sent"
+    return None
+
+
+def check_round(manifest: Manifest, outcomes: Sequence[Outcome], hashes: Mapping[int, str]) -> list[str]:
+    """List every way in which a version differs from its receipts. `hashes` are the recomputed totals'."""
+    record, receipts = manifest.round, receipts_of(outcomes)
+    if record is None:
+        return [f"version {manifest.version} was not made by a round"]
+    problems = [
+        f"{outcome.maker}/{outcome.phone} {problem}"
+        for outcome in outcomes
+        if (problem := _phone_problem(outcome, manifest.version))
+    ]
+    phones = Counter((receipt.maker, receipt.phone) for receipt in receipts)
+    problems += [
+        f"{maker}/{phone} has {count} receipts" for (maker, phone), count in phones.items() if count > 1
+    ]
+    if record.phones != len(receipts):
+        problems.append(
+            f"the manifest counts {record.phones} phones, and these hold {len(receipts)} receipts"
+        )
+    for index, layer in enumerate(record.layers):
+        weights = [one.weight for receipt in receipts for one in receipt.layers if one.layer == index]
+        if (layer.phones, layer.weight) != (len(weights), sum(weights)):
+            problems.append(
+                f"layer {index} has {layer.phones} phones of weight {layer.weight} in the manifest, "
+                f"and {len(weights)} of weight {sum(weights)} in the receipts"
+            )
+        elif layer.total_hash != hashes.get(index):
+            problems.append(f"layer {index}'s total is not the sum of what was sent")
+        if layer.applied != (len(weights) >= record.quorum):
+            problems.append(
+                f"layer {index} has {len(weights)} of {record.quorum}, and applied={layer.applied}"
+            )
+    return problems

@@ -1,0 +1,53 @@
+"""Recomputes a round's totals from what phones sent, in NumPy and without the servers' kernel."""
+
+import threading
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from layerfold.protocol import tensors
+from layerfold.protocol.layout import Layout
+from layerfold.protocol.messages import Receipt
+from layerfold.protocol.names import Bytes
+from layerfold.protocol.weights import Floats, decode_layer
+
+Total = NDArray[np.int64]
+_BLOCK = 1 << 17
+
+
+def sent_values(layout: Layout, body: Bytes, layer: int) -> Floats:
+    scale = float(tensors.view(body).metadata.get(f"scale.{layer}", 1))
+    return decode_layer(layout.layers[layer], body) * np.float32(scale)
+
+
+def fold(total: Total, values: Floats, multiplier: float, times: int) -> None:
+    """Add `rint(values * multiplier) * times`, in blocks that stay in the processor's cache."""
+    for start in range(0, len(values), _BLOCK):
+        rounded = values[start : start + _BLOCK] * np.float32(multiplier)
+        whole = np.rint(rounded, out=rounded).astype(np.int64)
+        whole *= times
+        total[start : start + _BLOCK] += whole
+
+
+def total_hash(total: Total) -> str:
+    return blake3(total.astype("<i8", copy=False).view(np.uint8).data).hexdigest()
+
+
+class RunningTotals:
+    """Folds each update as its receipt arrives, so that no body is kept. Threads may share it."""
+
+    def __init__(self, layout: Layout) -> None:
+        self._layout, self._lock = layout, threading.Lock()
+        self._totals: dict[int, Total] = {}
+
+    def add(self, receipt: Receipt, body: Bytes) -> None:
+        with self._lock:
+            for counted in receipt.layers:
+                values = sent_values(self._layout, body, counted.layer)
+                if counted.layer not in self._totals:
+                    self._totals[counted.layer] = np.zeros(len(values), np.int64)
+                fold(self._totals[counted.layer], values, counted.multiplier, 1 << counted.shift)
+
+    def hashes(self) -> dict[int, str]:
+        return {layer: total_hash(total) for layer, total in self._totals.items()}
