@@ -3,7 +3,6 @@
 import asyncio
 import fcntl
 import os
-import shutil
 import ssl
 import sys
 from collections.abc import Iterable, Mapping, Sequence
@@ -28,13 +27,13 @@ from layerfold.operator.settings import FILE_NAME, OperatorSettings
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.operator import Status
 from layerfold.protocol.settings import RoundSettings
+from layerfold.storage import connect
+from layerfold.storage.etcd import find_etcd
 from layerfold.tls import Identity, client_context, is_loopback
 from layerfold.trust.authority import Authority
 
 MAKERS = tuple(f"maker-{index}" for index in range(9))
 LedgerKind = Literal["etcd", "sqlite"]
-
-_PATH = os.pathsep.join([str(Path(sys.executable).parent), os.environ.get("PATH", os.defpath)])
 
 
 @dataclass(frozen=True)
@@ -48,7 +47,7 @@ class Placement:
     settings: Mapping[str, Any] = field(default_factory=dict)
 
 
-class _Plan(msgspec.Struct, kw_only=True):
+class Plan(msgspec.Struct, kw_only=True):
     """What must stay the same when the cluster starts again: etcd remembers its members' addresses."""
 
     format: Literal[1] = 1
@@ -75,7 +74,7 @@ class LocalCluster:
         ledger: LedgerKind | None = None,
         aggregator_settings: Mapping[str, Any] | None = None,
         storage_settings: Mapping[str, Any] | None = None,
-        tls: bool = False,
+        tls: bool | None = None,
         *,
         placements: Mapping[str, Placement] | None = None,
         module: str = "layerfold",
@@ -87,7 +86,7 @@ class LocalCluster:
         """By node name: storage-0, aggregator-0 and so on."""
         self._aggregator_count, self._makers, self._module = aggregators, tuple(makers), module
         self._settings = {"aggregator": aggregator_settings or {}, "storage": storage_settings or {}}
-        self._plan = _choose_plan(self.directory / "cluster.json", storage_nodes, ledger, tls)
+        self.plan = _choose_plan(self.directory / "cluster.json", storage_nodes, ledger, tls)
         self._ports = Ports()
         self._cleanup = AsyncExitStack()
         self.identity: Identity | None = None
@@ -105,7 +104,7 @@ class LocalCluster:
 
     @property
     def ledger_kind(self) -> LedgerKind:
-        return self._plan.ledger
+        return self.plan.ledger
 
     @property
     def config_path(self) -> Path:
@@ -130,8 +129,6 @@ class LocalCluster:
         await self._cleanup.aclose()
 
     async def init(self, checkpoint: Checkpoint, settings: RoundSettings) -> VersionRef:
-        from layerfold.storage import connect
-
         first = first_config(settings, self.operator_key, self.maker_keys)
         async with connect(self.storage_urls, self.identity) as cluster:
             ref = await initialise(cluster.ledger, cluster.blobs, checkpoint, first, patience_s=START_S)
@@ -163,7 +160,7 @@ class LocalCluster:
     def add_storage(self) -> Node:
         """Write the settings of one more storage node. The caller adds it to the ledger and starts it."""
         self.storage.append(self._node("storage", len(self.storage)))
-        self._plan.storage_nodes = len(self.storage)
+        self.plan.storage_nodes = len(self.storage)
         self._write_settings(storage=self.storage[-1:])
         return self.storage[-1]
 
@@ -185,7 +182,7 @@ class LocalCluster:
         self.maker_keys = {maker: self._key(f"makers/{maker}.pem") for maker in self._makers}
         self.identity = self._certificate("operator", "127.0.0.1")
         self.ssl_context = ssl.create_default_context(cafile=self.identity.ca) if self.identity else None
-        self.storage = [self._node("storage", index) for index in range(self._plan.storage_nodes)]
+        self.storage = [self._node("storage", index) for index in range(self.plan.storage_nodes)]
         self.aggregators = [self._node("aggregator", index) for index in range(self._aggregator_count)]
         self.operator_token = self._write_settings(self.storage, self.aggregators).operator_token(
             valid_s=365 * 86_400
@@ -196,7 +193,7 @@ class LocalCluster:
         return keys.load_key(path) if path.exists() else keys.create_key(path)
 
     def _certificate(self, name: str, host: str, for_phones: bool = False) -> Identity | None:
-        if not self._plan.tls:
+        if not self.plan.tls:
             return None
         return Authority.open_or_create(self.directory / "tls").issue(name, [host], for_phones=for_phones)
 
@@ -206,13 +203,13 @@ class LocalCluster:
     def _node(self, role: str, index: int) -> Node:
         name = f"{role}-{index}"
         place = self._placement(name)
-        port = self._plan.ports[name] = self._ports.reserve(self._plan.ports.get(name))
+        port = self.plan.ports[name] = self._ports.reserve(self.plan.ports.get(name))
         return Node(
             name,
-            f"{'https' if self._plan.tls else 'http'}://{place.host}:{port}",
+            f"{'https' if self.plan.tls else 'http'}://{place.host}:{port}",
             self.directory / name,
             [*place.prefix, sys.executable, "-m", self._module, role],
-            {**os.environ, "PATH": _PATH, **place.env},
+            {**os.environ, **place.env},
             client_context(self.identity) if self.identity else None,
         )
 
@@ -221,12 +218,12 @@ class LocalCluster:
     ) -> OperatorSettings:
         members = {node.name: node.url for node in self.storage}
         for node in storage:
-            own = {"data_dir": str(node.data_dir), "nodes": members, "ledger": self._plan.ledger}
+            own = {"data_dir": str(node.data_dir), "nodes": members, "ledger": self.plan.ledger}
             self._write_node(node, "storage", own)
         for node in aggregators:
             own = {"scratch_dir": str(node.data_dir), "storage": self.storage_urls}
             self._write_node(node, "aggregator", own)
-        (self.directory / "cluster.json").write_bytes(msgspec.json.encode(self._plan))
+        (self.directory / "cluster.json").write_bytes(msgspec.json.encode(self.plan))
         operator = OperatorSettings(
             aggregators=self.urls,
             storage=self.storage_urls,
@@ -259,21 +256,21 @@ class LocalCluster:
             await asyncio.gather(*(node.stop(grace_s=20) for node in nodes))
 
 
-def _choose_plan(path: Path, storage_nodes: int, ledger: LedgerKind | None, tls: bool) -> _Plan:
-    has_etcd = shutil.which("etcd", path=_PATH) is not None
+def _choose_plan(path: Path, storage_nodes: int, ledger: LedgerKind | None, tls: bool | None) -> Plan:
+    has_etcd = find_etcd() is not None
     if path.exists():
         try:
-            plan = msgspec.json.decode(path.read_bytes(), type=_Plan)
+            plan = msgspec.json.decode(path.read_bytes(), type=Plan)
         except msgspec.DecodeError as error:
             raise LayerfoldError(f"cannot read {path}: {error}") from None
-        if ledger not in (None, plan.ledger) or tls != plan.tls:
+        if ledger not in (None, plan.ledger) or tls not in (None, plan.tls):
             raise LayerfoldError(
                 f"the cluster in {path.parent} was made with {plan.ledger} and "
                 f"{'with' if plan.tls else 'without'} TLS, and must be started the same way"
             )
     else:
         kind = ledger or ("etcd" if has_etcd else "sqlite")
-        plan = _Plan(ledger=kind, storage_nodes=storage_nodes if kind == "etcd" else 1, tls=tls)
+        plan = Plan(ledger=kind, storage_nodes=storage_nodes if kind == "etcd" else 1, tls=bool(tls))
     if plan.ledger == "etcd" and not has_etcd:
         raise LayerfoldError("a replicated cluster needs etcd, which is not on PATH")
     if plan.ledger == "sqlite" and ledger is None:

@@ -34,7 +34,7 @@ class OperatorClient:
         patience_s: float = 10.0,
         timeout_s: float = 15.0,
     ) -> None:
-        self._urls, self._token, self._ssl_context = list(urls), token, ssl_context
+        self._urls, self._token, self._ssl_context = [url.rstrip("/") for url in urls], token, ssl_context
         self._patience_s, self._timeout_s = patience_s, timeout_s
 
     async def status(self, history: int = 50) -> Status:

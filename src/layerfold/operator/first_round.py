@@ -3,13 +3,12 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable, Mapping
-from contextlib import suppress
 from dataclasses import dataclass, field
 
 from msgspec import json
 
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.protocol import names, records
+from layerfold.protocol import records
 from layerfold.protocol.messages import VersionRef
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot, Transaction
 
@@ -35,7 +34,7 @@ class FirstRound:
             try:
                 snapshot = await ledger.read(records.ROUND, records.STORAGE, RESTORE)
                 if ref and records.ROUND in snapshot.entries and await _is_published(ledger, ref):
-                    return await _mark_published(blobs, ref, _storage(snapshot))
+                    return ref
                 refuse_if_it_has_a_model(snapshot)
                 if snapshot.revision_of(RESTORE) != self.restore_revision:
                     raise LayerfoldError(
@@ -45,7 +44,7 @@ class FirstRound:
                 blobs.use(storage)
                 ref = await self.write_files(storage)
                 if await ledger.write(self._transaction(snapshot, ref)) is not None:
-                    return await _mark_published(blobs, ref, storage)
+                    return ref
                 conflicts += 1
             except Unavailable:
                 deadline = deadline or time.monotonic() + patience_s
@@ -82,11 +81,6 @@ def refuse_if_it_has_a_model(snapshot: Snapshot) -> None:
         raise LayerfoldError(f"this cluster already has a model, at version {version}. Nothing was changed")
 
 
-def published_marker(ref: VersionRef) -> dict[str, bytes]:
-    data = json.encode(ref)
-    return {names.version_file(ref.version, "published", data).name: data}
-
-
 def _storage(snapshot: Snapshot) -> records.StorageMap:
     if records.STORAGE not in snapshot.entries:
         raise Unavailable("the storage nodes have not formed a cluster yet")
@@ -98,10 +92,3 @@ async def _is_published(ledger: Ledger, ref: VersionRef) -> bool:
     key = records.version_key(ref.version)
     entry = (await ledger.read(key)).entries.get(key)
     return entry is not None and json.decode(entry.value, type=records.VersionEntry).ref == ref
-
-
-async def _mark_published(blobs: Blobs, ref: VersionRef, storage: records.StorageMap) -> VersionRef:
-    # The version is published either way, and every new leader writes this marker again.
-    with suppress(Unavailable):
-        await blobs.put(published_marker(ref), storage)
-    return ref

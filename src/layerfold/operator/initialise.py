@@ -7,12 +7,12 @@ from collections.abc import Mapping
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from layerfold.errors import LayerfoldError
 from layerfold.learning.policy import initial_state
 from layerfold.models import Checkpoint, tensors
 from layerfold.operator.first_round import FirstRound
+from layerfold.operator.keys import check_name, trusted
 from layerfold.operator.tasks import each
-from layerfold.protocol import names, records, tokens, weights
+from layerfold.protocol import names, records, weights
 from layerfold.protocol.layout import Layer
 from layerfold.protocol.messages import FileRef, LayerFiles, Manifest, VersionRef
 from layerfold.protocol.settings import RoundSettings
@@ -22,18 +22,8 @@ from layerfold.storage.interfaces import Blobs, Ledger
 def first_config(
     settings: RoundSettings, operator_key: Ed25519PrivateKey, maker_keys: Mapping[str, Ed25519PrivateKey]
 ) -> records.Config:
-    def trusted(key: Ed25519PrivateKey) -> dict[str, str]:
-        public = tokens.public_hex(key)
-        return {tokens.key_id(public): public}
-
     makers = {check_name("a maker", maker): trusted(key) for maker, key in maker_keys.items()}
     return records.Config(settings=settings, makers=makers, operators=trusted(operator_key))
-
-
-def check_name(what: str, name: str) -> str:
-    if not tokens.NAME.fullmatch(name):
-        raise LayerfoldError(f"{name!r} cannot be the name of {what}: it must match {tokens.NAME.pattern}")
-    return name
 
 
 async def initialise(

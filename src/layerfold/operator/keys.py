@@ -1,6 +1,5 @@
 """Key files: Ed25519 in PEM, as `openssl genpkey -algorithm ed25519` and `openssl pkey -pubout` write."""
 
-import os
 import re
 from pathlib import Path
 
@@ -9,6 +8,8 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from layerfold.errors import LayerfoldError
+from layerfold.protocol import tokens
+from layerfold.trust import files
 
 _UNREADABLE = (OSError, ValueError, TypeError, UnsupportedAlgorithm)
 
@@ -20,14 +21,16 @@ def create_key(path: Path) -> Ed25519PrivateKey:
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )
     try:
-        path.parent.mkdir(parents=True, exist_ok=True)
-        with open(path, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-            file.write(pem)
-            file.flush()
-            os.fsync(file.fileno())
+        files.write(path, pem, secret=True)
     except OSError as error:
         raise LayerfoldError(f"cannot write the key {path}: {error.strerror}") from None
     return key
+
+
+def public_pem(key: Ed25519PrivateKey) -> bytes:
+    return key.public_key().public_bytes(
+        serialization.Encoding.PEM, serialization.PublicFormat.SubjectPublicKeyInfo
+    )
 
 
 def load_key(path: Path) -> Ed25519PrivateKey:
@@ -53,3 +56,15 @@ def load_public_key(hex_or_path: str) -> str:
     if not isinstance(key, Ed25519PublicKey):
         raise LayerfoldError(f"{hex_or_path} is not an Ed25519 key")
     return key.public_bytes_raw().hex()
+
+
+def trusted(key: Ed25519PrivateKey) -> dict[str, str]:
+    """The key as the ledger holds it: its id, and its public half."""
+    public = tokens.public_hex(key)
+    return {tokens.key_id(public): public}
+
+
+def check_name(what: str, name: str) -> str:
+    if not tokens.NAME.fullmatch(name):
+        raise LayerfoldError(f"{name!r} cannot be the name of {what}: it must match {tokens.NAME.pattern}")
+    return name

@@ -20,14 +20,24 @@ LOCAL_DIRECTORY = Path(".layerfold")
 Urls = Annotated[list[Annotated[str, Meta(pattern=r"^https?://[^/\s]+/?$")]], Meta(min_length=1)]
 
 
-class OperatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+class Servers(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     aggregators: Urls
+    ca: str | None = None
+    """What signed the aggregators' certificates, if the system does not trust it already."""
+
+    def ssl_context(self) -> ssl.SSLContext | None:
+        """For calls to the aggregators. None means the system's own trust."""
+        try:
+            return ssl.create_default_context(cafile=self.ca) if self.ca else None
+        except OSError as error:
+            raise LayerfoldError(f"cannot load the CA certificate {self.ca}: {error}") from None
+
+
+class OperatorSettings(Servers, frozen=True, kw_only=True):
     storage: Urls
     operator_key: str
     maker_keys: str | None = None
     """A folder of MAKER.pem private keys. Only a test cluster has one: real makers keep their own."""
-    ca: str | None = None
-    """What signed the aggregators' certificates, if the system does not trust it already."""
     cluster_tls: Identity | None = None
 
     def operator_token(self, valid_s: float = 86_400) -> str:
@@ -39,13 +49,6 @@ class OperatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         if not Path(self.maker_keys).is_dir():
             raise LayerfoldError(f"maker_keys: {self.maker_keys} is not a folder")
         return {path.stem: load_key(path) for path in sorted(Path(self.maker_keys).glob("*.pem"))}
-
-    def ssl_context(self) -> ssl.SSLContext | None:
-        """For calls to the aggregators. None means the system's own trust."""
-        try:
-            return ssl.create_default_context(cafile=self.ca) if self.ca else None
-        except OSError as error:
-            raise LayerfoldError(f"cannot load the CA certificate {self.ca}: {error}") from None
 
 
 def load(path: Path | None = None) -> OperatorSettings:

@@ -1,0 +1,74 @@
+"""What the operator's commands share. Every server loads the commands too, so imports wait for a call."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
+
+import typer
+
+if TYPE_CHECKING:
+    from layerfold.operator.client import OperatorClient
+    from layerfold.operator.settings import OperatorSettings
+    from layerfold.protocol.settings import RoundSettings
+    from layerfold.storage.interfaces import Blobs, Ledger
+
+T = TypeVar("T")
+
+SettingsOption = Annotated[Path | None, typer.Option("--settings", help="A TOML file of round settings.")]
+SetOption = Annotated[
+    list[str] | None,
+    typer.Option("--set", metavar="NAME=VALUE", help="A round setting, such as learning.rate=0.5."),
+]
+
+
+def load(path: Path | None) -> "OperatorSettings":
+    from layerfold.operator import settings
+
+    return settings.load(path)
+
+
+def with_aggregators(path: Path | None, work: Callable[["OperatorClient"], Awaitable[T]]) -> T:
+    from layerfold.operator.client import OperatorClient
+
+    async def run() -> T:
+        return await work(OperatorClient(found.aggregators, found.operator_token(), found.ssl_context()))
+
+    found = load(path)
+    return asyncio.run(run())
+
+
+def with_storage(settings: "OperatorSettings", work: Callable[["Ledger", "Blobs"], Awaitable[T]]) -> T:
+    from layerfold.storage import connect
+
+    async def run() -> T:
+        async with connect(settings.storage, settings.cluster_tls) as cluster:
+            return await work(cluster.ledger, cluster.blobs)
+
+    return asyncio.run(run())
+
+
+def round_settings(path: Path | None, pairs: list[str] | None) -> tuple[dict[str, Any], "RoundSettings"]:
+    """What the user gave, checked, and the same with defaults for the rest."""
+    from layerfold import config
+    from layerfold.protocol.settings import RoundSettings
+
+    values = config.read_toml(path) if path else {}
+    config.convert(values, RoundSettings, str(path))
+    values = config.merged(values, config.assignments(pairs or ()))
+    return values, config.convert(values, RoundSettings, "--set")
+
+
+def say(lines: Iterable[str]) -> None:
+    """Names come from checkpoints and servers, and must not steer the terminal."""
+    for line in lines:
+        print("".join(c if c.isprintable() else repr(c)[1:-1] for c in line), flush=True)
+
+
+def show(as_json: bool, result: object, *lines: str) -> None:
+    import msgspec
+
+    if as_json:
+        print(msgspec.json.encode(result).decode(), flush=True)
+    else:
+        say(lines)

@@ -1,0 +1,92 @@
+"""`layerfold init`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from layerfold.cli._operator import SetOption, SettingsOption, load, round_settings, say, show, with_storage
+from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.errors import LayerfoldError
+
+if TYPE_CHECKING:
+    from layerfold.models import Checkpoint
+
+_BUILT_IN = ("standin", "tallow")
+
+
+def register(app: typer.Typer) -> None:
+    app.command()(init)
+
+
+def init(
+    model: Annotated[
+        str,
+        typer.Argument(help="A safetensors file, a Hugging Face folder, a hub name, `standin` or `tallow`."),
+    ],
+    layers: Annotated[
+        list[str] | None,
+        typer.Option(metavar="PATTERN", help="Such as 'transformer.h.{n}'. Repeat it from input to output."),
+    ] = None,
+    head: Annotated[list[str] | None, typer.Option(metavar="PATTERN", help="The output head.")] = None,
+    freeze: Annotated[list[str] | None, typer.Option(metavar="PATTERN", help="Never train these.")] = None,
+    tie: Annotated[
+        list[str] | None, typer.Option(metavar="ALIAS=NAME", help="A second name for a tensor.")
+    ] = None,
+    settings_file: SettingsOption = None,
+    pairs: SetOption = None,
+    dry_run: Annotated[
+        bool, typer.Option("--dry-run", help="Check the model and show its layers. Needs no cluster.")
+    ] = False,
+    config: ConfigOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Load a model as version 0, and open the first round."""
+    from layerfold.models.layers import Patterns
+    from layerfold.models.sources import open_checkpoint
+    from layerfold.operator import keys, report
+    from layerfold.operator.initialise import first_config, initialise
+
+    _, settings = round_settings(settings_file, pairs)
+    operator = None if dry_run else load(config)
+    if model not in _BUILT_IN:
+        patterns = Patterns(layers or (), head or (), freeze or ())
+        checkpoint = open_checkpoint(model, patterns, dict(map(_tie, tie or ())))
+    elif layers or head or freeze or tie:
+        raise LayerfoldError(f"the layers of the built-in {model} are fixed. For a folder, write ./{model}")
+    else:
+        checkpoint = _built_in(model)
+    if not as_json:
+        say(report.layout_lines(checkpoint.layout, checkpoint.assets))
+    result = {"layout": checkpoint.layout, "assets": list(checkpoint.assets), "settings": settings}
+    if operator is None:
+        checkpoint.check(settings.max_layers)
+        show(as_json, result, "The model passes the checks. This was a dry run, so nothing was loaded.")
+        return
+    first = first_config(settings, keys.load_key(Path(operator.operator_key)), operator.load_maker_keys())
+    ref = with_storage(operator, lambda ledger, blobs: initialise(ledger, blobs, checkpoint, first))
+    show(
+        as_json,
+        {"version": ref.version, "manifest": ref.manifest, "makers": list(first.makers), **result},
+        f"Published version 0. Round 1 is open for {settings.goal:,} phones, with Q = {settings.quorum}.",
+        f"Makers: {', '.join(first.makers) or 'none yet. Add them with `layerfold makers add`.'}",
+    )
+
+
+def _tie(pair: str) -> tuple[str, str]:
+    alias, _, name = (part.strip() for part in pair.partition("="))
+    if not (alias and name):
+        raise LayerfoldError(f"--tie expects ALIAS=NAME, got {pair!r}")
+    return alias, name
+
+
+def _built_in(name: str) -> "Checkpoint":
+    if name == "tallow":
+        from layerfold.sim import shapes
+
+        return shapes.checkpoint("tallow")
+    try:
+        from layerfold.sim import standin
+    except ImportError:
+        raise LayerfoldError("the stand-in needs PyTorch: `pip install 'layerfold[torch]'`") from None
+    return standin.checkpoint(standin.StandIn(standin.Shape()))

@@ -1,0 +1,28 @@
+"""`layerfold status`."""
+
+import asyncio
+from typing import Annotated
+
+import typer
+
+from layerfold.cli._operator import load, show
+from layerfold.cli._options import ConfigOption, JsonOption
+
+
+def register(app: typer.Typer) -> None:
+    app.command()(status)
+
+
+def status(
+    history: Annotated[int, typer.Option(min=0, max=1000, help="How many versions to list.")] = 5,
+    config: ConfigOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Show what the round is waiting for. Exits with 1 when no round is being served."""
+    from layerfold.operator import diagnosis, report
+
+    found = asyncio.run(diagnosis.diagnose(load(config), history))
+    if isinstance(found, diagnosis.Outage):
+        show(as_json, found, *report.outage_lines(found))
+        raise typer.Exit(1)
+    show(as_json, found, *report.status_lines(found))

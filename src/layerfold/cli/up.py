@@ -1,0 +1,76 @@
+"""`layerfold up`."""
+
+import asyncio
+import signal
+import sys
+from contextlib import suppress
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from layerfold.cli._operator import show
+from layerfold.cli._options import JsonOption
+from layerfold.errors import LayerfoldError
+
+if TYPE_CHECKING:
+    from layerfold.local import LocalCluster
+
+_RESTART_S = 5.0
+
+
+def register(app: typer.Typer) -> None:
+    app.command()(up)
+
+
+def up(
+    directory: Annotated[Path, typer.Option(help="Holds the disks, keys and logs.")] = Path(".layerfold"),
+    storage_nodes: Annotated[
+        int | None, typer.Option(min=1, max=7, help="Default: 3, or 1 where there is no etcd.")
+    ] = None,
+    aggregators: Annotated[int, typer.Option(min=1, max=64)] = 2,
+    tls: Annotated[bool | None, typer.Option(help="Use TLS everywhere, with a CA of its own.")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Run a whole cluster on this machine until Ctrl-C. Run it again to carry on from the same disks."""
+    from layerfold.local import LocalCluster
+
+    replicated = storage_nodes is not None and storage_nodes > 1
+    cluster = LocalCluster(
+        directory, storage_nodes or 3, aggregators, ledger="etcd" if replicated else None, tls=tls
+    )
+    if storage_nodes not in (None, cluster.plan.storage_nodes):
+        raise LayerfoldError(
+            f"the cluster in {directory} has {cluster.plan.storage_nodes} storage nodes: "
+            "leave out --storage-nodes, or choose another --directory"
+        )
+    with suppress(asyncio.CancelledError):
+        asyncio.run(_run(cluster, as_json))
+
+
+async def _run(cluster: "LocalCluster", as_json: bool) -> None:
+    task = asyncio.current_task()
+    assert task
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        asyncio.get_running_loop().add_signal_handler(number, task.cancel)
+    async with cluster:
+        nodes = cluster.aggregators + cluster.storage
+        here = cluster.directory == Path(".layerfold").resolve() and not Path("operator.toml").exists()
+        show(
+            as_json,
+            {
+                "config": str(cluster.config_path),
+                "ledger": cluster.ledger_kind,
+                "nodes": [{"name": node.name, "url": node.url, "pid": node.pid} for node in nodes],
+            },
+            *(f"{node.name:<13} {node.url}  pid {node.pid:<8} log {node.log_path}" for node in nodes),
+            f"The cluster is up, with its ledger in {cluster.ledger_kind}. Ctrl-C stops it.",
+            "In another terminal, run `layerfold init MODEL` or `layerfold status` "
+            + ("in this folder." if here else f"with --config {cluster.config_path}"),
+        )
+        while True:
+            await asyncio.sleep(_RESTART_S)
+            for node in nodes:
+                if not node.running:
+                    print(f"{node.name} has exited, and starts again. See {node.log_path}", file=sys.stderr)
+                    await node.start(wait=False)

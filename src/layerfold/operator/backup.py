@@ -1,0 +1,195 @@
+"""Copies a running cluster to a folder.
+
+The folder holds `files/`, which all backups in it share, and one `backup-TIME.HASH` for each backup.
+That index is written last, so a backup that was cut short is no backup.
+"""
+
+import asyncio
+import os
+import time
+from datetime import UTC, datetime
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct, json
+from msgspec.structs import replace
+
+from layerfold.errors import LayerfoldError, Missing
+from layerfold.operator import catalogue
+from layerfold.operator.tasks import each
+from layerfold.protocol import names, records, weights
+from layerfold.protocol.messages import Manifest, Release
+from layerfold.protocol.operator import Evaluation
+from layerfold.storage.interfaces import Blobs, Ledger
+from layerfold.trust import files
+
+BACKUP_FORMAT = 1
+_ATTEMPTS = 10
+
+
+class Index(Struct, frozen=True, kw_only=True):
+    """The ledger without the open round's work."""
+
+    format: int = BACKUP_FORMAT
+    taken_at: float
+    service_age_s: float
+    config: records.Config
+    secrets: records.Secrets
+    release: Release | None
+    versions: list[records.VersionEntry]
+    """Oldest first."""
+    evaluations: list[Evaluation]
+    files: list[str] = []
+
+
+class Summary(Struct, frozen=True):
+    index: str
+    version: int
+    versions_with_weights: int
+    files: int
+    size_bytes: int
+
+
+class Backup:
+    def __init__(self, path: Path) -> None:
+        """Open the index at `path`, or the newest one in that folder."""
+        found = _indexes(path) if path.is_dir() else [path]
+        if not found:
+            raise LayerfoldError(f"{path} holds no finished backup")
+        self.path = found[-1]
+        data = _read_checked(self.path)
+        try:
+            weights.require_format(data, BACKUP_FORMAT, str(self.path))
+            self.index = json.decode(data, type=Index)
+        except msgspec.DecodeError as error:
+            raise LayerfoldError(f"{self.path} is not a backup's index: {error}") from None
+
+    def read(self, name: str) -> bytes:
+        return _read_checked(self.path.parent / "files" / name)
+
+    async def verify(self) -> Summary:
+        """Read every file and check it against its hash."""
+        sizes = await each(self.index.files, lambda name: asyncio.to_thread(lambda: len(self.read(name))))
+        return _summary(self.path, self.index, sum(sizes))
+
+
+async def back_up(ledger: Ledger, blobs: Blobs, folder: Path, newest: int | None = None) -> Summary:
+    """`newest` limits how many versions keep their weights. The released one always does."""
+    copier, index = _Copier(blobs, folder), await _read_ledger(ledger, newest)
+    if _indexes(folder) and Backup(folder).index.secrets != index.secrets:
+        raise LayerfoldError(f"{folder} holds the backups of another cluster")
+    try:
+        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        for attempts_left in reversed(range(_ATTEMPTS)):
+            try:
+                return await copier.copy(index)
+            except Missing:
+                # Retention may have overtaken us. If nothing was dropped meanwhile, the file is lost.
+                earlier, index = index, await _read_ledger(ledger, newest)
+                if index.versions == earlier.versions or not attempts_left:
+                    raise
+    except OSError as error:
+        raise LayerfoldError(f"cannot write the backup in {folder}: {error}") from None
+    raise AssertionError
+
+
+async def _read_ledger(ledger: Ledger, newest: int | None) -> Index:
+    snapshot = await ledger.read(records.ROUND, records.CONFIG, records.SECRETS, records.RELEASE)
+    current = catalogue.current_round(snapshot)
+    release = catalogue.record(snapshot, records.RELEASE, Release)
+    latest = current.base.version
+    versions = await catalogue.by_version(ledger, records.VERSION, records.VersionEntry, latest)
+    if newest:
+        kept = {entry.ref for entry in versions[-newest:]} | ({release.target} if release else set())
+        versions = [entry if entry.ref in kept else replace(entry, has_weights=False) for entry in versions]
+    needed = {current.base, *([release.target] if release else [])}
+    if not needed <= {entry.ref for entry in versions if entry.has_weights}:
+        raise Missing("retention dropped a version while the ledger was read: try again")
+    return Index(
+        taken_at=time.time(),
+        service_age_s=current.service_age_s,
+        config=json.decode(snapshot.entries[records.CONFIG].value, type=records.Config),
+        secrets=json.decode(snapshot.entries[records.SECRETS].value, type=records.Secrets),
+        release=release,
+        versions=[entry for entry in versions if entry.has_weights or entry.has_receipts],
+        evaluations=await catalogue.by_version(ledger, records.EVALUATION, Evaluation, latest),
+    )
+
+
+class _Copier:
+    def __init__(self, blobs: Blobs, folder: Path) -> None:
+        self._blobs, self._folder = blobs, folder
+        self._sizes: dict[str, int] = {}
+
+    async def copy(self, index: Index) -> Summary:
+        wanted: dict[str, None] = {}
+
+        async def list_files(entry: records.VersionEntry) -> None:
+            manifest = weights.decode_manifest(await self._fetch(entry.ref.manifest))
+            wanted.update(dict.fromkeys(_files_of(entry, manifest, entry is index.versions[-1])))
+
+        async def copy_file(name: str) -> None:
+            if name not in self._sizes:
+                await self._fetch(name)
+
+        # The latest version first: the next round may replace its optimiser state at any moment.
+        for entries in (index.versions[-1:], index.versions[:-1]):
+            await each(entries, list_files, at_once=8)
+            await each(list(wanted), copy_file, at_once=8)
+        index = replace(index, files=sorted(wanted))
+        data = json.encode(index)
+        stamp = datetime.fromtimestamp(index.taken_at, UTC).strftime("%Y%m%dT%H%M%S.%fZ")
+        path = self._folder / f"backup-{stamp}.{names.digest(data)}"
+        _sync(self._folder / "files")
+        files.write(path, data, secret=True)
+        _sync(self._folder)
+        return _summary(path, index, sum(self._sizes[name] for name in wanted))
+
+    async def _fetch(self, name: str) -> bytes:
+        path = self._folder / "files" / name
+        try:
+            data = await asyncio.to_thread(_read_checked, path)
+        except LayerfoldError:
+            data = bytes(await self._blobs.get(name))
+            await asyncio.to_thread(files.write, path, data)
+        self._sizes[name] = len(data)
+        return data
+
+
+def _files_of(entry: records.VersionEntry, manifest: Manifest, is_latest: bool) -> list[str]:
+    refs = []
+    if is_latest:
+        refs += [manifest.learning, *(layer.state for layer in manifest.layers)]
+    if entry.has_weights:
+        refs += [file for layer in manifest.layers for file in (layer.float32, layer.bfloat16)]
+        refs += [manifest.frozen, *manifest.assets.values()]
+    if entry.has_receipts and manifest.round:
+        refs += manifest.round.receipts
+    return [entry.ref.manifest, *(ref.name for ref in refs if ref)]
+
+
+def _indexes(folder: Path) -> list[Path]:
+    return sorted(folder.glob("backup-*Z.*"))
+
+
+def _read_checked(path: Path) -> bytes:
+    try:
+        data = path.read_bytes()
+    except OSError as error:
+        raise LayerfoldError(f"cannot read {path}: {error.strerror}") from None
+    if not names.matches(path.name, data):
+        raise LayerfoldError(f"{path} is damaged: its bytes do not have the hash in its name")
+    return data
+
+
+def _sync(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def _summary(path: Path, index: Index, size_bytes: int) -> Summary:
+    with_weights = sum(entry.has_weights for entry in index.versions)
+    return Summary(str(path), index.versions[-1].ref.version, with_weights, len(index.files), size_bytes)

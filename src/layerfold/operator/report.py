@@ -1,0 +1,97 @@
+"""What the operator's commands show to people."""
+
+import time
+from collections.abc import Iterable, Sequence
+
+from rich.filesize import decimal
+
+from layerfold.operator.diagnosis import Outage
+from layerfold.protocol.layout import Layout, TensorSpec
+from layerfold.protocol.operator import NodeHealth, Status
+
+_BAR_CELLS = 30
+
+
+def table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> list[str]:
+    """Whole numbers get separators, and stand to the right."""
+    body = list(rows)
+    cells = [list(header), *([f"{c:,}" if isinstance(c, int) else str(c) for c in row] for row in body)]
+    widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
+    pads = [str.rjust if isinstance(c, int) else str.ljust for c in (body[0] if body else header)]
+    return ["  ".join(p(c, w) for p, c, w in zip(pads, row, widths, strict=True)).rstrip() for row in cells]
+
+
+def layout_lines(layout: Layout, assets: Iterable[str]) -> list[str]:
+    def columns(specs: Sequence[TensorSpec]) -> list[object]:
+        return [len(specs), sum(spec.size for spec in specs), " ".join(sorted({s.dtype for s in specs}))]
+
+    rows = [
+        [index, layer.name, *columns(layer.tensors), decimal(4 * layer.size)]
+        for index, layer in enumerate(layout.layers)
+    ]
+    lines = table(["Layer", "Name", "Tensors", "Values", "Type", "In float32"], rows)
+    if layout.frozen:
+        frozen = [[spec.name, spec.size, spec.dtype] for spec in layout.frozen]
+        lines += ["", *table(["Frozen", "Values", "Type"], frozen)]
+    lines += ["", *(f"Tied: {alias} = {name}" for alias, name in layout.tied.items())]
+    return [*lines, f"Other files, which phones can download: {', '.join(assets) or 'none'}"]
+
+
+def status_lines(status: Status) -> list[str]:
+    current, settings = status.round, status.round.settings
+    release = status.release
+    lines = [
+        f"Version {status.version}"
+        + (f" (release {release.number} is version {release.target.version})" if release else ""),
+        f"Round {current.number} is {current.phase}{', paused' if status.paused else ''}: "
+        f"{current.counted:,} of {settings.goal:,} phones counted, {current.invited:,} invited, "
+        f"{current.elapsed_s:.0f} of {settings.deadline_s:.0f} s",
+        status.waiting_for,
+        *(f"Warning: {warning}" for warning in status.warnings),
+    ]
+    most = max(settings.quorum, *current.by_layer)
+    coverage = [
+        [index, name, count, "below Q" if count < settings.quorum else "", "#" * (count * _BAR_CELLS // most)]
+        for index, (name, count) in enumerate(zip(status.layers, current.by_layer, strict=True))
+    ]
+    lines += ["", *table(["Layer", "Name", "Phones", f"Q = {settings.quorum}", ""], coverage), ""]
+    for title, counts in (("By maker", current.by_maker), ("Refusals", status.refusals)):
+        listed = ", ".join(f"{name} {count:,}" for name, count in sorted(counts.items()))
+        lines.append(f"{title}: {listed or 'none'}")
+    history = [
+        [
+            str(old.version),
+            time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(old.published_at)),
+            old.phones,
+            f"{sum(count >= old.quorum for count in old.by_layer)} of {len(status.layers)}"
+            if old.phones
+            else "",
+            f"{old.close_s:.1f} s" if old.phones else "",
+            f"{old.evaluation.overall.loss:.4f}" if old.evaluation else "",
+        ]
+        for old in status.history
+    ]
+    if history:
+        lines += [
+            "",
+            *table(["Version", "Published (UTC)", "Phones", "Layers at Q", "Close", "Loss"], history),
+        ]
+    servers = [[a.name, a.open_uploads, "leader" if a.leader else ""] for a in status.aggregators]
+    return [*lines, "", *table(["Aggregator", "Open uploads", ""], servers), "", *_storage(status.storage)]
+
+
+def outage_lines(outage: Outage) -> list[str]:
+    version = [] if outage.version is None else [f"Version {outage.version}"]
+    return [
+        *version,
+        outage.waiting_for,
+        "",
+        *outage.aggregator_errors.splitlines(),
+        "",
+        *_storage(outage.storage),
+    ]
+
+
+def _storage(nodes: Sequence[NodeHealth]) -> list[str]:
+    rows = [[node.name, node.url, "ready" if node.ready else "NOT READY", node.detail] for node in nodes]
+    return table(["Storage", "Address", "State", ""], rows)

@@ -1,0 +1,90 @@
+"""Fills an empty cluster from a backup, without giving any number a second meaning."""
+
+import asyncio
+import os
+import time
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec import json
+from msgspec.structs import replace
+
+from layerfold.errors import LayerfoldError
+from layerfold.operator.backup import Backup, Index
+from layerfold.operator.first_round import RESTORE, FirstRound, refuse_if_it_has_a_model
+from layerfold.operator.keys import trusted
+from layerfold.operator.tasks import each
+from layerfold.protocol import records, weights
+from layerfold.protocol.messages import VersionRef
+from layerfold.storage.interfaces import Blobs, Ledger, Transaction, under
+
+_BATCH = 100
+
+
+def fresh_number(index: Index, now: float) -> int:
+    """A version and release number above every one that the cluster, or any restore of it, has used.
+
+    A backup cannot know what came after it, but the clock can bound that. Numbers start at 0 or at the
+    Unix millisecond of a restore, and each further one takes a synced ledger write and more than a
+    millisecond. So none has caught up with the clock.
+    """
+    number = int(now * 1000)
+    used = max(index.versions[-1].ref.version, index.release.number if index.release else 0)
+    if now < index.taken_at or number <= max(used, index.config.release_floor):
+        raise LayerfoldError("this machine's clock is behind the backup's. Set it: new numbers come from it")
+    return number
+
+
+async def restore(
+    ledger: Ledger, blobs: Blobs, backup: Backup, operator_key: Ed25519PrivateKey, *, patience_s: float = 10.0
+) -> VersionRef:
+    """Republish the backup's latest weights under a new number. Safe to run again.
+
+    The cluster starts paused, because keys that were revoked after the backup are trusted again.
+    """
+    index = backup.index
+    refuse_if_it_has_a_model(await ledger.read(records.ROUND))
+    await backup.verify()
+    number, latest = fresh_number(index, time.time()), index.versions[-1].ref
+    manifest = weights.decode_manifest(backup.read(latest.manifest))
+    ref, data = weights.sign_manifest(
+        replace(manifest, version=number, previous=latest.manifest, round=None), index.secrets
+    )
+
+    async def write_files(storage: records.StorageMap) -> VersionRef:
+        async def put(name: str) -> None:
+            await blobs.put({name: await asyncio.to_thread(backup.read, name)}, storage)
+
+        await each(index.files, put, at_once=8)
+        await blobs.put({ref.manifest: data}, storage)
+        return ref
+
+    release = {records.RELEASE: json.encode(replace(index.release, number=number))} if index.release else {}
+    return await FirstRound(
+        replace(index.config, paused=True, operators=trusted(operator_key), release_floor=number),
+        index.secrets,
+        write_files,
+        service_age_s=index.service_age_s,
+        restore_revision=await _write_history(ledger, index),
+        more_records=release,
+    ).open(ledger, blobs, patience_s)
+
+
+async def _write_history(ledger: Ledger, index: Index) -> int:
+    """Take over from any earlier restore, write the old versions' records, and return our mark's revision."""
+    snapshot, mark = await ledger.read(RESTORE), os.urandom(16).hex().encode()
+    guards = {records.ROUND: 0, RESTORE: snapshot.revision_of(RESTORE)}
+    # The deletes go with the mark, so that a delayed copy of them cannot land on what follows.
+    leftovers = [under(records.VERSION), under(records.EVALUATION)]
+    await ledger.write(Transaction("restore", guards, {RESTORE: mark}, leftovers))
+    entry = (await ledger.read(RESTORE)).entries.get(RESTORE)
+    if entry is None or entry.value != mark:
+        raise LayerfoldError("another restore or init of this cluster got ahead of this one")
+    guards = {records.ROUND: 0, RESTORE: entry.revision}
+    puts = [(records.version_key(old.ref.version), json.encode(old)) for old in index.versions]
+    puts += [
+        (records.version_key(old.version, records.EVALUATION), json.encode(old)) for old in index.evaluations
+    ]
+    for start in range(0, len(puts), _BATCH):
+        if await ledger.write(Transaction("restore", guards, dict(puts[start : start + _BATCH]))) is None:
+            raise LayerfoldError("another restore of this cluster took over from this one")
+    return entry.revision
