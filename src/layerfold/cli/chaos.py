@@ -1,0 +1,100 @@
+"""`layerfold chaos` tries to catch a cluster breaking a promise."""
+
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from layerfold.cli._options import JsonOption
+from layerfold.errors import LayerfoldError
+
+if TYPE_CHECKING:
+    from layerfold.sim.chaos.run import Report
+
+
+def register(app: typer.Typer) -> None:
+    app.command()(chaos)
+
+
+def chaos(
+    seed: Annotated[
+        int, typer.Option(min=0, help="Sets the faults, the cluster's size and the optimiser.")
+    ] = 0,
+    seconds: Annotated[float, typer.Option(min=0, help="How long new faults are begun.")] = 60,
+    seeds: Annotated[int, typer.Option(min=1, help="Run this many seeds, counting up from --seed.")] = 1,
+    jobs: Annotated[int, typer.Option(min=1, help="Seeds at a time. Allow 2 cores for each.")] = 1,
+    storage_nodes: Annotated[
+        int | None, typer.Option(min=3, max=7, help="Default: 3, 5 or 7, by seed.")
+    ] = None,
+    fault: Annotated[
+        list[str] | None, typer.Option(help="Draw only these, such as 'crash_*'. Repeatable.")
+    ] = None,
+    plant: Annotated[
+        str | None, typer.Option(help="Put this bug in the aggregators, to see it caught.")
+    ] = None,
+    cluster: Annotated[
+        Path | None,
+        typer.Option(
+            help="Load and check the running test cluster of this operator.toml, and inject nothing."
+        ),
+    ] = None,
+    check: Annotated[Path | None, typer.Option(help="Only check the record in this folder.")] = None,
+    check_ins_per_s: Annotated[float, typer.Option(min=1)] = 80,
+    stall_seconds: Annotated[float, typer.Option(min=1, help="No progress for this long is a stall.")] = 45,
+    keep: Annotated[
+        Path | None, typer.Option(help="Keep records and logs here, also if the run passes.")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Run load while nodes fail, and check all that clients saw against the promises."""
+    import asyncio
+    from functools import partial
+
+    import msgspec
+
+    from layerfold.sim.chaos import launch, network, run
+
+    if cluster and (seeds > 1 or fault or plant or storage_nodes):
+        raise LayerfoldError("--cluster does not go with --seeds, --fault, --plant or --storage-nodes")
+    if check:
+        reports = [run.judge(check, run.Report())]
+        _tell(reports[0])
+    else:
+        plans = [
+            run.Plan(
+                seed=number,
+                seconds=seconds,
+                storage_nodes=storage_nodes or (3, 5, 7)[number % 3],
+                faults=fault or (() if plant else ("*",)),
+                check_ins_per_s=check_ins_per_s,
+                stall_s=stall_seconds,
+                plant=plant,
+            )
+            for number in range(seed, seed + seeds)
+        ]
+        if why := None if cluster else network.why_unavailable():
+            print(
+                f"No private namespaces, so partitions and full volumes are left out: {why}", file=sys.stderr
+            )
+        runner = partial(run.run_existing, cluster) if cluster else partial(launch.launch, why is None)
+        reports = asyncio.run(launch.campaign(runner, plans, jobs, keep, _tell))
+    if as_json:
+        print(msgspec.json.encode(launch.summary(reports) if len(reports) > 1 else reports[0]).decode())
+    raise typer.Exit(0 if all(report.passed for report in reports) else 1)
+
+
+def _tell(report: "Report") -> None:
+    lines = [
+        f"seed {report.seed} {'passed' if report.passed else 'FAILED'}: {report.acknowledged} acknowledged, "
+        f"{report.versions} versions, {report.faults_fired} faults fired, {report.violations} violations",
+        *report.details,
+    ]
+    notes = {
+        "stall": report.stall,
+        "not seen to fire": ", ".join(report.faults_unconfirmed),
+        "left out": ", ".join(report.faults_left_out),
+        "layer steps whose optimiser state dates from before the run": report.layers_not_recomputed,
+        "record and logs": report.kept,
+    }
+    print(*lines, *(f"{name}: {note}" for name, note in notes.items() if note), sep="\n  ", flush=True)

@@ -1,0 +1,40 @@
+"""Judges a record against the promises. It imports the message shapes, and none of the servers' logic."""
+
+from typing import NamedTuple
+
+from layerfold.sim.chaos.checker import answers, rounds, versions
+from layerfold.sim.chaos.checker.history import History, Violation
+from layerfold.sim.chaos.record import Record
+
+
+class Verdict(NamedTuple):
+    acknowledged: int
+    """Updates with a receipt whose round was published and recomputed."""
+    versions: int
+    layers_stepped: int
+    layers_carried_over: int
+    layers_not_recomputed: int
+    """Their optimiser's state dates from before the record."""
+    answers: dict[str, int]
+    violations: list[Violation]
+
+
+def check(record: Record) -> Verdict:
+    history = History(record)
+    manifests = versions.published(history)
+    audit = rounds.Audit(history, manifests)
+    violations = [
+        *history.malformed,
+        *versions.violations(history, manifests),
+        *answers.violations(history),
+        *audit.violations(),
+    ]
+    return Verdict(
+        acknowledged=sum(history.updates[digest].round in audit.recomputed for digest in history.receipts),
+        versions=len(audit.recomputed),
+        layers_stepped=audit.tally["stepped"],
+        layers_carried_over=audit.tally["carried_over"],
+        layers_not_recomputed=audit.tally["not_recomputed"],
+        answers=dict(sorted(history.outcomes.items())),
+        violations=list(dict.fromkeys(violations)),
+    )

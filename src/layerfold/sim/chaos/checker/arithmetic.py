@@ -1,0 +1,106 @@
+"""The protocol's arithmetic, written out again from `docs/protocol.md`, slowly and plainly."""
+
+import json
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+import safetensors
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from layerfold.protocol.layout import Layer, Layout
+
+Floats = NDArray[np.float32]
+_LANES = 32
+
+
+class Body(NamedTuple):
+    examples: int
+    layers: dict[int, list[Floats]]
+
+    @property
+    def finite(self) -> bool:
+        return all(np.isfinite(tensor).all() for tensors in self.layers.values() for tensor in tensors)
+
+
+def _widen(dtype: str, raw: bytes, scale: float) -> Floats:
+    if dtype == "BF16":
+        return (np.frombuffer(raw, "<u2").astype(np.uint32) << 16).view(np.float32)
+    if dtype == "I8":
+        return np.frombuffer(raw, np.int8).astype(np.float32) * np.float32(scale)
+    return np.frombuffer(raw, np.float32)
+
+
+def _tensors(data: bytes) -> dict[str, tuple[str, bytes]]:
+    found = safetensors.deserialize(data)  # type: ignore[no-untyped-call]
+    return {name: (tensor["dtype"], tensor["data"]) for name, tensor in found}
+
+
+def read_body(layout: Layout, data: bytes) -> Body:
+    metadata = json.loads(data[8 : 8 + int.from_bytes(data[:8], "little")])["__metadata__"]
+    tensors = _tensors(data)
+    layers = {
+        index: [
+            _widen(*tensors[spec.name], float(metadata.get(f"scale.{index}", 0))) for spec in layer.tensors
+        ]
+        for index, layer in enumerate(layout.layers)
+        if layer.tensors[0].name in tensors
+    }
+    return Body(int(metadata["examples"]), layers)
+
+
+def read_weights(layer: Layer, data: bytes) -> Floats:
+    tensors = _tensors(data)
+    return np.concatenate([_widen(*tensors[spec.name], 0) for spec in layer.tensors])
+
+
+def to_bfloat16(values: Floats) -> Floats:
+    bits = values.view(np.uint32)
+    return ((bits + 0x7FFF + (bits >> 16 & 1)) >> 16 << 16).astype(np.uint32).view(np.float32)
+
+
+def norm(tensors: Iterable[Floats]) -> float:
+    total = 0.0
+    for tensor in tensors:
+        squares = np.zeros((tensor.size // _LANES + 1, _LANES))
+        squares.flat[: tensor.size] = tensor.astype(np.float64) ** 2
+        # A running sum adds strictly in order. `sum` would add in pairs.
+        total += float(squares.cumsum(axis=0)[-1].cumsum()[-1])
+    return math.sqrt(total)
+
+
+def unit_exponent(clip: float) -> int:
+    return math.frexp(clip)[1] - 36
+
+
+def multiplier_and_shift(norm: float, size: int, weight: int, clip: float) -> tuple[float, int]:
+    if norm == 0:
+        return 0.0, 0
+    factor = weight * min(1.0, clip / norm)
+    exponent = max(unit_exponent(clip), math.frexp(factor * norm / math.sqrt(size))[1] - 15)
+    return float(np.float32(math.ldexp(factor, -exponent))), exponent - unit_exponent(clip)
+
+
+class Total:
+    """One layer's total, in Python's unbounded integers."""
+
+    def __init__(self, size: int) -> None:
+        self._values = np.zeros(size, dtype=object)
+        self.phones = 0
+        self.weight = 0
+
+    def add(self, values: Floats, weight: int, multiplier: float, shift: int) -> None:
+        self._values += np.rint(values * np.float32(multiplier)).astype(np.int64).astype(object) << shift
+        self.phones += 1
+        self.weight += weight
+
+    def hash(self) -> str | None:
+        wrapped = (self._values % 2**64).astype("<u8")
+        return blake3(wrapped.tobytes()).hexdigest() if self.phones else None
+
+    def mean(self, clip: float) -> Floats:
+        return (self._values.astype(np.float64) * (2.0 ** unit_exponent(clip) / self.weight)).astype(
+            np.float32
+        )

@@ -1,0 +1,101 @@
+"""A record, decoded and indexed."""
+
+import bisect
+import itertools
+from collections import Counter, defaultdict
+from typing import Generic, Literal, NamedTuple, TypeVar
+
+import msgspec
+
+from layerfold.protocol.messages import ComeBack, Invitation, Receipt, VersionRef
+from layerfold.protocol.reasons import Problem, Reason
+from layerfold.sim.chaos.record import End, Exchange, Record, Start, Update
+
+T = TypeVar("T")
+
+Promise = Literal["counted_once", "versions_only_rise", "quorum", "stale_refused", "durable", "clear_answers"]
+
+
+class Violation(NamedTuple):
+    promise: Promise
+    detail: str
+
+
+class Answer(NamedTuple, Generic[T]):
+    exchange: Exchange
+    said: T
+
+    def __str__(self) -> str:
+        return f"{self.exchange.server} at {self.exchange.began_s:.3f} to {self.exchange.ended_s:.3f} s"
+
+
+def describe(update: Update) -> str:
+    return f"update {update.digest[:12]} of {update.maker}/{update.phone} for round {update.round}"
+
+
+class History:
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        events = record.events()
+        self.start = start = next(event for event in events if isinstance(event, Start))
+        self.end = next((event for event in events if isinstance(event, End)), None)
+        self.updates = {event.digest: event for event in events if isinstance(event, Update)}
+        self.exchanges = [event for event in events if isinstance(event, Exchange)]
+        self.first_sent_s: dict[str, float] = {}
+        self.receipts: dict[str, list[Answer[Receipt]]] = defaultdict(list)
+        self.refusals: list[Answer[str]] = []
+        self.references: list[Answer[VersionRef]] = []
+        self.lists: dict[tuple[int, str], list[Answer[list[Receipt]]]] = defaultdict(list)
+        self.malformed: list[Violation] = []
+        self.outcomes: Counter[str] = Counter()
+        for exchange in sorted(self.exchanges, key=lambda exchange: exchange.began_s):
+            if exchange.ask == "upload":
+                self.first_sent_s.setdefault(exchange.subject, exchange.began_s)
+            try:
+                self.outcomes[f"{exchange.ask}:{self._index(exchange)}"] += 1
+            except ValueError as error:
+                problem = f"{exchange.ask} got {exchange.status} {exchange.answer[:80]!r}: {error}"
+                self.malformed.append(Violation("clear_answers", f"{problem} ({Answer(exchange, None)})"))
+        shown = sorted((answer.exchange.ended_s, answer.said.version) for answer in self.references)
+        self._shown_s = [ended_s for ended_s, _ in shown]
+        self._highest = list(itertools.accumulate((v for _, v in shown), max, initial=start.first_version))
+
+    def version_known_at(self, at_s: float) -> int:
+        """The highest version that any client had been shown by then."""
+        return self._highest[bisect.bisect_left(self._shown_s, at_s)]
+
+    def listed(self, number: int) -> list[Receipt] | None:
+        """Every maker's list of a round's receipts, or None if one could not be had."""
+        lists = [self.lists.get((number, maker), []) for maker in self.start.makers]
+        return [receipt for answers in lists for receipt in answers[-1].said] if all(lists) else None
+
+    def _index(self, exchange: Exchange) -> str:
+        def said(kind: type[T]) -> T:
+            return msgspec.json.decode(exchange.answer, type=kind)
+
+        if exchange.status == 0:
+            return "no_answer"
+        if exchange.status != 200:
+            problem = said(Problem)
+            reason = Reason(problem.reason)
+            if (exchange.status, problem.final) != (reason.status, reason.final):
+                raise ValueError("the status or the final flag does not go with the reason")
+            if problem.retry_after_s is None and not reason.final and reason is not Reason.NO_LONGER_KNOWN:
+                raise ValueError('"try again" came without a time')
+            self.refusals.append(Answer(exchange, problem.reason))
+            return problem.reason
+        match exchange.ask:
+            case "upload" | "lookup":
+                self.receipts[exchange.subject].append(Answer(exchange, said(Receipt)))
+            case "latest" | "version":
+                self.references.append(Answer(exchange, said(VersionRef)))
+            case "receipts":
+                self.lists[exchange.number, exchange.subject].append(Answer(exchange, said(list[Receipt])))
+            case "check_in":
+                reply = msgspec.json.decode(exchange.answer, type=Invitation | ComeBack)
+                if isinstance(reply, ComeBack):
+                    return reply.reason
+                if reply.round != reply.base.version + 1:
+                    raise ValueError("the round does not follow its base version")
+                self.references.append(Answer(exchange, reply.base))
+        return "ok"

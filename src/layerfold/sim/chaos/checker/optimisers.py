@@ -1,0 +1,72 @@
+"""The server optimisers, written out again from `docs/learning.md`, in float64."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from layerfold.protocol.layout import Layer
+from layerfold.sim.chaos.checker.arithmetic import Floats
+
+Doubles = NDArray[np.float64]
+
+TOLERANCE = 1e-3
+"""Of the step's length. The servers work in float32, and their matrix products round as they please."""
+
+
+class Optimiser:
+    """Follows one layer. Its state comes from recomputed means alone: the servers' is never served."""
+
+    def __init__(self, settings: Mapping[str, Any], layer: Layer) -> None:
+        kind = settings["optimiser"]
+        self._kind = "adam" if (kind, layer.kind) == ("muon", "head") else kind
+        self._layer = layer
+        self._steps = 0
+        self._momentum = self._variance = np.zeros(layer.size)
+
+    def knows_state(self, steps: int) -> bool:
+        return bool(self._kind == "mean" or steps == self._steps)
+
+    def explains(self, old: Floats, new: Floats, mean: Floats, rate: float) -> bool:
+        """Take the step, and say whether it leads from `old` to `new`."""
+        if self._kind == "mean":
+            return (old + np.float32(rate) * mean).tobytes() == new.tobytes()
+        step = rate * self._direction(mean.astype(np.float64))
+        error = np.maximum(np.abs(old + step - new) - np.spacing(np.abs(new)), 0)
+        return bool(np.linalg.norm(error) <= TOLERANCE * np.linalg.norm(step))
+
+    def _direction(self, mean: Doubles) -> Doubles:
+        self._steps += 1
+        self._momentum = 0.9 * self._momentum + 0.1 * mean
+        if self._kind == "adam":
+            self._variance = 0.99 * self._variance + 0.01 * mean**2
+            spread = np.sqrt(self._variance / (1 - 0.99**self._steps)) + 1e-8
+            return np.clip(self._momentum / (1 - 0.9**self._steps) / spread, -3, 3)
+        ahead = 0.9 * self._momentum + 0.1 * mean
+        if self._kind == "momentum":
+            return ahead
+        specs = self._layer.tensors
+        tensors = np.split(ahead, np.cumsum([spec.size for spec in specs])[:-1])
+        matrices = [
+            tensor.reshape(next((length for length in spec.shape if length > 1), 1), -1)
+            for spec, tensor in zip(specs, tensors, strict=True)
+            if spec.size
+        ]
+        return np.concatenate([_orthogonal(matrix).ravel() for matrix in matrices])
+
+
+def _orthogonal(matrix: Doubles) -> Doubles:
+    """Newton-Schulz acts on each singular value alone, so this needs none of the servers' products."""
+    if len(matrix) > matrix.shape[1]:
+        return _orthogonal(matrix.T).T
+    if len(matrix) > 512:
+        return np.concatenate(
+            [_orthogonal(strip) for strip in np.array_split(matrix, -(-len(matrix) // 512))]
+        )
+    if not matrix.any():
+        return matrix
+    left, values, right = np.linalg.svd(matrix / np.linalg.norm(matrix), full_matrices=False)
+    for _ in range(5 if len(matrix) > 1 else 0):
+        values = 3.4445 * values - 4.7750 * values**3 + 2.0315 * values**5
+    return np.asarray(left * values @ right)

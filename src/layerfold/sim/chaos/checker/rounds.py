@@ -1,0 +1,117 @@
+"""Recomputes every receipt, total and version from the bytes that the phones sent."""
+
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
+
+import numpy as np
+
+from layerfold.protocol.layout import Layout
+from layerfold.protocol.messages import Manifest, Receipt, RoundRecord
+from layerfold.sim.chaos.checker import arithmetic
+from layerfold.sim.chaos.checker.answers import from_earlier_run
+from layerfold.sim.chaos.checker.arithmetic import Total
+from layerfold.sim.chaos.checker.history import History, Violation, describe
+from layerfold.sim.chaos.checker.optimisers import Optimiser
+
+
+class Audit:
+    def __init__(self, history: History, manifests: Mapping[int, Manifest]) -> None:
+        self._history = history
+        self._manifests = manifests
+        self._settings = history.start.settings
+        self._optimisers: dict[int, Optimiser] = {}
+        self.recomputed: set[int] = set()
+        self.tally: Counter[str] = Counter()
+
+    def violations(self) -> Iterator[Violation]:
+        history = self._history
+        for number, manifest in sorted(self._manifests.items()):
+            before, receipts = self._manifests.get(number - 1), history.listed(number)
+            if before is None or receipts is None or any(from_earlier_run(history, r) for r in receipts):
+                continue
+            try:
+                yield from self._round(before, manifest, receipts)
+            except FileNotFoundError:
+                continue  # The check of durability names the file.
+            self.recomputed.add(number)
+        for answer in history.refusals:
+            if answer.said == "not_finite" and self._manifests:
+                update = history.updates[answer.exchange.subject]
+                if self._body(next(iter(self._manifests.values())).layout, update.digest).finite:
+                    yield Violation(
+                        "clear_answers", f"{describe(update)} is finite, and was refused ({answer})"
+                    )
+
+    def _body(self, layout: Layout, digest: str) -> arithmetic.Body:
+        return arithmetic.read_body(layout, self._history.record.read(digest))
+
+    def _round(self, before: Manifest, after: Manifest, receipts: Sequence[Receipt]) -> Iterator[Violation]:
+        name, outcome = f"round {after.version}", after.round
+        expected = self._settings["quorum"], self._settings["learning"]["optimiser"]
+        if outcome is None or (outcome.quorum, outcome.optimiser) != expected:
+            yield Violation("clear_answers", f"{name} does not state the operator's settings")
+        if outcome is None:
+            return
+        totals = [Total(layer.size) for layer in after.layout.layers]
+        for receipt in set(receipts):
+            yield from self._add(after.layout, outcome, receipt, totals)
+        if outcome.phones != len(receipts):
+            yield Violation(
+                "counted_once", f"{name} states {outcome.phones} phones, and lists {len(receipts)}"
+            )
+        if all(total.phones < self._settings["quorum"] for total in totals):
+            yield Violation("quorum", f"{name} was published with no layer at quorum")
+        for index, total in enumerate(totals):
+            yield from self._layer(before, after, index, total)
+
+    def _add(
+        self, layout: Layout, outcome: RoundRecord, receipt: Receipt, totals: Sequence[Total]
+    ) -> Iterator[Violation]:
+        name = f"the receipt of {receipt.maker}/{receipt.phone} in round {receipt.round}"
+        body = self._body(layout, receipt.digest)
+        layers = sorted(counted.layer for counted in receipt.layers)
+        if not body.finite or (receipt.examples, layers) != (body.examples, list(body.layers)):
+            yield Violation("counted_once", f"{name} does not describe a valid update that the phone sent")
+            return
+        for counted in receipt.layers:
+            tensors, clip = body.layers[counted.layer], outcome.layers[counted.layer].clip
+            values, norm = np.concatenate(tensors), arithmetic.norm(tensors)
+            scaling = arithmetic.multiplier_and_shift(norm, values.size, counted.weight, clip)
+            if (counted.norm, counted.multiplier, counted.shift) != (norm, *scaling):
+                yield Violation("counted_once", f"{name} has {counted}, not {norm} and {scaling}")
+            if not 1 <= counted.weight <= 2**20:
+                yield Violation("counted_once", f"{name} has a weight of {counted.weight}")
+            totals[counted.layer].add(values, counted.weight, *scaling)
+
+    def _layer(self, before: Manifest, after: Manifest, index: int, total: Total) -> Iterator[Violation]:
+        assert after.round is not None
+        name, outcome = f"layer {index} of version {after.version}", after.round.layers[index]
+        stated = outcome.phones, outcome.weight, outcome.unit_exponent, outcome.total_hash
+        recomputed = total.phones, total.weight, arithmetic.unit_exponent(outcome.clip), total.hash()
+        if stated != recomputed:
+            yield Violation(
+                "counted_once", f"{name} states the total {stated}. Its receipts give {recomputed}"
+            )
+        old, new = before.layers[index], after.layers[index]
+        if total.phones < self._settings["quorum"]:
+            self.tally["carried_over"] += 1
+            if outcome.applied or new != old:
+                yield Violation("quorum", f"{name} changed with only {total.phones} phones")
+            return
+        if not outcome.applied or new.steps != old.steps + 1:
+            yield Violation("quorum", f"{name} did not take one step, with {total.phones} phones")
+            return
+        layer = after.layout.layers[index]
+        start, weights, rounded = (
+            arithmetic.read_weights(layer, self._history.record.read(file.name))
+            for file in (old.float32, new.float32, new.bfloat16)
+        )
+        if not np.array_equal(rounded, arithmetic.to_bfloat16(weights)):
+            yield Violation("versions_only_rise", f"{name} differs between its float32 and bfloat16 files")
+        optimiser = self._optimisers.setdefault(index, Optimiser(self._settings["learning"], layer))
+        if not optimiser.knows_state(old.steps):
+            self.tally["not_recomputed"] += 1
+            return
+        self.tally["stepped"] += 1
+        if not optimiser.explains(start, weights, total.mean(outcome.clip), outcome.rate):
+            yield Violation("counted_once", f"{name} is not the step that its total gives")

@@ -1,0 +1,194 @@
+"""Disks that are slow or full, or that come back empty, old or corrupt. Only a minority ever loses data."""
+
+import asyncio
+import os
+import shutil
+from collections.abc import Sequence
+from contextlib import ExitStack, suppress
+from functools import partial
+from pathlib import Path
+from random import Random
+
+from layerfold.local import Node
+from layerfold.protocol import names
+from layerfold.sim.chaos import network
+from layerfold.sim.chaos.faults import partitions
+from layerfold.sim.chaos.faults.processes import hold, is_frozen, start_one_by_one
+from layerfold.sim.chaos.stage import DISK_SIZE, Fault, Stage
+
+
+async def _hamper(kind: str, survivable: bool, stage: Stage, rng: Random) -> bool:
+    nodes = stage.minority(rng) if survivable else stage.majority(rng)
+    stage.note(kind, nodes)
+    switches = [f"{kind}-{node.name}" for node in nodes]
+    with ExitStack() as hampered:
+        for switch in switches:
+            hampered.enter_context(stage.switches.on(switch, rng.choice((0.3, 2, 20))))
+        await stage.load.until(
+            lambda: any(map(stage.switches.felt_by, switches)), "no write reached the disks"
+        )
+        await (stage.load.progress() if survivable else asyncio.sleep(rng.uniform(1, 4)))
+    return True
+
+
+async def _fill_volume(stage: Stage, rng: Random) -> bool:
+    """The file system itself runs out of room, for etcd too."""
+    node = rng.choice(stage.storage)
+    stage.note("fill the volume of", [node])
+    filler, space = node.data_dir / "filler", os.statvfs(node.data_dir)
+    size_bytes = (space.f_blocks - space.f_bfree) * space.f_bsize + 2**27
+    network.run("mount", "-o", f"remount,size={size_bytes}", str(node.data_dir))
+    fired, progress = False, asyncio.ensure_future(stage.load.progress())
+    with filler.open("wb", buffering=0) as file:
+        while not progress.done():
+            try:
+                while file.write(bytes(2**20)):
+                    pass
+            except OSError:
+                fired = True
+            await asyncio.sleep(0.01)
+    filler.unlink()
+    network.run("mount", "-o", f"remount,{DISK_SIZE}", str(node.data_dir))
+    await progress
+    return fired
+
+
+async def _destroy(stage: Stage, rng: Random, nodes: Sequence[Node]) -> bool:
+    fired = await stage.kill(nodes)
+    await stage.wipe(nodes)
+    fired &= not any(any(node.data_dir.iterdir()) for node in nodes)
+    await hold(stage, rng, survivable=True)
+    await start_one_by_one(stage, rng, nodes)
+    return fired
+
+
+async def _empty(stage: Stage, rng: Random) -> bool:
+    return await _destroy(stage, rng, [rng.choice(stage.storage)])
+
+
+async def _destroy_two_minorities(stage: Stage, rng: Random) -> bool:
+    """The second goes the moment that the first says it is ready."""
+    most = (len(stage.storage) - 1) // 2
+    doomed = rng.sample(stage.storage, 2 * most)
+    fired = await _destroy(stage, rng, doomed[:most])
+    await stage.ready(doomed[:most])
+    return await _destroy(stage, rng, doomed[most:]) and fired
+
+
+async def _copy(source: Path, target: Path) -> None:
+    await asyncio.to_thread(network.run, "cp", "-a", f"{source}/.", str(target))
+
+
+async def _back_up(stage: Stage, node: Node) -> None:
+    """A frozen node's disk is what a snapshot of its volume would hold."""
+    if node.name not in stage.backups:
+        stage.backups[node.name] = node.directory / "backup"
+        node.pause()
+        await stage.load.until(lambda: is_frozen(node), f"{node.name} did not freeze")
+        await _copy(node.data_dir, stage.backups[node.name])
+        node.resume()
+
+
+async def _restore(stage: Stage, rng: Random, nodes: Sequence[Node]) -> None:
+    """Half of the copies are kept, to come back a second time when they are much older."""
+    await stage.wipe(nodes)
+    stage.note("restore an old copy of", nodes)
+    for node in nodes:
+        await _copy(stage.backups[node.name], node.data_dir)
+        if rng.random() < 0.5:
+            await asyncio.to_thread(shutil.rmtree, stage.backups.pop(node.name))
+
+
+async def _old(with_everything: bool, stage: Stage, rng: Random) -> bool:
+    nodes = stage.minority(rng)
+    for node in nodes:
+        await _back_up(stage, node)
+    await stage.load.progress()
+    stopped = stage.aggregators + stage.storage if with_everything else nodes
+    fired = await stage.kill(stopped)
+    await _restore(stage, rng, nodes)
+    await start_one_by_one(stage, rng, stopped)
+    return fired
+
+
+async def _old_with_witness_down(stage: Stage, rng: Random) -> bool:
+    """Plain etcd loses a write here: the old and the cut-off nodes make a majority that never saw it."""
+    most = (len(stage.storage) - 1) // 2
+    order = rng.sample(stage.storage, len(stage.storage))
+    old, behind, witnesses = order[:most], order[most : 2 * most], order[2 * most :]
+    for node in old:
+        await _back_up(stage, node)
+    stage.note("cut off", behind)
+    others = partitions.names(old + witnesses + stage.aggregators)
+    with stage.network.cut(partitions.both_ways(partitions.names(behind), others)) as dropped:
+        await stage.load.progress()
+        fired = await stage.kill(old + witnesses) and dropped() > 0
+        await _restore(stage, rng, old)
+    await stage.start(old)
+    await asyncio.sleep(rng.uniform(4, 6))
+    await stage.start(witnesses)
+    return fired
+
+
+def _damage(path: Path, rng: Random) -> bool:
+    """Flip a byte among those in use, or cut the file short."""
+    with suppress(FileNotFoundError), path.open("r+b") as file:
+        if used := len(file.read(2**24).rstrip(b"\0")):
+            place = file.seek(rng.randrange(used))
+            if rng.random() < 0.2:
+                file.truncate()
+            else:
+                flipped = file.read(1)[0] ^ 1 << rng.randrange(8)
+                os.pwrite(file.fileno(), bytes([flipped]), place)
+            return True
+    return False
+
+
+def _is_repaired(stage: Stage, node: Node, path: Path) -> bool:
+    """The file is whole again, or it is gone and the others have no majority of copies to keep."""
+    try:
+        return names.matches(path.name, path.read_bytes())
+    except FileNotFoundError:
+        inside = path.relative_to(node.data_dir)
+        return sum((other.data_dir / inside).exists() for other in stage.storage) < len(stage.storage) // 2
+
+
+async def _corrupt(ledger_too: bool, stage: Stage, rng: Random) -> bool:
+    nodes = stage.minority(rng)
+    if ledger_too:
+        await stage.kill(nodes)
+    stage.note("corrupt", nodes)
+    fired, damaged = False, []
+    for node in nodes:
+        # The files differ from run to run, so their draws must not move the fault's own.
+        dice = Random(rng.getrandbits(64))
+        for path in sorted(path for path in node.data_dir.rglob("*") if path.is_file()):
+            is_blob = names.parse(path.name) is not None
+            if (is_blob or ledger_too) and dice.random() < (0.3 if is_blob else 0.6) and _damage(path, dice):
+                fired = True
+                damaged += [(node, path)] * is_blob
+    await stage.start(nodes)
+    await stage.load.progress()
+
+    def all_repaired() -> bool:
+        while damaged and _is_repaired(stage, *damaged[-1]):
+            damaged.pop()
+        return not damaged
+
+    await stage.load.until(all_repaired, "the damaged blobs were not repaired")
+    return fired
+
+
+FAULTS = (
+    Fault("slow_disk_minority", "storage", partial(_hamper, "slow_disk", True)),
+    Fault("full_disk_minority", "storage", partial(_hamper, "full_disk", True)),
+    Fault("full_disk_majority", "storage", partial(_hamper, "full_disk", False)),
+    Fault("full_volume", "storage", _fill_volume, needs_namespaces=True),
+    Fault("empty_disk", "storage", _empty),
+    Fault("destroy_two_minorities", "storage", _destroy_two_minorities, weight=2),
+    Fault("old_disk", "storage", partial(_old, False)),
+    Fault("old_disk_after_total_outage", "all", partial(_old, True)),
+    Fault("old_disk_with_witness_down", "storage", _old_with_witness_down, needs_namespaces=True),
+    Fault("corrupt_blobs", "storage", partial(_corrupt, False)),
+    Fault("corrupt_disk", "storage", partial(_corrupt, True)),
+)

@@ -1,0 +1,127 @@
+"""Processes that die, freeze, restart or get the date wrong."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import ExitStack
+from functools import partial
+from random import Random
+
+import psutil
+
+from layerfold.local import Node
+from layerfold.sim.chaos.stage import Fault, Stage
+from layerfold.sim.chaos.wire import Stall
+
+Pick = Callable[[Stage, Random], Awaitable[Sequence[Node]]]
+
+_JUMPS_S = (-400 * 86_400, -3600, -5, 5, 3600, 30 * 86_400)
+
+
+async def _aggregator(stage: Stage, rng: Random) -> Sequence[Node]:
+    return [rng.choice(stage.aggregators)]
+
+
+async def _leader(stage: Stage, _: Random) -> Sequence[Node]:
+    return [await stage.leader()]
+
+
+async def _all_aggregators(stage: Stage, _: Random) -> Sequence[Node]:
+    return stage.aggregators
+
+
+async def _minority(stage: Stage, rng: Random) -> Sequence[Node]:
+    return stage.minority(rng)
+
+
+async def _majority(stage: Stage, rng: Random) -> Sequence[Node]:
+    return stage.majority(rng)
+
+
+async def _all_storage(stage: Stage, _: Random) -> Sequence[Node]:
+    return stage.storage
+
+
+async def _everything(stage: Stage, _: Random) -> Sequence[Node]:
+    return stage.aggregators + stage.storage
+
+
+async def hold(stage: Stage, rng: Random, survivable: bool) -> None:
+    """Outages near the time-outs are the awkward ones, so not every survivable one waits for a round."""
+    wait_s, whole_round = rng.uniform(0.2, 4), rng.random() < 0.6
+    await (stage.load.progress() if survivable and whole_round else asyncio.sleep(wait_s))
+
+
+async def start_one_by_one(stage: Stage, rng: Random, nodes: Sequence[Node]) -> None:
+    for node in rng.sample(nodes, len(nodes)):
+        await stage.start([node])
+        await asyncio.sleep(rng.choice((0, 0, 0.1, 0.6)))
+
+
+async def _kill(pick: Pick, survivable: bool, stage: Stage, rng: Random) -> bool:
+    nodes = await pick(stage, rng)
+    fired = await stage.kill(nodes)
+    await hold(stage, rng, survivable)
+    await start_one_by_one(stage, rng, nodes)
+    return fired
+
+
+def is_frozen(node: Node) -> bool:
+    return node.running and psutil.Process(node.pid).status() == psutil.STATUS_STOPPED
+
+
+async def _pause(pick: Pick, survivable: bool, stage: Stage, rng: Random) -> bool:
+    nodes = await pick(stage, rng)
+    stage.note("pause", nodes)
+    for node in nodes:
+        node.pause()
+    await hold(stage, rng, survivable)
+    fired = all(map(is_frozen, nodes))
+    for node in nodes:
+        node.resume()
+    return fired
+
+
+async def terminate(stage: Stage, nodes: Sequence[Node]) -> bool:
+    stage.note("terminate", nodes)
+    were_running = all(node.running for node in nodes)
+    await asyncio.gather(*(node.stop(stage.load.wire.stall_s) for node in nodes))
+    for node in nodes:
+        if node.returncode != 0:
+            raise Stall(str(node.failure(f"did not stop cleanly on SIGTERM (status {node.returncode})")))
+    return were_running
+
+
+async def _restart(pick: Pick, _: bool, stage: Stage, rng: Random) -> bool:
+    nodes = await pick(stage, rng)
+    fired = await terminate(stage, nodes)
+    await start_one_by_one(stage, rng, nodes)
+    return fired
+
+
+async def _jump_clocks(pick: Pick, stage: Stage, rng: Random) -> bool:
+    names = [f"clock-{node.name}" for node in await pick(stage, rng)]
+    with ExitStack() as jumps:
+        for name in names:
+            stage.note(f"{name} jumps by {(jump_s := rng.choice(_JUMPS_S))} s")
+            jumps.enter_context(stage.switches.on(name, jump_s))
+        await stage.load.progress()
+        await stage.load.progress()
+    return all(map(stage.switches.felt_by, names))
+
+
+FAULTS = (
+    *(
+        fault
+        for verb, act in (("kill", _kill), ("pause", _pause), ("restart", _restart))
+        for fault in (
+            Fault(f"{verb}_aggregator", "aggregator", partial(act, _aggregator, True), weight=2),
+            Fault(f"{verb}_leader", "aggregator", partial(act, _leader, True), weight=2),
+            Fault(f"{verb}_all_aggregators", "aggregator", partial(act, _all_aggregators, False)),
+            Fault(f"{verb}_storage_minority", "storage", partial(act, _minority, True)),
+            Fault(f"{verb}_storage_majority", "storage", partial(act, _majority, False)),
+            Fault(f"{verb}_everything", "all", partial(act, _everything, False)),
+        )
+    ),
+    Fault("clock_jump_aggregators", "aggregator", partial(_jump_clocks, _all_aggregators), weight=2),
+    Fault("clock_jump_storage", "storage", partial(_jump_clocks, _all_storage)),
+)

@@ -1,0 +1,50 @@
+"""A fault at an exact step of a commit or a close, in whichever node reaches that step first."""
+
+from contextlib import suppress
+from functools import partial
+from random import Random
+
+from layerfold.sim.chaos.faults.processes import hold, is_frozen
+from layerfold.sim.chaos.stage import Fault, Role, Stage
+from layerfold.sim.chaos.wire import Stall
+
+_WRITES = ("join", "claim", "commit", "close", "seal", "reduce", "publish")
+_PUTS = ("put_sums", "put_layer", "put_manifest")
+
+
+async def _trap(action: str, point: str, stage: Stage, rng: Random) -> bool:
+    switches, load = stage.switches, stage.load
+    with switches.on(point, action), suppress(Stall):
+        if point.endswith("join"):
+            newcomer = [rng.choice(stage.aggregators)]
+            await stage.kill(newcomer)
+            await stage.start(newcomer)
+        await load.until(lambda: switches.felt_by(point), f"no node reached {point}")
+    if (name := switches.felt_by(point)) is None:
+        return False
+    node = next(node for node in stage.aggregators + stage.storage if node.name == name)
+    stage.note(f"{action} {point}", [node])
+    match action:
+        case "crash":
+            await load.until(lambda: not node.running, f"{name} did not crash")
+            await hold(stage, rng, survivable=True)
+            await stage.start([node])
+        case "freeze":
+            # It wakes up fenced, or nearly so, and goes on with the step as if nothing had happened.
+            await load.until(lambda: is_frozen(node), f"{name} did not freeze")
+            await hold(stage, rng, survivable=True)
+            node.resume()
+    return True
+
+
+def _fault(action: str, point: str, role: Role = "aggregator") -> Fault:
+    return Fault(f"{action}_{point}", role, partial(_trap, action, point))
+
+
+FAULTS = (
+    *(_fault("crash", f"{when}_{step}") for step in _WRITES + _PUTS for when in ("before", "after")),
+    *(_fault("freeze", f"before_{step}") for step in _WRITES + _PUTS),
+    *(_fault("lose_reply", f"after_{step}") for step in _WRITES + _PUTS),
+    *(_fault("delay", f"before_{step}") for step in _WRITES),
+    *(_fault("crash", f"{when}_disk_write", "storage") for when in ("before", "after")),
+)

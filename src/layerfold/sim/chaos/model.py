@@ -1,0 +1,43 @@
+"""A model so small that rounds cost next to nothing, and so uneven that mixing up layers shows."""
+
+import numpy as np
+
+from layerfold.learning.settings import LearningSettings
+from layerfold.models import Checkpoint
+from layerfold.protocol.layout import Layer, Layout, TensorSpec
+from layerfold.protocol.settings import RoundSettings
+
+_SHAPES = ((3, 2), (40, 17), (1, 1), (9, 31), (5, 5), (33, 8))
+OPTIMISERS = ("mean", "muon", "mean", "adam", "mean", "momentum")
+"""Taken in turn by seed. Half are `mean`, whose versions the checker can recompute to the bit."""
+
+
+def checkpoint(seed: int) -> Checkpoint:
+    blocks = [
+        Layer(
+            f"blocks.{i}",
+            (TensorSpec(f"blocks.{i}.weight", shape), TensorSpec(f"blocks.{i}.bias", shape[:1])),
+        )
+        for i, shape in enumerate(_SHAPES)
+    ]
+    head = Layer("head", (TensorSpec("head.weight", (11, 8)),), "head")
+    layout = Layout((*blocks, head), frozen=(TensorSpec("embedding", (11, 3)),))
+    rng = np.random.default_rng(seed)
+    specs = [*layout.frozen, *(spec for layer in layout.layers for spec in layer.tensors)]
+    tensors = {spec.name: rng.standard_normal(spec.shape, np.float32) for spec in specs}
+    return Checkpoint(layout, tensors, {"config.json": b"{}"})
+
+
+def settings(seed: int) -> RoundSettings:
+    """Rounds of about a second, some closed by the goal and some by the deadline, with layers below Q."""
+    return RoundSettings(
+        goal=30,
+        deadline_s=1.5,
+        quorum=4,
+        quorum_wait_s=0.1,
+        invite_s=0,
+        phone_s=0.5,
+        return_rate=0.6,
+        max_layers=4,
+        learning=LearningSettings(optimiser=OPTIMISERS[seed % len(OPTIMISERS)]),  # type: ignore[arg-type]
+    )

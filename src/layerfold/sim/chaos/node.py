@@ -1,0 +1,130 @@
+"""`python -m layerfold.sim.chaos.node ROLE --config FILE`: the real server, with faults wrapped round it.
+
+The servers have no fault hooks. This wraps what they stand on: the ledger, the blobs, the disk and the date.
+"""
+
+import asyncio
+import errno
+import os
+import random
+import signal
+import sys
+import threading
+import time
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Any, TypeVar
+from unittest.mock import patch
+
+from layerfold import cli
+from layerfold.errors import Unavailable
+from layerfold.protocol import names
+from layerfold.protocol.records import StorageMap
+from layerfold.sim.chaos import switches
+from layerfold.storage import Cluster
+from layerfold.storage.interfaces import Transaction
+
+T = TypeVar("T")
+
+_CLOCK_POLL_S = 0.1
+_DELAYS_S = (0.02, 0.1, 0.5, 3.0)
+
+
+class Wrapper:
+    def __init__(self, name: str, board: switches.Switches) -> None:
+        self.name = name
+        self.read, self.take = partial(board.read, node=name), partial(board.take, node=name)
+        self._late_writes: set[asyncio.Task[None]] = set()
+
+    def spring(self, point: str) -> str | None:
+        """Crash or freeze here if the trap is set. The whole group goes, as the whole machine would."""
+        action = self.take(point)
+        if action in ("crash", "freeze"):
+            os.killpg(0, signal.SIGKILL if action == "crash" else signal.SIGSTOP)
+        return action
+
+    async def step(self, step: str, work: Callable[[], Awaitable[T]]) -> T:
+        if self.spring(f"before_{step}") == "delay":
+            task = asyncio.create_task(self._land_late(work))
+            self._late_writes.add(task)
+            task.add_done_callback(self._late_writes.discard)
+            raise Unavailable("injected: the write timed out, and is still on its way")
+        result = await work()
+        if self.spring(f"after_{step}") == "lose_reply":
+            raise Unavailable("injected: the reply was lost")
+        return result
+
+    async def _land_late(self, work: Callable[[], Awaitable[object]]) -> None:
+        await asyncio.sleep(random.choice(_DELAYS_S))
+        with suppress(Unavailable):
+            await work()
+
+    def wrap_clock(self) -> None:
+        jump_s, real_time = 0.0, time.time
+
+        def follow() -> None:
+            nonlocal jump_s
+            while True:
+                jump_s = float(self.read(f"clock-{self.name}") or 0)
+                time.sleep(_CLOCK_POLL_S)
+
+        threading.Thread(target=follow, daemon=True).start()
+        patch("time.time", lambda: real_time() + jump_s).start()
+
+    def wrap_disk(self) -> None:
+        from layerfold.storage.disk import Disk
+
+        real_write = Disk.write
+
+        def write(*arguments: Any) -> None:
+            if self.read(f"full_disk-{self.name}"):
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+            began_s = time.monotonic()
+            while time.monotonic() - began_s < float(self.read(f"slow_disk-{self.name}") or 0):
+                time.sleep(0.1)
+            self.spring("before_disk_write")
+            real_write(*arguments)
+            self.spring("after_disk_write")
+
+        patch.object(Disk, "write", write).start()
+
+    def wrap_aggregator(self) -> None:
+        from layerfold.aggregator import server
+        from layerfold.sim.chaos.planted import plant
+
+        real_serve = server.serve
+
+        async def serve(settings: Any, cluster: Cluster) -> None:
+            real_write, real_put = cluster.ledger.write, cluster.blobs.put
+
+            async def write(transaction: Transaction) -> int | None:
+                return await self.step(transaction.label, partial(real_write, transaction))
+
+            async def put(blobs: Mapping[str, names.Bytes], storage: StorageMap) -> None:
+                await self.step(_put_step(blobs), partial(real_put, blobs, storage))
+
+            plant(cluster.ledger, self.read, self.take)
+            with patch.object(cluster.ledger, "write", write), patch.object(cluster.blobs, "put", put):
+                await real_serve(settings, cluster)
+
+        patch.object(server, "serve", serve).start()
+
+
+def _put_step(blobs: Mapping[str, names.Bytes]) -> str:
+    kinds = {getattr(names.parse(name), "kind", "sum") for name in blobs}
+    steps = {"sum": "put_sums", "weights": "put_layer", "manifest": "put_manifest"}
+    return next((step for kind, step in steps.items() if kind in kinds), "put_other")
+
+
+def main() -> None:
+    role, config = sys.argv[1], Path(sys.argv[-1])
+    wrapper = Wrapper(config.parent.name, switches.Switches(Path(os.environ[switches.VARIABLE])))
+    wrapper.wrap_clock()
+    (wrapper.wrap_disk if role == "storage" else wrapper.wrap_aggregator)()
+    cli.main()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,91 @@
+"""Bugs to put in real aggregators, so that the checker can be seen to fail. Each is as quiet as it can be."""
+
+from collections.abc import Callable
+from typing import Any
+from unittest.mock import patch
+
+import msgspec
+from aiohttp import web
+from msgspec.structs import replace
+
+from layerfold.learning.fixed_point import Scaled
+from layerfold.learning.sums import RunningSum
+from layerfold.protocol import records, tickets
+from layerfold.storage.interfaces import Ledger, Snapshot, Span
+
+Switch = Callable[[str], str | None]
+
+BUGS = {
+    "double_count": "counted_once",
+    "dropped_update": "counted_once",
+    "stale_update": "stale_refused",
+    "skipped_quorum": "quorum",
+    "version_going_back": "versions_only_rise",
+}
+"""Each bug, and the promise that it breaks."""
+
+
+def plant(ledger: Ledger, is_on: Switch, once: Switch) -> None:
+    _miscount_one_layer(once)
+    _misread_the_round(ledger, is_on)
+    _cache_latest(is_on)
+
+
+def _miscount_one_layer(once: Switch) -> None:
+    """Receipts and counts stay right. Only one layer of one update is wrong in one total."""
+    real_add = RunningSum.add
+
+    def add(self: RunningSum, update: Scaled) -> None:
+        if update.peak and once("double_count"):
+            real_add(self, update)
+        if not (update.peak and once("dropped_update")):
+            real_add(self, update)
+
+    patch.object(RunningSum, "add", add).start()
+
+
+def _misread_the_round(ledger: Ledger, is_on: Switch) -> None:
+    real_read, real_verify, open_round = ledger.read, tickets.verify, 0
+
+    async def read(*keys: str | Span) -> Snapshot:
+        nonlocal open_round
+        snapshot = await real_read(*keys)
+        if entry := snapshot.entries.get(records.ROUND):
+            found = msgspec.json.decode(entry.value, type=records.Round)
+            # The switch is felt only as a round begins, which is when its settings are taken.
+            if found.number > open_round and is_on("skipped_quorum"):
+                lax = replace(found, settings=replace(found.settings, quorum=1))
+                snapshot.entries[records.ROUND] = entry._replace(value=msgspec.json.encode(lax))
+            open_round = found.number
+        return snapshot
+
+    def verify(text: str, key: bytes) -> tickets.Ticket:
+        ticket = real_verify(text, key)
+        return (
+            replace(ticket, round=open_round)
+            if ticket.round < open_round and is_on("stale_update")
+            else ticket
+        )
+
+    patch.object(ledger, "read", read).start()
+    patch.object(tickets, "verify", verify).start()
+
+
+def _cache_latest(is_on: Switch) -> None:
+    real_init, answers = web.Application.__init__, list[Any]()
+
+    @web.middleware
+    async def cache(request: web.Request, handler: Any) -> Any:
+        response = await handler(request)
+        if request.path == "/v1/versions/latest" and response.status == 200:
+            if response.body not in answers:
+                answers[:] = [*answers[-1:], response.body]
+            elif len(answers) == 2 and is_on("version_going_back"):
+                response.body = answers.pop(0)
+        return response
+
+    def init(self: web.Application, **options: Any) -> None:
+        real_init(self, **options)
+        self.middlewares.append(cache)
+
+    patch.object(web.Application, "__init__", init).start()

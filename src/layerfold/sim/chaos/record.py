@@ -1,0 +1,118 @@
+"""All that the clients sent and got back: `record.jsonl`, and a folder of bytes named by hash."""
+
+import time
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+from blake3 import blake3
+from msgspec import Struct
+
+from layerfold.errors import LayerfoldError
+from layerfold.protocol.messages import Profile
+
+RECORD_FORMAT = 1
+
+Ask = Literal["info", "check_in", "latest", "version", "file", "upload", "lookup", "receipts"]
+
+
+class Start(Struct, tag=True, kw_only=True):
+    format: int = RECORD_FORMAT
+    settings: dict[str, Any]
+    """The round settings that the operator chose."""
+    makers: list[str]
+    manifest_key: str
+    phone_prefix: str
+    """Tells this run's phones from those of an earlier run on the same cluster."""
+    first_version: int
+
+
+class Update(Struct, tag=True, frozen=True, kw_only=True):
+    """Bytes that a phone means to send under its ticket for `round`. No two have the same digest."""
+
+    round: int
+    maker: str
+    phone: str
+    profile: Profile
+    digest: str
+
+
+class Exchange(Struct, tag=True, kw_only=True, omit_defaults=True):
+    ask: Ask
+    server: str
+    subject: str = ""
+    """An update's digest, a file's name, or the maker whose receipts were asked for."""
+    number: int = 0
+    """The version or round asked for, or the highest version that the caller said it had seen."""
+    began_s: float
+    ended_s: float = 0.0
+    status: int = 0
+    """0 if no whole answer came."""
+    answer: str = ""
+    """The body. For a file, the hash of the body."""
+    held_bytes: int = 0
+    """The `Upload-Offset` that the server answered with."""
+
+
+class Note(Struct, tag=True):
+    """What the faults did. For people: the checker ignores it."""
+
+    at_s: float
+    clock: str
+    text: str
+
+
+class End(Struct, tag=True):
+    last_version: int
+    """The latest version once the load had stopped. The audit asked for everything up to it."""
+    audit_began_s: float
+
+
+Event = Start | Update | Exchange | Note | End
+
+
+class Record:
+    def __init__(self, directory: Path) -> None:
+        self._events = directory / "record.jsonl"
+        self._files = directory / "files"
+
+    def events(self) -> list[Event]:
+        try:
+            events = msgspec.json.Decoder(Event).decode_lines(self._events.read_bytes())
+        except (OSError, msgspec.DecodeError) as error:
+            raise LayerfoldError(f"cannot read {self._events}: {error}") from None
+        if [event.format for event in events if isinstance(event, Start)] != [RECORD_FORMAT]:
+            raise LayerfoldError(f"{self._events} is not a record of format {RECORD_FORMAT}")
+        return list(events)
+
+    def read(self, name: str) -> bytes:
+        """Raises FileNotFoundError if no answer had the hash that `name` ends in."""
+        return (self._files / name.rpartition(".")[2]).read_bytes()
+
+
+class Recorder(Record):
+    """One process writes it on one monotonic clock, so its times order the answers."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory)
+        self._files.mkdir(parents=True)
+        self._output = self._events.open("wb")
+        self._origin = time.monotonic()
+
+    def now_s(self) -> float:
+        return time.monotonic() - self._origin
+
+    def add(self, event: Event) -> None:
+        self._output.write(msgspec.json.encode(event) + b"\n")
+
+    def note(self, text: str) -> None:
+        self.add(Note(self.now_s(), time.strftime("%H:%M:%S"), text))
+        self._output.flush()
+
+    def keep(self, data: bytes) -> str:
+        digest = blake3(data).hexdigest()
+        (self._files / digest).write_bytes(data)
+        return digest
+
+    def close(self) -> None:
+        self._output.close()

@@ -1,0 +1,203 @@
+"""One run: load and faults, a last audit, and the checker's verdict."""
+
+import asyncio
+import time
+from collections import Counter
+from collections.abc import AsyncIterator, Iterator, Sequence
+from contextlib import AsyncExitStack, asynccontextmanager
+from fnmatch import fnmatch
+from pathlib import Path
+from random import Random
+
+from msgspec import Struct
+
+from layerfold.errors import LayerfoldError
+from layerfold.operator import settings as operator_settings
+from layerfold.operator.client import OperatorClient
+from layerfold.sim.chaos import checker, model, planted
+from layerfold.sim.chaos.faults import FAULTS
+from layerfold.sim.chaos.load import CHECK_INS_PER_S, STALL_S, Load, open_load
+from layerfold.sim.chaos.record import Record
+from layerfold.sim.chaos.stage import Fault, Role, Stage, open_stage
+from layerfold.sim.chaos.wire import Stall
+
+_MAX_DETAILS = 20
+
+
+class Plan(Struct, frozen=True, kw_only=True):
+    seed: int
+    seconds: float
+    storage_nodes: int
+    faults: Sequence[str] = ("*",)
+    """Patterns for the names of the faults to draw."""
+    check_ins_per_s: float = CHECK_INS_PER_S
+    stall_s: float = STALL_S
+    plant: str | None = None
+    """A bug to put in the aggregators, which the checker must then find."""
+
+    def __post_init__(self) -> None:
+        chosen_faults(self.faults)
+        if self.plant not in (None, *planted.BUGS):
+            raise LayerfoldError(f"no bug is named {self.plant}. There are: {', '.join(planted.BUGS)}")
+
+
+class Report(Struct, kw_only=True):
+    seed: int = 0
+    storage_nodes: int = 0
+    acknowledged: int = 0
+    versions: int = 0
+    faults_fired: int = 0
+    violations: int = 0
+    stall: str | None = None
+    details: list[str] = []
+    """The first few violations."""
+    promises_broken: list[str] = []
+    longest_gap_s: float = 0.0
+    """The longest time without a new receipt."""
+    layers_stepped: int = 0
+    layers_carried_over: int = 0
+    layers_not_recomputed: int = 0
+    faults: dict[str, int] = {}
+    faults_unconfirmed: list[str] = []
+    """Injected, and not seen to fire. They are not counted."""
+    faults_left_out: list[str] = []
+    answers: dict[str, int] = {}
+    kept: str | None = None
+    """The folder of the record and the logs."""
+
+    @property
+    def passed(self) -> bool:
+        return not self.violations and not self.stall
+
+
+def judge(directory: Path, report: Report) -> Report:
+    verdict = checker.check(Record(directory))
+    report.acknowledged, report.versions = verdict.acknowledged, verdict.versions
+    report.layers_stepped, report.layers_carried_over = verdict.layers_stepped, verdict.layers_carried_over
+    report.layers_not_recomputed, report.answers = verdict.layers_not_recomputed, verdict.answers
+    report.violations = len(verdict.violations)
+    report.promises_broken = sorted({violation.promise for violation in verdict.violations})
+    report.details = [": ".join(violation) for violation in verdict.violations[:_MAX_DETAILS]]
+    return report
+
+
+def chosen_faults(patterns: Sequence[str]) -> list[Fault]:
+    for pattern in patterns:
+        if not any(fnmatch(fault.name, pattern) for fault in FAULTS):
+            raise LayerfoldError(
+                f"no fault is named {pattern}. There are: {', '.join(f.name for f in FAULTS)}"
+            )
+    return [fault for fault in FAULTS if any(fnmatch(fault.name, pattern) for pattern in patterns)]
+
+
+def _deal(faults: Sequence[Fault], rng: Random) -> Iterator[Fault]:
+    """From a shuffled deck, so that a long run misses no kind."""
+    deck = [fault for fault in faults for _ in range(fault.weight)]
+    while deck:
+        yield from rng.sample(deck, len(deck))
+
+
+async def _inject(stage: Stage, plan: Plan, faults: Sequence[Fault], report: Report) -> None:
+    """Aggregators and storage nodes each get their own series of faults, and the two overlap."""
+    end_s, fired, aggregators = time.monotonic() + plan.seconds, Counter[str](), asyncio.Lock()
+
+    async def series(role: Role) -> None:
+        own = [fault for fault in faults if (fault.role == "aggregator") == (role == "aggregator")]
+        for index, fault in enumerate(_deal(own, Random(f"{plan.seed}/{role}"))):
+            rng = Random(f"{plan.seed}/{role}/{index}")
+            async with AsyncExitStack() as turn:
+                if fault.role != "storage":
+                    await turn.enter_async_context(aggregators)
+                await asyncio.sleep(rng.uniform(0, 0.5))
+                if time.monotonic() > end_s:
+                    return
+                stage.note(f"> {fault.name}")
+                try:
+                    if await fault.inject(stage, rng):
+                        fired[fault.name] += 1
+                    else:
+                        report.faults_unconfirmed.append(fault.name)
+                    stage.note(f"healed {fault.name}")
+                    await stage.ready(stage.storage if fault.role != "aggregator" else ())
+                    await stage.ready(stage.aggregators if fault.role != "storage" else ())
+                    await stage.load.progress()
+                except Stall as stall:
+                    raise Stall(f"{fault.name}: {stall}") from None
+                stage.note(f"< {fault.name}")
+
+    try:
+        async with asyncio.TaskGroup() as group:
+            for role in ("aggregator", "storage"):
+                group.create_task(series(role))
+            await asyncio.sleep(plan.seconds)
+    except* Stall as stalls:
+        raise stalls.exceptions[0] from None
+    finally:
+        report.faults, report.faults_fired = dict(sorted(fired.items())), fired.total()
+
+
+@asynccontextmanager
+async def _running(load: Load, plan: Plan, report: Report) -> AsyncIterator[None]:
+    load.start(plan.check_ins_per_s)
+    try:
+        yield
+    except Stall as stall:
+        report.stall = str(stall)
+        load.wire.recorder.note(f"stall: {stall}")
+    report.longest_gap_s = round(load.longest_gap_s, 2)
+
+
+async def run_local(isolated: bool, plan: Plan, directory: Path) -> Report:
+    faults = chosen_faults(plan.faults)
+    report = Report(seed=plan.seed, storage_nodes=plan.storage_nodes)
+    report.faults_left_out = [fault.name for fault in faults if fault.needs_namespaces and not isolated]
+    faults = [fault for fault in faults if fault.name not in report.faults_left_out]
+    settings, aggregators = model.settings(plan.seed), 2 + plan.seed // 3 % 2
+    async with (
+        open_stage(
+            directory, plan.seed, settings, plan.storage_nodes, aggregators, isolated, plan.stall_s
+        ) as stage,
+        _running(stage.load, plan, report),
+    ):
+        await stage.load.progress()
+        if bug := plan.plant:
+            with stage.switches.on(bug, "planted"):
+                await stage.load.until(lambda: stage.switches.felt_by(bug), f"{bug} did not run")
+                await stage.load.progress()
+                await stage.load.progress()
+        await _inject(stage, plan, faults, report)
+        await stage.load.progress()
+        await stage.load.stop()
+        # With no cache to hide behind, and the largest minority gone, everything must still be there.
+        await stage.kill(stage.aggregators)
+        await stage.wipe(stage.aggregators)
+        await stage.kill(Random(plan.seed).sample(stage.storage, (len(stage.storage) - 1) // 2))
+        await stage.start(stage.aggregators)
+        await stage.ready(stage.aggregators)
+        await stage.load.audit()
+    return judge(directory, report)
+
+
+async def run_existing(config: Path, plan: Plan, directory: Path) -> Report:
+    """Inject nothing: the faults are the caller's, and must be healed within `stall_s` of the end."""
+    cluster = operator_settings.load(config)
+    if not (keys := cluster.load_maker_keys()):
+        raise LayerfoldError(f"{config} needs maker_keys, a folder of the test makers' private keys")
+    tls = cluster.ssl_context()
+    status = await OperatorClient(
+        cluster.aggregators, cluster.operator_token(), tls, patience_s=plan.stall_s
+    ).status()
+    if status.round.settings != status.next_settings:
+        raise LayerfoldError("the round settings are about to change: wait for the next round")
+    report = Report(seed=plan.seed, storage_nodes=len(status.storage))
+    async with (
+        open_load(
+            directory, cluster.aggregators, keys, status.next_settings, plan.seed, plan.stall_s, tls
+        ) as load,
+        _running(load, plan, report),
+    ):
+        await asyncio.sleep(plan.seconds)
+        await load.progress()
+        await load.stop()
+        await load.audit()
+    return judge(directory, report)

@@ -1,0 +1,161 @@
+"""What faults act on: a local cluster under load, with its network, disks and switches."""
+
+import asyncio
+import random
+import shutil
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from contextlib import asynccontextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Literal
+
+from layerfold.errors import LayerfoldError
+from layerfold.local import LocalCluster, Node, Placement
+from layerfold.protocol.settings import RoundSettings
+from layerfold.sim.chaos import model, network, switches
+from layerfold.sim.chaos.load import Load, open_load
+from layerfold.sim.chaos.network import Network
+from layerfold.sim.chaos.switches import Switches
+from layerfold.sim.chaos.wire import Stall
+
+Role = Literal["aggregator", "storage"]
+
+DISK_SIZE = "size=2g"
+AGGREGATOR_SETTINGS = {"commit_interval_s": 0.1}
+STORAGE_SETTINGS: dict[str, float] = {}
+
+
+@dataclass
+class Hosts:
+    """Gives each node a wrapper and, in a private network, a host and a disk in memory of its own."""
+
+    directory: Path
+    network: Network | None
+    switches: Switches
+
+    def place(self, name: str) -> Placement:
+        env = {switches.VARIABLE: str(self.switches.directory), "OMP_NUM_THREADS": "1"}
+        if self.network is None:
+            return Placement(env=env)
+        if name.startswith("storage"):
+            disk = self.directory / name / "data"
+            disk.mkdir(parents=True)
+            network.run("mount", "-t", "tmpfs", "-o", DISK_SIZE, name, str(disk))
+        return Placement(*self.network.add_host(name), env=env)
+
+
+@dataclass
+class Stage:
+    cluster: LocalCluster
+    load: Load
+    hosts: Hosts
+    aggregators: list[Node]
+    storage: list[Node]
+    """The nodes that have not been retired."""
+    backups: dict[str, Path] = field(default_factory=dict)
+
+    @property
+    def network(self) -> Network:
+        assert self.hosts.network
+        return self.hosts.network
+
+    @property
+    def switches(self) -> Switches:
+        return self.hosts.switches
+
+    def note(self, text: str, nodes: Iterable[Node] = ()) -> None:
+        self.load.wire.recorder.note(" ".join([text, *(node.name for node in nodes)]))
+
+    def minority(self, rng: random.Random, among: Sequence[Node] = ()) -> list[Node]:
+        """Usually the largest that may fail."""
+        most = (len(self.storage) - 1) // 2
+        return rng.sample(among or self.storage, rng.choice((most, rng.randint(1, most))))
+
+    def majority(self, rng: random.Random) -> list[Node]:
+        return rng.sample(self.storage, len(self.storage) // 2 + 1)
+
+    async def leader(self) -> Node:
+        leaders = {member.name for member in (await self.cluster.status()).aggregators if member.leader}
+        return next((node for node in self.aggregators if node.name in leaders), self.aggregators[0])
+
+    def add(self, role: Role) -> Node:
+        """Write a new node's settings. The caller starts it."""
+        cluster = self.cluster
+        name = f"{role}-{len(cluster.storage if role == 'storage' else cluster.aggregators)}"
+        cluster.placements[name] = self.hosts.place(name)
+        return cluster.add_storage() if role == "storage" else cluster.add_aggregator()
+
+    async def kill(self, nodes: Sequence[Node]) -> bool:
+        """Whether all of them were running, and now are not."""
+        self.note("kill", nodes)
+        were_running = all(node.running for node in nodes)
+        await asyncio.gather(*(node.kill() for node in nodes))
+        return were_running and not any(node.running for node in nodes)
+
+    async def start(self, nodes: Sequence[Node]) -> None:
+        self.note("start", nodes)
+        for node in nodes:
+            await node.start(wait=False)
+
+    async def ready(self, nodes: Iterable[Node]) -> None:
+        for node in nodes:
+            try:
+                await node.ready(self.load.wire.stall_s)
+            except LayerfoldError as error:
+                raise Stall(str(error)) from None
+
+    async def wipe(self, nodes: Sequence[Node]) -> None:
+        self.note("wipe", nodes)
+        for path in [path for node in nodes for path in node.data_dir.iterdir()]:
+            await asyncio.to_thread(shutil.rmtree if path.is_dir() else Path.unlink, path)
+
+
+@dataclass(frozen=True)
+class Fault:
+    name: str
+    role: Role | Literal["all"]
+    inject: Callable[[Stage, random.Random], Awaitable[bool]]
+    """Injects and heals it, and says whether it was seen to fire."""
+    needs_namespaces: bool = False
+    weight: int = 1
+    """How many times it is in the deck."""
+
+
+@asynccontextmanager
+async def open_stage(
+    directory: Path,
+    seed: int,
+    settings: RoundSettings,
+    storage_nodes: int,
+    aggregators: int,
+    isolated: bool,
+    stall_s: float,
+) -> AsyncIterator[Stage]:
+    (directory / "switches").mkdir(parents=True, exist_ok=True)
+    hosts = Hosts(
+        directory / "cluster",
+        Network(directory / "hosts") if isolated else None,
+        Switches(directory / "switches"),
+    )
+    names = [
+        *(f"storage-{i}" for i in range(storage_nodes)),
+        *(f"aggregator-{i}" for i in range(aggregators)),
+    ]
+    async with LocalCluster(
+        hosts.directory,
+        storage_nodes,
+        aggregators,
+        ledger="etcd",
+        aggregator_settings=AGGREGATOR_SETTINGS,
+        storage_settings=STORAGE_SETTINGS,
+        placements={name: hosts.place(name) for name in names},
+        module="layerfold.sim.chaos.node",
+    ) as cluster:
+        try:
+            await cluster.init(model.checkpoint(seed), settings)
+            async with open_load(
+                directory, cluster.urls, cluster.maker_keys, settings, seed, stall_s
+            ) as load:
+                yield Stage(cluster, load, hosts, list(cluster.aggregators), list(cluster.storage))
+        finally:
+            await asyncio.gather(*(node.kill() for node in cluster.aggregators + cluster.storage))

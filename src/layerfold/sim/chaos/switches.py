@@ -1,0 +1,44 @@
+"""How a run tells the wrappers inside its nodes what to do, and learns that they did: files in one folder."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+VARIABLE = "LAYERFOLD_CHAOS_SWITCHES"
+
+
+class Switches:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+
+    @contextmanager
+    def on(self, name: str, value: object = "") -> Iterator[None]:
+        for earlier in self.directory.glob(f"{name}@*"):
+            earlier.unlink()
+        draft = self.directory / f"{name}.draft"
+        draft.write_text(str(value))
+        draft.rename(self.directory / name)
+        try:
+            yield
+        finally:
+            (self.directory / name).unlink(missing_ok=True)
+
+    def felt_by(self, name: str) -> str | None:
+        """The node that acted on the switch since it was last turned on."""
+        return next((path.name.partition("@")[2] for path in self.directory.glob(f"{name}@*")), None)
+
+    def read(self, name: str, node: str) -> str | None:
+        """For a node: the value of a switch that stays on."""
+        try:
+            value = (self.directory / name).read_text()
+        except FileNotFoundError:
+            return None
+        (self.directory / f"{name}@{node}").touch()
+        return value
+
+    def take(self, name: str, node: str) -> str | None:
+        """For a node: the value of a switch that only the first to reach it gets."""
+        try:
+            return (self.directory / name).rename(self.directory / f"{name}@{node}").read_text()
+        except FileNotFoundError:
+            return None

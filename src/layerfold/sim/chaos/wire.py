@@ -1,0 +1,175 @@
+"""The protocol's requests, each one recorded. Judging the answers is left to the checker."""
+
+import asyncio
+import random
+import time
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from layerfold.errors import LayerfoldError
+from layerfold.protocol.messages import CheckIn
+from layerfold.protocol.reasons import Problem
+from layerfold.sim.chaos.record import Ask, Exchange, Recorder, Update
+
+T = TypeVar("T")
+
+ASK_S = 2.0
+UPLOAD_S = 6.0
+"""Far less than a phone should allow, so that retries often race an attempt that is still alive."""
+_MAX_WAITING = 24
+
+
+class Stall(LayerfoldError):
+    """The cluster made no progress when nothing should have stopped it."""
+
+
+@dataclass
+class Upload:
+    update: Update
+    ticket: str = field(repr=False)
+    body: bytes = field(repr=False)
+
+
+def said(exchange: Exchange, kind: type[T]) -> T | None:
+    """The answer, if it has that shape."""
+    try:
+        return msgspec.json.decode(exchange.answer, type=kind)
+    except msgspec.DecodeError:
+        return None
+
+
+def is_settled(exchange: Exchange) -> bool:
+    """Whether asking again would be pointless."""
+    problem = said(exchange, Problem)
+    return exchange.status == 200 or (problem is not None and problem.retry_after_s is None)
+
+
+def reason(exchange: Exchange) -> str | None:
+    problem = said(exchange, Problem)
+    return problem.reason if problem else None
+
+
+class Wire:
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        recorder: Recorder,
+        urls: list[str],
+        rng: random.Random,
+        stall_s: float,
+    ) -> None:
+        self.recorder, self.urls, self.stall_s = recorder, urls, stall_s
+        self._session, self._rng = session, rng
+        self._waiting: Counter[str] = Counter()
+
+    def server(self) -> str:
+        """Any server, dead ones too. One with a long queue is passed over: it would soak up the crowd."""
+        return self._rng.choice([url for url in self.urls if self._waiting[url] < _MAX_WAITING] or self.urls)
+
+    async def insist(self, request: Callable[[str], Awaitable[Exchange]]) -> Exchange:
+        """Ask one server after another until the answer is not "try again"."""
+        deadline = time.monotonic() + self.stall_s
+        while not is_settled(exchange := await request(self.server())):
+            if time.monotonic() > deadline:
+                raise Stall(f"no answer in {self.stall_s:g} s. The last try was {exchange}")
+            await asyncio.sleep(0.1)
+        return exchange
+
+    async def info(self, server: str) -> Exchange:
+        return await self._call(self._begin("info", server), "GET", "info", None)
+
+    async def check_in(self, server: str, token: str, message: CheckIn) -> Exchange:
+        exchange, body = (
+            self._begin("check_in", server, number=message.seen_version),
+            msgspec.json.encode(message),
+        )
+        return await self._call(
+            exchange, "POST", "check-in", token, body, {"Content-Type": "application/json"}
+        )
+
+    async def latest(self, server: str, token: str, seen: int = 0) -> Exchange:
+        exchange = self._begin("latest", server, number=seen)
+        return await self._call(exchange, "GET", f"versions/latest?seen={seen}", token)
+
+    async def version(self, server: str, token: str, number: int) -> Exchange:
+        return await self._call(
+            self._begin("version", server, number=number), "GET", f"versions/{number}", token
+        )
+
+    async def file(self, server: str, name: str) -> Exchange:
+        return await self._call(self._begin("file", server, name), "GET", f"files/{name}", None)
+
+    async def receipts(self, server: str, token: str, maker: str, number: int) -> Exchange:
+        return await self._call(
+            self._begin("receipts", server, maker, number), "GET", f"receipts/{number}", token
+        )
+
+    async def lookup(self, server: str, upload: Upload) -> Exchange:
+        exchange = self._begin("lookup", server, upload.update.digest)
+        return await self._call(exchange, "GET", f"updates/{exchange.subject}", upload.ticket)
+
+    async def send(
+        self,
+        server: str,
+        upload: Upload,
+        *,
+        offset: int = 0,
+        cut: int | None = None,
+        wait_s: float = UPLOAD_S,
+    ) -> Exchange:
+        """Send the body from `offset`. With `cut`, stop at that byte, and hang up after `wait_s`."""
+
+        async def part() -> AsyncIterator[bytes]:
+            yield upload.body[offset:cut]
+            await asyncio.sleep(2 * wait_s)
+
+        exchange = self._begin("upload", server, upload.update.digest, offset)
+        headers = {"Content-Length": str(len(upload.body) - offset)}
+        headers |= {"Upload-Offset": str(offset)} if offset else {}
+        body, path = upload.body[offset:] if cut is None else part(), f"updates/{exchange.subject}"
+        return await self._call(
+            exchange, "PATCH" if offset else "PUT", path, upload.ticket, body, headers, wait_s
+        )
+
+    def _begin(self, ask: Ask, server: str, subject: str = "", number: int = 0) -> Exchange:
+        return Exchange(ask=ask, server=server, subject=subject, number=number, began_s=self.recorder.now_s())
+
+    async def _call(
+        self,
+        exchange: Exchange,
+        method: str,
+        path: str,
+        credential: str | None,
+        body: bytes | AsyncIterator[bytes] | None = None,
+        headers: Mapping[str, str] | None = None,
+        wait_s: float = ASK_S,
+    ) -> Exchange:
+        headers = {**(headers or {}), **({"Authorization": f"Bearer {credential}"} if credential else {})}
+        self._waiting[exchange.server] += 1
+        try:
+            with suppress(aiohttp.ClientError, OSError):
+                async with (
+                    asyncio.timeout(wait_s),
+                    self._session.request(
+                        method, f"{exchange.server}/v1/{path}", data=body, headers=headers
+                    ) as reply,
+                ):
+                    data = await reply.read()
+                is_file = exchange.ask == "file" and reply.status == 200
+                exchange.answer = self.recorder.keep(data) if is_file else data.decode(errors="replace")
+                exchange.status, exchange.held_bytes = (
+                    reply.status,
+                    int(reply.headers.get("Upload-Offset", 0)),
+                )
+        finally:
+            self._waiting[exchange.server] -= 1
+            # Also when cancelled: the request may have reached the server.
+            exchange.ended_s = self.recorder.now_s()
+            self.recorder.add(exchange)
+        return exchange
