@@ -48,7 +48,19 @@ def convert(values: Mapping[str, Any], kind: type[T], source: str) -> T:
         raise LayerfoldError(f"{source}: {error}") from None
 
 
+def _anchored(values: Mapping[str, Any], folder: Path) -> dict[str, Any]:
+    """A relative path in a file starts from that file's folder."""
+    result = dict(values)
+    for key, value in values.items():
+        if isinstance(value, dict) and key.endswith("tls"):
+            result[key] = _anchored(value, folder)
+        elif isinstance(value, str) and (key in ("cert", "key", "ca") or key.endswith("_dir")):
+            result[key] = str(folder / Path(value).expanduser())
+    return result
+
+
 def load(kind: type[T], path: Path | None, flags: Mapping[str, Any]) -> T:
     """A flag that is None was not given."""
     given = {key: value for key, value in flags.items() if value is not None}
-    return convert(merged(read_toml(path) if path else {}, given), kind, str(path or "settings"))
+    written = _anchored(read_toml(path), path.absolute().parent) if path else {}
+    return convert(merged(written, given), kind, str(path or "settings"))

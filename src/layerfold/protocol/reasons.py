@@ -26,6 +26,7 @@ class Reason(Enum):
     STALE = "stale", 409, True
     CONFLICT = "conflict", 409, True
     TOO_LARGE = "too_large", 413, True
+    BAD_RANGE = "bad_range", 416, True
     BAD_FORMAT = "bad_format", 422, True
     BAD_LAYOUT = "bad_layout", 422, True
     TOO_MANY_LAYERS = "too_many_layers", 422, True

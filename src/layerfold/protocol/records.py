@@ -63,6 +63,8 @@ class Config(Struct, frozen=True, kw_only=True):
     """For the next round."""
     retention: Retention = field(default_factory=Retention)
     paused: bool = False
+    release_floor: int = 0
+    """Release numbers start above this. A restore raises it past any that the backup missed."""
     makers: dict[str, dict[str, str]] = {}
     """Maker -> key id -> Ed25519 public key in hex."""
     operators: dict[str, str] = {}

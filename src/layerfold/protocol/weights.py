@@ -36,7 +36,9 @@ def join(layer: Layer, arrays: Mapping[str, NDArray[np.generic]]) -> Floats:
 def encode_layer(version: int, layer: Layer, flat: Floats) -> tuple[LayerFiles, dict[str, bytes]]:
     full = safetensors.numpy.save(split(layer, flat))
     half = safetensors.numpy.save(split(layer, flat.astype(ml_dtypes.bfloat16)))
-    files = LayerFiles(*(names.version_file(version, "weights", data) for data in (full, half)))
+    files = LayerFiles(
+        names.version_file(version, "weights", full), names.version_file(version, "weights", half)
+    )
     return files, {files.float32.name: full, files.bfloat16.name: half}
 
 

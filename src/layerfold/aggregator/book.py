@@ -1,0 +1,80 @@
+"""What one aggregator knows of the current round: its rules, and every update committed so far."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable
+
+from layerfold.learning import fixed_point
+from layerfold.learning.policy import LearningState, Policy
+from layerfold.protocol import names
+from layerfold.protocol.messages import Manifest, Receipt
+from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.records import Round
+from layerfold.protocol.tickets import Ticket, phone_key
+from layerfold.protocol.update import UpdateFormat
+
+
+class Book:
+    def __init__(
+        self, opened: Round, base: Manifest, learning: LearningState, now_s: float, date_s: float
+    ) -> None:
+        self.number, self.settings, self.base = opened.number, opened.settings, base
+        self.policy = Policy(learning, base.layout, opened.settings, opened.maker_count)
+        self.format = UpdateFormat(base.layout, opened.settings.max_layers)
+        self.first_seen_s = now_s
+        self._opened_s = now_s - max(0.0, date_s - opened.opened_at)
+        cap, settings = self.policy.maker_cap, self.settings
+        self._maker_limit = math.inf if cap >= 1 else max(math.ceil(cap * settings.goal), settings.quorum)
+
+        self.receipts: dict[str, Receipt] = {}
+        self.by_layer = [0] * len(base.layers)
+        self.by_maker: Counter[str] = Counter()
+        self.sequences: Counter[str] = Counter()
+        """Incarnation -> how many of its commits are in here."""
+
+    def record(self, incarnation: str, sequence: int, receipts: Iterable[Receipt]) -> None:
+        """Take a commit that is known to have landed. Seeing it twice changes nothing."""
+        if sequence != self.sequences[incarnation] + 1:
+            return
+        self.sequences[incarnation] = sequence
+        for receipt in receipts:
+            self.receipts[phone_key(receipt.maker, receipt.phone)] = receipt
+            self.by_maker[receipt.maker] += 1
+            for counted in receipt.layers:
+                self.by_layer[counted.layer] += 1
+
+    def elapsed_s(self, now_s: float) -> float:
+        return now_s - self._opened_s
+
+    def is_due(self, now_s: float) -> bool:
+        return len(self.receipts) >= self.settings.goal or self.elapsed_s(now_s) >= self.settings.deadline_s
+
+    def shortfalls(self) -> dict[int, int]:
+        """Layer -> how many more phones it needs to reach Q."""
+        quorum = self.settings.quorum
+        return {layer: quorum - phones for layer, phones in enumerate(self.by_layer) if phones < quorum}
+
+    def maker_is_full(self, maker: str, uncommitted: int = 0) -> bool:
+        return self.by_maker[maker] + uncommitted >= self._maker_limit
+
+    def check(
+        self, ticket: Ticket, digest: str, body: names.Bytes
+    ) -> tuple[Receipt, list[fixed_point.Scaled]]:
+        """Make every check of a body, and the receipt that it gets if it is committed."""
+        if not names.matches(digest, body):
+            raise Refusal(Reason.DIGEST_MISMATCH, "the body's BLAKE3 hash is not the digest in the address")
+        update = self.format.parse(body)
+        layers = [
+            fixed_point.scale(
+                layer,
+                values,
+                self.policy.weight(ticket.maker, ticket.profile, layer, update.examples),
+                self.policy.clip(layer),
+            )
+            for layer, values in update.layers.items()
+        ]
+        counted = tuple(layer.counted for layer in layers)
+        receipt = Receipt(
+            self.number, ticket.maker, ticket.phone, digest, update.examples, ticket.profile, counted
+        )
+        return receipt, layers

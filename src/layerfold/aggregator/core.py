@@ -1,0 +1,212 @@
+"""An aggregator without its HTTP: the parts wired together, and the loops that keep it in the cluster."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import time
+from collections import Counter
+from collections.abc import Callable
+
+import msgspec
+
+from layerfold import logs
+from layerfold.aggregator import metrics
+from layerfold.aggregator.admission import Admission
+from layerfold.aggregator.archive import Archive
+from layerfold.aggregator.closing import Closer
+from layerfold.aggregator.incarnation import Incarnation, Silences, join, keys_of
+from layerfold.aggregator.retention import Pruner
+from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.aggregator.shared import wait_for_event
+from layerfold.aggregator.tally import Tally
+from layerfold.aggregator.tracker import State, Tracker, now_s
+from layerfold.aggregator.uploads import Uploads
+from layerfold.errors import Unavailable
+from layerfold.protocol import records
+from layerfold.storage.interfaces import Blobs, Ledger, Transaction
+
+logger = logging.getLogger(__name__)
+
+_BEATS_BEFORE_FENCING = 5
+_CLOSING_SPEED_UP = 8
+_PRUNE_EVERY_POLLS = 10
+
+
+class Aggregator:
+    def __init__(
+        self,
+        settings: AggregatorSettings,
+        ledger: Ledger,
+        blobs: Blobs,
+        new_id: Callable[[], str] = lambda: secrets.token_hex(8),
+    ) -> None:
+        self.settings, self._new_id = settings, new_id
+        self._beat_s = settings.fence_after_s / _BEATS_BEFORE_FENCING
+        self.tracker = Tracker(ledger, blobs)
+        self.archive = Archive(ledger, blobs)
+        self.uploads = Uploads(self.tracker, self.archive, self._tally_for)
+        self.admission = Admission(settings.name, self._beat_s + 2 * settings.poll_s)
+        self.me: Incarnation | None = None
+        self.trouble: str | None = "starting"
+        """Why this aggregator cannot serve, if it cannot."""
+        self.draining = False
+        self.open_uploads = 0
+        self.received_uploads = 0
+        """Those of the open uploads whose whole body is here."""
+        self.refusals: Counter[str] = Counter()
+        self._tally: Tally | None = None
+        self._former_ids: list[str] = []
+        self._beat_now = asyncio.Event()
+        self._news = asyncio.Event()
+
+    async def run(self) -> None:
+        """Serve as one incarnation after another, until cancelled."""
+        while True:
+            try:
+                await self._live(await self._join())
+            except Unavailable as error:
+                self._report(str(error))
+            # The pause also lets an aggregator in better health take the lead.
+            await asyncio.sleep(2 * self.settings.poll_s if self.me else self.settings.poll_s / 2)
+
+    def drain(self) -> None:
+        self.draining = True
+        if self._tally:
+            self._tally.hurry()
+
+    async def leave(self) -> None:
+        """After `run` is cancelled: spare the others the wait before they fence this aggregator."""
+        with contextlib.suppress(Unavailable):
+            await self.tracker.ledger.write(Transaction("leave", {}, {}, keys_of(self._former_ids)))
+
+    def _report(self, trouble: str | None) -> None:
+        if trouble != self.trouble:
+            logs.event(logger, "waiting" if trouble else "serving", why=trouble)
+        self.trouble = trouble
+
+    async def _join(self) -> Incarnation:
+        view = (await self.tracker.fresh()).view
+        former, new_id = [known for known in self._former_ids if known in view.members], self._new_id()
+        self._former_ids = [*former, new_id]
+        revision = await join(self.tracker.ledger, new_id, self.settings.name, former)
+        metrics.incarnations.inc()
+        logs.event(logger, "joined", incarnation=new_id)
+        return Incarnation(new_id, revision, self.settings.give_up_s)
+
+    async def _live(self, me: Incarnation) -> None:
+        self.me = me
+        try:
+            async with asyncio.TaskGroup() as group:
+                loops = [
+                    group.create_task(loop(me)) for loop in (self._poll, self._beat, self._close, self._prune)
+                ]
+                await me.retired.wait()
+                for loop in loops:
+                    loop.cancel()
+        finally:
+            me.retired.set()
+            self.trouble = "joining the cluster again"
+            self._end_tally()
+
+    def _tally_for(self, state: State) -> Tally | None:
+        if (
+            self.me is None
+            or self.me.retired.is_set()
+            or state.book is not (self.tracker.state or state).book
+        ):
+            return None
+        if self._tally is None or self._tally.book is not state.book:
+            self._end_tally()
+            self._tally = Tally(self.tracker, self.me, state.book, self.settings)
+        return self._tally
+
+    def _end_tally(self) -> None:
+        if self._tally:
+            self._tally.task.cancel()
+        self._tally = None
+
+    async def _poll(self, me: Incarnation) -> None:
+        silences = Silences(longest_step_s=2 * self.settings.poll_s)
+        while True:
+            pause_s = self.settings.poll_s
+            try:
+                state = await self.tracker.fresh()
+                self._react(me, state)
+                await self._police(me, state, silences.observe(state.view, now_s()))
+                if state.view.round.phase != "open":
+                    pause_s /= _CLOSING_SPEED_UP
+            except Unavailable as error:
+                self._report(str(error))
+            await asyncio.sleep(pause_s)
+
+    def _react(self, me: Incarnation, state: State) -> None:
+        view = state.view
+        if me.is_fenced(view):
+            return me.retire("fenced by another aggregator")
+        self._report(None)
+        self._news.set()
+        tally = self._tally_for(state)
+        if tally and (view.round.phase != "open" or self.draining):
+            tally.hurry()
+        said = view.beats.get(me.id)
+        if view.round.phase == "closing" and tally and tally.is_flushed and said and not said.flushed:
+            self._beat_now.set()
+
+    async def _police(self, me: Incarnation, state: State, silences_s: dict[str, float]) -> None:
+        """Fence the silent, and lead if nobody does."""
+        view, ledger = state.view, self.tracker.ledger
+        for member, silent_s in silences_s.items():
+            if silent_s >= self.settings.fence_after_s and member != me.id:
+                guards = me.guard | view.unchanged(records.BEAT + member)
+                if await ledger.write(Transaction("fence", guards, {}, keys_of([member]))):
+                    logs.event(
+                        logger, "fenced", logging.WARNING, incarnation=member, name=view.members[member].name
+                    )
+        if view.leader is None and not self.draining:
+            guards = me.guard | view.unchanged(records.LEADER)
+            if await ledger.write(Transaction("lead", guards, {records.LEADER: msgspec.json.encode(me.id)})):
+                logs.event(logger, "leading", incarnation=me.id)
+
+    async def _beat(self, me: Incarnation) -> None:
+        while True:
+            self._beat_now.clear()
+            state = await self.tracker.recent()
+            tally = self._tally_for(state)
+            invited, recently = self.admission.counts(state.view, now_s())
+            beat = records.Beat(
+                round=state.book.number,
+                flushed=state.view.round.phase != "open" and bool(tally and tally.is_flushed),
+                invited=invited,
+                invited_recently=recently,
+                open_uploads=self.open_uploads,
+                refusals=self.refusals,
+            )
+            with contextlib.suppress(Unavailable):
+                await self.tracker.ledger.write(
+                    Transaction("beat", me.guard, {records.BEAT + me.id: msgspec.json.encode(beat)})
+                )
+            await wait_for_event(self._beat_now, self._beat_s)
+
+    async def _close(self, me: Incarnation) -> None:
+        closer = Closer(self.tracker, me, self.settings)
+        while not me.retired.is_set():
+            await self._news.wait()
+            self._news.clear()
+            with contextlib.suppress(Unavailable):
+                async for attempt in me.attempts("close"):
+                    with contextlib.suppress(Unavailable):
+                        if await closer.step(
+                            await (self.tracker.fresh() if attempt else self.tracker.recent())
+                        ):
+                            self._react(me, await self.tracker.fresh())
+                        break
+
+    async def _prune(self, me: Incarnation) -> None:
+        pruner = Pruner(self.tracker.ledger)
+        while True:
+            await asyncio.sleep(_PRUNE_EVERY_POLLS * self.settings.poll_s)
+            state = await self.tracker.recent()
+            if state.view.leader == me.id:
+                with contextlib.suppress(Unavailable):
+                    await pruner.prune(state, time.time(), now_s())

@@ -1,0 +1,65 @@
+"""Sends a cached file, or a range of it."""
+
+import asyncio
+import os
+
+from aiohttp import web
+
+from layerfold.aggregator.files import CachedFile
+from layerfold.protocol.reasons import Reason, Refusal
+
+_TLS_CHUNK_BYTES = 256 << 10
+_SLOWEST_BYTES_S = 4096
+"""A download that is slower than this, and silent for longer than the idle limit, is cut off."""
+
+
+def _wanted(request: web.Request, size_bytes: int, tag: str) -> range | None:
+    """The range asked for, or None for the whole file. A Range header that we cannot read is ignored."""
+    if "Range" not in request.headers or request.headers.get("If-Range", tag) != tag:
+        return None
+    try:
+        wanted = range(size_bytes)[request.http_range]
+    except ValueError:
+        return None
+    if not wanted:
+        raise Refusal(Reason.BAD_RANGE, f"the file has {size_bytes} bytes")
+    return wanted
+
+
+async def send(request: web.Request, name: str, cached: CachedFile, idle_s: float) -> web.StreamResponse:
+    tag = f'"{name}"'
+    headers = {"ETag": tag, "Cache-Control": "public, max-age=31536000, immutable", "Accept-Ranges": "bytes"}
+    if request.headers.get("If-None-Match") == tag:
+        return web.Response(status=304, headers=headers)
+    part = _wanted(request, cached.size_bytes, tag)
+    if part:
+        headers["Content-Range"] = f"bytes {part.start}-{part.stop - 1}/{cached.size_bytes}"
+    span = part or range(cached.size_bytes)
+    response = web.StreamResponse(status=206 if part else 200, headers=headers)
+    response.content_type, response.content_length = "application/octet-stream", len(span)
+    transport = request.transport
+    try:
+        await response.prepare(request)
+        if request.method == "GET" and transport and span:
+            async with asyncio.timeout(idle_s + len(span) / _SLOWEST_BYTES_S):
+                await _copy(request, response, transport, cached, span)
+    except (OSError, RuntimeError):  # the phone has gone or stalled, and the answer has begun
+        if transport:
+            transport.abort()
+    return response
+
+
+async def _copy(
+    request: web.Request,
+    response: web.StreamResponse,
+    transport: asyncio.Transport,
+    cached: CachedFile,
+    span: range,
+) -> None:
+    if not request.secure:
+        await asyncio.get_running_loop().sendfile(
+            transport, cached.file, span.start, len(span), fallback=False
+        )
+        return
+    for start in span[::_TLS_CHUNK_BYTES]:
+        await response.write(os.pread(cached.file.fileno(), min(_TLS_CHUNK_BYTES, span.stop - start), start))

@@ -1,0 +1,36 @@
+"""An aggregator's Prometheus metrics."""
+
+from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
+
+registry = CollectorRegistry()
+ProcessCollector(registry=registry)
+_SECONDS = (0.05, 0.1, 0.25, 0.5, 1, 2, 3, 5, 10, 30)
+
+
+def _counter(name: str, meaning: str, *labels: str) -> Counter:
+    return Counter(f"layerfold_{name}", meaning, labels, registry=registry)
+
+
+def _gauge(name: str, meaning: str) -> Gauge:
+    return Gauge(f"layerfold_{name}", meaning, registry=registry)
+
+
+def _histogram(name: str, meaning: str) -> Histogram:
+    return Histogram(f"layerfold_{name}", meaning, buckets=_SECONDS, registry=registry)
+
+
+check_ins = _counter("check_ins", "Check-ins, by answer.", "answer")
+refusals = _counter("refusals", "Answers that were not a success, by reason.", "reason")
+updates = _counter("updates", "Updates that this aggregator committed.")
+upload_bytes = _counter("upload_bytes", "Bytes of whole upload bodies received.")
+spooled_bytes = _counter("spooled_bytes", "Bytes of upload bodies written to scratch files.")
+commit_bytes = _counter("commit_bytes", "Bytes of sums committed, before copying.")
+incarnations = _counter("incarnations", "Times that this aggregator joined the cluster.")
+receipt_seconds = _histogram("receipt_seconds", "From an upload's last byte to its receipt.")
+commit_seconds = _histogram("commit_seconds", "The length of a commit.")
+version = _gauge("version", "The latest version.")
+round_phones = _gauge("round_phones", "Phones counted in the current round, on all aggregators.")
+round_seconds = _gauge("round_seconds", "Time since the current round opened.")
+starved_layers = _gauge("layers_below_quorum", "Layers of the current round that are below Q.")
+open_uploads = _gauge("open_uploads", "Uploads that are arriving or waiting for a receipt.")
+is_leader = _gauge("is_leader", "1 if this aggregator leads.")

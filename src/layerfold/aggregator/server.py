@@ -1,0 +1,132 @@
+"""Runs an aggregator as a process: listens, serves, and drains on SIGTERM."""
+
+import asyncio
+import contextlib
+import logging
+import resource
+import signal
+import socket
+import tempfile
+from pathlib import Path
+from typing import Protocol
+
+import msgspec
+from aiohttp import web
+from yarl import URL
+
+from layerfold import logs, tls
+from layerfold.aggregator.app import make_app
+from layerfold.aggregator.core import Aggregator
+from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.aggregator.tracker import now_s
+from layerfold.errors import LayerfoldError
+from layerfold.storage.interfaces import Blobs, Ledger
+
+logger = logging.getLogger(__name__)
+
+_BACKLOG = 4096
+_MAX_HEADERS = 64
+
+
+class Cluster(Protocol):
+    @property
+    def ledger(self) -> Ledger: ...
+
+    @property
+    def blobs(self) -> Blobs: ...
+
+
+def _address(text: str) -> tuple[str, int]:
+    with contextlib.suppress(ValueError):
+        url = URL(text if "://" in text else f"//{text}")
+        if url.host and url.port is not None:
+            return url.host, url.port
+    raise LayerfoldError(f"{text!r} is not an address with a host and a port")
+
+
+def require_safe(settings: AggregatorSettings) -> None:
+    if settings.private_network:
+        return
+    if not (settings.tls or settings.proxy_ends_tls or tls.is_loopback(_address(settings.listen)[0])):
+        raise LayerfoldError(
+            f"{settings.listen} is not on loopback, so phones need TLS. Set [tls] (see `layerfold certs`), "
+            "or state proxy_ends_tls = true or private_network = true"
+        )
+    for url in settings.storage:
+        if not (tls.is_loopback(_address(url)[0]) or (settings.cluster_tls and url.startswith("https://"))):
+            raise LayerfoldError(
+                f"storage node {url} is not on loopback, so it needs https and [cluster_tls] "
+                "(see `layerfold certs`), or private_network = true"
+            )
+
+
+def _scratch_folder(settings: AggregatorSettings) -> Path:
+    folder = Path(settings.scratch_dir or tempfile.gettempdir())
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+        tempfile.TemporaryFile(dir=folder).close()
+    except OSError as error:
+        raise LayerfoldError(f"cannot write in scratch_dir {folder}: {error.strerror}") from None
+    return folder
+
+
+def _fitted(settings: AggregatorSettings, port: int) -> AggregatorSettings:
+    """Fill in the name, and admit no more uploads than there are descriptors for: each may need two."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with contextlib.suppress(ValueError, OSError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    descriptors, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    return msgspec.structs.replace(
+        settings,
+        name=settings.name or f"{socket.gethostname()}:{port}",
+        max_open_uploads=min(settings.max_open_uploads, descriptors * 2 // 5),
+    )
+
+
+async def _drain(aggregator: Aggregator) -> None:
+    """Take no new upload, and give those under way the time to get their receipts."""
+    aggregator.drain()
+    logs.event(logger, "draining", open_uploads=aggregator.open_uploads)
+    deadline_s = now_s() + aggregator.settings.drain_s
+    while now_s() < deadline_s and aggregator.open_uploads:
+        await asyncio.sleep(0.02)
+    deadline_s = now_s() + aggregator.settings.give_up_s
+    while now_s() < deadline_s and aggregator.received_uploads:
+        await asyncio.sleep(0.02)
+
+
+async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
+    """Return after SIGTERM or SIGINT."""
+    require_safe(settings)
+    host, port = _address(settings.listen)
+    context = tls.server_context(settings.tls) if settings.tls else None
+    aggregator = Aggregator(_fitted(settings, port), cluster.ledger, cluster.blobs)
+    runner = web.AppRunner(
+        make_app(aggregator, _scratch_folder(settings)),
+        access_log=None,
+        shutdown_timeout=1.0,
+        keepalive_timeout=settings.idle_s,
+        max_headers=_MAX_HEADERS,
+        auto_decompress=False,
+        read_bufsize=1 << 15,
+    )
+    stop = asyncio.Event()
+    for number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(number, stop.set)
+    await runner.setup()
+    try:
+        await web.TCPSite(runner, host, port, ssl_context=context, backlog=_BACKLOG).start()
+    except OSError as error:
+        raise LayerfoldError(f"cannot listen on {settings.listen}: {error.strerror}") from None
+    logs.event(logger, "listening", address=settings.listen, tls=bool(context))
+    running = asyncio.create_task(aggregator.run())
+    running.add_done_callback(lambda _: stop.set())
+    await stop.wait()
+    if not running.done():
+        await _drain(aggregator)
+    running.cancel()
+    try:
+        with contextlib.suppress(asyncio.CancelledError):
+            await running
+    finally:
+        await asyncio.gather(aggregator.leave(), runner.cleanup())

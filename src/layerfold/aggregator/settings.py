@@ -1,0 +1,52 @@
+"""The settings of one aggregator process."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from layerfold.tls import Identity
+
+Interval = Annotated[float, Meta(ge=0, le=3600)]
+Period = Annotated[float, Meta(gt=0, le=3600)]
+Positive = Annotated[int, Meta(ge=1)]
+
+
+class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    storage: Annotated[list[str], Meta(min_length=1)]
+    """URLs of storage nodes. One that answers is enough to find the rest."""
+    name: str = ""
+    """Unique in the cluster. The default is the host's name and the port."""
+    listen: str = "127.0.0.1:7300"
+    scratch_dir: str | None = None
+    """For cached files and slow uploads. The default is the system's temporary folder."""
+    files_url: str = "/v1/files/"
+    """Where phones download from: a CDN's address, or this server's."""
+
+    tls: Identity | None = None
+    cluster_tls: Identity | None = None
+    private_network: bool = False
+    proxy_ends_tls: bool = False
+
+    commit_interval_s: Interval = 1.5
+    """The least time between commits. Longer costs less, and makes phones wait longer for receipts."""
+    busy_commit_interval_s: Interval = 3.5
+    """The same once `busy_updates` are waiting. Never less than `commit_interval_s`."""
+    busy_updates: Positive = 24
+    poll_s: Period = 0.5
+    fence_after_s: Period = 2.5
+    """An aggregator that is silent this long is fenced, and its claims pass to others."""
+    give_up_s: Period = 15.0
+    """An aggregator that cannot finish a claim, commit or close for this long fences itself."""
+    flush_s: Period = 5.0
+    """How long a closing round waits for aggregators to commit."""
+    drain_s: Interval = 25.0
+    """How long SIGTERM waits for uploads that are still arriving."""
+
+    idle_s: Period = 30.0
+    max_open_uploads: Positive = 12_000
+    memory_mb: Positive = 1024
+    """For the bodies of fast uploads."""
+    spool_mb: Positive = 32_768
+    """Scratch disk for the bodies of slow and cut uploads."""
+    resume_s: Interval = 120.0
+    """How long the start of a cut upload is kept."""

@@ -1,0 +1,102 @@
+"""Gathers the cluster's status for operators."""
+
+import asyncio
+import contextlib
+from collections import Counter
+
+from layerfold.aggregator import diagnosis
+from layerfold.aggregator.core import Aggregator
+from layerfold.aggregator.shared import Memo
+from layerfold.aggregator.tracker import State, now_s
+from layerfold.aggregator.view import decoded_under
+from layerfold.errors import Unavailable
+from layerfold.protocol import records
+from layerfold.protocol.messages import RoundRecord
+from layerfold.protocol.operator import AggregatorHealth, Evaluation, RoundStatus, Status, VersionSummary
+from layerfold.protocol.weights import decode_manifest
+from layerfold.storage.interfaces import Span
+
+MAX_HISTORY = 500
+_WARNING_HISTORY = 20
+_READS_AT_ONCE = 16
+
+
+class Reporter:
+    def __init__(self, aggregator: Aggregator) -> None:
+        self._aggregator, self._tracker = aggregator, aggregator.tracker
+        self._record = Memo(self._load_record, MAX_HISTORY)
+        self._turns = asyncio.Semaphore(_READS_AT_ONCE)
+
+    async def status(self, state: State, history_length: int) -> Status:
+        view, book = state
+        history_length = min(history_length, MAX_HISTORY)
+        history, storage = await asyncio.gather(
+            self._history(book.number, max(history_length, _WARNING_HISTORY)), self._tracker.blobs.health()
+        )
+        admission, me = self._aggregator.admission, self._aggregator.me
+        admission.counts(view, now_s())
+        layers = [layer.name for layer in book.base.layout.layers]
+        refusals = Counter(self._aggregator.refusals)
+        for incarnation, beat in view.beats.items():
+            if me is None or incarnation != me.id:
+                refusals.update(beat.refusals)
+        return Status(
+            version=book.base.version,
+            layers=layers,
+            round=RoundStatus(
+                number=book.number,
+                phase=view.round.phase,
+                elapsed_s=book.elapsed_s(now_s()),
+                invited=admission.invited_by_all(),
+                counted=len(book.receipts),
+                by_layer=book.by_layer,
+                by_maker=dict(book.by_maker),
+                settings=book.settings,
+            ),
+            waiting_for=diagnosis.waiting_for(view, book, admission.invited_by_all(), now_s()),
+            warnings=diagnosis.warnings(layers, history[-_WARNING_HISTORY:], storage),
+            paused=view.config.paused,
+            next_settings=view.config.settings,
+            retention=view.config.retention,
+            release=view.release,
+            makers={maker: sorted(keys) for maker, keys in view.config.makers.items()},
+            history=history[max(0, len(history) - history_length) :],
+            refusals=dict(refusals),
+            aggregators=[
+                AggregatorHealth(member.name, key, key == view.leader, view.beats[key].open_uploads)
+                for key, member in sorted(view.members.items(), key=lambda item: item[1].name)
+            ],
+            storage=storage,
+        )
+
+    async def _history(self, end: int, length: int) -> list[VersionSummary]:
+        spans = [
+            Span(records.version_key(max(0, end - length), prefix), records.version_key(end, prefix))
+            for prefix in (records.VERSION, records.EVALUATION)
+        ]
+        snapshot = await self._tracker.ledger.read(*spans)
+        scores = decoded_under(snapshot, records.EVALUATION, Evaluation)
+        entries = sorted(decoded_under(snapshot, records.VERSION, records.VersionEntry).items())
+        summaries = await asyncio.gather(*(self._summary(entry, scores.get(key)) for key, entry in entries))
+        return [summary for summary in summaries if summary]
+
+    async def _summary(
+        self, entry: records.VersionEntry, evaluation: Evaluation | None
+    ) -> VersionSummary | None:
+        """None if its manifest cannot be read now: the rest of the status matters most when that is so."""
+        with contextlib.suppress(Unavailable):
+            record = await self._record(entry.ref.manifest)
+            return VersionSummary(
+                version=entry.ref.version,
+                published_at=entry.published_at,
+                close_s=entry.close_s,
+                phones=record.phones if record else 0,
+                quorum=record.quorum if record else 0,
+                by_layer=[outcome.phones for outcome in record.layers] if record else [],
+                evaluation=evaluation,
+            )
+        return None
+
+    async def _load_record(self, manifest: str) -> RoundRecord | None:
+        async with self._turns:
+            return decode_manifest(await self._tracker.blobs.get(manifest)).round

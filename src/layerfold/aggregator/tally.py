@@ -1,0 +1,169 @@
+"""Where an upload is counted: claim the phone, fold its layers, commit the sums.
+
+Why only once: within an incarnation, `_pending` admits one attempt a phone, and the book remembers those
+that were committed. Between incarnations, the claim does the same. A sum is only ever stored with exactly
+the updates that were folded into it, and an incarnation that loses track of either stops for good.
+"""
+
+import asyncio
+import logging
+from collections import Counter
+from collections.abc import Sequence
+
+from layerfold import logs
+from layerfold.aggregator import metrics
+from layerfold.aggregator.book import Book
+from layerfold.aggregator.claims import claim
+from layerfold.aggregator.commit import Committer, PartKey
+from layerfold.aggregator.incarnation import Incarnation
+from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.aggregator.shared import spawn, wait_for_event
+from layerfold.aggregator.tracker import Tracker, now_s
+from layerfold.errors import Unavailable
+from layerfold.learning.fixed_point import Scaled
+from layerfold.learning.sums import RunningSum, SumPart
+from layerfold.protocol.messages import Receipt
+from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.tickets import phone_key
+
+logger = logging.getLogger(__name__)
+
+# A folded batch cannot be split, so these keep a commit inside the ledger's 1.5 MiB before folding.
+MAX_PENDING_BYTES = 600_000
+MAX_PARTS = 3000
+
+
+def _listed_bytes(receipt: Receipt) -> int:
+    """At least what an update adds to a commit: its receipt, and for each layer a new part."""
+    return 400 + 330 * len(receipt.layers)
+
+
+class Tally:
+    """The updates of one incarnation in one round."""
+
+    def __init__(self, tracker: Tracker, me: Incarnation, book: Book, settings: AggregatorSettings) -> None:
+        self.me, self.book = me, book
+        self._tracker, self._settings = tracker, settings
+        self._committer = Committer(tracker, me, book.number)
+        self._pending: dict[str, tuple[Receipt, asyncio.Event]] = {}
+        self._pending_bytes = 0
+        self.pending_by_maker: Counter[str] = Counter()
+
+        self._sums_lock = asyncio.Lock()
+        self._sums: dict[int, RunningSum] = {}
+        self._folded: list[Receipt] = []
+
+        self._nudge = asyncio.Event()
+        self._hurry = False
+        self.task = spawn(self._commit_forever())
+
+    @property
+    def is_flushed(self) -> bool:
+        return not self._pending
+
+    def hurry(self) -> None:
+        """Commit without waiting, from now on."""
+        self._hurry = True
+        self._nudge.set()
+
+    def settling(self, phone: str) -> asyncio.Event | None:
+        """If this phone has an attempt under way here, the event that marks its end."""
+        return self._pending[phone][1] if phone in self._pending else None
+
+    async def add(self, receipt: Receipt, layers: Sequence[Scaled]) -> None:
+        """Fold the update, unless the phone is taken. The book says later whether it was counted."""
+        phone = phone_key(receipt.maker, receipt.phone)
+        if phone in self._pending or phone in self.book.receipts or self.task.done():
+            return
+        if self._pending_bytes >= MAX_PENDING_BYTES or len(self._committer.parts) >= MAX_PARTS:
+            raise Refusal(Reason.OVERLOADED, "too many updates are waiting to be saved")
+        self._pending[phone] = receipt, asyncio.Event()
+        self._pending_bytes += _listed_bytes(receipt)
+        self.pending_by_maker[receipt.maker] += 1
+        try:
+            if not await claim(self._tracker, self.me, self.book.number, phone):
+                return self._settle(phone)
+            async with self._sums_lock:
+                try:
+                    await asyncio.to_thread(self._fold, layers)
+                except BaseException:
+                    self.task.cancel()  # before it can take the lock and store half an update
+                    raise
+                self._folded.append(receipt)
+        except BaseException:
+            self.me.retire("a claim or a fold was interrupted")
+            raise
+        self._nudge.set()
+
+    def _fold(self, layers: Sequence[Scaled]) -> None:
+        for scaled in layers:
+            layer = scaled.counted.layer
+            if layer not in self._sums:
+                self._sums[layer] = RunningSum(self.book.base.layout.layers[layer].size)
+            self._sums[layer].add(scaled)
+
+    def _freeze(self, receipts: Sequence[Receipt]) -> dict[PartKey, SumPart]:
+        touched = sorted({counted.layer for receipt in receipts for counted in receipt.layers})
+        return {
+            (layer, number): part for layer in touched for number, part in self._sums[layer].freeze().items()
+        }
+
+    def _settle(self, phone: str) -> None:
+        if phone in self._pending:
+            receipt, settled = self._pending.pop(phone)
+            self._pending_bytes -= _listed_bytes(receipt)
+            self.pending_by_maker[receipt.maker] -= 1
+            settled.set()
+
+    def _interval_s(self) -> float:
+        """The least time between the starts of two commits, given what is waiting."""
+        settings, counted, waiting = self._settings, len(self.book.receipts), len(self._folded)
+        reaches_goal = counted < self.book.settings.goal <= counted + waiting
+        if self._hurry or reaches_goal or self._pending_bytes > MAX_PENDING_BYTES / 2:
+            return 0.0
+        if waiting >= settings.busy_updates and settings.commit_interval_s:
+            return max(settings.commit_interval_s, settings.busy_commit_interval_s)
+        return settings.commit_interval_s
+
+    async def _commit_forever(self) -> None:
+        try:
+            started_s = now_s()
+            while True:
+                while (wait_s := started_s + self._interval_s() - now_s() if self._folded else 60.0) > 0:
+                    self._nudge.clear()
+                    await wait_for_event(self._nudge, max(wait_s, 0.001))
+                started_s = now_s()
+                if not await self._commit():
+                    return
+                metrics.commit_seconds.observe(now_s() - started_s)
+        except Exception as error:
+            self.me.retire(f"a commit failed: {error!r}")
+            if not isinstance(error, Unavailable):
+                logger.exception("commit_failed")
+        finally:
+            for phone in list(self._pending):
+                self._settle(phone)
+
+    async def _commit(self) -> bool:
+        async with self._sums_lock:
+            receipts, self._folded = self._folded, []
+            changed = await asyncio.to_thread(self._freeze, receipts)
+        replaced = await self._committer.commit(changed, receipts)
+        if replaced is None:
+            return False
+        self.book.record(self.me.id, self._committer.sequence, receipts)
+        for receipt in receipts:
+            self._settle(phone_key(receipt.maker, receipt.phone))
+        size_bytes = sum(len(part.data) for part in changed.values())
+        metrics.updates.inc(len(receipts))
+        metrics.commit_bytes.inc(size_bytes)
+        logs.event(
+            logger,
+            "committed",
+            logging.DEBUG,
+            round=self.book.number,
+            updates=len(receipts),
+            bytes=size_bytes,
+        )
+        await self._tracker.blobs.delete(replaced)
+        return True

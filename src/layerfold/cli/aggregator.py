@@ -1,0 +1,39 @@
+"""`layerfold aggregator`."""
+
+import asyncio
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from layerfold import config, logs
+
+
+def aggregator(
+    config_path: Annotated[Path | None, typer.Option("--config", "-c", help="A TOML settings file.")] = None,
+    storage: Annotated[list[str] | None, typer.Option(help="A storage node's URL. Repeat for more.")] = None,
+    listen: Annotated[str | None, typer.Option(help="HOST:PORT for phones.")] = None,
+    name: Annotated[str | None, typer.Option(help="This aggregator's name in the cluster.")] = None,
+    settings: Annotated[
+        list[str] | None, typer.Option("--set", help="NAME=VALUE for any other setting.")
+    ] = None,
+) -> None:
+    """Run one aggregator until SIGTERM."""
+    from layerfold.aggregator.server import require_safe, serve
+    from layerfold.aggregator.settings import AggregatorSettings
+    from layerfold.storage import connect
+
+    flags = {"storage": storage, "listen": listen, "name": name} | config.assignments(settings or [])
+    loaded = config.load(AggregatorSettings, config_path, flags)
+    require_safe(loaded)
+    logs.configure()
+
+    async def run() -> None:
+        async with connect(loaded.storage, loaded.cluster_tls) as cluster:
+            await serve(loaded, cluster)
+
+    asyncio.run(run())
+
+
+def register(app: typer.Typer) -> None:
+    app.command()(aggregator)
