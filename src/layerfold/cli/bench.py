@@ -30,6 +30,15 @@ CheckIns = Annotated[float, typer.Option(min=1, help="Check-ins a second with --
 Senders = Annotated[int, typer.Option(min=1, help="How many phones send at once, flat out.")]
 Processes = Annotated[int, typer.Option(min=1, help="Load processes.")]
 NoChurn = Annotated[bool, typer.Option("--no-churn", help="No phone vanishes, is late or retries.")]
+Model = Annotated[
+    Literal["tallow", "uneven", "large", "small"],
+    typer.Option(help="24 layers of 1,875,000 values; 100 times apart; ten times that; a hundredth."),
+]
+Tls = Annotated[bool, typer.Option("--tls", help="TLS for phones and inside the cluster.")]
+AggregatorSet = Annotated[
+    list[str] | None,
+    typer.Option("--aggregator-set", metavar="NAME=VALUE", help="Such as commit_interval_s=2."),
+]
 
 bench = typer.Typer()
 
@@ -83,10 +92,7 @@ def local(
     context: typer.Context,
     phones: Phones = 5000,
     population: PopulationSize = 2_000_000,
-    model: Annotated[
-        Literal["tallow", "uneven", "large", "small"],
-        typer.Option(help="24 layers of 1,875,000 values; 100 times apart; ten times that; a hundredth."),
-    ] = "tallow",
+    model: Model = "tallow",
     wire: WireType = "float32",
     layers: Layers = "skewed",
     downloads: Downloads = False,
@@ -100,14 +106,11 @@ def local(
     ] = None,
     aggregators: Annotated[int, typer.Option(min=1)] = 2,
     storage_nodes: Annotated[int, typer.Option(min=1)] = 5,
-    tls: Annotated[bool, typer.Option("--tls", help="TLS for phones and inside the cluster.")] = False,
+    tls: Tls = False,
     round_settings: Annotated[
         list[str] | None, typer.Option("--set", metavar="NAME=VALUE", help="Change a round setting.")
     ] = None,
-    aggregator_settings: Annotated[
-        list[str] | None,
-        typer.Option("--aggregator-set", metavar="NAME=VALUE", help="Such as commit_interval_s=2."),
-    ] = None,
+    aggregator_settings: AggregatorSet = None,
     senders: Senders = 32,
     processes: Processes = 2,
     no_churn: NoChurn = False,
@@ -195,3 +198,49 @@ def verify(
     from layerfold.sim.bench.slices import verify_files
 
     _finish(asyncio.run(verify_files(records, killed_at)), as_json)
+
+
+@bench.command()
+def storm(
+    kind: Annotated[Literal["check-ins", "stale", "slow"], typer.Argument(help="What the storm is made of.")],
+    config: Annotated[
+        Path | None, typer.Option("--config", "-c", help="Use this test cluster, not a fresh local one.")
+    ] = None,
+    seconds: Annotated[float, typer.Option(min=1)] = 20,
+    connections: Annotated[
+        int | None, typer.Option(min=1, help="Open at once. Default: 10,000 slow uploads, or else 256.")
+    ] = None,
+    rate: Annotated[float | None, typer.Option(min=1, help="Requests a second. Default: flat out.")] = None,
+    reconnect: Annotated[
+        bool, typer.Option("--reconnect", help="A new connection for each check-in.")
+    ] = False,
+    fast_phones: Annotated[int, typer.Option(min=0, help="Time this many uploads before and during.")] = 0,
+    processes: Processes = 4,
+    model: Model = "tallow",
+    aggregators: Annotated[int, typer.Option(min=1)] = 2,
+    aggregator_settings: AggregatorSet = None,
+    tls: Tls = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Measure check-ins that are turned away, uploads that are stale, or slow uploads held open."""
+    from layerfold.config import assignments
+    from layerfold.sim.bench import storms
+    from layerfold.sim.bench.meter import Meter
+
+    connections = connections or (10_000 if kind == "slow" else 256)
+    plan = storms.Storm(
+        kind=kind,
+        seconds=seconds,
+        connections=connections,
+        per_s=rate,
+        reconnect=reconnect,
+        fast_phones=fast_phones,
+        processes=min(processes, connections),
+    )
+
+    async def on_a_local_cluster() -> dict[str, Any]:
+        changes = assignments(aggregator_settings or [])
+        async with storms.local_cluster(plan, model, aggregators, changes, tls) as cluster:
+            return await storms.run(plan, cluster.config_path, lambda: Meter(cluster))
+
+    _finish(asyncio.run(storms.run(plan, config, None) if config else on_a_local_cluster()), as_json)

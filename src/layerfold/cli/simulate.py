@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.cli._torch import require_torch
 from layerfold.cli.bench import Layers, PopulationSize, WireType
 
 if TYPE_CHECKING:
@@ -54,15 +55,17 @@ def simulate(
     """Play rounds with simulated phones, and check each version against their receipts."""
     import os
     import tempfile
-    from contextlib import AsyncExitStack
+    from contextlib import AsyncExitStack, aclosing
 
     from layerfold.operator import settings
-    from layerfold.sim.bench.load import allow_many_sockets
+    from layerfold.sim.bench.children import allow_many_sockets
     from layerfold.sim.bench.slices import current_layout
     from layerfold.sim.fleet import Churn, Fleet, FleetSettings, Source
     from layerfold.sim.payloads import open_pool, write_pool
     from layerfold.sim.population import Population
 
+    if train:
+        require_torch("simulate --train")
     cluster = settings.load(config)
     busy = workers or (os.cpu_count() or 1 if train else 16)
 
@@ -85,7 +88,7 @@ def simulate(
             fleet = Fleet(
                 cluster.aggregators, cluster.load_maker_keys(), phones, source, plan, cluster.ssl_context()
             )
-            async for report in fleet.rounds(rounds):
+            async for report in await stack.enter_async_context(aclosing(fleet.rounds(rounds))):
                 _print(report, as_json)
                 verified &= not report.problems
         return verified

@@ -5,7 +5,7 @@ import functools
 import itertools
 import random
 import time
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
 from contextlib import ExitStack
 from typing import NamedTuple
 
@@ -89,7 +89,7 @@ class Fleet:
         self.making_s = 0.0
         """How long workers spent making and hashing updates, and so gave the servers nothing to do."""
 
-    async def rounds(self, count: int) -> AsyncIterator[RoundReport]:
+    async def rounds(self, count: int) -> AsyncGenerator[RoundReport, None]:
         """Play the open round and those after it. Phones go on while the caller handles a report."""
         reports: asyncio.Queue[RoundReport | None] = asyncio.Queue(count + 1)
         runner = asyncio.create_task(self._run(count, reports.put_nowait))

@@ -1,22 +1,13 @@
-"""One load process. It waits for a line on its input, plays one round, and reports on its output."""
+"""One load process, which plays its share of one round."""
 
-import asyncio
-import sys
 import time
 from pathlib import Path
 
-import msgspec
-
-from layerfold.errors import LayerfoldError
-from layerfold.sim.bench.load import COUNTED, PUBLISHED, READY, Generator, Job, Record
+from layerfold.sim.bench import children
+from layerfold.sim.bench.load import COUNTED, PUBLISHED, Generator, Job, Record
 from layerfold.sim.fleet import Fleet
 from layerfold.sim.payloads import open_pool
 from layerfold.sim.population import Population
-
-
-def _say(line: bytes) -> None:
-    sys.stdout.buffer.write(line)
-    sys.stdout.buffer.flush()
 
 
 async def _play(job: Job) -> Record:
@@ -29,15 +20,13 @@ async def _play(job: Job) -> Record:
             source,
             load.fleet,
             cluster.ssl_context(),
-            on_outcome=lambda outcome: _say(COUNTED) if outcome.receipt else None,
+            on_outcome=lambda outcome: children.say(COUNTED) if outcome.receipt else None,
         )
-        _say(READY)
-        if not sys.stdin.readline():
-            raise LayerfoldError("the benchmark ended before its load began")
+        children.wait_for_the_word()
         started_at, cpu_s, loop_s, generators = time.time(), time.process_time(), time.thread_time(), []
 
         def on_published() -> None:
-            _say(PUBLISHED)
+            children.say(PUBLISHED)
             generators.append(
                 Generator(
                     started_at=started_at,
@@ -62,7 +51,4 @@ async def _play(job: Job) -> Record:
 
 
 if __name__ == "__main__":
-    try:
-        _say(msgspec.json.encode(asyncio.run(_play(msgspec.json.decode(sys.argv[1], type=Job)))) + b"\n")
-    except LayerfoldError as error:
-        sys.exit(f"layerfold: {error}")
+    children.main(Job, _play)

@@ -2,13 +2,10 @@
 
 import asyncio
 import itertools
-import resource
-import sys
 from collections.abc import AsyncIterator
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from pathlib import Path
 
-import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -16,13 +13,13 @@ from layerfold.errors import LayerfoldError
 from layerfold.operator.settings import OperatorSettings
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.update import Wire
+from layerfold.sim.bench.children import Child, spawn
 from layerfold.sim.fleet import FleetSettings
 from layerfold.sim.outcomes import Outcome
 from layerfold.sim.payloads import Choice
 
 RECORD_FORMAT = 1
-READY, COUNTED, PUBLISHED = b"ready\n", b"counted\n", b"published\n"
-_LONGEST_RECORD_BYTES = 1 << 30
+COUNTED, PUBLISHED = "counted", "published"
 
 
 class Load(Struct, frozen=True, kw_only=True):
@@ -88,63 +85,27 @@ def merge(records: list[Record]) -> Record:
     )
 
 
-def allow_many_sockets() -> None:
-    """Raise this process's soft limit, which its children inherit."""
-    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
-    with suppress(ValueError):
-        resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
-
-
 class RunningLoad:
-    def __init__(self, processes: list[asyncio.subprocess.Process]) -> None:
+    def __init__(self, processes: list[Child]) -> None:
         self._processes = processes
         self.counted = 0
         self.published = asyncio.Event()
 
     async def run(self) -> Record:
         """Start every process at once, and return when the round is published."""
-        return merge(await asyncio.gather(*map(self._follow, self._processes)))
+        return merge(await asyncio.gather(*(child.run(Record, self._note) for child in self._processes)))
 
-    async def _follow(self, process: asyncio.subprocess.Process) -> Record:
-        assert process.stdin
-        process.stdin.write(b"\n")
-        while (line := await _read_line(process)) in (COUNTED, PUBLISHED):
-            if line == COUNTED:
-                self.counted += 1
-            else:
-                self.published.set()
-        return msgspec.json.decode(line, type=Record)
-
-
-async def _read_line(process: asyncio.subprocess.Process) -> bytes:
-    assert process.stdout
-    if line := await process.stdout.readline():
-        return line
-    raise LayerfoldError(f"a load process failed with status {await process.wait()}")
-
-
-async def _end(process: asyncio.subprocess.Process) -> None:
-    with suppress(ProcessLookupError):
-        process.kill()
-    await process.communicate()
+    def _note(self, note: str) -> None:
+        if note == PUBLISHED:
+            self.published.set()
+        else:
+            self.counted += 1
 
 
 @asynccontextmanager
 async def prepare(
     cluster: OperatorSettings, pool: Path, load: Load, count: int
 ) -> AsyncIterator[RunningLoad]:
-    """Entering starts the processes and waits until each could send at once."""
-    allow_many_sockets()
-    pipe, processes = asyncio.subprocess.PIPE, []
-    async with AsyncExitStack() as stack:
-        for index in range(count):
-            job = msgspec.json.encode(Job(cluster, str(pool), load.share(index, count)))
-            command = sys.executable, "-m", "layerfold.sim.bench.generator", job.decode()
-            process = await asyncio.create_subprocess_exec(
-                *command, stdin=pipe, stdout=pipe, limit=_LONGEST_RECORD_BYTES
-            )
-            stack.push_async_callback(_end, process)
-            processes.append(process)
-        for process in processes:
-            await _read_line(process)
+    jobs = (Job(cluster, str(pool), load.share(index, count)) for index in range(count))
+    async with spawn("layerfold.sim.bench.generator", jobs) as processes:
         yield RunningLoad(processes)

@@ -1,0 +1,127 @@
+"""A server that speaks just enough of the protocol to misbehave on cue."""
+
+import asyncio
+
+import msgspec
+import numpy as np
+from aiohttp import web
+
+from layerfold.protocol import names, tokens, weights
+from layerfold.protocol.messages import FileRef, Manifest, Profile, Receipt, Release, ServerInfo
+from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.records import Secrets
+from layerfold.sim import shapes
+
+SECRETS = Secrets(b"t" * 32, b"m" * 32)
+MANIFEST_KEY = tokens.public_hex(weights.signing_key(SECRETS))
+
+
+def answer(message, status=200, headers=None):
+    return web.Response(body=msgspec.json.encode(message), status=status, headers=headers)
+
+
+def refuse(reason, headers=None):
+    return answer(Refusal(reason, "on cue", 0.01).problem, reason.status, headers)
+
+
+class FakeAggregator:
+    """Each request takes the next fault of its kind, if there is one."""
+
+    def __init__(self):
+        self.files, self.layers, self.receipts = {}, {}, {}
+        self.faults = {"file": [], "headers": [], "body": []}
+        self.requests, self.held, self.body_bytes = [], bytearray(), 0
+        self.release_number = 1
+        self.publish(1)
+
+    def publish(self, version):
+        """Only layer 0 changes after the first version."""
+        layout = msgspec.structs.replace(shapes.layout("small"), layers=shapes.layout("small").layers[:2])
+        for index, layer in enumerate(layout.layers[: 1 if self.layers else 2]):
+            values = shapes.generate(layer, 1.0, np.random.default_rng([version, index]))
+            refs, files = weights.encode_layer(version, layer, values)
+            self.layers[index] = refs, weights.split(layer, values)
+            self.files.update(files)
+        manifest = Manifest(
+            version=version,
+            previous=None,
+            layout=layout,
+            layers=tuple(refs for refs, _ in self.layers.values()),
+            frozen=None,
+            learning=FileRef("unused", 0),
+            round=None,
+        )
+        self.ref, data = weights.sign_manifest(manifest, SECRETS)
+        self.files[self.ref.manifest] = data
+
+    @property
+    def tensors(self):
+        return {name: array for _, arrays in self.layers.values() for name, array in arrays.items()}
+
+    def app(self):
+        async def record(request, _):
+            self.requests.append((request.method, request.path, request.headers.get("Range")))
+
+        def fixed(make):
+            async def handler(_):
+                return answer(make())
+
+            return handler
+
+        app = web.Application()
+        app.on_response_prepare.append(record)
+        app.router.add_get("/v1/info", fixed(lambda: ServerInfo(1, MANIFEST_KEY)))
+        app.router.add_get("/v1/versions/latest", fixed(lambda: self.ref))
+        app.router.add_get("/v1/release", fixed(lambda: Release(self.release_number, self.ref)))
+        app.router.add_get("/v1/files/{name}", self._file)
+        app.router.add_get("/v1/updates/{digest}", self._look_up)
+        for method in ("PUT", "PATCH"):
+            app.router.add_route(method, "/v1/updates/{digest}", self._update, expect_handler=self._expect)
+        return app
+
+    def _fault(self, kind):
+        return self.faults[kind].pop(0) if self.faults[kind] else None
+
+    async def _file(self, request):
+        name = request.match_info["name"]
+        fault, start = self._fault("file") if "weights" in name else None, request.http_range.start or 0
+        if fault == "ignore_range":
+            start = 0
+        data = self.files[name][start:]
+        response = web.StreamResponse(
+            status=206 if start else 200, headers={"Content-Length": str(len(data))}
+        )
+        await response.prepare(request)
+        if fault == "cut":
+            await response.write(data[:1000])
+            await asyncio.sleep(0.2)
+            request.transport.close()
+        else:
+            await response.write(data[:-1] + bytes([data[-1] ^ 1]) if fault == "corrupt" else data)
+        return response
+
+    async def _look_up(self, request):
+        if receipt := self.receipts.get(request.match_info["digest"]):
+            return answer(receipt)
+        return refuse(Reason.NOT_RECEIVED, {"Upload-Offset": str(len(self.held))})
+
+    async def _expect(self, request):
+        if reason := self._fault("headers"):
+            response = refuse(reason)
+            response.force_close()
+            return response
+        await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+
+    async def _update(self, request):
+        fault, digest = self._fault("body"), request.match_info["digest"]
+        del self.held[int(request.headers.get("Upload-Offset", 0)) :]
+        data = await (request.content.readexactly(100_000) if fault == "cut" else request.content.read())
+        self.held += data
+        self.body_bytes += len(data)
+        if names.digest(self.held) == digest:
+            self.receipts[digest] = Receipt(2, "acme", "p", digest, 1, Profile(2), ())
+        if fault == "silence":
+            await asyncio.sleep(3)
+        if fault:
+            request.transport.abort()
+        return answer(self.receipts.get(digest))

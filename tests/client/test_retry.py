@@ -1,0 +1,52 @@
+import pytest
+
+from layerfold.client.retry import Backoff, Setback, judge
+from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.protocol.reasons import Problem, Reason, Refusal
+
+
+@pytest.mark.parametrize("reason", Reason)
+def test_only_try_again_is_retried(reason):
+    verdict = judge(reason.status, Refusal(reason, "why", 2.5).problem)
+    if reason.final or reason is Reason.NO_LONGER_KNOWN:
+        assert verdict.reason is reason
+    else:
+        assert Backoff(2, 60).after(verdict, 0, jitter=0).wait_s == 2.5
+
+
+def test_a_reason_from_a_newer_server_is_judged_by_its_fields():
+    assert isinstance(judge(503, Problem("new", "why", False, 1.0)), Setback)
+    assert isinstance(judge(409, Problem("new", "why", True, None)), LayerfoldError)
+
+
+def test_every_server_is_tried_before_waits_grow_and_they_stop_growing():
+    backoff = Backoff(servers=3, patience_s=60)
+    steps = [backoff.after(Setback("down"), 0, jitter=1) for _ in range(60)]
+    assert [step.wait_s for step in steps[:4]] == [0.1, 0.1, 0.1, 0.2]
+    assert steps[-1].wait_s == 4
+    assert all(step.move for step in steps)
+
+
+def test_no_server_holds_a_phone_for_good():
+    backoff = Backoff(servers=2, patience_s=60)
+    assert [backoff.after(Setback("cut", stay=True), 0, 0).move for _ in range(4)] == [
+        False,
+        False,
+        False,
+        True,
+    ]
+
+
+def test_patience_runs_from_the_first_failure():
+    backoff = Backoff(servers=1, patience_s=10)
+    backoff.after(Setback("down"), 1000, 0)
+    backoff.after(Setback("down"), 1009, 0)
+    with pytest.raises(Unavailable, match="3 attempts, the last with down"):
+        backoff.after(Setback("down"), 1011, 0)
+
+
+def test_one_hopeless_server_does_not_end_the_call():
+    backoff = Backoff(servers=2, patience_s=60)
+    for _ in range(10):
+        assert backoff.after(Setback("bad certificate", hopeless=True), 0, 0).move
+        assert backoff.after(Setback("down"), 0, 0).move
