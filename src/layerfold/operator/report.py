@@ -1,6 +1,8 @@
 """What the operator's commands show to people."""
 
+import re
 import time
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
 from rich.filesize import decimal
@@ -31,8 +33,11 @@ def layout_lines(layout: Layout, assets: Iterable[str]) -> list[str]:
     ]
     lines = table(["Layer", "Name", "Tensors", "Values", "Type", "In float32"], rows)
     if layout.frozen:
-        frozen = [[spec.name, spec.size, spec.dtype] for spec in layout.frozen]
-        lines += ["", *table(["Frozen", "Values", "Type"], frozen)]
+        alike = defaultdict(list)
+        for spec in layout.frozen:
+            alike[re.sub(r"(?<=\.)\d+(?=\.)", "*", spec.name)].append(spec)
+        frozen = [[name if specs[1:] else specs[0].name, *columns(specs)] for name, specs in alike.items()]
+        lines += ["", *table(["Frozen", "Tensors", "Values", "Type"], frozen)]
     lines += ["", *(f"Tied: {alias} = {name}" for alias, name in layout.tied.items())]
     return [*lines, f"Other files, which phones can download: {', '.join(assets) or 'none'}"]
 
