@@ -42,7 +42,7 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
             )
         case "quorum":
             short = [f"{layers[layer].name} ({book.by_layer[layer]})" for layer in book.shortfalls()]
-            return f"Waiting up to {settings.quorum_wait_s:g} s for layers below {settings.quorum} phones: {_listed(short)}."
+            return f"Waiting up to {settings.quorum_wait_s:g} s for layers below quorum: {_listed(short)}."
     return "The round is about to close."
 
 

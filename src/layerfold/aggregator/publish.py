@@ -1,4 +1,4 @@
-"""Writes a version's manifest and receipts, and publishes it with one transaction that opens the next round."""
+"""Stores a version's manifest and receipts. One transaction then publishes it and opens the next round."""
 
 import asyncio
 import logging

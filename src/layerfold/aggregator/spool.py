@@ -1,4 +1,4 @@
-"""Scratch files for the bodies of slow and cut uploads. They have no name, so a crash leaves nothing behind."""
+"""Scratch files for the bodies of slow and cut uploads. They have no name, so a crash leaves nothing."""
 
 import asyncio
 import mmap

@@ -98,7 +98,7 @@ class Uploads:
         return tally.settling(phone_key(ticket.maker, ticket.phone)) if tally else None
 
     def _obstacle(self, state: State, ticket: Ticket) -> Refusal | None:
-        """Why a new attempt cannot start now. An earlier one may still be counted, so none of these is final."""
+        """Why a new attempt cannot start now. An earlier one may yet count, so none of these is final."""
         view, book = state
         if ticket.round > book.number:
             return Refusal(Reason.BEHIND, f"this server has not seen round {ticket.round}")
