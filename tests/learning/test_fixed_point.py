@@ -1,0 +1,142 @@
+"""The kernel and the running sums against docs/protocol.md's arithmetic, done naively in Python integers."""
+
+import json
+import math
+import re
+from pathlib import Path
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from layerfold.learning import fixed_point
+from layerfold.learning.sums import RunningSum, SumPart, Total
+from layerfold.protocol import names, tensors
+from layerfold.protocol.layout import Layer, Layout, TensorSpec
+from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.update import UpdateFormat, encode_update
+
+LAYOUT = Layout((Layer("l", (TensorSpec("w", (9, 11)), TensorSpec("b", (5,)))),))
+SIZE = LAYOUT.layers[0].size
+
+
+def scaled(body, weight, clip, layout=LAYOUT):
+    return fixed_point.scale(0, UpdateFormat(layout, 1).parse(body).layers[0], weight, clip)
+
+
+def naive(body, weight, clip):
+    file = tensors.view(body)
+    scale = np.float32(float(file.metadata.get("scale.0", "1")))
+    pieces = [file.tensors[name].array().reshape(-1).astype(np.float32) * scale for name in ("w", "b")]
+    squares = 0.0
+    for piece in pieces:
+        lanes, tensor = [0.0] * 32, 0.0
+        for j, value in enumerate(piece.tolist()):
+            lanes[j % 32] += value * value
+        for lane in lanes:
+            tensor += lane
+        squares += tensor
+    norm = math.sqrt(squares)
+    if norm == 0:
+        return norm, [0] * SIZE
+    factor, unit = weight * min(1, clip / norm), math.frexp(clip)[1] - 40
+    e = max(unit, math.frexp(factor * norm / math.sqrt(SIZE))[1] - 15)
+    return norm, [int(v) << e - unit for v in np.rint(np.concatenate(pieces) * np.float32(factor * 2.0**-e))]
+
+
+def total_of(updates, size=SIZE, commit_every=3):
+    """Fold as an aggregator does: only what `freeze` hands over is kept."""
+    running, stored = RunningSum(size), {}
+    for count, update in enumerate(updates, 1):
+        running.add(update)
+        if count % commit_every == 0 or count == len(updates):
+            for number, part in running.freeze().items():
+                stored[number] = SumPart(memoryview(bytes(part.data)), part.dtype, part.shift)
+    total = Total(size)
+    for part in stored.values():
+        total.add(part)
+    return total, len(stored)
+
+
+def digest_of(totals):
+    return names.digest(b"".join((total % 2**64).to_bytes(8, "little") for total in totals))
+
+
+@st.composite
+def bodies(draw):
+    values = np.random.default_rng(draw(st.integers(0, 2**32))).standard_normal(SIZE)
+    values[draw(st.integers(0, SIZE)) :] = 0
+    values *= 10.0 ** draw(st.sampled_from([-42, -20, -6, -3, -1, 0, 1, 5, 37]))
+    return encode_update(LAYOUT, {0: values}, 1, draw(st.sampled_from(["float32", "bfloat16", "int8"])))
+
+
+@settings(deadline=None, max_examples=150, derandomize=True)
+@given(
+    st.lists(st.tuples(bodies(), st.sampled_from([1, 7, 1000, 2**20])), min_size=1, max_size=25),
+    st.sampled_from([1e-12, 0.3, 1.0, 1e12]),
+)
+def test_totals_follow_the_protocol_in_any_order(uploads, clip):
+    updates = [scaled(body, weight, clip) for body, weight in uploads]
+    norms, rounded = zip(*(naive(body, weight, clip) for body, weight in uploads), strict=True)
+    assert [update.counted.norm for update in updates] == list(norms)
+    expected = digest_of(map(sum, zip(*rounded, strict=True)))
+    assert total_of(updates)[0].digest() == expected
+    assert total_of(updates[::-1], commit_every=1)[0].digest() == expected
+
+
+def test_the_heaviest_updates_start_fresh_parts_instead_of_overflowing():
+    values = np.zeros(SIZE)
+    values[0] = -0.999
+    body = encode_update(LAYOUT, {0: values}, 1)
+    total, parts = total_of([scaled(body, 2**20, 0.9999)] * 200)
+    exact = [200 * value for value in naive(body, 2**20, 0.9999)[1]]
+    assert exact[0] < -(2**64) and parts > 20
+    assert total.digest() == digest_of(exact)
+    assert total.mean(fixed_point.unit_exponent(0.9999), 200 * 2**20) == pytest.approx(values, abs=1e-4)
+
+
+@pytest.mark.parametrize("norm", [1e-4, 1e-2, 1.0])
+def test_the_mean_is_within_1e_4_of_float64_however_far_below_the_clip(norm):
+    rng, size, clip = np.random.default_rng(1), 100_000, 100.0
+    layout = Layout((Layer("l", (TensorSpec("w", (size,)),)),))
+    deltas = rng.standard_t(3, (100, size)) * rng.lognormal(0, 1, (100, 1)) * norm / math.sqrt(size)
+    deltas, weights = deltas.astype(np.float32), rng.integers(1, 500, 100)
+    updates = [
+        scaled(encode_update(layout, {0: delta}, 1), int(weight), clip, layout)
+        for delta, weight in zip(deltas, weights, strict=True)
+    ]
+    mean = total_of(updates, size)[0].mean(fixed_point.unit_exponent(clip), int(weights.sum()))
+    exact = np.average(deltas.astype(np.float64), axis=0, weights=weights)
+    assert np.linalg.norm(mean - exact) < 1e-4 * np.linalg.norm(exact)
+
+
+@pytest.mark.parametrize("wire", ["float32", "bfloat16"])
+@pytest.mark.parametrize("position", [0, 40, SIZE - 1])
+@pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf])
+def test_a_value_that_is_not_finite_is_refused(wire, position, value):
+    values = np.ones(SIZE)
+    values[position] = value
+    with pytest.raises(Refusal) as refused:
+        scaled(encode_update(LAYOUT, {0: values}, 1, wire), 1, 1.0)
+    assert refused.value.reason is Reason.NOT_FINITE
+
+
+def test_the_documented_vectors_hold():
+    text = (Path(__file__).parents[2] / "docs/protocol.md").read_text()
+    vectors = json.loads(re.findall(r"```json\n(.*?)```", text.partition("## Test vectors")[2], re.DOTALL)[0])
+    layout = Layout((Layer("l", (TensorSpec("w", (3,)),)),))
+    updates = []
+    for vector in vectors["updates"]:
+        header = vector["header"].encode()
+        body = len(header).to_bytes(8, "little") + header + bytes.fromhex(vector["data"])
+        assert names.digest(body) == vector["digest"]
+        updates.append(scaled(body, vector["weight"], vectors["clip"], layout))
+        counted = updates[-1].counted
+        assert [counted.norm, counted.multiplier, counted.shift] == [
+            vector[k] for k in ("norm", "multiplier", "shift")
+        ]
+    total, _ = total_of(updates, 3)
+    assert total.digest() == digest_of(vectors["total"]) == vectors["total_hash"]
+    weight = sum(vector["weight"] for vector in vectors["updates"])
+    assert total.mean(vectors["unit_exponent"], weight).tolist() == vectors["mean"]
