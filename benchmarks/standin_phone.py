@@ -59,9 +59,10 @@ def main():
         peak = peak_bytes(work)
         seconds = statistics.median(core_seconds(work) for _ in range(options.repeats))
         planned = costs.memory_bytes(profile, trainer.recompute) - costs.weight_bytes
+        flops = costs.flops(profile, trainer.recompute, len(batches))
         print(
             f"| {shape.blocks - reach} | {'yes' if trainer.recompute else 'no'} | {peak / 1e6:.0f} "
-            f"| {planned / 1e6:.0f} | {seconds:.2f} | {costs.flops(profile, trainer.recompute, 4) / 1e9:.0f} |"
+            f"| {planned / 1e6:.0f} | {seconds:.2f} | {flops / 1e9:.0f} |"
         )
 
 

@@ -5,7 +5,9 @@ A four-block model learns the words cheaply. Its blocks are then spread among th
 
 import argparse
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from multiprocessing import get_context
 from pathlib import Path
 
 import numpy as np
@@ -20,14 +22,13 @@ SEQUENCES = 64
 SHALLOW_BLOCKS = 4
 
 
-def generic_batches(world, steps, seed):
-    def draw(step):
-        return torch.from_numpy(
-            world.generic(SEQUENCES, Shape().context, np.random.default_rng([seed, step]))
-        )
+def draw(world, seed, step):
+    return world.generic(SEQUENCES, Shape().context, np.random.default_rng([seed, step]))
 
-    with ThreadPoolExecutor(torch.get_num_threads()) as pool:
-        return list(pool.map(draw, range(steps)))
+
+def generic_batches(world, steps, seed):
+    with ProcessPoolExecutor(torch.get_num_threads(), get_context("spawn")) as pool:
+        return list(map(torch.from_numpy, pool.map(partial(draw, world, seed), range(steps), chunksize=25)))
 
 
 def train(model, batches, rate):

@@ -4,7 +4,6 @@ import math
 import os
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
 from functools import partial
 from typing import Any, Generic, TypeVar
 
@@ -24,6 +23,11 @@ Deltas = dict[int, NDArray[np.float32]]
 """Layer -> trained weights minus downloaded weights, flat, as `encode_update` takes them."""
 
 
+def as_tensor(array: NDArray[Any]) -> Tensor:
+    """A copy. PyTorch cannot read NumPy's bfloat16, and float32 holds it exactly."""
+    return torch.tensor(array.astype(np.float32) if array.dtype.kind == "V" else array)
+
+
 def load_weights(module: nn.Module, layout: Layout, tensors: Mapping[str, NDArray[Any]]) -> None:
     """Copy a downloaded model into `module`, in the module's own types. A mismatch changes nothing."""
     targets = module.state_dict(keep_vars=True)
@@ -36,9 +40,7 @@ def load_weights(module: nn.Module, layout: Layout, tensors: Mapping[str, NDArra
         _check_shape(name, targets[name], source.shape)
     with torch.no_grad():
         for name, source in sources.items():
-            # PyTorch cannot read NumPy's bfloat16, and float32 holds it exactly.
-            readable = source.astype(np.float32) if source.dtype.kind == "V" else source
-            targets[name].copy_(torch.tensor(readable))
+            targets[name].copy_(as_tensor(source))
 
 
 class Trainer(Generic[Batch]):
@@ -128,7 +130,7 @@ class Trainer(Generic[Batch]):
         found = {}
         for index, layer in enumerate(self.layout.layers):
             parents = [tensor.name.split(".")[:-1] for tensor in layer.tensors]
-            block = self.module.get_submodule(".".join(os.path.commonprefix(parents)))
+            block = self.module.get_submodule(".".join(os.path.commonprefix(parents)))  # noqa: RUF071
             if layer.kind == "block" and sum(each.numel() for each in block.parameters()) <= layer.size:
                 found[index] = block
         return found

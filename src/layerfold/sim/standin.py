@@ -45,7 +45,7 @@ class Block(nn.Module):
         attended = (query @ key.mT).mul_(key.shape[-1] ** -0.5).add_(mask).softmax(-1) @ value
         stream = stream + self.attention_out(attended.transpose(1, 2).flatten(2))
         change: Tensor = self.mlp_out(functional.relu(self.mlp_in(self.mlp_norm(stream))))
-        return stream + change
+        return change.add_(stream)
 
 
 class Head(nn.Module):

@@ -1,0 +1,84 @@
+"""Fine-tunes a causal language model through a running cluster, with a folder's text shared among phones."""
+
+import argparse
+import asyncio
+import sys
+from pathlib import Path
+
+import numpy as np
+from transformers import AutoModelForCausalLM, AutoTokenizer
+
+from layerfold.client import Client
+from layerfold.client.training import Trainer
+from layerfold.client.training_budget import Device, measure
+from layerfold.client.training_text import read_tokens, text_files, windows
+from layerfold.errors import LayerfoldError
+from layerfold.operator import settings
+from layerfold.protocol import tokens
+from layerfold.protocol.messages import Invitation
+from layerfold.protocol.update import encode_update
+
+PHONES = 6  # The goal in settings.toml.
+STEPS = 4
+LENGTH = 128
+DEVICE = Device(memory_bytes=700 << 20, battery_joules=100, flops_per_joule=2e10)
+
+
+async def take_part(client, trainer, plan, text):
+    """One phone's round, from check-in to receipt."""
+    while not isinstance(invitation := await client.check_in(plan.profile), Invitation):
+        await asyncio.sleep(invitation.after_s)
+    model = await client.download(invitation)
+    rng = np.random.default_rng()
+    batches = [text[index] for index in rng.permutation(len(text))[:STEPS]]
+    trainer.load(model.tensors)
+    deltas = trainer.choose_and_train(batches, plan.profile, invitation.prices, invitation.max_layers, rng)
+    body = encode_update(trainer.layout, deltas, examples=len(batches), wire="bfloat16")
+    receipt = await client.upload(invitation, body)
+    print(f"Round {receipt.round}: {receipt.phone} trained layers {sorted(deltas)}", flush=True)
+    return receipt
+
+
+async def main(options):
+    cluster = settings.load(options.config)
+    tokenizer = AutoTokenizer.from_pretrained(options.model)
+    text = windows(read_tokens(text_files(options.folder), tokenizer), LENGTH)
+    if len(text) < PHONES:
+        raise LayerfoldError(f"{options.folder} needs at least {PHONES * LENGTH} tokens of text")
+    module = AutoModelForCausalLM.from_pretrained(options.model)
+
+    def loss(run):
+        return module(run[None], labels=run[None], use_cache=False).loss
+
+    def phone(index):
+        # A real phone gets its token from its maker. A local test cluster holds the makers' keys.
+        maker = f"maker-{index}"
+        token = tokens.sign(cluster.load_maker_keys()[maker], "phone", maker=maker, subject=f"phone-{index}")
+        return Client(cluster.aggregators, token, ca=cluster.ssl_context())
+
+    async with phone(0) as client:
+        manifest = await client.manifest(await client.latest())
+    trainer = Trainer(module, manifest.layout, loss, rate=0.001)
+    plan = measure(trainer, text[0]).plan(DEVICE, steps=STEPS, max_layers=3)
+    trainer.recompute = plan.recompute
+
+    for _ in range(options.rounds):
+        for index in range(PHONES):
+            share = text[index * len(text) // PHONES : (index + 1) * len(text) // PHONES]
+            async with phone(index) as client:
+                receipt = await take_part(client, trainer, plan, share)
+        async with phone(0) as client, asyncio.timeout(900):
+            while (await client.latest()).version < receipt.round:
+                await asyncio.sleep(0.5)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path, help="holds .txt files")
+    parser.add_argument("--model", default="distilbert/distilgpt2", help="as given to `layerfold init`")
+    parser.add_argument("--rounds", type=int, default=5)
+    parser.add_argument("--config", type=Path, help="the cluster's operator.toml")
+    try:
+        asyncio.run(main(parser.parse_args()))
+    except LayerfoldError as error:
+        sys.exit(str(error))

@@ -1,0 +1,70 @@
+"""`layerfold evaluate`: scores versions on held-out text, and records the scores."""
+
+import asyncio
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.cli._torch import require_torch
+from layerfold.protocol.operator import Evaluation
+
+
+def register(app: typer.Typer) -> None:
+    app.command()(evaluate)
+
+
+def _table(evaluation: Evaluation) -> str:
+    rows = [*evaluation.makers.items(), ("overall", evaluation.overall)]
+    title = f"Version {evaluation.version}"
+    width = max(len(title), *(len(name) for name, _ in rows))
+    lines = [f"{name:{width}} {each.loss:8.4f} {each.top1:7.1%} {each.top3:7.1%}" for name, each in rows]
+    return "\n".join([f"{title:{width}} {'loss':>8} {'top 1':>7} {'top 3':>7}", *lines, ""])
+
+
+def evaluate(
+    config: ConfigOption = None,
+    text: Annotated[
+        Path | None,
+        typer.Option(
+            exists=True,
+            file_okay=False,
+            help="A folder with MAKER.txt, or MAKER/*.txt, for each maker. The stand-in needs none.",
+        ),
+    ] = None,
+    once: Annotated[bool, typer.Option("--once", help="Score the latest version and stop.")] = False,
+    version: Annotated[int | None, typer.Option(min=0, help="Score this version and stop.")] = None,
+    sequences: Annotated[
+        int, typer.Option(min=1, max=100_000, help="The most to score for each maker.")
+    ] = 64,
+    as_json: JsonOption = False,
+) -> None:
+    """Score each new version on every maker's held-out text. `status` and the dashboard show the scores."""
+    require_torch("evaluate")
+    from layerfold import logs
+    from layerfold.client import Client
+    from layerfold.operator import settings
+    from layerfold.operator.client import OperatorClient
+    from layerfold.sim.evaluator import Evaluator
+
+    cluster = settings.load(config)
+
+    def show(evaluation: Evaluation) -> None:
+        print(msgspec.json.encode(evaluation).decode() if as_json else _table(evaluation), flush=True)
+
+    async def run() -> None:
+        # The token must last as long as the process, and never leaves it except to the aggregators.
+        token, trust = cluster.operator_token(valid_s=365 * 86_400), cluster.ssl_context()
+        operator = OperatorClient(cluster.aggregators, token, trust)
+        async with Client(cluster.aggregators, token, ca=trust) as client:
+            evaluator = Evaluator(operator, client, sequences=sequences, text=text)
+            if once or version is not None:
+                show(await evaluator.evaluate(version))
+            else:
+                async for evaluation in evaluator.follow():
+                    show(evaluation)
+
+    logs.configure()
+    asyncio.run(run())

@@ -1,0 +1,47 @@
+from types import SimpleNamespace
+
+import pytest
+import torch
+
+from layerfold.client.training_text import read_tokens, text_files, windows
+from layerfold.errors import LayerfoldError
+
+
+class Letters:
+    eos_token_id = 0
+
+    def __call__(self, text, **_):
+        return SimpleNamespace(input_ids=[ord(letter) for letter in text])
+
+
+def read(folder):
+    return "".join(map(chr, read_tokens(text_files(folder), Letters()).tolist()))
+
+
+def test_files_as_people_save_them_give_the_clean_text(tmp_path):
+    (tmp_path / "A.TXT").write_bytes("\ufeffcafé\r\nbar\r\n\r\n".encode())
+    (tmp_path / "._A.TXT").write_bytes(b"\0\5\26\7")
+    (tmp_path / "empty.txt").touch()
+    (tmp_path / "more.txt").mkdir()
+    (tmp_path / "more.txt" / "b.txt").write_text("baz")
+    assert read(tmp_path) == "café\nbar\0baz\0"
+
+
+@pytest.mark.parametrize("encoding", ["utf-16", "utf-16-le", "cp1252"])
+def test_another_encoding_is_named_with_its_file(tmp_path, encoding):
+    (tmp_path / "notes.txt").write_text("café" if encoding == "cp1252" else "cafe", encoding)
+    with pytest.raises(LayerfoldError, match=r"notes\.txt.*UTF-8"):
+        read(tmp_path)
+
+
+def test_a_folder_without_text_is_named(tmp_path):
+    with pytest.raises(LayerfoldError, match=r"no \.txt file"):
+        read(tmp_path)
+    with pytest.raises(LayerfoldError, match="not a folder"):
+        read(tmp_path / "missing")
+
+
+@pytest.mark.parametrize("count", range(9))
+def test_windows_predict_each_token_once(count):
+    predicted = [token for run in windows(torch.arange(count), 3) for token in run[1:].tolist()]
+    assert predicted == list(range(1, count))

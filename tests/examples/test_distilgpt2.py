@@ -1,0 +1,81 @@
+import argparse
+import asyncio
+import json
+import sys
+from pathlib import Path
+
+import pytest
+import tokenizers
+import torch
+import transformers
+
+from examples.distilgpt2 import phones
+from layerfold import config
+from layerfold.client import Client
+from layerfold.client.training import Trainer
+from layerfold.models.layers import Patterns
+from layerfold.models.sources import open_checkpoint
+from layerfold.protocol.settings import RoundSettings
+from layerfold.sim.evaluator import Evaluator
+
+WORDS = ["<end>", *"the cat sat on a mat and then it slept".split()]  # noqa: SIM905
+SENTENCE = " ".join(WORDS[1:]) + " "
+
+
+@pytest.fixture
+def tiny_gpt2(tmp_path):
+    torch.manual_seed(0)
+    shape = transformers.GPT2Config(
+        vocab_size=len(WORDS), n_positions=256, n_embd=16, n_layer=3, n_head=2, bos_token_id=0, eos_token_id=0
+    )
+    model = transformers.GPT2LMHeadModel(shape).eval()
+    model.save_pretrained(tmp_path / "model")
+    words = tokenizers.Tokenizer(
+        tokenizers.models.WordLevel({word: i for i, word in enumerate(WORDS)}, "<end>")
+    )
+    words.pre_tokenizer = tokenizers.pre_tokenizers.Whitespace()
+    tokenizer = transformers.PreTrainedTokenizerFast(tokenizer_object=words, eos_token="<end>")
+    tokenizer.save_pretrained(tmp_path / "model")
+    return model, open_checkpoint(str(tmp_path / "model"), Patterns(), {})
+
+
+def test_recomputing_gives_the_same_update_on_gpt2_with_dropout(tiny_gpt2):
+    model, checkpoint = tiny_gpt2
+    batches, deltas = list(torch.randint(len(WORDS), (2, 2, 9))), []
+
+    def loss(batch):
+        return model(batch, labels=batch, use_cache=False).loss
+
+    for recompute in (False, True):
+        torch.manual_seed(1)
+        trainer = Trainer(model.train(), checkpoint.layout, loss, rate=0.1, recompute=recompute)
+        deltas.append(trainer.train(batches, [0, 2]))
+    assert len(trainer.blocks()) == 3 and deltas[0][0].any()
+    torch.testing.assert_close(deltas[0], deltas[1])
+
+
+async def test_the_example_lowers_the_loss_that_evaluate_reports(start_cluster, tiny_gpt2, tmp_path):
+    model, checkpoint = tiny_gpt2
+    for name, repeats in (("text/a.txt", 200), ("held/acme.txt", 5), ("held/zenith/b.txt", 40)):
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(SENTENCE * repeats)
+    settings = config.load(RoundSettings, Path(phones.__file__).with_name("settings.toml"), {})
+    cluster = await start_cluster(settings, checkpoint)
+    async with Client(cluster.urls, cluster.operator_token) as client:
+        before = await Evaluator(cluster.operator, client, sequences=8, text=tmp_path / "held").evaluate()
+    acme = torch.tensor([[*range(1, len(WORDS))] * 5 + [0]])
+    assert before.makers["acme"].loss == pytest.approx(model(acme, labels=acme).loss.item(), rel=1e-5)
+
+    await phones.main(
+        argparse.Namespace(
+            folder=tmp_path / "text", model=tmp_path / "model", rounds=2, config=cluster.config_path
+        )
+    )
+    options = ["--once", "--json", "--text", tmp_path / "held", "--config", cluster.config_path]
+    command = await asyncio.create_subprocess_exec(
+        sys.executable, "-m", "layerfold", "evaluate", *options, stdout=asyncio.subprocess.PIPE
+    )
+    after = json.loads((await command.communicate())[0])
+    assert (command.returncode, after["version"], list(after["makers"])) == (0, 2, ["acme", "zenith"])
+    assert all(after["makers"][maker]["loss"] < score.loss for maker, score in before.makers.items())
+    assert (await cluster.status()).history[-1].evaluation.overall.loss == after["overall"]["loss"]
