@@ -1,0 +1,19 @@
+# One image for both servers and the operator's commands. From the repository's root:
+#   docker build -f deploy/Dockerfile -t layerfold .
+FROM python:3.11-bookworm AS build
+COPY pyproject.toml README.md /source/
+COPY src /source/src
+RUN python -m venv /opt/layerfold && /opt/layerfold/bin/pip install --no-cache-dir /source
+
+FROM python:3.11-slim-bookworm
+RUN apt-get update \
+ && apt-get install --yes --no-install-recommends etcd-server \
+ && rm -rf /var/lib/apt/lists/* \
+ && useradd --uid 10001 --home-dir /var/lib/layerfold layerfold \
+ && install -d -o layerfold -m 700 /etc/layerfold /var/lib/layerfold
+COPY --from=build /opt/layerfold /opt/layerfold
+ENV PATH=/opt/layerfold/bin:$PATH
+USER 10001
+WORKDIR /etc/layerfold
+EXPOSE 7400 7401 7402 8443
+ENTRYPOINT ["layerfold"]

@@ -1,0 +1,161 @@
+"""`layerfold certs`, as an operator runs it."""
+
+import shutil
+import ssl
+import stat
+import subprocess
+import sys
+import tomllib
+from datetime import timedelta
+from pathlib import Path
+
+import pytest
+
+from layerfold import tls
+from layerfold.errors import LayerfoldError
+from layerfold.operator import settings as operator_settings
+from layerfold.trust import authority, deployment
+from layerfold.trust.authority import Authority
+from layerfold.trust.hosts import Hosts
+
+
+def certs(folder, **changes):
+    changed = deployment.write(folder, deployment.read_hosts(folder).changed(**changes))
+    return {place.name for place in changed}
+
+
+def contents(folder, pattern="*"):
+    return {path: path.read_bytes() for path in folder.rglob(pattern) if path.is_file()}
+
+
+def toml(path):
+    return tomllib.loads(path.read_text())
+
+
+def identity(place, name="cluster"):
+    return tls.Identity(f"{place}/{name}.crt", f"{place}/{name}.key", f"{place}/ca.crt")
+
+
+def handshake(server, client, host):
+    contexts = tls.server_context(server), tls.client_context(client)
+    for context in contexts:
+        context.verify_flags |= ssl.VERIFY_X509_STRICT  # The default from Python 3.13.
+    up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
+    ends = contexts[1].wrap_bio(down, up, server_hostname=host), contexts[0].wrap_bio(up, down, True)
+    for end in ends:
+        with pytest.raises(ssl.SSLWantReadError):
+            end.do_handshake()
+    for end in ends:
+        end.do_handshake()
+
+
+@pytest.fixture
+def folder(tmp_path):
+    certs(tmp_path, storage=["s1,s2,10.0.0.3"], aggregators=["s1", "[fd00::1]:443"], public_names=["fl.test"])
+    return tmp_path
+
+
+def test_the_command_writes_one_folder_a_host(tmp_path):
+    command = [sys.executable, "-m", "layerfold", "certs", tmp_path / "new", "--storage", "a,b,c"]
+    refused = subprocess.run(command, capture_output=True, text=True)
+    assert refused.returncode == 1 and "--aggregator" in refused.stderr and not list(tmp_path.iterdir())
+
+    subprocess.run([*command, "--aggregator", "c", "--aggregator", "d"], check=True)
+    settings = {str(path.relative_to(tmp_path / "new/hosts")) for path in tmp_path.rglob("hosts/*/*.toml")}
+    assert settings == {f"{h}/storage.toml" for h in "abc"} | {f"{h}/aggregator.toml" for h in "cd"}
+    operator = operator_settings.load(tmp_path / "new/operator/operator.toml")
+    assert operator.aggregators == ["https://c:8443", "https://d:8443"]
+    assert operator.operator_token() and operator.ssl_context()
+
+
+def test_keys_are_private_and_each_is_in_one_place(folder):
+    keys = contents(folder, "*.key")
+    assert {stat.S_IMODE(path.stat().st_mode) for path in keys} == {0o600}
+    assert len(set(keys.values())) == len(keys) == 9
+    assert {path for path, data in contents(folder).items() if b"PRIVATE KEY" in data} == set(keys)
+
+
+def test_a_certificate_is_good_for_its_own_host_only(folder):
+    hosts, operator = folder / "hosts", identity(folder / "operator")
+    handshake(identity(hosts / "10.0.0.3"), identity(hosts / "s1"), "10.0.0.3")
+    handshake(identity(hosts / "fd00--1", "phones"), operator, "fd00::1")
+    handshake(identity(hosts / "s1", "phones"), operator, "fl.test")
+    with pytest.raises(ssl.SSLCertVerificationError, match="mismatch"):
+        handshake(identity(hosts / "s2"), operator, "s1")
+
+
+def test_the_certificate_for_phones_opens_no_door_inside(folder):
+    with pytest.raises(ssl.SSLCertVerificationError, match="purpose"):
+        handshake(identity(folder / "hosts/s2"), identity(folder / "hosts/s1", "phones"), "s2")
+
+
+def test_a_second_run_changes_nothing(folder):
+    before = contents(folder)
+    assert certs(folder) == certs(folder, storage=[" S1. , s2:7400,"]) == set()
+    assert contents(folder) == before
+
+
+def test_adding_and_forgetting_hosts_keeps_keys_and_edits(folder):
+    settings = folder / "hosts/s1/aggregator.toml"
+    settings.write_text("commit_interval_s = 2.0\n" + settings.read_text())
+    before = contents(folder, "*.key") | contents(folder, "*.crt")
+
+    assert certs(folder, aggregators=["a9"]) == {"a9", "operator"}
+    certs(folder, storage=["s4"], forget=["s2"])
+
+    assert before.items() <= contents(folder).items()
+    assert toml(settings)["commit_interval_s"] == 2.0
+    assert toml(settings)["storage"] == [f"https://{host}:7400" for host in ("s1", "10.0.0.3", "s4")]
+    handshake(identity(folder / "hosts/s4"), identity(folder / "hosts/s1"), "s4")
+
+
+def test_an_ageing_certificate_is_renewed_with_the_same_key(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(authority, "CERTIFICATE_LIFE", timedelta(days=200))
+        certs(tmp_path, storage=["a"], aggregators=["a"])
+    keys = contents(tmp_path, "*.key")
+    assert certs(tmp_path) == {"a", "operator"}
+    assert certs(tmp_path) == set() and contents(tmp_path, "*.key") == keys
+
+
+@pytest.mark.parametrize("lost", ["authority", "authority/ca.key", "hosts/s1/cluster.key"])
+def test_a_lost_key_is_named_and_not_quietly_made_again(folder, tmp_path_factory, lost):
+    shutil.move(folder / lost, tmp_path_factory.mktemp("away"))
+    before = contents(folder)
+    with pytest.raises(LayerfoldError, match=f"{lost} is missing"):
+        certs(folder)
+    assert contents(folder) == before
+
+
+def test_another_clusters_certificate_is_refused(folder, tmp_path_factory):
+    stranger = Authority.open_or_create(tmp_path_factory.mktemp("other")).issue("x", [])
+    visitor = tls.Identity(stranger.cert, stranger.key, str(folder / "authority/ca.crt"))
+    with pytest.raises(ssl.SSLCertVerificationError):
+        handshake(identity(folder / "hosts/s1"), visitor, "s1")
+
+
+def test_an_unknown_format_is_refused(folder):
+    Path(folder, "hosts.toml").write_text("format = 2")
+    with pytest.raises(LayerfoldError, match="format"):
+        certs(folder)
+
+
+@pytest.mark.parametrize(
+    ("storage", "cause"),
+    [
+        ("../up", "not HOST or HOST:PORT"),
+        ("https://a:7400", "not HOST or HOST:PORT"),
+        ("me@a", "not HOST or HOST:PORT"),
+        ("a:99999", "not HOST or HOST:PORT"),
+        ("fd00::1", "square brackets"),
+        ("..", "neither a host's name"),
+        ("10.0.0.300", "neither a host's name"),
+        ("0.0.0.0", "neither a host's name"),
+        ("bücher", "neither a host's name"),
+        ("a:7400,a:7500", "already listed"),
+        ("b:8442", "needs ports 8442 to 8444"),
+    ],
+)
+def test_a_bad_host_is_named(storage, cause):
+    with pytest.raises(LayerfoldError, match=cause):
+        Hosts().changed(storage=[storage], aggregators=["b"])

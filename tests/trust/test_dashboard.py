@@ -1,0 +1,111 @@
+"""The web page in real Chromium, served by a real aggregator."""
+
+import shutil
+
+import pytest
+from playwright.async_api import async_playwright, expect
+
+from layerfold.protocol import tokens
+from layerfold.protocol.operator import Evaluation, Score
+from tests.trust.callers import call, phone_of, published
+
+CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
+MARKUP = "<img src=x onerror=alert(1)>"
+
+pytestmark = pytest.mark.skipif(not CHROMIUM, reason="needs Chromium")
+expect.set_options(timeout=60_000)
+
+
+@pytest.fixture
+async def page():
+    """Fails the test on any script error, or anything that the page's policy blocks."""
+    errors = []
+    async with async_playwright() as playwright:
+        browser = await playwright.chromium.launch(
+            executable_path=CHROMIUM, args=["--disable-gpu", "--disable-quic"]
+        )
+        page = await browser.new_page()
+        page.on("pageerror", errors.append)
+        page.on(
+            "console", lambda message: "Content Security Policy" in message.text and errors.append(message)
+        )
+        yield page
+        await browser.close()
+    assert errors == []
+
+
+async def test_the_page_follows_a_round(start_cluster, page):
+    cluster = await start_cluster()
+    url, requests = cluster.urls[0], []
+    page.on("request", lambda request: requests.append(request.url))
+    response = await page.goto(f"{url}/#token={cluster.operator_token}")
+    policy = response.headers["content-security-policy"]
+    assert "default-src" in policy and "unsafe" not in policy
+    await expect(page.locator("#round-number")).to_have_text("Round 1")
+    await expect(page.locator("#loss")).to_contain_text("No scores yet")
+    assert page.url == f"{url}/"
+
+    for index in range(4):
+        await phone_of(cluster, f"maker-{index}", "p").take_part()
+    await published(cluster.operator, 1)
+    await phone_of(cluster, "maker-5", "p").take_part()
+    await call(f"{url}/v1/versions/latest", credential="nonsense")
+    for version, loss in enumerate((5.0, 4.5)):
+        score = Score(loss, 0.25, 0.5)
+        await cluster.operator.record_evaluation(Evaluation(version, score, {"maker-0": score}))
+    await cluster.operator.pause()
+
+    await expect(page.locator("#phase")).to_have_text("paused")
+    await expect(page.locator("#meters")).to_contain_text("1 of 4")
+    await expect(page.locator("#waiting-for")).to_contain_text("aused")
+    await expect(page.locator("#coverage rect.level-1")).to_have_text("Round 1, blocks.0: 4 phones, Q = 2")
+    await expect(page.locator("#coverage rect.short")).to_have_count(3)
+    await expect(page.locator("#makers tr", has_text="maker-0").locator("td")).to_have_text(
+        ["maker-0", "4.500", "−0.500", "25.0%", "50.0%", "0"]
+    )
+    await expect(page.locator("#refusals tr", has_text="bad_token").locator("td").last).to_have_text("1")
+    await expect(page.locator("#nodes .pill")).to_have_text(["leader", "ready"])
+    assert all(each.startswith(f"{url}/") and cluster.operator_token not in each for each in requests[1:])
+
+    await cluster.aggregators[0].kill()
+    await expect(page.get_by_role("alert")).to_contain_text("does not answer")
+    await expect(page.locator("main.old #round-number")).to_have_text("Round 2")
+    await cluster.aggregators[0].start()
+    await expect(page.locator("#link")).to_have_text("live")
+    await cluster.storage[0].kill()
+    await expect(page.get_by_role("alert").or_(page.locator("#nodes .bad")).first).to_be_visible()
+
+
+async def test_the_page_asks_for_a_token_and_keeps_text_as_text(start_cluster, page):
+    cluster = await start_cluster()
+    await page.goto(cluster.urls[0])
+
+    async def enter(token):
+        await page.get_by_label("Operator's token").fill(token)
+        await page.keyboard.press("Enter")
+
+    await enter("hünter2")
+    await expect(page.get_by_role("alert")).to_contain_text("not a token")
+    await enter(tokens.sign(cluster.maker_keys["maker-0"], "maker", maker="maker-0"))
+    await expect(page.get_by_role("alert")).to_contain_text("refused the token")
+    await expect(page.locator("main")).to_be_hidden()
+
+    async def with_markup(route):
+        status = await (await route.fetch()).json()
+        score = {"loss": 1.0, "top1": 0.0, "top3": 0.0}
+        status["history"][0]["evaluation"] = {"version": 0, "overall": score, "makers": {MARKUP: score}}
+        status["layers"][0] = status["storage"][0]["detail"] = status["aggregators"][0]["name"] = MARKUP
+        status |= {"waiting_for": MARKUP, "warnings": [MARKUP], "refusals": {MARKUP: 1}}
+        await route.fulfill(json=status)
+
+    await page.route("**/v1/admin/status*", with_markup)
+    await enter(f" Bearer {cluster.operator_token} ")
+    await expect(page.locator("#link")).to_have_text("live")
+    await page.reload()
+    for part in ("waiting-for", "warnings", "coverage", "loss", "makers", "nodes", "refusals"):
+        await expect(page.locator(f"#{part}")).to_contain_text(MARKUP)
+    await expect(page.locator("main img")).to_have_count(0)
+
+    await page.get_by_role("button", name="Forget token").click()
+    await page.reload()
+    await expect(page.locator("#sign-in")).to_be_visible()

@@ -1,0 +1,117 @@
+"""The Java phone of examples/java, against real servers."""
+
+import asyncio
+import json
+import os
+import shutil
+import subprocess
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from layerfold.models import Checkpoint
+from layerfold.protocol import tokens
+from layerfold.protocol.layout import Layer, Layout, TensorSpec
+from tests.trust.callers import call, model_of, run
+
+pytestmark = pytest.mark.skipif(not shutil.which("javac"), reason="needs a JDK, 17 or later")
+
+
+@pytest.fixture(scope="module")
+def classes(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("classes")
+    sources = (Path(__file__).parents[2] / "examples/java").glob("*.java")
+    subprocess.run(
+        ["javac", "-J-XX:TieredStopAtLevel=1", "--release", "17", "-d", folder, *sources], check=True
+    )
+    return folder
+
+
+@pytest.fixture
+def checkpoint():
+    """Files of a few hundred BLAKE3 chunks, with names that JSON must escape."""
+    layers = tuple(
+        Layer(f"b{i}", (TensorSpec(f'b{i}."é"', (301, 333)), TensorSpec(f"b{i}.a", (7,)))) for i in range(3)
+    )
+    rng = np.random.default_rng(0)
+    tensors = {
+        spec.name: rng.standard_normal(spec.shape, np.float32) for layer in layers for spec in layer.tensors
+    }
+    return Checkpoint(Layout(layers, ()), tensors, {})
+
+
+async def java_phone(classes, cluster, urls, manifest_key=None):
+    token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject="java")
+    _, info = await call(f"{cluster.urls[0]}/v1/info", tls=cluster.ssl_context)
+    return await run(
+        *("java", "-XX:TieredStopAtLevel=1", "-cp", classes, "Phone", ",".join(urls)),
+        *(manifest_key or info["manifest_key"], *([cluster.identity.ca] if cluster.identity else [])),
+        env=os.environ | {"LAYERFOLD_TOKEN": token},
+    )
+
+
+async def check_round(cluster, checkpoint, done):
+    assert done.returncode == 0, done.stderr
+    trained = {f"b{layer['layer']}" for layer in json.loads(done.stdout)["layers"]}
+    model = await model_of(cluster, 1)
+    assert len(trained) == 2 and model.manifest.round.phones == 1
+    for name, old in checkpoint.tensors.items():
+        expected = -old / 1024 * (name.partition(".")[0] in trained)
+        np.testing.assert_allclose(model.tensors[name] - old, expected, atol=1e-6)
+
+
+async def test_java_completes_a_round_over_tls(classes, start_cluster, tiny_settings, checkpoint):
+    cluster = await start_cluster(replace(tiny_settings, goal=1, quorum=1), checkpoint, tls=True)
+    wrong_key = tokens.public_hex(cluster.operator_key)
+    refused = await java_phone(classes, cluster, cluster.urls, wrong_key)
+    assert refused.returncode == 1 and "not signed" in refused.stderr
+
+    never_started = cluster.add_aggregator().url
+    done = await java_phone(classes, cluster, [never_started, cluster.urls[0]])
+    await check_round(cluster, checkpoint, done)
+
+
+@asynccontextmanager
+async def bad_link(url, events):
+    """Spoils one download, cuts one upload part of the way, and loses one receipt."""
+
+    def first(event):
+        return event not in events and not events.append(event)
+
+    async def relay(reader, writer, upward):
+        sent = 0
+        with suppress(ConnectionError):
+            while data := await reader.read(65_536):
+                sent += len(data)
+                if upward and b"PATCH /v1/updates/" in data:
+                    first("resumed")
+                if upward and sent > 300_000 and first("cut"):
+                    break
+                if not upward and b'"multiplier"' in data and first("lost receipt"):
+                    break
+                if not upward and sent > 200_000 and first("spoilt"):
+                    data = data[:-1] + bytes([data[-1] ^ 1])
+                writer.write(data)
+                await writer.drain()
+        writer.close()
+
+    async def connect(phone_reader, phone_writer):
+        reader, writer = await asyncio.open_connection("127.0.0.1", urlsplit(url).port)
+        await asyncio.gather(relay(phone_reader, writer, True), relay(reader, phone_writer, False))
+
+    async with await asyncio.start_server(connect, "127.0.0.1") as server:
+        yield f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+
+
+async def test_java_is_counted_once_over_a_bad_link(classes, start_cluster, tiny_settings, checkpoint):
+    cluster = await start_cluster(replace(tiny_settings, goal=1, quorum=1), checkpoint)
+    events = []
+    async with bad_link(cluster.urls[0], events) as url:
+        done = await java_phone(classes, cluster, [url])
+    await check_round(cluster, checkpoint, done)
+    assert events == ["spoilt", "cut", "resumed", "lost receipt"]
+    assert "does not match its hash" in done.stderr
