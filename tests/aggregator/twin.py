@@ -1,0 +1,42 @@
+"""The protocol's arithmetic, written naively from `docs/protocol.md`. It shares no code with the servers."""
+
+import math
+
+import numpy as np
+from blake3 import blake3
+
+
+def total(layer, counted):
+    """`counted` is a list of (receipt, deltas). Return the layer's exact total, weight and phones."""
+    exact, weight, phones = 0, 0, 0
+    for receipt, deltas in counted:
+        for entry in receipt.layers:
+            if entry.layer == layer:
+                rounded = np.rint(deltas[layer] * np.float32(entry.multiplier)).astype(np.int64)
+                exact = exact + rounded.astype(object) * 2**entry.shift
+                weight, phones = weight + entry.weight, phones + 1
+    return exact, weight, phones
+
+
+def check_version(manifest, before, counted, weights_of):
+    """Assert that `manifest` is `before` plus exactly these updates. `weights_of(manifest, layer)` reads."""
+    record = manifest.round
+    assert manifest.version == before.version + 1
+    assert record.phones == len(counted) == len({(r.maker, r.phone) for r, _ in counted}), "phones counted"
+    assert any(outcome.applied for outcome in record.layers), "published with no layer at quorum"
+    for layer, outcome in enumerate(record.layers):
+        exact, weight, phones = total(layer, counted)
+        assert (outcome.phones, outcome.weight) == (phones, weight), f"layer {layer}'s phones and weight"
+        assert outcome.applied == (phones >= record.quorum), f"layer {layer}'s quorum"
+        if phones:
+            packed = b"".join((int(value) % 2**64).to_bytes(8, "little") for value in exact)
+            assert outcome.total_hash == blake3(packed).hexdigest(), f"layer {layer}'s total"
+        if not outcome.applied:
+            assert manifest.layers[layer] == before.layers[layer], f"layer {layer} changed below quorum"
+            continue
+        assert manifest.layers[layer].steps == before.layers[layer].steps + 1
+        if record.optimiser == "mean":
+            unit = 2.0 ** (math.frexp(outcome.clip)[1] - 40)
+            mean = (exact.astype(np.float64) * (unit / weight)).astype(np.float32)
+            expected = weights_of(before, layer) + np.float32(outcome.rate) * mean
+            assert weights_of(manifest, layer).tobytes() == expected.tobytes(), f"layer {layer}'s weights"
