@@ -66,7 +66,7 @@ def bearer(request: web.Request) -> str:
 
 async def caller(request: web.Request, *roles: tokens.Role) -> tuple[State, tokens.Caller]:
     """A linearizable read, and who is calling according to it."""
-    state = await request.app[AGGREGATOR].tracker.fresh()
+    state = await request.app[AGGREGATOR].tracker.fresh_soon()
     return state, authenticate(state, bearer(request), *roles)
 
 

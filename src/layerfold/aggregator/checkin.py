@@ -29,7 +29,7 @@ async def check_in(aggregator: Aggregator, token: str, request: CheckIn) -> Invi
     ):
         return answer
     # An invitation names a version, so it needs a read that cannot be behind any earlier answer.
-    view, book = state = await aggregator.tracker.fresh()
+    view, book = state = await aggregator.tracker.fresh_soon()
     caller = authenticate(state, token, "phone")
     require_version(state, request.seen_version)
     if tickets.phone_key(caller.maker, caller.subject) in book.receipts:

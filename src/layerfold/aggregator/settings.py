@@ -33,6 +33,7 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """The same once `busy_updates` are waiting. Never less than `commit_interval_s`."""
     busy_updates: Positive = 24
     poll_s: Period = 0.5
+    """How often the ledger is read. A fifth of it spaces the reads and claims that phones cause."""
     fence_after_s: Period = 2.5
     """An aggregator that is silent this long is fenced, and its claims pass to others."""
     give_up_s: Period = 15.0
@@ -50,3 +51,7 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """Scratch disk for the bodies of slow and cut uploads."""
     resume_s: Interval = 120.0
     """How long the start of a cut upload is kept."""
+
+    @property
+    def batch_s(self) -> float:
+        return self.poll_s / 5

@@ -26,19 +26,29 @@ async def wait_for_event(event: asyncio.Event, timeout_s: float) -> None:
 class SharedRead(Generic[T]):
     """Each caller gets the result of a read that began after its call. One read runs at a time."""
 
-    def __init__(self, read: Callable[[], Coroutine[Any, Any, T]]) -> None:
-        self._read = read
+    def __init__(self, read: Callable[[], Coroutine[Any, Any, T]], spacing_s: float) -> None:
+        self._read, self._spacing_s = read, spacing_s
         self._turn = asyncio.Lock()
         self._next: asyncio.Task[T] | None = None
+        self._urgent = asyncio.Event()
+        self._began_s = -spacing_s
 
-    async def __call__(self) -> T:
+    async def now(self) -> T:
+        self._urgent.set()
+        return await self.soon()
+
+    async def soon(self) -> T:
+        """Let up to `spacing_s` pass since the last read, so that more callers share this one."""
         if self._next is None:
             self._next = spawn(self._run())
         return await asyncio.shield(self._next)
 
     async def _run(self) -> T:
+        loop = asyncio.get_running_loop()
         async with self._turn:
-            self._next = None
+            await wait_for_event(self._urgent, self._began_s + self._spacing_s - loop.time())
+            self._next, self._began_s = None, loop.time()
+            self._urgent.clear()
             return await self._read()
 
 

@@ -13,7 +13,7 @@ from collections.abc import Sequence
 from layerfold import logs
 from layerfold.aggregator import metrics
 from layerfold.aggregator.book import Book
-from layerfold.aggregator.claims import claim
+from layerfold.aggregator.claims import Claims
 from layerfold.aggregator.commit import Committer, PartKey
 from layerfold.aggregator.incarnation import Incarnation
 from layerfold.aggregator.settings import AggregatorSettings
@@ -44,6 +44,7 @@ class Tally:
     def __init__(self, tracker: Tracker, me: Incarnation, book: Book, settings: AggregatorSettings) -> None:
         self.me, self.book = me, book
         self._tracker, self._settings = tracker, settings
+        self._claims = Claims(tracker, me, book.number, settings.batch_s)
         self._committer = Committer(tracker, me, book.number)
         self._pending: dict[str, tuple[Receipt, asyncio.Event]] = {}
         self._pending_bytes = 0
@@ -81,7 +82,7 @@ class Tally:
         self._pending_bytes += _listed_bytes(receipt)
         self.pending_by_maker[receipt.maker] += 1
         try:
-            if not await claim(self._tracker, self.me, self.book.number, phone):
+            if not await self._claims.claim(phone):
                 return self._settle(phone)
             async with self._sums_lock:
                 try:

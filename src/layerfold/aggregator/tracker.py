@@ -36,12 +36,14 @@ def now_s() -> float:
 
 
 class Tracker:
-    def __init__(self, ledger: Ledger, blobs: Blobs) -> None:
+    def __init__(self, ledger: Ledger, blobs: Blobs, spacing_s: float) -> None:
         self.ledger, self.blobs = ledger, blobs
         self.state: State | None = None
-        self.read_at_s = 0.0
-        self.fresh = SharedRead(self._refresh)
+        reads = SharedRead(self._refresh, spacing_s)
+        self.fresh = reads.now
         """A linearizable read."""
+        self.fresh_soon = reads.soon
+        """The same for a phone, which can wait a moment. Its cost does not grow with the number of phones."""
 
     async def recent(self) -> State:
         """The last state read. Good for what the ledger will check again, and for what cannot be undone."""
@@ -54,7 +56,7 @@ class Tracker:
             same_round = self.state and self.state.book.number == view.round.number
             book = self.state.book if self.state and same_round else await self._open(view.round)
             if await self._catch_up(book, view):
-                self.state, self.read_at_s = State(view, book), now_s()
+                self.state = State(view, book)
                 return self.state
         raise Unavailable("rounds are being published faster than this server can read them")
 

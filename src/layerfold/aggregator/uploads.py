@@ -50,7 +50,7 @@ class Uploads:
         """Return the receipt, or None if the round is open to this phone."""
         if receipt := await self._decided(await self._tracker.recent(), ticket, digest):
             return receipt
-        state = await self._tracker.fresh()
+        state = await self._tracker.fresh_soon()
         if receipt := await self._decided(state, ticket, digest):
             return receipt
         if obstacle := self._obstacle(state, ticket):
