@@ -24,11 +24,13 @@ class Book:
         self.first_seen_s = now_s
         self._opened_s = now_s - max(0.0, date_s - opened.opened_at)
         cap, settings = self.policy.maker_cap, self.settings
-        self._maker_limit = math.inf if cap >= 1 else max(math.ceil(cap * settings.goal), settings.quorum)
+        self._maker_limit = None if cap >= 1 else max(math.ceil(cap * settings.goal), settings.quorum)
 
         self.receipts: dict[str, Receipt] = {}
         self.by_layer = [0] * len(base.layers)
         self.by_maker: Counter[str] = Counter()
+        self.by_holder: Counter[tuple[str, str]] = Counter()
+        """By incarnation and maker."""
         self.sequences: Counter[str] = Counter()
         """Incarnation -> how many of its commits are in here."""
 
@@ -40,6 +42,7 @@ class Book:
         for receipt in receipts:
             self.receipts[phone_key(receipt.maker, receipt.phone)] = receipt
             self.by_maker[receipt.maker] += 1
+            self.by_holder[incarnation, receipt.maker] += 1
             for counted in receipt.layers:
                 self.by_layer[counted.layer] += 1
 
@@ -54,8 +57,14 @@ class Book:
         quorum = self.settings.quorum
         return {layer: quorum - phones for layer, phones in enumerate(self.by_layer) if phones < quorum}
 
-    def maker_is_full(self, maker: str, uncommitted: int = 0) -> bool:
-        return self.by_maker[maker] + uncommitted >= self._maker_limit
+    def maker_limit(self, now_s: float) -> int | None:
+        """The most phones of one maker. None also while a limit could keep the round open for ever."""
+        stuck = self.is_due(now_s) and max(self.by_layer) < self.settings.quorum
+        return None if stuck else self._maker_limit
+
+    def maker_is_full(self, maker: str, now_s: float) -> bool:
+        limit = self.maker_limit(now_s)
+        return limit is not None and self.by_maker[maker] >= limit
 
     def check(
         self, ticket: Ticket, digest: str, body: names.Bytes

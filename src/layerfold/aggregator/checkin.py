@@ -34,7 +34,7 @@ async def check_in(aggregator: Aggregator, token: str, request: CheckIn) -> Invi
     require_version(state, request.seen_version)
     if tickets.phone_key(caller.maker, caller.subject) in book.receipts:
         return ComeBack("already_counted", *admission.come_back_s())
-    if book.maker_is_full(caller.maker):
+    if book.maker_is_full(caller.maker, now_s()):
         return ComeBack("maker_full", *admission.come_back_s())
     if answer := admission.turn_away(view, book, token, profile, now_s()):
         return answer

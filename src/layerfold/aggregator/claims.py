@@ -66,7 +66,7 @@ class Claims:
         return view.round.number == self._round and view.round.phase == "open"
 
     async def _write(self, view: View, replaces: Mapping[str, int]) -> bool:
-        """`replaces` gives the revision of each phone's claim. False means only "not known to have landed"."""
+        """`replaces` gives the revision of each phone's claim. After False it may still land."""
         claims = {records.CLAIM + phone: revision for phone, revision in replaces.items()}
         guards = view.unchanged(records.ROUND) | self._me.guard | claims
         transaction = Transaction("claim", guards, dict.fromkeys(claims, msgspec.json.encode(self._me.id)))

@@ -30,7 +30,7 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
         case "phones" | "any_quorum" if not view.config.makers:
             return "No maker has a key, so no phone can check in."
         case "phones":
-            full = [maker for maker in sorted(book.by_maker) if book.maker_is_full(maker)]
+            full = [maker for maker in sorted(book.by_maker) if book.maker_is_full(maker, now_s)]
             return (
                 f"Waiting for phones: {len(book.receipts)} of {settings.goal} counted, {invited} invited, "
                 f"{settings.deadline_s - book.elapsed_s(now_s):.0f} s to the deadline."

@@ -1,4 +1,4 @@
-"""The routes under /v1/admin/. Each is safe to send twice."""
+"""The routes under /v1/admin/. Sending one twice changes nothing more."""
 
 import logging
 import re
@@ -121,6 +121,7 @@ class OperatorRoutes:
     async def revoke_key(self, request: web.Request) -> web.Response:
         maker, key_id = request.match_info["maker"], request.match_info["key"]
         state, _ = await caller(request, "operator")
+        # A mistyped id must not look like a revocation, so this one route is refused when sent twice.
         if key_id not in state.view.config.makers.get(maker, ()):
             raise Refusal(Reason.NOT_FOUND, f"{maker!r:.80} has no key {key_id!r:.80}")
 

@@ -7,7 +7,6 @@ the updates that were folded into it, and an incarnation that loses track of eit
 
 import asyncio
 import logging
-from collections import Counter
 from collections.abc import Sequence
 
 from layerfold import logs
@@ -16,6 +15,7 @@ from layerfold.aggregator.book import Book
 from layerfold.aggregator.claims import Claims
 from layerfold.aggregator.commit import Committer, PartKey
 from layerfold.aggregator.incarnation import Incarnation
+from layerfold.aggregator.seats import Seats
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.shared import spawn, wait_for_event
 from layerfold.aggregator.tracker import Tracker, now_s
@@ -45,10 +45,10 @@ class Tally:
         self.me, self.book = me, book
         self._tracker, self._settings = tracker, settings
         self._claims = Claims(tracker, me, book.number, settings.batch_s)
+        self._seats = Seats(tracker, me, book)
         self._committer = Committer(tracker, me, book.number)
         self._pending: dict[str, tuple[Receipt, asyncio.Event]] = {}
         self._pending_bytes = 0
-        self.pending_by_maker: Counter[str] = Counter()
 
         self._sums_lock = asyncio.Lock()
         self._sums: dict[int, RunningSum] = {}
@@ -80,9 +80,14 @@ class Tally:
             raise Refusal(Reason.OVERLOADED, "too many updates are waiting to be saved")
         self._pending[phone] = receipt, asyncio.Event()
         self._pending_bytes += _listed_bytes(receipt)
-        self.pending_by_maker[receipt.maker] += 1
+        try:
+            await self._seats.take(receipt.maker, self.book.maker_limit(now_s()))
+        except BaseException:
+            self._settle(phone)
+            raise
         try:
             if not await self._claims.claim(phone):
+                self._seats.give_back(receipt.maker)
                 return self._settle(phone)
             async with self._sums_lock:
                 try:
@@ -113,7 +118,6 @@ class Tally:
         if phone in self._pending:
             receipt, settled = self._pending.pop(phone)
             self._pending_bytes -= _listed_bytes(receipt)
-            self.pending_by_maker[receipt.maker] -= 1
             settled.set()
 
     def _interval_s(self) -> float:

@@ -8,9 +8,10 @@ import asyncio
 from collections.abc import Callable
 
 from layerfold.aggregator.archive import Archive
+from layerfold.aggregator.seats import maker_full
 from layerfold.aggregator.shared import wait_for_event
 from layerfold.aggregator.tally import Tally
-from layerfold.aggregator.tracker import State, Tracker
+from layerfold.aggregator.tracker import State, Tracker, now_s
 from layerfold.protocol import names
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal
@@ -108,9 +109,8 @@ class Uploads:
             return Refusal(Reason.ROUND_CLOSING, f"round {book.number} takes no new updates")
         if ticket.key_id not in view.config.makers.get(ticket.maker, ()):
             return Refusal(Reason.KEY_REVOKED, "the key that signed this phone's token was revoked", 30)
-        tally = self._tally_for(state)
-        if tally is None:
+        if self._tally_for(state) is None:
             return Refusal(Reason.UNAVAILABLE, "this server is joining the cluster")
-        if book.maker_is_full(ticket.maker, tally.pending_by_maker[ticket.maker]):
-            return Refusal(Reason.MAKER_FULL, "this phone's maker has its share of the round", 10)
+        if book.maker_is_full(ticket.maker, now_s()):
+            return maker_full()
         return None
