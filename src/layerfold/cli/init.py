@@ -7,6 +7,7 @@ import typer
 
 from layerfold.cli._operator import SetOption, SettingsOption, load, round_settings, say, show, with_storage
 from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.cli._torch import require_torch
 from layerfold.errors import LayerfoldError
 
 if TYPE_CHECKING:
@@ -85,8 +86,7 @@ def _built_in(name: str) -> "Checkpoint":
         from layerfold.sim import shapes
 
         return shapes.checkpoint("tallow")
-    try:
-        from layerfold.sim import standin
-    except ImportError:
-        raise LayerfoldError("the stand-in needs PyTorch: `pip install 'layerfold[torch]'`") from None
+    require_torch("init standin")
+    from layerfold.sim import standin
+
     return standin.checkpoint(standin.StandIn(standin.Shape()))

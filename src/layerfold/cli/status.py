@@ -14,7 +14,7 @@ def register(app: typer.Typer) -> None:
 
 
 def status(
-    history: Annotated[int, typer.Option(min=0, max=1000, help="How many versions to list.")] = 5,
+    history: Annotated[int, typer.Option(min=0, max=500, help="How many versions to list.")] = 5,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:

@@ -18,8 +18,9 @@ from layerfold.errors import LayerfoldError, Missing
 from layerfold.operator import catalogue
 from layerfold.operator.tasks import each
 from layerfold.protocol import names, records, weights
-from layerfold.protocol.messages import Manifest, Release
+from layerfold.protocol.messages import Release
 from layerfold.protocol.operator import Evaluation
+from layerfold.storage import garbage
 from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.trust import files
 
@@ -80,17 +81,17 @@ async def back_up(ledger: Ledger, blobs: Blobs, folder: Path, newest: int | None
         raise LayerfoldError(f"{folder} holds the backups of another cluster")
     try:
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        for attempts_left in reversed(range(_ATTEMPTS)):
+        for _ in range(_ATTEMPTS):
             try:
                 return await copier.copy(index)
             except Missing:
                 # Retention may have overtaken us. If nothing was dropped meanwhile, the file is lost.
                 earlier, index = index, await _read_ledger(ledger, newest)
-                if index.versions == earlier.versions or not attempts_left:
+                if index.versions == earlier.versions:
                     raise
     except OSError as error:
         raise LayerfoldError(f"cannot write the backup in {folder}: {error}") from None
-    raise AssertionError
+    raise Missing("retention keeps deleting versions before they are copied: keep more, or pause")
 
 
 async def _read_ledger(ledger: Ledger, newest: int | None) -> Index:
@@ -126,16 +127,16 @@ class _Copier:
 
         async def list_files(entry: records.VersionEntry) -> None:
             manifest = weights.decode_manifest(await self._fetch(entry.ref.manifest))
-            wanted.update(dict.fromkeys(_files_of(entry, manifest, entry is index.versions[-1])))
+            wanted.update(dict.fromkeys(garbage.version_files(entry, manifest)))
+            # Storage nodes write this one themselves, a moment after the version is published.
+            del wanted[garbage.marker(entry.ref)[0]]
 
         async def copy_file(name: str) -> None:
             if name not in self._sizes:
                 await self._fetch(name)
 
-        # The latest version first: the next round may replace its optimiser state at any moment.
-        for entries in (index.versions[-1:], index.versions[:-1]):
-            await each(entries, list_files, at_once=8)
-            await each(list(wanted), copy_file, at_once=8)
+        await each(index.versions, list_files, at_once=8)
+        await each(list(wanted), copy_file, at_once=8)
         index = replace(index, files=sorted(wanted))
         data = json.encode(index)
         stamp = datetime.fromtimestamp(index.taken_at, UTC).strftime("%Y%m%dT%H%M%S.%fZ")
@@ -154,18 +155,6 @@ class _Copier:
             await asyncio.to_thread(files.write, path, data)
         self._sizes[name] = len(data)
         return data
-
-
-def _files_of(entry: records.VersionEntry, manifest: Manifest, is_latest: bool) -> list[str]:
-    refs = []
-    if is_latest:
-        refs += [manifest.learning, *(layer.state for layer in manifest.layers)]
-    if entry.has_weights:
-        refs += [file for layer in manifest.layers for file in (layer.float32, layer.bfloat16)]
-        refs += [manifest.frozen, *manifest.assets.values()]
-    if entry.has_receipts and manifest.round:
-        refs += manifest.round.receipts
-    return [entry.ref.manifest, *(ref.name for ref in refs if ref)]
 
 
 def _indexes(folder: Path) -> list[Path]:

@@ -34,14 +34,14 @@ async def initialise(
     secrets = records.Secrets(os.urandom(32), os.urandom(32))
 
     async def write_files(storage: records.StorageMap) -> VersionRef:
-        ref, data = weights.sign_manifest(await _write_version_0(blobs, storage, checkpoint), secrets)
+        ref, data = weights.sign_manifest(await write_version_0(blobs, storage, checkpoint), secrets)
         await blobs.put({ref.manifest: data}, storage)
         return ref
 
     return await FirstRound(config, secrets, write_files).open(ledger, blobs, patience_s)
 
 
-async def _write_version_0(blobs: Blobs, storage: records.StorageMap, checkpoint: Checkpoint) -> Manifest:
+async def write_version_0(blobs: Blobs, storage: records.StorageMap, checkpoint: Checkpoint) -> Manifest:
     layout = checkpoint.layout
 
     async def write(kind: names.Kind, data: bytes) -> FileRef:

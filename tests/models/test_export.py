@@ -1,0 +1,105 @@
+"""Models that transformers built go through version 0's files, and come back the same."""
+
+import pytest
+import torch
+import transformers
+from msgspec.structs import replace
+
+from layerfold.errors import LayerfoldError, Missing
+from layerfold.models.export import export
+from layerfold.models.layers import Patterns
+from layerfold.models.sources import open_checkpoint
+from layerfold.operator.initialise import write_version_0
+from layerfold.protocol import weights
+
+TOKENS = torch.tensor([[3, 1, 4, 1, 5]])
+SIZES = dict(vocab_size=32, hidden_size=8, intermediate_size=16, num_attention_heads=2, num_hidden_layers=11)
+BLOCKS = list(range(11))
+MODELS = {
+    "gpt2": ("AutoModelForCausalLM", torch.float32, dict(vocab_size=32, n_embd=8, n_head=2, n_layer=11)),
+    "llama": ("AutoModelForCausalLM", torch.bfloat16, SIZES),
+    "bert": ("AutoModelForMaskedLM", torch.float16, SIZES),
+    "t5": (
+        "AutoModelForSeq2SeqLM",
+        torch.float32,
+        dict(vocab_size=32, d_model=8, d_ff=8, d_kv=4, num_layers=2),
+    ),
+}
+LAYERS = {
+    "gpt2": [f"transformer.h.{i}" for i in BLOCKS],
+    "llama": [*(f"model.layers.{i}" for i in BLOCKS), "head"],
+    "bert": [f"bert.encoder.layer.{i}" for i in BLOCKS],
+    "t5": ["encoder.block.0", "encoder.block.1", "decoder.block.0", "decoder.block.1"],
+}
+
+
+class Files(dict):
+    async def put(self, blobs, storage):
+        self.update(blobs)
+
+    async def fetch(self, name):
+        if name not in self:
+            raise Missing(name)
+        return self[name]
+
+
+async def load(kind, folder):
+    auto, dtype, sizes = MODELS[kind]
+    model = getattr(transformers, auto).from_config(transformers.AutoConfig.for_model(kind, **sizes))
+    model.to(dtype).save_pretrained(folder, max_shard_size="4KB")
+    checkpoint, files = open_checkpoint(str(folder), Patterns(), {}), Files()
+    checkpoint.check(8)
+    return await write_version_0(files, None, checkpoint), files
+
+
+def reopen(kind, folder):
+    model, report = getattr(transformers, MODELS[kind][0]).from_pretrained(folder, output_loading_info=True)
+    assert not any(report.values())
+    return model
+
+
+def train_first_layer(manifest, files, change):
+    layer = manifest.layout.layers[0]
+    flat = weights.decode_layer(layer, files[manifest.layers[0].float32.name]) + change
+    trained, blobs = weights.encode_layer(1, layer, flat)
+    files.update(blobs)
+    return replace(
+        manifest, version=1, layers=(replace(trained, steps=1), *manifest.layers[1:])
+    ), weights.split(layer, flat)
+
+
+@pytest.mark.parametrize("kind", MODELS)
+async def test_version_0_gives_identical_logits(kind, tmp_path, monkeypatch):
+    if kind != "gpt2":
+        monkeypatch.setattr("layerfold.models.export.SHARD_BYTES", 3000)
+    manifest, files = await load(kind, tmp_path / "in")
+    assert [layer.name for layer in manifest.layout.layers] == LAYERS[kind]
+    await export(manifest, files.fetch, tmp_path / "out")
+    assert (tmp_path / "out/model.safetensors").exists() == (kind == "gpt2")
+    inputs = {"input_ids": TOKENS} | ({"decoder_input_ids": TOKENS} if kind == "t5" else {})
+    before, after = (reopen(kind, tmp_path / name)(**inputs).logits for name in ("in", "out"))
+    assert after.dtype == MODELS[kind][1] and torch.equal(before, after)
+    assert open_checkpoint(str(tmp_path / "out"), Patterns(), {}).layout == manifest.layout
+
+
+async def test_a_change_too_small_for_bfloat16_survives_export_and_loading(tmp_path):
+    manifest, files = await load("llama", tmp_path / "in")
+    manifest, trained = train_first_layer(manifest, files, 1e-6)
+    assert (await export(manifest, files.fetch, tmp_path / "exact")).widened
+    loaded = reopen("llama", tmp_path / "exact").state_dict()
+    assert all(torch.equal(loaded[name], torch.tensor(array)) for name, array in trained.items())
+
+    assert (await export(manifest, files.fetch, tmp_path / "small", "original")).rounded
+    assert reopen("llama", tmp_path / "small").dtype == torch.bfloat16
+
+
+async def test_a_failed_export_leaves_nothing(tmp_path):
+    manifest, files = await load("bert", tmp_path / "in")
+    with pytest.raises(LayerfoldError, match="outgrown F16"):
+        await export(train_first_layer(manifest, files, 1e6)[0], files.fetch, tmp_path / "out", "original")
+    with pytest.raises(LayerfoldError, match="unusable name"):
+        await export(replace(manifest, assets={"../x": manifest.learning}), files.fetch, tmp_path / "out")
+    del files[manifest.layers[-1].float32.name]
+    with pytest.raises(Missing):
+        await export(manifest, files.fetch, tmp_path / "out")
+    assert [path.name for path in tmp_path.iterdir()] == ["in"]

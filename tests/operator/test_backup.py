@@ -1,0 +1,108 @@
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from layerfold.client import Client
+from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.learning.settings import LearningSettings
+from layerfold.operator.backup import Backup
+from layerfold.operator.restore import fresh_number, restore
+from layerfold.protocol import tokens
+from layerfold.protocol.reasons import Refusal
+from layerfold.protocol.weights import decode_manifest
+from layerfold.storage import connect
+
+
+async def manifest_of(cluster, version=None):
+    return decode_manifest(await cluster.operator.file((await cluster.operator.version(version)).manifest))
+
+
+async def test_a_restore_never_reuses_a_version_or_release_number(
+    cli, start_cluster, train_round, tiny_settings
+):
+    cluster = await start_cluster(replace(tiny_settings, learning=LearningSettings(optimiser="adam")))
+    key = cluster.maker_keys["maker-0"]
+    token = tokens.sign(key, "phone", maker="maker-0", subject="p0")
+    cli.use(cluster)
+    saved_ticket, saved_receipt = (await train_round(cluster))[0]
+    saved = await manifest_of(cluster)
+    unreleased = (await cli.json("backup", "safe"))["index"]
+    await cli.text("release", 0)
+    await cli.text("backup", "safe")
+    lost_ticket, lost_receipt = (await train_round(cluster))[0]
+    versions, releases = [2], [(await cli.json("release", 2))["number"]]
+    assert "already has a model" in await cli.error("restore", "safe")
+
+    for source in ("safe", "safe", unreleased):
+        for node in cluster.aggregators + cluster.storage:
+            await node.kill()
+        cluster = await start_cluster(checkpoint=None)
+        cli.use(cluster)
+        number = (await cli.json("restore", source))["version"]
+        await cluster.ready()
+        restored = await manifest_of(cluster)
+        assert restored.version == number > max(versions)
+        assert (restored.layers, restored.learning, restored.round) == (saved.layers, saved.learning, None)
+        assert await manifest_of(cluster, 1) == saved
+        status = await cluster.status()
+        assert status.paused and (status.release is None) == (source == unreleased)
+        if status.release:
+            assert status.release.number > max(releases) and status.release.target.version == 0
+
+        async with Client(cluster.urls, token) as phone:
+            assert await phone.receipt(saved_ticket, saved_receipt.digest) == saved_receipt
+            with pytest.raises(Refusal, match="no_longer_known"):
+                await phone.receipt(lost_ticket, lost_receipt.digest)
+        await cli.text("resume")
+        lost_ticket, lost_receipt = (await train_round(cluster, key))[0]
+        assert (await manifest_of(cluster)).layers[0].steps == 2
+        versions.append(number + 1)
+        releases.append((await cli.json("release", number + 1))["number"])
+        assert releases[-1] > releases[-2]
+
+
+async def test_a_damaged_or_interrupted_restore_changes_nothing_and_can_be_repeated(
+    cli, start_cluster, train_round, tiny_checkpoint, tiny_settings
+):
+    source = await start_cluster()
+    cli.use(source)
+    await train_round(source)
+    assert (await cli.json("backup", "newest", "--versions", 1))["versions_with_weights"] == 1
+    whole = await cli.json("backup", "safe")
+    assert await cli.json("restore", "safe", "--check") == whole
+    assert Path(whole["index"]).stat().st_mode & 0o077 == 0
+    with pytest.raises(LayerfoldError, match="clock"):
+        fresh_number(Backup(Path("safe")).index, time.time() - 3600)
+
+    shutil.copytree("safe", "good")
+    target = await start_cluster(checkpoint=None)
+    cli.use(target)
+    damaged = next(Path("safe/files").glob("v0-weights*"))
+    damaged.write_bytes(damaged.read_bytes()[:-1])
+    assert f"{damaged.name} is damaged" in await cli.error("restore", "safe")
+    assert not list(target.storage[0].data_dir.glob("blobs/v*/*"))
+
+    class Full:
+        def use(self, storage):
+            pass
+
+        async def put(self, blobs, storage):
+            raise Unavailable("the disks are full")
+
+    async with connect(target.storage_urls) as storage:
+        with pytest.raises(Unavailable):
+            await restore(storage.ledger, Full(), Backup(Path("good")), target.operator_key, patience_s=0)
+    with pytest.raises(LayerfoldError, match="restore into this cluster has begun"):
+        await target.init(tiny_checkpoint, tiny_settings)
+    await cli.text("restore", "newest")
+    await target.ready()
+    assert "not kept" in await cli.error("export", "out", "--version", 0)
+
+    cli.use(source)
+    await cli.text("backup", "safe")
+    await cli.text("restore", "safe", "--check")
+    cli.use(await start_cluster())
+    assert "another cluster" in await cli.error("backup", "safe")
