@@ -39,8 +39,11 @@ def chaos(
             help="Load and check the running test cluster of this operator.toml, and inject nothing."
         ),
     ] = None,
+    init: Annotated[
+        bool, typer.Option("--init", help="First give that cluster, which must be new, the tiny model.")
+    ] = False,
     check: Annotated[Path | None, typer.Option(help="Only check the record in this folder.")] = None,
-    check_ins_per_s: Annotated[float, typer.Option(min=1)] = 80,
+    check_ins_per_s: Annotated[float, typer.Option(min=1, help="How many phones arrive a second.")] = 100,
     stall_seconds: Annotated[float, typer.Option(min=1, help="No progress for this long is a stall.")] = 45,
     keep: Annotated[
         Path | None, typer.Option(help="Keep records and logs here, also if the run passes.")
@@ -57,6 +60,8 @@ def chaos(
 
     if cluster and (seeds > 1 or fault or plant or storage_nodes):
         raise LayerfoldError("--cluster does not go with --seeds, --fault, --plant or --storage-nodes")
+    if init and not cluster:
+        raise LayerfoldError("--init needs --cluster")
     if check:
         reports = [run.judge(check, run.Report())]
         _tell(reports[0])
@@ -77,7 +82,7 @@ def chaos(
             print(
                 f"No private namespaces, so partitions and full volumes are left out: {why}", file=sys.stderr
             )
-        runner = partial(run.run_existing, cluster) if cluster else partial(launch.launch, why is None)
+        runner = partial(run.run_existing, cluster, init) if cluster else partial(launch.launch, why is None)
         reports = asyncio.run(launch.campaign(runner, plans, jobs, keep, _tell))
     if as_json:
         print(msgspec.json.encode(launch.summary(reports) if len(reports) > 1 else reports[0]).decode())

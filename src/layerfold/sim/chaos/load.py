@@ -23,7 +23,7 @@ from layerfold.sim.chaos.record import Exchange, Recorder, Start, Update
 from layerfold.sim.chaos.wire import Stall, Upload, Wire, said
 from layerfold.sim.population import Population
 
-CHECK_INS_PER_S = 80.0
+CHECK_INS_PER_S = 100.0
 STALL_S = 45.0
 _MAX_PHONES = 400
 _MAX_READERS = 16
@@ -55,8 +55,8 @@ class Load:
             asyncio.create_task(self._crowd(*crowd))
             for crowd in (
                 (self._phone, check_ins_per_s, _MAX_PHONES),
-                (self.reader.read_latest, 30, _MAX_READERS),
-                (lambda: self.reader.read_old(self._uploads), 8, _MAX_READERS),
+                (self.reader.read_latest, 20, _MAX_READERS),
+                (lambda: self.reader.read_old(self._uploads), 4, _MAX_READERS),
             )
         ]
 

@@ -31,13 +31,13 @@ def checkpoint(seed: int) -> Checkpoint:
 def settings(seed: int) -> RoundSettings:
     """Rounds of about a second, some closed by the goal and some by the deadline, with layers below Q."""
     return RoundSettings(
-        goal=30,
-        deadline_s=1.5,
-        quorum=4,
+        goal=50,
+        deadline_s=1.2,
+        quorum=6,
         quorum_wait_s=0.1,
         invite_s=0,
         phone_s=0.5,
-        return_rate=0.6,
+        return_rate=0.4,
         max_layers=4,
         learning=LearningSettings(optimiser=OPTIMISERS[seed % len(OPTIMISERS)]),  # type: ignore[arg-type]
     )

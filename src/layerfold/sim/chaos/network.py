@@ -69,6 +69,8 @@ class Network:
         self._addresses = {"clients": CLIENTS}
         self._tables = itertools.count(1000)
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        # Otherwise a packet for one of the load's sockets is dropped before it can be counted.
+        Path("/proc/sys/net/ipv4/ip_early_demux").write_text("0")
         if (ipv6 := Path("/proc/sys/net/ipv6/conf/default/disable_ipv6")).exists():
             ipv6.write_text("1")  # Its chatter would count as dropped packets.
         # Cuts must come before the rule for the router's own address, or nothing sent to it could be lost.
@@ -86,11 +88,14 @@ class Network:
         handle = self._directory / name
         handle.touch()
         run("unshare", f"--net={handle}", "true")
-        run("ip", "link", "add", link, "up", "type", "veth", "peer", "name", "eth0", "netns", str(handle))
+        # With one hardware address at both ends there is no need for ARP, which cuts would hit too.
+        same = ("address", "02:00:00:00:00:01")
+        peer = ("peer", "name", "eth0", *same, "netns", str(handle))
+        run("ip", "link", "add", link, "up", "arp", "off", *same, "type", "veth", *peer)
         _ip(f"route add {address} dev {link}")
         _ip(
             "link set lo up",
-            "link set eth0 up",
+            "link set eth0 up arp off",
             f"address add {address} peer {CLIENTS} dev eth0",
             f"route add default via {CLIENTS}",
             prefix=self._on(name),
@@ -109,8 +114,8 @@ class Network:
         ]
         # A blackhole route would drop as well, but a link that leads nowhere also counts.
         _ip(
-            f"link add {sink} up arp off type veth peer name void{table}",
-            f"link set void{table} up",
+            f"link add void{table} up type veth peer name {sink}",
+            f"link set {sink} up arp off",
             f"route add default dev {sink} table {table}",
             *(f"rule add {rule}" for rule in rules),
         )

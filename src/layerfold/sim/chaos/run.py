@@ -14,12 +14,15 @@ from msgspec import Struct
 from layerfold.errors import LayerfoldError
 from layerfold.operator import settings as operator_settings
 from layerfold.operator.client import OperatorClient
+from layerfold.operator.initialise import first_config, initialise
+from layerfold.operator.keys import load_key
 from layerfold.sim.chaos import checker, model, planted
 from layerfold.sim.chaos.faults import FAULTS
 from layerfold.sim.chaos.load import CHECK_INS_PER_S, STALL_S, Load, open_load
 from layerfold.sim.chaos.record import Record
 from layerfold.sim.chaos.stage import Fault, Role, Stage, open_stage
 from layerfold.sim.chaos.wire import Stall
+from layerfold.storage import connect
 
 _MAX_DETAILS = 20
 
@@ -178,11 +181,15 @@ async def run_local(isolated: bool, plan: Plan, directory: Path) -> Report:
     return judge(directory, report)
 
 
-async def run_existing(config: Path, plan: Plan, directory: Path) -> Report:
+async def run_existing(config: Path, init: bool, plan: Plan, directory: Path) -> Report:
     """Inject nothing: the faults are the caller's, and must be healed within `stall_s` of the end."""
     cluster = operator_settings.load(config)
     if not (keys := cluster.load_maker_keys()):
         raise LayerfoldError(f"{config} needs maker_keys, a folder of the test makers' private keys")
+    if init:
+        first = first_config(model.settings(plan.seed), load_key(Path(cluster.operator_key)), keys)
+        async with connect(cluster.storage, cluster.cluster_tls) as storage:
+            await initialise(storage.ledger, storage.blobs, model.checkpoint(plan.seed), first)
     tls = cluster.ssl_context()
     status = await OperatorClient(
         cluster.aggregators, cluster.operator_token(), tls, patience_s=plan.stall_s

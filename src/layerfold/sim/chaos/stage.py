@@ -21,8 +21,8 @@ from layerfold.sim.chaos.wire import Stall
 Role = Literal["aggregator", "storage"]
 
 DISK_SIZE = "size=2g"
-AGGREGATOR_SETTINGS = {"commit_interval_s": 0.1}
-STORAGE_SETTINGS: dict[str, float] = {}
+AGGREGATOR_SETTINGS = {"commit_interval_s": 0.15, "poll_s": 0.2, "fence_after_s": 1.5, "flush_s": 2}
+"""Quicker than the defaults, for more rounds and more fences a second."""
 
 
 @dataclass
@@ -147,7 +147,6 @@ async def open_stage(
         aggregators,
         ledger="etcd",
         aggregator_settings=AGGREGATOR_SETTINGS,
-        storage_settings=STORAGE_SETTINGS,
         placements={name: hosts.place(name) for name in names},
         module="layerfold.sim.chaos.node",
     ) as cluster:

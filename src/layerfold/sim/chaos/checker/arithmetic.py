@@ -72,7 +72,7 @@ def norm(tensors: Iterable[Floats]) -> float:
 
 
 def unit_exponent(clip: float) -> int:
-    return math.frexp(clip)[1] - 36
+    return math.frexp(clip)[1] - 40
 
 
 def multiplier_and_shift(norm: float, size: int, weight: int, clip: float) -> tuple[float, int]:

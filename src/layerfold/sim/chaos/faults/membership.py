@@ -1,31 +1,87 @@
 """An operator adds, replaces and retires nodes while rounds run."""
 
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
+from functools import partial
 from random import Random
 
+import tomli_w
+
+from layerfold import config, storage
+from layerfold.errors import LayerfoldError
+from layerfold.local import Node
 from layerfold.sim.chaos.faults.processes import terminate
 from layerfold.sim.chaos.stage import Fault, Stage
+from layerfold.sim.chaos.wire import Stall
+from layerfold.storage import membership
 
 
-async def _add_aggregator(stage: Stage) -> None:
-    node = stage.add("aggregator")
-    await stage.start([node])
-    stage.aggregators.append(node)
-    stage.load.wire.urls.append(node.url)
-    await stage.ready([node])
+def _update_settings(stage: Stage) -> None:
+    """As an operator would, so that a node which restarts later knows where the others are."""
+    nodes = {node.name: node.url for node in stage.storage}
+    for node in stage.storage + stage.aggregators:
+        change = {"nodes": nodes} if node in stage.storage else {"storage": list(nodes.values())}
+        draft = node.config_path.with_suffix(".draft")
+        draft.write_text(tomli_w.dumps(config.read_toml(node.config_path) | change))
+        draft.rename(node.config_path)
 
 
-async def _retire_aggregator(stage: Stage, rng: Random) -> bool:
-    node = rng.choice(stage.aggregators)
-    fired = await terminate(stage, [node])
-    stage.aggregators.remove(node)
-    stage.load.wire.urls.remove(node.url)
+async def _replace_aggregator(stage: Stage, rng: Random) -> bool:
+    old, new = rng.choice(stage.aggregators), stage.add("aggregator")
+    stage.aggregators.append(new)
+    _update_settings(stage)
+    await stage.start([new])
+    stage.load.wire.urls.append(new.url)
+    await stage.ready([new])
+    await stage.load.progress()
+    fired = await terminate(stage, [old])
+    stage.aggregators.remove(old)
+    stage.load.wire.urls.remove(old.url)
     return fired
 
 
-async def _add_then_retire_aggregator(stage: Stage, rng: Random) -> bool:
-    await _add_aggregator(stage)
+@asynccontextmanager
+async def _operating(stage: Stage) -> AsyncIterator[storage.Cluster]:
+    try:
+        async with storage.connect(node.url for node in stage.storage) as cluster:
+            yield cluster
+    except LayerfoldError as error:
+        raise Stall(f"the operator's command failed: {error}") from None
+
+
+async def _add_then_retire(stage: Stage, cluster: storage.Cluster, old: Node, new: Node) -> None:
+    await membership.add(cluster, new.name, new.url, stage.load.wire.stall_s)
     await stage.load.progress()
-    return await _retire_aggregator(stage, rng)
+    await membership.retire(cluster, old.name, stage.load.wire.stall_s)
 
 
-FAULTS = (Fault("add_then_retire_aggregator", "aggregator", _add_then_retire_aggregator, weight=2),)
+async def _replace_dead(stage: Stage, cluster: storage.Cluster, old: Node, new: Node) -> None:
+    await stage.kill([old])
+    await stage.wipe([old])
+    await membership.replace(cluster, old.name, new.name, new.url, stage.load.wire.stall_s)
+
+
+async def _swap_storage(
+    swap: Callable[[Stage, storage.Cluster, Node, Node], Awaitable[None]], stage: Stage, rng: Random
+) -> bool:
+    """The old node's disk is destroyed the moment that the command returns."""
+    old, new = rng.choice(stage.storage), stage.add("storage")
+    stage.note("swap", [old, new])
+    async with _operating(stage) as cluster:
+        stage.storage.append(new)
+        _update_settings(stage)
+        await new.start()
+        await swap(stage, cluster, old, new)
+        await stage.kill([old])
+        await stage.wipe([old])
+        stage.storage.remove(old)
+        _update_settings(stage)
+        nodes, _ = await membership.survey(cluster)
+    return nodes.keys() == {node.name for node in stage.storage}
+
+
+FAULTS = (
+    Fault("add_then_retire_aggregator", "aggregator", _replace_aggregator, weight=2),
+    Fault("add_then_retire_storage", "storage", partial(_swap_storage, _add_then_retire)),
+    Fault("replace_dead_storage", "storage", partial(_swap_storage, _replace_dead)),
+)

@@ -1,0 +1,110 @@
+"""Shows what grows with rounds: `python benchmarks/soak.py --rounds 1000`.
+
+Three storage nodes and two aggregators run the chaos tool's load, with no faults, so that no restart can
+hide a leak. The checker then judges every round. It exits non-zero on a violation, or if something grew.
+"""
+
+import argparse
+import asyncio
+import json
+import sys
+import tempfile
+from pathlib import Path
+
+import psutil
+from msgspec.structs import replace
+
+from layerfold.local import LocalCluster
+from layerfold.protocol import names
+from layerfold.sim.chaos import model
+from layerfold.sim.chaos.load import open_load
+from layerfold.sim.chaos.run import Report, judge
+
+SAMPLES = 50
+GROWTH = 1.2
+SLACK = {"mb": 4, "fds": 20, "files": 30}
+"""A measure grew if its peak in the last quarter is over GROWTH times that in the second, plus this."""
+MAY_GROW = ("round", "version_files")
+
+
+def measure(cluster: LocalCluster) -> dict[str, float]:
+    """For each measure, the largest among the nodes."""
+    storage = [psutil.Process(node.pid) for node in cluster.storage]
+    groups = {
+        "aggregator": [psutil.Process(node.pid) for node in cluster.aggregators],
+        "storage": storage,
+        "etcd": [child for process in storage for child in process.children()],
+    }
+    sample = {}
+    for role, processes in groups.items():
+        sample[f"{role}_mb"] = max(process.memory_info().rss for process in processes) / 1e6
+        sample[f"{role}_fds"] = max(process.num_fds() for process in processes)
+    sample["scratch_files"] = max(len(list(node.data_dir.rglob("*"))) for node in cluster.aggregators)
+    blobs = [[names.parse(path.name) for path in node.data_dir.rglob("*")] for node in cluster.storage]
+    for measure, kind in (("sum_files", names.SumName), ("version_files", names.VersionFileName)):
+        sample[measure] = max(sum(isinstance(blob, kind) for blob in held) for held in blobs)
+    for measure, pattern in (("etcd_database_mb", "db"), ("etcd_log_mb", "*.wal")):
+        sizes = (
+            sum(path.stat().st_size for path in node.data_dir.rglob(pattern)) for node in cluster.storage
+        )
+        sample[measure] = max(sizes) / 1e6
+    return sample
+
+
+def grown(samples: list[dict[str, float]]) -> list[str]:
+    quarter = len(samples) // 4
+    return [
+        name
+        for name in samples[0]
+        if name not in MAY_GROW
+        and max(sample[name] for sample in samples[-quarter:])
+        > GROWTH * max(sample[name] for sample in samples[quarter : 2 * quarter]) + SLACK[name.split("_")[-1]]
+    ]
+
+
+async def soak(directory: Path, rounds: int) -> list[dict[str, float]]:
+    settings, samples = (
+        replace(model.settings(seed=1), goal=12, quorum=2, quorum_wait_s=0, deadline_s=0.5),
+        [],
+    )
+    timing = {"commit_interval_s": 0.05, "poll_s": 0.1, "resume_s": 10}
+    async with LocalCluster(directory / "cluster", ledger="etcd", aggregator_settings=timing) as cluster:
+        await cluster.init(model.checkpoint(seed=1), settings)
+        async with open_load(directory, cluster.urls, cluster.maker_keys, settings, seed=1) as load:
+            load.start()
+            for step in range(1, SAMPLES + 1):
+                while load.reader.seen_version < rounds * step / SAMPLES:
+                    await load.progress()
+                samples.append(
+                    {"round": load.reader.seen_version} | await asyncio.to_thread(measure, cluster)
+                )
+                if step == 1:
+                    print(*samples[0])
+                print(
+                    *(f"{value:{len(name)}.{name.endswith('mb'):d}f}" for name, value in samples[-1].items()),
+                    flush=True,
+                )
+            await load.stop()
+            await load.audit()
+    return samples
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rounds", type=int, default=1000)
+    with tempfile.TemporaryDirectory(prefix="soak-") as directory:
+        samples = asyncio.run(soak(Path(directory), parser.parse_args().rounds))
+        report = judge(Path(directory), Report())
+    for detail in report.details:
+        print(detail)
+    result = {
+        "versions": report.versions,
+        "acknowledged": report.acknowledged,
+        "violations": report.violations,
+    }
+    print(json.dumps(result | {"grown": grown(samples)}))
+    sys.exit(bool(report.violations or grown(samples)))
+
+
+if __name__ == "__main__":
+    main()

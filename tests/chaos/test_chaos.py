@@ -1,0 +1,52 @@
+"""Real runs of the chaos tool: clean seeds pass, and each planted bug is caught."""
+
+import json
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from layerfold.sim.chaos import network
+from layerfold.sim.chaos.launch import launch
+from layerfold.sim.chaos.planted import BUGS
+from layerfold.sim.chaos.run import Plan
+
+PATIENT = ("--stall-seconds", "120")
+
+pytestmark = pytest.mark.skipif(
+    not (shutil.which("etcd") or (Path(sys.executable).parent / "etcd").exists()), reason="needs etcd"
+)
+
+
+def chaos(*arguments):
+    command = [sys.executable, "-m", "layerfold", "chaos", "--json", *map(str, arguments)]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.stdout, done.stderr
+    return done.returncode, json.loads(done.stdout.splitlines()[-1])
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_a_seed_keeps_every_promise(seed):
+    status, report = chaos("--seed", seed, "--seconds", 8, "--storage-nodes", 3, *PATIENT)
+    assert (status, report["violations"], report["stall"]) == (0, 0, None), report
+    assert report["faults_fired"] >= 2
+    assert report["acknowledged"] > 0 and report["layers_stepped"] > 0
+    assert bool(report["faults_left_out"]) == bool(network.why_unavailable())
+
+
+@pytest.mark.parametrize("bug", BUGS)
+async def test_the_checker_catches_a_planted_bug(bug, tmp_path):
+    plan = Plan(seed=0, seconds=0, storage_nodes=1, faults=(), plant=bug, stall_s=120)
+    report = await launch(False, plan, tmp_path)
+    assert BUGS[bug] in report.promises_broken, report
+    assert not report.passed
+
+
+@pytest.mark.parametrize("option", ["--fault", "--plant"])
+def test_a_misspelt_name_is_refused_with_the_right_ones(option):
+    command = [sys.executable, "-m", "layerfold", "chaos", option, "kil_leader"]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.returncode == 1
+    assert "kil_leader. There are: " in done.stderr
