@@ -112,7 +112,7 @@ def local(
     ] = None,
     aggregator_settings: AggregatorSet = None,
     senders: Senders = 32,
-    processes: Processes = 2,
+    processes: Processes = 4,
     no_churn: NoChurn = False,
     seed: Annotated[int | None, typer.Option(min=0, help="Default: a fresh one.")] = None,
     directory: Annotated[
@@ -164,7 +164,7 @@ def one_slice(
     speed: Speed = 1.0,
     check_ins: CheckIns = 100.0,
     senders: Senders = 32,
-    processes: Processes = 2,
+    processes: Processes = 4,
     no_churn: NoChurn = False,
     seed: Annotated[int, typer.Option(min=0)] = 0,
     start_at: Annotated[float, typer.Option(help="Hold the load until this Unix time.")] = 0,

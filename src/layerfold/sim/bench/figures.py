@@ -28,19 +28,16 @@ def _waits(outcomes: Iterable[Outcome]) -> list[float]:
     return [one.ended_at - one.last_byte_at for one in outcomes if one.receipt and one.last_byte_at]
 
 
-def round_seconds(record: Record) -> float:
-    started_at = min(one.started_at for one in record.generators)
-    return min(one.published_at for one in record.generators) - started_at
-
-
 def of_round(record: Record) -> Figures:
-    outcomes, seconds = record.outcomes, round_seconds(record)
+    outcomes, ended_at = record.outcomes, min(one.published_at for one in record.generators)
+    seconds = ended_at - min(one.started_at for one in record.generators)
     counted = [one for one in outcomes if one.receipt]
     uploaded_gb, waits = sum(one.size_bytes for one in counted) / 1e9, _waits(counted)
     return {
         "acknowledged": len(counted),
         "uploaded_gb": uploaded_gb,
         "round_seconds": seconds,
+        "second_half_seconds": ended_at - (percentile((one.ended_at for one in counted), 0.5) or ended_at),
         "uploaded_mb_per_second": 1000 * uploaded_gb / seconds,
         "receipt_p50_seconds": percentile(waits, 0.5),
         "receipt_p99_seconds": percentile(waits, 0.99),

@@ -84,7 +84,10 @@ async def run(bench: Bench, say: Callable[[str], object]) -> figures.Figures:
             say("An undisturbed round first, to compare with")
             calm = await _round(bench, cluster, pool, "none", say)
             result = await _round(bench, cluster, pool, bench.kill, say)
-            result["kill"]["round_delay_seconds"] = result["round_seconds"] - calm["round_seconds"]
+            # Second halves are compared, because the first round's first half pays for a cold start.
+            result["kill"]["round_delay_seconds"] = (
+                result["second_half_seconds"] - calm["second_half_seconds"]
+            )
             result["problems"] += calm["problems"]
             return result | {"verified": result["verified"] and calm["verified"]}
 
