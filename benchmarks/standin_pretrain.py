@@ -1,13 +1,12 @@
 """Pre-trains the stand-in on the generic language, and saves it under .cache/.
 
 A four-block model learns the words cheaply. Its blocks are then spread among the 24, and all are trained.
+Workers step on shared weights without waiting for each other, so a busy machine slows them only in
+proportion. Two runs therefore give slightly different weights.
 """
 
 import argparse
 import time
-from concurrent.futures import ProcessPoolExecutor
-from functools import partial
-from multiprocessing import get_context
 from pathlib import Path
 
 import numpy as np
@@ -20,41 +19,51 @@ from layerfold.sim.text import World
 WEIGHTS = Path(__file__).parent.parent / ".cache" / "standin.safetensors"
 SEQUENCES = 64
 SHALLOW_BLOCKS = 4
+MOMENTUM = 0.7
+"""Low, because the others take several steps for each of one worker's."""
 
 
-def draw(world, seed, step):
-    return world.generic(SEQUENCES, Shape().context, np.random.default_rng([seed, step]))
-
-
-def generic_batches(world, steps, seed):
-    with ProcessPoolExecutor(torch.get_num_threads(), get_context("spawn")) as pool:
-        return list(map(torch.from_numpy, pool.map(partial(draw, world, seed), range(steps), chunksize=25)))
-
-
-def train(model, batches, rate):
+def optimisers_for(model, rate):
     matrices = {name: each for name, each in model.blocks.named_parameters(prefix="blocks") if each.ndim == 2}
     embeddings = {"embedding.weight": model.embedding.weight, "positions.weight": model.positions.weight}
     rest = [each for name, each in model.named_parameters() if name not in matrices | embeddings]
-    optimisers = [
-        torch.optim.Muon(matrices.values(), lr=rate, weight_decay=0.1, adjust_lr_fn="match_rms_adamw"),
-        torch.optim.AdamW(embeddings.values(), lr=10 * rate, weight_decay=0.1, betas=(0.9, 0.99)),
-        torch.optim.AdamW(rest, lr=rate, weight_decay=0.1, betas=(0.9, 0.99)),
+    return [
+        torch.optim.Muon(matrices.values(), rate, 0.1, MOMENTUM, adjust_lr_fn="match_rms_adamw"),
+        torch.optim.AdamW(embeddings.values(), 10 * rate, (MOMENTUM, 0.99), weight_decay=0.1),
+        torch.optim.AdamW(rest, rate, (MOMENTUM, 0.99), weight_decay=0.1),
     ]
-    steps, start, losses = len(batches), time.monotonic(), []
-    schedules = [
-        torch.optim.lr_scheduler.LambdaLR(each, lambda step: min((step + 1) / 20, 1 - step / steps))
-        for each in optimisers
-    ]
-    for step, batch in enumerate(batches, 1):
+
+
+def work(_, model, rate, taken, losses):
+    torch.set_num_threads(1)
+    world, optimisers, start = World(), optimisers_for(model, rate), time.monotonic()
+    groups = [(group, group["lr"]) for optimiser in optimisers for group in optimiser.param_groups]
+    while True:
+        with taken.get_lock():
+            taken.value = step = taken.value + 1
+        if step > len(losses):
+            return
+        text = world.generic(
+            SEQUENCES, model.shape.context, np.random.default_rng([model.shape.blocks, step])
+        )
         with torch.autocast("cpu", torch.bfloat16):
-            loss = model.loss(batch)
+            loss = model.loss(torch.from_numpy(text))
         loss.backward()
-        for each in optimisers + schedules:
-            each.step()
+        for group, peak in groups:
+            group["lr"] = peak * min(step / 50, max(0, 1 - taken.value / len(losses)))
+        for optimiser in optimisers:
+            optimiser.step()
         model.zero_grad()
-        losses.append(loss.item())
+        losses[step - 1] = loss.item()
         if step % 100 == 0:
-            print(f"step {step}/{steps}  loss {np.mean(losses[-100:]):.3f}  {time.monotonic() - start:.0f} s")
+            mean = losses[step - 100 : step].nanmean()
+            print(f"step {step}/{len(losses)}  loss {mean:.3f}  {time.monotonic() - start:.0f} s", flush=True)
+
+
+def train(model, steps, rate, workers):
+    taken = torch.multiprocessing.get_context("spawn").Value("i")
+    losses = torch.full((steps,), torch.nan).share_memory_()
+    torch.multiprocessing.spawn(work, (model.share_memory(), rate, taken, losses), workers)
 
 
 def grow(shallow):
@@ -72,17 +81,16 @@ def grow(shallow):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--threads", type=int, default=8)
+    parser.add_argument("--workers", type=int, default=8)
     parser.add_argument("--shallow-steps", type=int, default=3000)
-    parser.add_argument("--deep-steps", type=int, default=600)
+    parser.add_argument("--deep-steps", type=int, default=500)
     options = parser.parse_args()
-    torch.set_num_threads(options.threads)
-    world, model = World(), StandIn(Shape(blocks=SHALLOW_BLOCKS))
+    model = StandIn(Shape(blocks=SHALLOW_BLOCKS))
     with torch.no_grad():
         model.embedding.weight.mul_(0.3)
-    train(model, generic_batches(world, options.shallow_steps, seed=1), rate=0.002)
+    train(model, options.shallow_steps, 0.0015, options.workers)
     model = grow(model)
-    train(model, generic_batches(world, options.deep_steps, seed=2), rate=0.0005)
+    train(model, options.deep_steps, 0.0004, options.workers)
     WEIGHTS.parent.mkdir(exist_ok=True)
     save_file(model.state_dict(), WEIGHTS)
 

@@ -23,11 +23,9 @@ from layerfold.sim.demo_story import Story, checks
 from layerfold.sim.demo_view import View
 from layerfold.sim.evaluator import Evaluator
 from layerfold.sim.fleet import Fleet, FleetSettings, Outcome
-from layerfold.sim.population import Population
-from layerfold.sim.trainers import TrainingSource, open_source
+from layerfold.sim.population import Phone, Population
+from layerfold.sim.trainers import open_source
 
-_KILL_ROUND = 2
-_MOST_WORKERS = 8
 _PATIENCE_S = 1800
 
 
@@ -37,10 +35,13 @@ class Script:
     rounds: int
     goal: int
     held_out_sequences: int
+    most_workers: int
 
 
-FULL = Script(standin.Shape(), rounds=5, goal=24, held_out_sequences=8)
-QUICK = Script(standin.Shape(width=32, blocks=6, words=64), rounds=3, goal=24, held_out_sequences=32)
+FULL = Script(standin.Shape(), rounds=5, goal=24, held_out_sequences=8, most_workers=4)
+QUICK = Script(
+    standin.Shape(width=32, blocks=6, words=64), rounds=3, goal=24, held_out_sequences=32, most_workers=1
+)
 
 
 async def run(directory: Path, script: Script) -> bool:
@@ -68,7 +69,8 @@ class _Demo:
         self._cluster, self._script, self._story, self._view = cluster, script, story, view
         self._population = Population(layers=script.shape.blocks)
         self._counted: dict[int, int] = {}
-        self._time_to_kill = asyncio.Event()
+        self._started_in_round_2 = 0
+        self._time_to_kill, self._killed = asyncio.Event(), asyncio.Event()
 
     async def play(self) -> None:
         cluster, script, view = self._cluster, self._script, self._view
@@ -77,51 +79,56 @@ class _Demo:
         await cluster.init(model, settings)
         view.started(cluster, model, settings)
         del model
-        workers = min(_MOST_WORKERS, script.goal // 6, _cores())
+        workers = min(script.most_workers, _cores())
         async with AsyncExitStack() as stack:
-            source = await stack.enter_async_context(open_source(self._population, workers))
+            self._source = await stack.enter_async_context(open_source(self._population, workers))
             observer = await stack.enter_async_context(Client(cluster.urls, cluster.operator_token))
             evaluator = Evaluator(cluster.operator, observer, sequences=script.held_out_sequences)
             view.doing("Scoring the untrained model")
             self._story.evaluations.append(await evaluator.evaluate(0))
             view.scored(self._story.evaluations[0], None)
-            upload_late = await self._straggler(source, stack)
+            upload_late = await self._straggler(stack)
 
             plan = FleetSettings(workers=workers + 1)
-            fleet = Fleet(cluster.urls, cluster.maker_keys, self._population, source, plan, None, self._saw)
-            killer = asyncio.create_task(self._kill_the_leader())
-            stack.callback(killer.cancel)
+            fleet = Fleet(cluster.urls, cluster.maker_keys, self._population, self, plan, None, self._saw)
             async for report in await stack.enter_async_context(aclosing(fleet.rounds(script.rounds))):
                 self._story.reports.append(report)
                 self._story.evaluations.append(await evaluator.evaluate(report.manifest.version))
                 view.scored(self._story.evaluations[-1], report)
                 if report.manifest.version == 1:
                     await upload_late()
-                if report.manifest.version == _KILL_ROUND:
-                    await killer
+                    await self._kill_the_leader()
+                if report.manifest.version == 2:
                     await asyncio.gather(*(node.start(wait=False) for node in cluster.aggregators))
                     view.event("Started the killed aggregator again.")
+
+    async def update(self, phone: Phone, invitation: Invitation, client: Client) -> bytes:
+        """Round 2's last phones wait for the kill, so that it falls mid-round on a machine of any speed."""
+        if invitation.round == 2:
+            self._started_in_round_2 += 1
+            if self._started_in_round_2 > self._script.goal * 3 // 4:
+                await self._killed.wait()
+        return await self._source.update(phone, invitation, client)
 
     def _saw(self, outcome: Outcome) -> None:
         if outcome.receipt:
             counted = self._counted[outcome.round] = self._counted.get(outcome.round, 0) + 1
             self._view.counted(outcome.round, counted)
-            if outcome.round == _KILL_ROUND:
+            if outcome.round == 2 and counted >= self._script.goal // 4:
                 self._time_to_kill.set()
 
     async def _kill_the_leader(self) -> None:
-        """It dies at the round's first receipt, with sums committed and more uploads on their way."""
+        """It dies with part of round 2 committed, and more of it to come."""
         await self._time_to_kill.wait()
         leaders = [each.name for each in (await self._cluster.status()).aggregators if each.leader]
         victim = max(self._cluster.aggregators, key=lambda node: node.name in leaders)
         self._story.killed_at = time.time()
         await victim.kill()
+        self._killed.set()
         role = ", the leader," if victim.name in leaders else ""
-        self._view.event(f"Killed {victim.name}{role} with SIGKILL in the middle of round {_KILL_ROUND}.")
+        self._view.event(f"Killed {victim.name}{role} with SIGKILL in the middle of round 2.")
 
-    async def _straggler(
-        self, source: TrainingSource, stack: AsyncExitStack
-    ) -> Callable[[], Awaitable[None]]:
+    async def _straggler(self, stack: AsyncExitStack) -> Callable[[], Awaitable[None]]:
         """Let a phone train for round 1 now. It uploads when the result is called."""
         phone = self._population.phone(0)
         key = self._cluster.maker_keys[phone.maker]
@@ -129,7 +136,7 @@ class _Demo:
         client = await stack.enter_async_context(Client(self._cluster.urls, token))
         while not isinstance(invitation := await client.check_in(phone.profile), Invitation):
             await asyncio.sleep(invitation.after_s)
-        body = await source.update(phone, invitation, client)
+        body = await self._source.update(phone, invitation, client)
 
         async def upload() -> None:
             try:

@@ -81,8 +81,6 @@ def _start_worker() -> None:
             parent.join()
         os._exit(1)
 
-    # Ctrl-C reaches the whole process group. The parent decides when workers stop.
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=follow_parent, daemon=True).start()
     torch.set_num_threads(1)
 
@@ -139,6 +137,16 @@ class TrainingSource:
         self._weights[invitation.base.version] = path
 
 
+def _start_all(pool: ProcessPoolExecutor, workers: int) -> None:
+    """Ctrl-C reaches the whole process group. Workers are born deaf to it, and the parent stops them."""
+    before = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+    try:
+        for _ in range(workers):
+            pool.submit(os.getpid)
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, before)
+
+
 @asynccontextmanager
 async def open_source(
     population: Population, workers: int, recipe: Recipe | None = None
@@ -146,6 +154,7 @@ async def open_source(
     with tempfile.TemporaryDirectory(prefix="layerfold-phones-") as folder:
         pool = ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"), _start_worker)
         try:
+            _start_all(pool, workers)
             yield TrainingSource(population, recipe or Recipe(), pool, Path(folder))
         finally:
             await asyncio.to_thread(pool.shutdown, cancel_futures=True)
