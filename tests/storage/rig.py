@@ -77,6 +77,19 @@ class Node:
         self.kill()
         shutil.rmtree(self.data)
 
+    def copy_disk(self):
+        """Return a function that kills the node and puts this copy back."""
+        copy = self.rig.directory / f"{self.name}.copy"
+        self.signal(signal.SIGSTOP)
+        subprocess.run(["cp", "-a", "--sparse=always", self.data, copy], check=True)
+        self.signal(signal.SIGCONT)
+
+        def put_back():
+            self.wipe()
+            copy.rename(self.data)
+
+        return put_back
+
     def blobs(self):
         return {path.name: path for path in self.data.glob("blobs/[sv]*/*")}
 

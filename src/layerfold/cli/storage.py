@@ -1,13 +1,26 @@
-"""`layerfold storage` runs a storage node."""
+"""`layerfold storage` runs a storage node, and `layerfold nodes` changes which there are."""
 
+from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
+
+from layerfold.cli._options import ConfigOption, JsonOption
+
+if TYPE_CHECKING:
+    from layerfold.storage import Cluster
+
+Name = Annotated[str, typer.Argument(help="The node's name.")]
+Url = Annotated[str, typer.Argument(help="Where the new node is already running.")]
+Patience = Annotated[float, typer.Option("--wait", min=0, help="Seconds to wait for the nodes to refill.")]
+
+nodes = typer.Typer(help="List, add, replace and retire storage nodes.", no_args_is_help=True)
 
 
 def register(app: typer.Typer) -> None:
     app.command()(storage)
+    app.add_typer(nodes, name="nodes")
 
 
 def storage(
@@ -48,3 +61,82 @@ def storage(
             await serving
 
     asyncio.run(run())
+
+
+@nodes.command("list")
+def list_nodes(config: ConfigOption = None, json: JsonOption = False) -> None:
+    """Show each storage node and what it is waiting for. Needs no ledger majority."""
+    _show_after(None, config, json)
+
+
+@nodes.command()
+def add(
+    name: Name, url: Url, wait: Patience = 600, config: ConfigOption = None, json: JsonOption = False
+) -> None:
+    """Add a running node, and wait until it has refilled."""
+    from layerfold.storage import membership
+
+    _show_after(lambda cluster: membership.add(cluster, name, url, wait), config, json)
+
+
+@nodes.command()
+def replace(
+    old: Annotated[str, typer.Argument(help="The node that goes, dead or alive.")],
+    name: Annotated[str, typer.Argument(help="The new node's name, which may be the same.")],
+    url: Url,
+    wait: Patience = 600,
+    config: ConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Swap a node for one at another address. A new disk at the same address needs no command."""
+    from layerfold.storage import membership
+
+    _show_after(lambda cluster: membership.replace(cluster, old, name, url, wait), config, json)
+
+
+@nodes.command()
+def retire(name: Name, wait: Patience = 600, config: ConfigOption = None, json: JsonOption = False) -> None:
+    """Take a node out. When this returns, it can be stopped and its disk erased."""
+    from layerfold.storage import membership
+
+    _show_after(lambda cluster: membership.retire(cluster, name, wait), config, json)
+
+
+@nodes.command()
+def declare_lost(
+    names: Annotated[list[str], typer.Argument(help="The nodes whose disks are gone for good.")],
+    config: ConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Let waiting nodes start without these. Anything that only they held is lost."""
+    from layerfold.storage import membership
+
+    _show_after(lambda cluster: membership.declare_lost(cluster, names), config, json)
+
+
+def _show_after(
+    action: Callable[["Cluster"], Awaitable[None]] | None, config: Path | None, json: bool
+) -> None:
+    import asyncio
+
+    import msgspec
+
+    from layerfold.operator import settings
+    from layerfold.protocol.operator import NodeHealth
+    from layerfold.storage import connect, membership
+
+    operator = settings.load(config)
+
+    async def run() -> list[NodeHealth]:
+        async with connect(operator.storage, operator.cluster_tls) as cluster:
+            if action:
+                await action(cluster)
+            await membership.survey(cluster)
+            return await cluster.blobs.health()
+
+    health = asyncio.run(run())
+    if json:
+        return print(msgspec.json.encode(health).decode())
+    width = max(len(node.name) for node in health)
+    for node in health:
+        print(f"{node.name:{width}}  {node.url}  {node.detail}")

@@ -4,22 +4,27 @@ import asyncio
 import contextlib
 from collections.abc import Collection, Mapping
 
-from layerfold.errors import Unavailable
+from layerfold.errors import Missing, Unavailable
 from layerfold.protocol import names
 from layerfold.protocol.operator import NodeHealth
 from layerfold.protocol.records import StorageMap
 from layerfold.storage import wire
 from layerfold.storage.peers import Peer, Peers, best_first
 from layerfold.storage.spread import PATIENCE_S, Pace, Spread
-from layerfold.storage.transfer import Absent, Damaged
+from layerfold.storage.transfer import Absent, Damaged, SurelyAbsent
 
 SLOW_BYTES_PER_S = 20e6
 NAMES_PER_DELETE = 2000
 
 
+class Lost(Missing):
+    """Every node answered, and none has a sound copy."""
+
+
 class BlobClient:
-    def __init__(self, peers: Peers) -> None:
+    def __init__(self, peers: Peers, without: str | None = None) -> None:
         self._peers = peers
+        self._without = without
         self._pace = Pace()
 
     def use(self, storage: StorageMap) -> None:
@@ -30,8 +35,8 @@ class BlobClient:
 
     async def get(self, name: str) -> bytes:
         if names.parse(name) is None:
-            raise Absent(f"not a blob's name: {name[:200]!r}")
-        untried = best_first(map(self._peers.at, self._peers.urls))
+            raise Missing(f"not a blob's name: {name[:200]!r}")
+        untried = best_first(self._peers.at(url) for url in self._peers.urls if url != self._without)
         asked: dict[asyncio.Task[bytes], Peer] = {}
         failures: dict[str, Unavailable] = {}
         sizes: list[int] = []
@@ -56,7 +61,7 @@ class BlobClient:
                 task.cancel()
             await asyncio.gather(*asked, return_exceptions=True)
         reasons = "; ".join(f"{url}: {error}" for url, error in failures.items())
-        raise Unavailable(f"no storage node gave {name} ({reasons})")
+        raise self._verdict(failures.values())(f"no storage node gave {name} ({reasons})")
 
     async def delete(self, names: Collection[str]) -> None:
         listed = list(names)
@@ -80,6 +85,13 @@ class BlobClient:
             return NodeHealth(info.name, url, info.ready, info.detail)
 
         return await asyncio.gather(*map(ask, self._peers.urls))
+
+    def _verdict(self, failures: Collection[Unavailable]) -> type[Unavailable]:
+        count = len(self._peers.nodes)  # 0 if the URLs may be only some of the nodes.
+        if count and all(isinstance(failure, Absent | Damaged) for failure in failures):
+            return Lost
+        sure = sum(isinstance(failure, SurelyAbsent) for failure in failures)
+        return Missing if sure >= wire.majority(len(self._peers.urls)) else Unavailable
 
     async def _get_from(self, peer: Peer, name: str, sizes: list[int]) -> bytes:
         peer.transfers += 1

@@ -30,6 +30,8 @@ class Memory(Struct, frozen=True, kw_only=True):
     formed: bool = False
     nodes: dict[str, str] = {}
     epoch: int = 0
+    learner: bool = False
+    """Its etcd member may have no vote."""
 
 
 class _Envelope(Struct):
@@ -60,6 +62,7 @@ class DataDir:
         self.path = Path(settings.data_dir).expanduser().absolute()
         self.blobs = self.path / BLOB_FOLDER
         self.etcd = self.path / "etcd"
+        self.etcd_set_aside = self.path / "etcd.old"
         self.sqlite = self.path / "ledger.sqlite"
         self.memory = Memory(name=settings.name, ledger=settings.ledger)
 

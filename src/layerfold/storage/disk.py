@@ -86,8 +86,11 @@ class Disk:
     def size(self, name: str) -> int:
         return self._path(name).stat().st_size
 
-    def has(self, name: str) -> bool:
-        return self._path(name).exists()
+    def load(self, name: str) -> bytes:
+        data = self._path(name).read_bytes()
+        if not names.matches(name, data):
+            raise BadBlob(f"{name} is damaged")
+        return data
 
     def drop_if_damaged(self, name: str) -> bool:
         hasher = blake3()

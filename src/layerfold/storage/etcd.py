@@ -64,6 +64,7 @@ def command(
         # It would refuse to add a member while another is dead, which is when one is needed.
         "strict-reconfig-check": "false",
         "snapshot-count": 5000,
+        "auto-compaction-retention": "30s",
         "max-wals": 2,
         "max-snapshots": 2,
         "quota-backend-bytes": 8 << 30,

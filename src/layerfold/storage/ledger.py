@@ -19,9 +19,10 @@ FAIL_WITHOUT_LEADER = {"Grpc-Metadata-hasleader": "true"}
 
 
 class LedgerClient:
-    def __init__(self, peers: Peers, preferred: str | None = None) -> None:
+    def __init__(self, peers: Peers, only: str | None = None) -> None:
         self._peers = peers
-        self._preferred = preferred
+        self._only = only
+        self._preferred: str | None = None
         self._vouched: dict[str, tuple[str, float]] = {}
 
     async def read(self, *keys: str | Span) -> Snapshot:
@@ -32,7 +33,9 @@ class LedgerClient:
         return reply.header.revision if reply.succeeded else None
 
     async def _send(self, request: gateway.Request) -> gateway.Reply:
-        urls = sorted(self._peers.urls, key=lambda url: url != self._preferred)
+        urls = sorted(
+            [self._only] if self._only else self._peers.urls, key=lambda url: url != self._preferred
+        )
         deadline = time.monotonic() + DEADLINE_S
         asked: dict[asyncio.Task[gateway.Reply], str] = {}
         failures: dict[str, str] = {}
@@ -72,6 +75,8 @@ class LedgerClient:
             if not info.serving:
                 raise Unavailable(info.detail)
             endpoint = info.ledger_url
+            if info.epoch and not self._peers.nodes:
+                self._peers.nodes = info.nodes  # So that one URL is enough to find them all.
         try:
             reply = await self._peers.call(
                 endpoint + gateway.TXN, request, gateway.Reply, DEADLINE_S, FAIL_WITHOUT_LEADER

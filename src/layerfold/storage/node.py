@@ -3,16 +3,14 @@
 import asyncio
 import contextlib
 
-import msgspec
-
-from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.protocol import records
+from layerfold.errors import LayerfoldError
 from layerfold.storage import etcd, server
 from layerfold.storage.datadir import DataDir
 from layerfold.storage.disk import Disk
-from layerfold.storage.interfaces import Transaction
-from layerfold.storage.ledger import LedgerClient
+from layerfold.storage.keeper import Keeper
+from layerfold.storage.member import Member
 from layerfold.storage.peers import Peers
+from layerfold.storage.scrub import scrub
 from layerfold.storage.settings import StorageSettings
 from layerfold.storage.sqlite import SqliteLedger
 from layerfold.storage.state import NodeState
@@ -36,23 +34,15 @@ async def serve(settings: StorageSettings) -> None:
         if settings.ledger == "sqlite":
             embedded = stack.enter_context(contextlib.closing(SqliteLedger(data.sqlite)))
         stack.enter_context(server.listening(state, embedded))
-        if not embedded:
-            while len(found := await peers.survey(state.nodes)) < len(state.nodes) and not data.etcd.exists():
-                await asyncio.sleep(0.1)
-            urls = {name: info.peer_url for name, info in found.items()} | {
-                settings.name: settings.etcd_peer_url
-            }
-            await stack.enter_async_context(etcd.running(etcd.command(settings, data.etcd, urls, "new")))
-        state.serving = True
-        ledger = LedgerClient(peers, settings.url)
-        while not state.takes_writes:
-            with contextlib.suppress(Unavailable):
-                seen = await ledger.read(records.STORAGE)
-                value = msgspec.json.encode(records.StorageMap(state.nodes))
-                guards = {records.STORAGE: seen.revision_of(records.STORAGE)}
-                state.takes_writes = bool(
-                    await ledger.write(Transaction("epoch", guards, {records.STORAGE: value}))
-                )
-        state.say("ledger", "")
-        state.say("blobs", "")
-        await asyncio.Future()
+        loops = [Keeper(state, peers).run(), scrub(state)]
+        if embedded:
+            state.serving = True
+            state.say("member", "")
+        else:
+            loops.append(Member(state, peers).run())
+        try:
+            async with asyncio.TaskGroup() as group:
+                for loop in loops:
+                    group.create_task(loop)
+        except ExceptionGroup as failure:
+            raise failure.exceptions[0] from None

@@ -103,7 +103,7 @@ class _Handler(BaseHTTPRequestHandler):
         with state.metrics.write_seconds.time():
             state.disk.write(sizes, self._fill)
         state.metrics.stored_bytes.inc(total)
-        state.disk_worked()
+        state.stored(name for name, _ in sizes)
 
     def _fill(self, view: memoryview) -> None:
         if self.rfile.readinto(view) < len(view):
@@ -113,7 +113,7 @@ class _Handler(BaseHTTPRequestHandler):
         try:
             size = state.disk.size(name)
         except FileNotFoundError:
-            return self._reply(404, b"it has no copy")
+            return self._reply(wire.SURELY_ABSENT if state.synced_epoch else wire.ABSENT, b"it has no copy")
         self._begin(200, size, "application/octet-stream")
         sent = 0
         with contextlib.suppress(OSError):  # Too late for a status: the client sees a short body.

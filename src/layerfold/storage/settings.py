@@ -51,6 +51,7 @@ class StorageSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     private_network: bool = False
     cluster_tls: tls.Identity | None = None
     scrub_mb_per_s: Annotated[float, Meta(gt=0)] = 10.0
+    scrub_interval_s: Annotated[float, Meta(gt=0)] = 6 * 3600.0
 
     @property
     def urls(self) -> dict[str, str]:

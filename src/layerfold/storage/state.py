@@ -1,11 +1,15 @@
 """What a node knows about itself. Its loops write this, and its HTTP threads read it."""
 
 import logging
+import threading
 import time
+from collections.abc import Iterable
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
 
 from layerfold import logs
+from layerfold.errors import Unavailable
+from layerfold.protocol import names
 from layerfold.storage import wire
 from layerfold.storage.datadir import DataDir
 from layerfold.storage.disk import Disk
@@ -53,20 +57,34 @@ class NodeState:
         self.synced_epoch = 0
         self.lost: frozenset[str] = frozenset()
         """Nodes that an operator has told this one not to wait for."""
-        self.damaged: set[str] = set()
-        """Blobs that were dropped, for repair to fetch again."""
-        self._obstacles = {"ledger": "starting", "blobs": "starting"}
+        self.lost_blobs = 0
+        self.nodes = data.memory.nodes if data.memory.nodes and settings.ledger == "etcd" else settings.urls
+        self.epoch = data.memory.epoch
+        self._lock = threading.Lock()
+        self._touched: set[int] = set()
+        self._damaged_sums: set[str] = set()
+        self._obstacles = {"member": "starting", "ledger": "", "blobs": "starting"}
         self._disk_failure = ("", 0.0)
         self.metrics = Metrics()
         self.metrics.ready.set_function(lambda: self.info().ready)
         self.metrics.free_bytes.set_function(disk.free_bytes)
 
     @property
-    def nodes(self) -> dict[str, str]:
-        return self.data.memory.nodes or self.settings.urls
+    def is_member(self) -> bool:
+        return self.nodes.get(self.settings.name) == self.settings.url
+
+    def learn_nodes(self, nodes: dict[str, str], epoch: int) -> None:
+        if epoch > self.epoch:
+            self.nodes, self.epoch = nodes, epoch
+
+    def require_membership(self) -> None:
+        if not self.is_member:
+            self.takes_writes, self.synced_epoch = False, 0
+            name, url = self.settings.name, self.settings.url
+            raise Unavailable(f"not in the cluster: it joins after `layerfold nodes add {name} {url}`")
 
     def say(self, part: str, obstacle: str) -> None:
-        """Record what keeps the "ledger" or the "blobs" from being ready: "" if nothing does."""
+        """Record what keeps this part from being ready: "" if nothing does."""
         if self._obstacles[part] != obstacle:
             self._obstacles[part] = obstacle
             logs.event(log, f"{part}_status", node=self.settings.name, status=obstacle or "ready")
@@ -77,12 +95,34 @@ class NodeState:
         self._disk_failure = (f"cannot write: {reason}", time.monotonic() + DISK_FAILURE_SHOWN_S)
         self.metrics.disk_errors.inc()
 
-    def disk_worked(self) -> None:
+    def stored(self, blobs: Iterable[str]) -> None:
         self._disk_failure = ("", 0.0)
+        for name in blobs:
+            if isinstance(parsed := names.parse(name), names.VersionFileName):
+                self.touch(parsed.version)
+
+    def touch(self, number: int) -> None:
+        """Have the files with this version number compared with the ledger again."""
+        with self._lock:
+            self._touched.add(number)
+
+    def take_touched(self) -> set[int]:
+        with self._lock:
+            taken, self._touched = self._touched, set()
+        return taken
+
+    def take_damaged_sums(self) -> set[str]:
+        with self._lock:
+            taken, self._damaged_sums = self._damaged_sums, set()
+        return taken
 
     def check(self, name: str) -> None:
         if self.disk.drop_if_damaged(name):
-            self.damaged.add(name)
+            if isinstance(parsed := names.parse(name), names.VersionFileName):
+                self.touch(parsed.version)
+            else:
+                with self._lock:
+                    self._damaged_sums.add(name)
             self.metrics.damaged_blobs.inc()
             logs.event(log, "blob_damaged", node=self.settings.name, blob=name)
 
@@ -94,15 +134,17 @@ class NodeState:
         return wire.NodeInfo(
             name=settings.name,
             ready=not obstacle,
-            detail=obstacle or "ready",
+            detail=obstacle
+            or (f"ready, but no node has {self.lost_blobs} blobs" if self.lost_blobs else "ready"),
             ledger=settings.ledger,
             ledger_url=settings.etcd_client_url if settings.ledger == "etcd" else settings.url,
             serving=self.serving,
             peer_url=settings.etcd_peer_url,
             nodes=self.nodes,
-            epoch=memory.epoch,
+            epoch=self.epoch,
             synced_epoch=self.synced_epoch,
             disk_id=memory.disk_id,
             cluster=memory.cluster,
+            formed=memory.formed,
             report=self.report,
         )

@@ -28,6 +28,10 @@ class Absent(Unavailable):
     """The node answered, and does not have the blob."""
 
 
+class SurelyAbsent(Absent):
+    """Nor is the node still refilling."""
+
+
 class Damaged(Unavailable):
     """The node's bytes do not match the blob's name."""
 
@@ -93,9 +97,9 @@ class Link:
         abandoned = False
 
         def run() -> T:
-            if connection.sock is None:
+            if not connection.sock:
                 connection.connect()
-                connection.sock.settimeout(SILENCE_TIMEOUT_S)
+            connection.sock.settimeout(SILENCE_TIMEOUT_S)
             if abandoned:
                 raise ConnectionAbortedError
             return exchange(connection)
@@ -131,5 +135,7 @@ def _accepted(connection: HTTPConnection) -> HTTPResponse:
     response = connection.getresponse()
     if response.status != 200:
         reason = response.read().decode(errors="replace").strip()
-        raise (Absent if response.status == 404 else Unavailable)(reason)
+        raise {wire.ABSENT: Absent, wire.SURELY_ABSENT: SurelyAbsent}.get(response.status, Unavailable)(
+            reason
+        )
     return response

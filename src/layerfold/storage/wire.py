@@ -14,6 +14,10 @@ PUBLISHED = "/v1/published"  # GET: the names of the node's "published" blobs
 BATCH_HEADER = "Layerfold-Blobs"
 """NAME:SIZE,NAME:SIZE,... in the order of the body."""
 MAX_BATCH_BLOBS = 32
+ABSENT, SURELY_ABSENT = 404, 410
+"""A node gives the second once it has refilled."""
+
+Phase = Literal["waiting", "starting", "running"]
 
 
 def majority(count: int) -> int:
@@ -30,7 +34,7 @@ class Position(NamedTuple):
 class Report(Struct, frozen=True):
     """What the start-up rule knows of one node."""
 
-    phase: Literal["waiting", "starting", "running"] = "waiting"
+    phase: Phase = "waiting"
     formed: bool = False
     """It has been part of a working cluster."""
     position: Position | None = None
@@ -53,5 +57,10 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     """It holds every blob that the ledger named when this epoch began."""
     disk_id: str
     cluster: str
+    formed: bool
     report: Report | None
     """None until it has read its disk."""
+
+    @property
+    def running(self) -> bool:
+        return self.report is not None and self.report.phase == "running"

@@ -1,0 +1,75 @@
+"""Reads published versions without the ledger: from blob servers, or from bare data directories."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Protocol
+
+import msgspec
+
+from layerfold.errors import LayerfoldError, Missing, Unavailable
+from layerfold.protocol.messages import VersionRef
+from layerfold.protocol.names import Bytes
+from layerfold.storage import Cluster, wire
+from layerfold.storage.datadir import BLOB_FOLDER, read_memory
+from layerfold.storage.disk import BadBlob, Disk
+from layerfold.storage.garbage import number_in
+
+LIST_TIMEOUT_S = 5.0
+
+
+class Source(Protocol):
+    async def markers(self) -> set[str]:
+        """The names of the "published" blobs."""
+
+    async def get(self, name: str) -> Bytes:
+        """The bytes, checked against the name."""
+
+
+class Servers:
+    def __init__(self, cluster: Cluster) -> None:
+        self._peers = cluster.peers
+        self.get = cluster.blobs.get
+
+    async def markers(self) -> set[str]:
+        calls = (
+            self._peers.call(url + wire.PUBLISHED, None, set[str], LIST_TIMEOUT_S) for url in self._peers.urls
+        )
+        answers = await asyncio.gather(*calls, return_exceptions=True)
+        listed = [answer for answer in answers if isinstance(answer, set)]
+        if not listed:
+            raise Unavailable(f"no storage node answered ({answers[0]})")
+        return set().union(*listed)
+
+
+class Directories:
+    """Only reads, so the nodes may be running or the disks read-only."""
+
+    def __init__(self, paths: Iterable[Path]) -> None:
+        self._disks, clusters = [], set()
+        for path in map(Path, paths):
+            if not (path / BLOB_FOLDER).is_dir():
+                raise LayerfoldError(
+                    f"{path} is not a storage node's data_dir: it has no {BLOB_FOLDER} folder"
+                )
+            if (memory := read_memory(path)) and memory.cluster:
+                clusters.add(memory.cluster)
+            self._disks.append(Disk(path / BLOB_FOLDER))
+        if len(clusters) > 1:
+            raise LayerfoldError("these data directories belong to different clusters")
+
+    async def markers(self) -> set[str]:
+        return {name for disk in self._disks for name in disk.published()}
+
+    async def get(self, name: str) -> Bytes:
+        for disk in self._disks:
+            with contextlib.suppress(OSError, BadBlob):
+                return await asyncio.to_thread(disk.load, name)
+        raise Missing(f"none of these data directories has a sound copy of {name}")
+
+
+async def published(source: Source, version: int | None = None) -> list[VersionRef]:
+    """Oldest first, or only `version`. Retention may have taken the weights of some."""
+    listed = sorted((n for n in await source.markers() if version in (None, number_in(n))), key=number_in)
+    return [msgspec.json.decode(await source.get(name), type=VersionRef) for name in listed]

@@ -1,0 +1,162 @@
+"""Old, empty and corrupt disks, on real etcd."""
+
+import os
+import subprocess
+
+import psutil
+
+from layerfold.config import load
+from layerfold.protocol import records
+from layerfold.storage import etcd, gateway, membership, wal
+from layerfold.storage.ledger import LedgerClient
+from layerfold.storage.settings import StorageSettings
+from tests.storage.rig import Rig, until
+
+
+async def value_at(node, key):
+    """What this node's own member says."""
+    ledger = LedgerClient(node.rig.peers, only=node.url)
+    return (await until(lambda: ledger.read(key))).entries[key].value
+
+
+async def commit_on_two_then_forget_on_one(rig):
+    """Leaves every node down, with the value 2 on `knows` alone."""
+    knows, forgets, lags = rig.nodes
+    await rig.set({"x": b"1"})
+    assert [await value_at(node, "x") for node in rig.nodes] == [b"1"] * 3
+    put_back = forgets.copy_disk()
+    lags.kill()
+    await rig.set({"x": b"2"})
+    knows.kill()
+    put_back()
+
+
+async def test_plain_etcd_loses_a_committed_write_to_an_old_disk(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        await commit_on_two_then_forget_on_one(rig)
+        plain = []
+        try:
+            for node in rig.nodes[1:]:
+                settings = load(StorageSettings, tmp_path / f"{node.name}.toml", {})
+                command = etcd.command(
+                    settings, node.data / "etcd", {node.name: settings.etcd_peer_url}, None
+                )
+                plain.append(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+            url, request = settings.etcd_client_url + gateway.TXN, gateway.read_request("x")
+            reply = await until(lambda: rig.peers.call(url, request, gateway.Reply, 2))
+            assert reply.snapshot().entries["x"].value == b"1"
+        finally:
+            for process in plain:
+                process.kill()
+                process.wait()
+
+
+async def test_the_same_disks_keep_the_write_under_the_start_up_rule(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        await commit_on_two_then_forget_on_one(rig)
+        knows, forgets, lags = rig.nodes
+        assert wal.last_position(knows.data / "etcd") > wal.last_position(forgets.data / "etcd")
+        for node in (forgets, lags):
+            node.start()
+        for node in (forgets, lags):
+            await node.says("no ledger majority: waiting for s0")
+            assert not psutil.Process(node.process.pid).children()
+        await rig.start(knows)
+        await rig.ready()
+        assert [await value_at(node, "x") for node in rig.nodes] == [b"2"] * 3
+
+
+def overwrite(path, old, new):
+    data = path.read_bytes()
+    assert old in data
+    path.write_bytes(data.replace(old, new))
+
+
+async def test_a_node_comes_back_by_itself_from_any_disk(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        first, second, third = rig.nodes
+
+        async def comes_back(node):
+            value, epoch = (
+                os.urandom(8),
+                (await rig.ledger.read(records.STORAGE)).revision_of(records.STORAGE),
+            )
+            await rig.set({"x": value})
+            await rig.start(node)
+            assert await value_at(node, "x") == value
+            assert await value_at(node, "kept") == b"a value to keep"
+            assert (await rig.ledger.read(records.STORAGE)).revision_of(records.STORAGE) > epoch
+
+        put_back = first.copy_disk()
+        await rig.set({"kept": b"a value to keep"})
+        await value_at(first, "kept")
+        put_back()
+        await comes_back(first)
+
+        second.wipe()
+        await comes_back(second)
+
+        third.kill()
+        overwrite(next(third.data.glob("etcd/member/wal/*.wal")), b"a value to keep", b"a value to kelp")
+        (third.data / "node.json").write_bytes(b"\xff" * 100)
+        await comes_back(third)
+
+        # The database has no checksums: etcd starts on this one, and would answer wrongly.
+        first.process.terminate()
+        assert first.process.wait() == 0
+        overwrite(first.data / "etcd/member/snap/db", b"a value to keep", b"a value to kelp")
+        await comes_back(first)
+        assert "differs from the other nodes" in first.log.read_text()
+
+
+async def test_etcd_is_restarted_when_it_dies_and_dies_with_its_node(tmp_path):
+    async with Rig(tmp_path, 1) as rig:
+        (node,) = rig.nodes
+        await rig.set({"x": b"1"})
+        supervisor = psutil.Process(node.process.pid)
+        (first,) = supervisor.children()
+        first.kill()
+        await until(lambda: supervisor.children() not in ([], [first]))
+        assert await value_at(node, "x") == b"1"
+        (second,) = supervisor.children()
+        supervisor.kill()
+
+        def gone():
+            try:
+                return second.status() == psutil.STATUS_ZOMBIE
+            except psutil.NoSuchProcess:
+                return True
+
+        await until(gone)
+
+
+async def test_five_nodes_restart_together_with_one_old_and_one_empty_disk(tmp_path):
+    async with Rig(tmp_path, 5) as rig:
+        put_back = rig.nodes[4].copy_disk()
+        rig.nodes[0].kill()
+        rig.nodes[1].kill()
+        await rig.set({"x": b"on three"})
+        rig.nodes[2].kill()
+        rig.nodes[3].wipe()
+        put_back()
+        await rig.start(*rig.nodes)
+        assert {await value_at(node, "x") for node in rig.nodes} == {b"on three"}
+
+
+async def test_lost_nodes_are_waited_for_until_an_operator_declares_them_lost(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        survivor, emptied, gone = rig.nodes
+        await rig.set({"x": b"1"})
+        await value_at(survivor, "x")
+        survivor.kill()
+        emptied.wipe()
+        gone.wipe()
+        survivor.start()
+        emptied.start()
+        await survivor.says("waiting for s2")
+        await emptied.says("waiting for s2")
+        await membership.declare_lost(rig.cluster, ["s2"])
+        await survivor.says("too few nodes have a ledger")
+        await membership.declare_lost(rig.cluster, ["s1", "s2"])
+        await rig.ready(survivor, emptied)
+        assert await value_at(emptied, "x") == b"1"
