@@ -1,0 +1,106 @@
+"""The fleet and the client against real servers."""
+
+import asyncio
+import json
+import sys
+from collections import Counter
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from layerfold.errors import LayerfoldError
+from layerfold.protocol.update import encode_update
+from layerfold.sim.fleet import Churn, Fleet, FleetSettings
+from layerfold.sim.population import Population
+
+EVERY_FATE = Churn(vanish=0.3, late=0.1, cut=0.15, lost_receipt=0.15, duplicate=0.15)
+
+
+class Trainers:
+    """A source that works as real phones do: it downloads the model and encodes deltas of its own."""
+
+    async def update(self, phone, invitation, client):
+        layout, rng = (await client.download(invitation)).manifest.layout, np.random.default_rng(phone.seed)
+        deltas = {i: rng.standard_normal(72, np.float32) for i in range(phone.profile.reach, 4)}
+        return encode_update(layout, deltas, phone.examples, ["float32", "bfloat16", "int8"][phone.index % 3])
+
+
+async def layerfold(*arguments):
+    pipe = asyncio.subprocess.PIPE
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "-m", "layerfold", *map(str, arguments), stdout=pipe, stderr=pipe
+    )
+    out, errors = await process.communicate()
+    return process.returncode, [json.loads(line) for line in out.splitlines()], errors.decode()
+
+
+async def test_rounds_with_every_kind_of_churn_count_each_receipt_once(start_cluster, tiny_settings):
+    cluster = await start_cluster(replace(tiny_settings, goal=80), aggregators=2)
+    settings = FleetSettings(churn=EVERY_FATE, downloads="bfloat16")
+    fleet = Fleet(cluster.urls, cluster.maker_keys, Population(layers=4), Trainers(), settings)
+    reports = [report async for report in fleet.rounds(2)]
+
+    assert [(report.manifest.version, report.problems) for report in reports] == [(1, []), (2, [])]
+    assert all(report.manifest.round.phones >= 80 for report in reports)
+    outcomes = [outcome for report in reports for outcome in report.outcomes]
+    ends = Counter((outcome.fate, outcome.result) for outcome in outcomes)
+    assert all(ends[fate, "counted"] for fate in ("plain", "cut", "lost_receipt", "duplicate"))
+    assert ends["vanish", "vanished"] and ends["late", "stale"]
+    assert all(outcome.sent_bytes == 0 for outcome in outcomes if outcome.fate == "late")
+    files = [reports[0].manifest.frozen, *(layer.bfloat16 for layer in reports[0].manifest.layers)]
+    assert {one.downloaded_bytes for one in outcomes if one.receipt} == {
+        sum(file.size_bytes for file in files)
+    }
+
+
+async def test_simulate_plays_rounds_of_a_population_smaller_than_its_workers(start_cluster):
+    cluster = await start_cluster()
+    status, lines, errors = await layerfold(
+        "simulate", "-c", cluster.config_path, "--rounds", 3, "--population", 12, "--vanish", 0, "--json"
+    )
+    assert status == 0, errors
+    assert [(line["version"], line["verified"]) for line in lines] == [(1, True), (2, True), (3, True)]
+
+
+async def test_slices_verify_together_and_not_alone(start_cluster, tiny_settings, tmp_path):
+    cluster = await start_cluster(replace(tiny_settings, goal=21))
+    files = [tmp_path / f"{index}.json" for index in range(2)]
+    options = ["-c", cluster.config_path, "--phones", 21, "--processes", 1]
+    runs = [
+        layerfold("bench", "slice", index, 2, "--out", file, *options) for index, file in enumerate(files)
+    ]
+    assert [lines[0]["acknowledged"] for _, lines, _ in await asyncio.gather(*runs)] == [11, 10]
+
+    status, (together,), _ = await layerfold("bench", "verify", *files, "--json")
+    assert (status, together["acknowledged"], together["verified"]) == (0, 21, True)
+    status, (alone,), _ = await layerfold("bench", "verify", files[0], "--json")
+    assert (status, alone["verified"]) == (1, False)
+
+
+async def test_bench_measures_and_verifies_a_round():
+    quick = ["--aggregator-set", "commit_interval_s=0.1", "--storage-nodes", 1, "--aggregators", 1]
+    status, lines, errors = await layerfold(
+        "bench", "--phones", 30, "--model", "small", "--processes", 2, "--seed", 1, *quick, "--json"
+    )
+    assert status == 0, errors
+    result = lines[-1]
+    assert (result["acknowledged"], result["verified"]) == (30, True)
+    assert result["uploaded_gb"] == pytest.approx(30 * 4 * 75e-6, rel=0.3)
+    for name in "round_seconds", "server_core_seconds", "receipt_p99_seconds", "close_seconds":
+        assert result[name] > 0
+
+
+async def test_a_storm_holds_slow_uploads_open_while_fast_phones_finish():
+    small = ["--model", "small", "--aggregators", 1, "--processes", 1, "--seconds", 2]
+    status, lines, errors = await layerfold(
+        "bench", "storm", "slow", "--connections", 20, "--fast-phones", 2, *small, "--json"
+    )
+    assert status == 0, errors
+    assert lines[-1]["answers"] == {"held_open": 20}
+    assert lines[-1]["fast_phones_during"]["acknowledged"] == 2
+
+
+def test_a_fleet_without_the_makers_keys_says_so():
+    with pytest.raises(LayerfoldError, match="private key of maker-0"):
+        Fleet(["http://127.0.0.1:1"], {}, Population(), Trainers(), FleetSettings())
