@@ -92,7 +92,8 @@ def chaos(
 def _tell(report: "Report") -> None:
     lines = [
         f"seed {report.seed} {'passed' if report.passed else 'FAILED'}: {report.acknowledged} acknowledged, "
-        f"{report.versions} versions, {report.faults_fired} faults fired, {report.violations} violations",
+        f"{report.versions} versions, {report.faults_fired} faults fired, {report.violations} violations, "
+        f"at most {report.longest_gap_s:.0f} s without a receipt",
         *report.details,
     ]
     notes = {

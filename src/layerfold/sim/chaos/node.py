@@ -91,7 +91,7 @@ class Wrapper:
         patch.object(Disk, "write", write).start()
 
     def wrap_aggregator(self) -> None:
-        from layerfold.aggregator import server
+        import layerfold.aggregator.server as server
         from layerfold.sim.chaos.planted import plant
 
         real_serve = server.serve

@@ -57,6 +57,8 @@ class Report(Struct, kw_only=True):
     promises_broken: list[str] = []
     longest_gap_s: float = 0.0
     """The longest time without a new receipt."""
+    slowest_recovery: tuple[float, str] = (0.0, "")
+    """Seconds from healing a fault until every node was ready and a new round was published."""
     layers_stepped: int = 0
     layers_carried_over: int = 0
     layers_not_recomputed: int = 0
@@ -121,12 +123,15 @@ async def _inject(stage: Stage, plan: Plan, faults: Sequence[Fault], report: Rep
                     else:
                         report.faults_unconfirmed.append(fault.name)
                     stage.note(f"healed {fault.name}")
+                    healed_s = time.monotonic()
                     await stage.ready(stage.storage if fault.role != "aggregator" else ())
                     await stage.ready(stage.aggregators if fault.role != "storage" else ())
                     await stage.load.progress()
                 except Stall as stall:
                     raise Stall(f"{fault.name}: {stall}") from None
                 stage.note(f"< {fault.name}")
+                recovery = round(time.monotonic() - healed_s, 1), fault.name
+                report.slowest_recovery = max(report.slowest_recovery, recovery)
 
     try:
         async with asyncio.TaskGroup() as group:

@@ -34,7 +34,7 @@ async def _replace_aggregator(stage: Stage, rng: Random) -> bool:
     stage.load.wire.urls.append(new.url)
     await stage.ready([new])
     await stage.load.progress()
-    fired = await terminate(stage, [old])
+    fired = await terminate(stage, old)
     stage.aggregators.remove(old)
     stage.load.wire.urls.remove(old.url)
     return fired

@@ -81,21 +81,22 @@ async def _pause(pick: Pick, survivable: bool, stage: Stage, rng: Random) -> boo
     return fired
 
 
-async def terminate(stage: Stage, nodes: Sequence[Node]) -> bool:
-    stage.note("terminate", nodes)
-    were_running = all(node.running for node in nodes)
-    await asyncio.gather(*(node.stop(stage.load.wire.stall_s) for node in nodes))
-    for node in nodes:
-        if node.returncode != 0:
-            raise Stall(str(node.failure(f"did not stop cleanly on SIGTERM (status {node.returncode})")))
-    return were_running
+async def terminate(stage: Stage, node: Node) -> bool:
+    stage.note("terminate", [node])
+    was_running = node.running
+    await node.stop(stage.load.wire.stall_s)
+    if node.returncode != 0:
+        raise Stall(str(node.failure(f"did not stop cleanly on SIGTERM (status {node.returncode})")))
+    return was_running
 
 
 async def _restart(pick: Pick, _: bool, stage: Stage, rng: Random) -> bool:
-    nodes = await pick(stage, rng)
-    fired = await terminate(stage, nodes)
-    await start_one_by_one(stage, rng, nodes)
-    return fired
+    async def restart(node: Node) -> bool:
+        fired = await terminate(stage, node)
+        await stage.start([node])
+        return fired
+
+    return all(await asyncio.gather(*map(restart, await pick(stage, rng))))
 
 
 async def _jump_clocks(pick: Pick, stage: Stage, rng: Random) -> bool:
