@@ -8,6 +8,14 @@ const CHARACTER_PX = 6.4;
 
 const text = (x, y, anchor, content) => svg("text", { x, y, "text-anchor": anchor }, content);
 
+// Labels for as many of `versions` as fit. They are evenly spaced, since a restore makes the numbers jump.
+function versionAxis(versions, x, y, left, right) {
+  const labelPx = CHARACTER_PX * `${versions.at(-1)}`.length;
+  const every = [1, 2, 5, 10, 25, 50].find((step) => x(step) - x(0) > labelPx + 18) ?? 100;
+  const fits = (i) => x(i) - labelPx / 2 >= left && x(i) + labelPx / 2 <= right;
+  return versions.flatMap((version, i) => (version % every || !fits(i) ? [] : text(x(i), y, "middle", version)));
+}
+
 function level(phones, quorum, open) {
   if (phones < quorum) return open ? "pending" : "short";
   return `level-${LEVELS.findLastIndex((multiple) => phones >= multiple * quorum)}`;
@@ -43,7 +51,6 @@ export function coverage(status, width) {
       ),
     );
   const labelEvery = Math.ceil(LINE_PX / row);
-  const roundEvery = Math.ceil((14 + CHARACTER_PX * `${round.number}`.length) / cell / 5) * (cell < 30 ? 5 : 1);
   const openX = width - openWidth;
   const openCount = (phones, layer) => {
     const label = text(openX + openWidth / 2, y(layer) + row / 2 + 3, "middle", count(phones));
@@ -55,7 +62,7 @@ export function coverage(status, width) {
     { width, height: bottom + 20, role: "img", "aria-label": "Phones for each layer and round" },
     labels.flatMap((label, i) => (i % labelEvery ? [] : text(left - 8, y(i) + row / 2 + 3, "end", label))),
     past.flatMap((v, i) => column(v.version, v.by_layer, v.quorum, left + i * cell, cell, false)),
-    past.flatMap((v, i) => (v.version % roundEvery ? [] : text(left + (i + 0.5) * cell, bottom + 14, "middle", v.version))),
+    versionAxis(past.map((v) => v.version), (i) => left + (i + 0.5) * cell, bottom + 14, 0, openX + 8),
     column(round.number, round.by_layer, round.settings.quorum, openX, openWidth, true),
     row >= LINE_PX ? round.by_layer.map(openCount) : [],
     text(openX + openWidth / 2, bottom + 14, "middle", "now"),
@@ -63,23 +70,24 @@ export function coverage(status, width) {
 }
 
 // Round numbers between `low` and `high`, about five of them.
-function ticks(low, high, leastStep) {
+function ticks(low, high) {
   const rough = (high - low) / 6;
   const unit = 10 ** Math.floor(Math.log10(rough));
-  const step = Math.max(leastStep, unit * [1, 2, 5, 10].find((multiple) => multiple * unit >= rough));
+  const step = unit * [1, 2, 5, 10].find((multiple) => multiple * unit >= rough);
   const first = Math.ceil(low / step);
   return Array.from({ length: Math.floor(high / step) - first + 1 }, (_, i) => +((first + i) * step).toPrecision(12));
 }
 
 // Each of `series` is {name, colour, points: [{version, loss}]}.
-export function loss(series, width) {
+export function loss(series, versions, width) {
   const points = series.flatMap((line) => line.points);
   if (!points.length) return html("p", { class: "empty" }, "No scores yet. Run ", html("code", {}, "layerfold evaluate"), ".");
-  const span = (values, least) => [Math.min(...values), Math.max(...values, Math.min(...values) + least)];
-  const [first, last] = span(points.map((point) => point.version), 1);
-  const [low, high] = span(points.map((point) => point.loss), 0.01);
+  const losses = points.map((point) => point.loss);
+  const low = Math.min(...losses);
+  const high = Math.max(...losses, low + 0.01, low * 1.001);
   const [left, right, top, bottom] = [40, width - 12, 10, 240];
-  const x = (version) => left + 6 + ((version - first) / (last - first)) * (right - left - 6);
+  const slot = (i) => left + 6 + (i / Math.max(1, versions.length - 1)) * (right - left - 6);
+  const x = (version) => slot(versions.indexOf(version));
   const y = (value) => bottom - 8 - ((value - low) / (high - low)) * (bottom - 8 - top);
 
   const line = ({ name, colour, points }) =>
@@ -93,11 +101,11 @@ export function loss(series, width) {
   return svg(
     "svg",
     { width, height: bottom + 20, role: "img", "aria-label": "Held-out loss for each maker and version" },
-    ticks(low, high, 0).flatMap((value) => [
+    ticks(low, high).flatMap((value) => [
       svg("line", { x1: left, x2: right, y1: y(value), y2: y(value) }),
       text(left - 6, y(value) + 4, "end", value),
     ]),
-    ticks(first, last, 1).map((version) => text(x(version), bottom + 14, "middle", version)),
+    versionAxis(versions, slot, bottom + 14, 0, width),
     series.map(line),
   );
 }

@@ -7,6 +7,7 @@ const COLOURS = 9;
 
 const clock = (seconds) => `${Math.floor(seconds / 60)}:${`${Math.floor(seconds % 60)}`.padStart(2, "0")}`;
 const percent = (share) => `${(100 * share).toFixed(1)}%`;
+const widthOf = (id) => Math.max(260, byId(id).clientWidth);
 const row = (...cells) => html("tr", {}, cells.map((cell) => html("td", {}, cell)));
 const heading = (...cells) => html("tr", {}, cells.map((cell) => html("th", { scope: "col" }, cell)));
 const pill = (kind, label) => html("span", { class: `pill ${kind}` }, label);
@@ -17,7 +18,7 @@ export function draw(status) {
   fill("versions", `Version ${status.version} published · ${released}`);
   fill("warnings", status.warnings.map((warning) => html("p", { class: "banner" }, warning)));
   drawRound(status);
-  fill("coverage", coverage(status, byId("coverage").clientWidth));
+  fill("coverage", coverage(status, widthOf("coverage")));
   fill("coverage-key", coverageKey(round.settings.quorum));
   drawMakers(status);
   drawNodes(status);
@@ -43,7 +44,7 @@ function drawRound({ round, paused, waiting_for }) {
     "meters",
     meter(`Counted (${count(round.invited)} invited)`, round.counted, goal, count),
     meter("Layers at Q", atQuorum, round.by_layer.length, count),
-    meter("Time to the deadline", Math.max(0, round.elapsed_s), deadline_s, clock, round.elapsed_s > deadline_s),
+    meter("Time used", Math.max(0, round.elapsed_s), deadline_s, clock, round.elapsed_s > deadline_s),
   );
 }
 
@@ -67,7 +68,7 @@ function drawMakers({ history, makers, round }) {
     const changeCell = html("span", { class: change > 0 ? "worse" : "", title: `since version ${first.version}` }, signed);
     return [last.loss.toFixed(3), changeCell, percent(last.top1), percent(last.top3)];
   };
-  fill("loss", loss(series, byId("loss").clientWidth));
+  fill("loss", loss(series, history.map((each) => each.version), widthOf("loss")));
   fill(
     "makers",
     heading("Maker", "Loss", "Change", "Top 1", "Top 3", "Counted now"),
@@ -81,10 +82,12 @@ function drawNodes({ aggregators, storage }) {
   fill(
     "nodes",
     aggregators.map((node) =>
-      row(node.name, "aggregator", pill("good", node.leader ? "leader" : "up"), `${count(node.open_uploads)} uploads open`),
+      row(node.name, "aggregator", pill("good", node.leader ? "leader" : "up"), `open uploads: ${count(node.open_uploads)}`),
     ),
     storage.map((node) =>
-      row(node.name, "storage", node.ready ? pill("good", "ready") : pill("bad", "not ready"), node.detail || node.url),
+      node.ready
+        ? row(node.name, "storage", pill("good", "ready"), node.url)
+        : row(node.name, "storage", pill("bad", "not ready"), node.detail),
     ),
   );
 }
@@ -93,5 +96,5 @@ function drawRefusals({ refusals }) {
   const reasons = Object.entries(refusals).sort((a, b) => b[1] - a[1]);
   const bar = (value) => html("progress", { value, max: reasons[0][1] });
   const rows = reasons.map(([reason, number]) => row(html("code", {}, reason), bar(number), count(number)));
-  fill("refusals", rows.length ? rows : row(html("span", { class: "quiet" }, "None.")));
+  fill("refusals", rows.length ? rows : row(html("span", { class: "quiet" }, "None")));
 }
