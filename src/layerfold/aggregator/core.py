@@ -30,6 +30,7 @@ logger = logging.getLogger(__name__)
 
 _BEATS_BEFORE_FENCING = 5
 _CLOSING_SPEED_UP = 8
+_POLLS_BEFORE_LEADING_AGAIN = 3
 _PRUNE_EVERY_POLLS = 10
 
 
@@ -57,6 +58,7 @@ class Aggregator:
         self.refusals: Counter[str] = Counter()
         self._tally: Tally | None = None
         self._former_ids: list[str] = []
+        self._leads_after_s = 0.0
         self._beat_now = asyncio.Event()
         self._news = asyncio.Event()
 
@@ -67,8 +69,7 @@ class Aggregator:
                 await self._live(await self._join())
             except Unavailable as error:
                 self._report(str(error))
-            # The pause also lets an aggregator in better health take the lead.
-            await asyncio.sleep(2 * self.settings.poll_s if self.me else self.settings.poll_s / 2)
+            await asyncio.sleep(self.settings.poll_s / 2)
 
     def drain(self) -> None:
         self.draining = True
@@ -95,6 +96,9 @@ class Aggregator:
         return Incarnation(new_id, revision, self.settings.give_up_s)
 
     async def _live(self, me: Incarnation) -> None:
+        if self.me:
+            # Joining has only now freed the lead. An aggregator in better health gets the first chance.
+            self._leads_after_s = now_s() + _POLLS_BEFORE_LEADING_AGAIN * self.settings.poll_s
         self.me = me
         try:
             async with asyncio.TaskGroup() as group:
@@ -150,7 +154,8 @@ class Aggregator:
         if tally and (view.round.phase != "open" or self.draining):
             tally.hurry()
         said = view.beats.get(me.id)
-        if view.round.phase == "closing" and tally and tally.is_flushed and said and not said.flushed:
+        said_flushed = said and said.flushed and said.round == state.book.number
+        if view.round.phase == "closing" and tally and tally.is_flushed and not said_flushed:
             self._beat_now.set()
 
     async def _police(self, me: Incarnation, state: State, silences_s: dict[str, float]) -> None:
@@ -163,7 +168,7 @@ class Aggregator:
                     logs.event(
                         logger, "fenced", logging.WARNING, incarnation=member, name=view.members[member].name
                     )
-        if view.leader is None and not self.draining:
+        if view.leader is None and not self.draining and now_s() >= self._leads_after_s:
             guards = me.guard | view.unchanged(records.LEADER)
             if await ledger.write(Transaction("lead", guards, {records.LEADER: msgspec.json.encode(me.id)})):
                 logs.event(logger, "leading", incarnation=me.id)
@@ -182,10 +187,12 @@ class Aggregator:
                 open_uploads=self.open_uploads,
                 refusals=self.refusals,
             )
-            with contextlib.suppress(Unavailable):
-                await self.tracker.ledger.write(
-                    Transaction("beat", me.guard, {records.BEAT + me.id: msgspec.json.encode(beat)})
-                )
+            # One that cannot follow the round falls silent, or it would keep the lead and its claims.
+            if now_s() - self.tracker.read_at_s < self.settings.give_up_s:
+                with contextlib.suppress(Unavailable):
+                    await self.tracker.ledger.write(
+                        Transaction("beat", me.guard, {records.BEAT + me.id: msgspec.json.encode(beat)})
+                    )
             await wait_for_event(self._beat_now, self._beat_s)
 
     async def _close(self, me: Incarnation) -> None:
