@@ -1,0 +1,123 @@
+"""Watches the ledger, the disks and every answer, and holds them against the promises and the twin."""
+
+import asyncio
+from collections import Counter, defaultdict
+
+import msgspec
+
+from layerfold.protocol import records
+from layerfold.protocol.messages import Receipt
+from layerfold.protocol.weights import decode_layer
+from layerfold.storage import garbage
+from layerfold.storage.interfaces import under
+from tests.aggregator import twin
+from tests.simulation.storage import parsed_manifest
+
+PHASES = ("open", "closing", "sealed")
+
+
+class History:
+    """Each check raises AssertionError at the first moment that it can."""
+
+    def __init__(self, storage):
+        self._storage, self._ledger = storage, storage.ledger
+        self.round = self._ledger.get(records.ROUND, records.Round)
+        self._config = self._ledger.get(records.CONFIG, records.Config)
+        self.refs = {0: self.round.base}
+        self.manifests = {0: parsed_manifest(storage.find(self.round.base.manifest))}
+        self.receipts = {}
+        """Published round -> phone -> receipt."""
+        self.sent = {}
+        """(round, phone, digest) -> deltas."""
+        self.landed = Counter()
+        self._answers = defaultdict(dict)
+        self._published_s = {}
+        self._committed = {}
+        self._needed = self._version_files()
+        self._ledger.watchers.append(self._on_write)
+        storage.on_loss = self._check_copies
+
+    def _on_write(self, transaction):
+        self.landed[transaction.label] += 1
+        for key, value in transaction.puts.items():
+            if key.startswith(records.COMMIT):
+                self._on_commit(key, msgspec.json.decode(value, type=list[Receipt]))
+        if records.ROUND in transaction.puts:
+            self._on_round(self.round, self._ledger.get(records.ROUND, records.Round))
+        self._config = self._ledger.get(records.CONFIG, records.Config)
+        if transaction.label in ("publish", "prune"):
+            self._needed = self._version_files()
+            assert all(self.refs[n] == entry.ref for n, entry in self._ledger.versions().items()), "rewritten"
+        if transaction.label in ("commit", "publish"):
+            self._check_copies()
+
+    def _on_commit(self, key, receipts):
+        for receipt in receipts:
+            assert (receipt.round, False) == (self.round.number, self.round.phase == "sealed"), (
+                "after the seal"
+            )
+            assert self._committed.setdefault(receipt.phone, key) == key, f"{receipt.phone} committed twice"
+
+    def _on_round(self, old, new):
+        self.round = new
+        if new.number == old.number:
+            assert PHASES.index(new.phase) == PHASES.index(old.phase) + 1, f"{old.phase} -> {new.phase}"
+            assert new.settings == old.settings, "the settings changed within a round"
+            assert not (new.phase == "closing" and self._config.paused), "closed while paused"
+            return
+        assert (new.number, old.phase) == (old.number + 1, "sealed"), f"round {old.number} -> {new.number}"
+        assert new.settings == self._config.settings, "the round opened with old settings"
+        manifest = parsed_manifest(self._file(new.base.manifest))
+        assert (manifest.previous, manifest.round.quorum) == (old.base.manifest, old.settings.quorum)
+        shards = (
+            msgspec.json.decode(self._file(f.name), type=list[Receipt]) for f in manifest.round.receipts
+        )
+        receipts = [receipt for shard in shards for receipt in shard]
+        twin.check_version(
+            manifest,
+            self.manifests[old.base.version],
+            [(receipt, self.sent[old.number, receipt.phone, receipt.digest]) for receipt in receipts],
+            lambda of, i: decode_layer(of.layout.layers[i], self._file(of.layers[i].float32.name)),
+        )
+        self.refs[old.number], self.manifests[old.number] = new.base, manifest
+        self.receipts[old.number] = {receipt.phone: receipt for receipt in receipts}
+        self._published_s[old.number] = asyncio.get_running_loop().time()
+        self._committed = {}
+        for (phone, digest), answer in self._answers.pop(old.number, {}).items():
+            self._check_answer(old.number, phone, digest, answer)
+
+    def _file(self, name):
+        data = self._storage.find(name)
+        assert data is not None, f"{name} is lost"
+        return data
+
+    def _version_files(self):
+        entries = self._ledger.versions()
+        files = (name for n in entries for name in garbage.version_files(entries[n], self.manifests[n]))
+        return {name for name in files if "-published." not in name}
+
+    def _check_copies(self):
+        for name in self._needed | garbage.live_sums(self._ledger.read(under(records.SUMS))):
+            assert self._storage.is_safe(name), f"{name} is not on a majority"
+
+    def answered(self, number, phone, digest, answer):
+        """`answer` is a receipt, or the reason of a refusal that is not "try again"."""
+        if answer == "no_longer_known":
+            age_s = asyncio.get_running_loop().time() - self._published_s[number]
+            # A publisher reads its clock before its write, which may land this much later.
+            assert age_s + 25 >= self._config.retention.receipt_days * 86_400, "receipts expired early"
+        elif number in self.receipts:
+            self._check_answer(number, phone, digest, answer)
+        else:
+            assert answer == "stale" or phone in self._committed, f"{phone} was answered before its commit"
+            earlier = self._answers[number].setdefault((phone, digest), answer)
+            assert earlier == answer, f"{phone} was told {earlier}, and then {answer}"
+
+    def _check_answer(self, number, phone, digest, answer):
+        receipt = self.receipts[number].get(phone)
+        truth = "stale" if receipt is None else receipt if receipt.digest == digest else "conflict"
+        assert answer == truth, f"round {number}: {phone} was told {answer}, and the truth is {truth}"
+
+    def shown(self, ref, published_when_asked):
+        assert ref == self.refs[ref.version], "a version was shown that is not the published one"
+        assert ref.version >= published_when_asked, "a version went backward"
