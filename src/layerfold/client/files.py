@@ -7,6 +7,7 @@ from pathlib import Path
 from urllib.parse import urljoin
 
 import aiohttp
+import numpy as np
 
 from layerfold.client.retry import Setback, judge
 from layerfold.client.servers import Servers, read_problem
@@ -20,13 +21,14 @@ class Cache:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
 
-    def read(self, name: str) -> bytearray:
+    def read_into(self, name: str, buffer: memoryview) -> int:
         try:
-            return bytearray((self._directory / name).read_bytes())
+            with (self._directory / name).open("rb") as file:
+                return file.readinto(buffer)
         except FileNotFoundError:
-            return bytearray()
+            return 0
 
-    def write(self, name: str, data: bytearray) -> None:
+    def write(self, name: str, data: memoryview) -> None:
         self._directory.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(dir=self._directory) as scratch:
             Path(scratch, name).write_bytes(data)
@@ -41,43 +43,61 @@ class Cache:
                 path.unlink(missing_ok=True)
 
 
+class _Download:
+    def __init__(self, servers: Servers, files_url: str, name: str, most_bytes: int) -> None:
+        self._servers, self._path, self._name = servers, files_url + name, name
+        # NumPy neither clears the memory nor takes it in small pages, which halves a download's cost.
+        self.buffer, self.held_bytes = np.empty(most_bytes, np.uint8).data, 0
+
+    @property
+    def held(self) -> memoryview:
+        return self.buffer[: self.held_bytes]
+
+    async def is_whole(self) -> bool:
+        return await asyncio.to_thread(names.matches, self._name, self.held)
+
+    async def attempt(self, url: str) -> None:
+        if self.held_bytes == len(self.buffer):
+            self.held_bytes = 0
+        await self._get_the_rest(urljoin(url + "/", self._path))
+        if not await self.is_whole():
+            self.held_bytes = 0
+            raise Setback(f"the bytes of {self._name} do not match its hash", hopeless=True)
+
+    async def _get_the_rest(self, address: str) -> None:
+        headers, limits = (
+            {"Range": f"bytes={self.held_bytes}-"} if self.held_bytes else {},
+            self._servers.timeouts,
+        )
+        timeout = aiohttp.ClientTimeout(connect=limits.answer_s, sock_read=limits.idle_s)
+        async with self._servers.session.get(address, headers=headers, timeout=timeout) as response:
+            if response.status in (200, 416):
+                self.held_bytes = 0
+            if response.status == 416:
+                raise Setback("the part already held is longer than the file")
+            if response.status not in (200, 206):
+                raise judge(response.status, await read_problem(response))
+            async for chunk, _ in response.content.iter_chunks():
+                end = self.held_bytes + len(chunk)
+                if end > len(self.buffer):
+                    self.held_bytes = 0
+                    raise Setback(f"{self._name} is over {len(self.buffer)} bytes", hopeless=True)
+                self.buffer[self.held_bytes : end], self.held_bytes = chunk, end
+
+
 async def fetch(
     servers: Servers, cache: Cache | None, files_url: str, name: str, most_bytes: int
-) -> bytearray:
+) -> memoryview:
     if not isinstance(names.parse(name), names.VersionFileName):
         raise LayerfoldError(f"{name!r} is not the name of a version's file")
-    data = await asyncio.to_thread(cache.read, name) if cache else bytearray()
-    if await asyncio.to_thread(names.matches, name, data):
-        return data
-
-    async def attempt(url: str) -> None:
-        if len(data) >= most_bytes:
-            data.clear()
-        await _append_rest(servers, urljoin(url + "/", files_url + name), data, most_bytes)
-        if not await asyncio.to_thread(names.matches, name, data):
-            data.clear()
-            raise Setback(f"the bytes of {name} do not match its hash", hopeless=True)
-
+    download = _Download(servers, files_url, name, most_bytes)
+    if cache:
+        download.held_bytes = await asyncio.to_thread(cache.read_into, name, download.buffer)
+        if await download.is_whole():
+            return download.held
     try:
-        await servers.persist(attempt, servers.timeouts.transfer_patience_s)
+        await servers.persist(download.attempt, servers.timeouts.transfer_patience_s)
     finally:
-        if cache and data:
-            await asyncio.to_thread(cache.write, name, data)
-    return data
-
-
-async def _append_rest(servers: Servers, address: str, data: bytearray, most_bytes: int) -> None:
-    held = len(data)
-    headers = {"Range": f"bytes={held}-"} if held else {}
-    timeout = aiohttp.ClientTimeout(connect=servers.timeouts.answer_s, sock_read=servers.timeouts.idle_s)
-    async with servers.session.get(address, headers=headers, timeout=timeout) as response:
-        if response.status in (200, 416):
-            data.clear()
-        if response.status == 416:
-            raise Setback("the part already held is longer than the file")
-        if response.status not in (200, 206):
-            raise judge(response.status, await read_problem(response))
-        async for chunk, _ in response.content.iter_chunks():
-            data += chunk
-            if len(data) > most_bytes:
-                raise Setback(f"a file of over {most_bytes} bytes", hopeless=True)
+        if cache and download.held_bytes:
+            await asyncio.to_thread(cache.write, name, download.held)
+    return download.held

@@ -1,7 +1,8 @@
 """The calls that a phone makes in a round."""
 
 import asyncio
-from collections.abc import Sequence
+import functools
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, Self
 
@@ -137,12 +138,29 @@ class Client:
         """Fetch and verify a whole version. bfloat16 is half the bytes."""
         (ref, files_url), manifest = _locate(source), await self.manifest(source)
         layers = [layer.bfloat16 if precision == "bfloat16" else layer.float32 for layer in manifest.layers]
-        wanted = {*layers, *manifest.assets.values(), *([manifest.frozen] if manifest.frozen else [])}
-        data = await self._fetch_all(files_url, wanted)
+        model, slots, kept = Model(manifest, {}, {}), asyncio.Semaphore(_FILES_AT_ONCE), {ref.manifest}
+
+        # Each file is decoded as it arrives, so the whole model is never in memory twice.
+        async def take(file: FileRef, decode: Callable[[memoryview], Any], into: dict[str, Any]) -> None:
+            async with slots:
+                data = await files.fetch(self._servers, self._cache, files_url, file.name, file.size_bytes)
+                into.update(await asyncio.to_thread(decode, data))
+            kept.add(file.name)
+
+        try:
+            async with asyncio.TaskGroup() as group:
+                if manifest.frozen:
+                    group.create_task(take(manifest.frozen, decode_tensors, model.tensors))
+                for file in layers:
+                    group.create_task(take(file, _decode_layer, model.tensors))
+                for name, file in manifest.assets.items():
+                    group.create_task(take(file, functools.partial(_decode_asset, name), model.assets))
+        except ExceptionGroup as errors:
+            raise errors.exceptions[0] from None
+        model.tensors.update({alias: model.tensors[name] for alias, name in manifest.layout.tied.items()})
         if self._cache:
-            kept = {ref.manifest, *(file.name for file in wanted)}
             await asyncio.to_thread(self._cache.keep_only, kept, ref.version)
-        return await asyncio.to_thread(_assemble, manifest, layers, data)
+        return model
 
     async def upload(self, invitation: Invitation | str, body: bytes | Body) -> Receipt:
         """Send an update under an invitation, or under its saved ticket. Calling it again is safe.
@@ -173,23 +191,6 @@ class Client:
             self._key = _public_key(info.manifest_key)
         return self._key
 
-    async def _fetch_all(self, files_url: str, wanted: set[FileRef]) -> dict[FileRef, bytearray]:
-        data, slots = {}, asyncio.Semaphore(_FILES_AT_ONCE)
-
-        async def fetch(file: FileRef) -> None:
-            async with slots:
-                data[file] = await files.fetch(
-                    self._servers, self._cache, files_url, file.name, file.size_bytes
-                )
-
-        try:
-            async with asyncio.TaskGroup() as group:
-                for file in wanted:
-                    group.create_task(fetch(file))
-        except ExceptionGroup as errors:
-            raise errors.exceptions[0] from None
-        return data
-
 
 def _public_key(text: str) -> Ed25519PublicKey:
     try:
@@ -206,10 +207,10 @@ def _ticket(invitation: Invitation | str) -> str:
     return invitation if isinstance(invitation, str) else invitation.ticket
 
 
-def _assemble(manifest: Manifest, layers: Sequence[FileRef], data: dict[FileRef, bytearray]) -> Model:
-    arrays = decode_tensors(data[manifest.frozen]) if manifest.frozen else {}
-    for file in layers:
-        for name, tensor in tensors.view(data[file]).tensors.items():
-            arrays[name] = tensor.array().astype(np.float32, copy=False)
-    arrays.update({alias: arrays[name] for alias, name in manifest.layout.tied.items()})
-    return Model(manifest, arrays, {name: bytes(data[file]) for name, file in manifest.assets.items()})
+def _decode_layer(data: memoryview) -> dict[str, NDArray[np.float32]]:
+    views = tensors.view(data).tensors
+    return {name: tensor.array().astype(np.float32, copy=False) for name, tensor in views.items()}
+
+
+def _decode_asset(name: str, data: memoryview) -> dict[str, bytes]:
+    return {name: bytes(data)}
