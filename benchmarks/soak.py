@@ -18,7 +18,8 @@ from layerfold.local import LocalCluster
 from layerfold.protocol import names
 from layerfold.sim.chaos import model
 from layerfold.sim.chaos.load import open_load
-from layerfold.sim.chaos.run import Report, judge
+from layerfold.sim.chaos.plan import Report
+from layerfold.sim.chaos.run import judge
 
 SAMPLES = 50
 GROWTH = 1.2

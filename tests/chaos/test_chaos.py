@@ -10,8 +10,8 @@ import pytest
 
 from layerfold.sim.chaos import network
 from layerfold.sim.chaos.launch import launch
+from layerfold.sim.chaos.plan import Plan
 from layerfold.sim.chaos.planted import BUGS
-from layerfold.sim.chaos.run import Plan
 
 PATIENT = ("--stall-seconds", "120")
 

@@ -10,7 +10,7 @@ from layerfold.cli._options import JsonOption
 from layerfold.errors import LayerfoldError
 
 if TYPE_CHECKING:
-    from layerfold.sim.chaos.run import Report
+    from layerfold.sim.chaos.plan import Report
 
 
 def register(app: typer.Typer) -> None:
@@ -56,18 +56,18 @@ def chaos(
 
     import msgspec
 
-    from layerfold.sim.chaos import launch, network, run
+    from layerfold.sim.chaos import launch, network, plan, run
 
     if cluster and (seeds > 1 or fault or plant or storage_nodes):
         raise LayerfoldError("--cluster does not go with --seeds, --fault, --plant or --storage-nodes")
     if init and not cluster:
         raise LayerfoldError("--init needs --cluster")
     if check:
-        reports = [run.judge(check, run.Report())]
+        reports = [run.judge(check, plan.Report())]
         _tell(reports[0])
     else:
         plans = [
-            run.Plan(
+            plan.Plan(
                 seed=number,
                 seconds=seconds,
                 storage_nodes=storage_nodes or (3, 5, 7)[number % 3],
@@ -78,6 +78,7 @@ def chaos(
             )
             for number in range(seed, seed + seeds)
         ]
+        run.require_known_names(plans[0])
         if why := None if cluster else network.why_unavailable():
             print(
                 f"No private namespaces, so partitions and full volumes are left out: {why}", file=sys.stderr

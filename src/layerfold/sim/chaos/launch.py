@@ -13,7 +13,8 @@ import msgspec
 
 from layerfold.errors import LayerfoldError
 from layerfold.sim.chaos import network
-from layerfold.sim.chaos.run import Plan, Report, run_local
+from layerfold.sim.chaos.plan import Plan, Report
+from layerfold.sim.chaos.run import run_local
 
 
 async def launch(isolated: bool, plan: Plan, directory: Path) -> Report:

@@ -9,8 +9,6 @@ from fnmatch import fnmatch
 from pathlib import Path
 from random import Random
 
-from msgspec import Struct
-
 from layerfold.errors import LayerfoldError
 from layerfold.operator import settings as operator_settings
 from layerfold.operator.client import OperatorClient
@@ -18,61 +16,14 @@ from layerfold.operator.initialise import first_config, initialise
 from layerfold.operator.keys import load_key
 from layerfold.sim.chaos import checker, model, planted
 from layerfold.sim.chaos.faults import FAULTS
-from layerfold.sim.chaos.load import CHECK_INS_PER_S, STALL_S, Load, open_load
+from layerfold.sim.chaos.load import Load, open_load
+from layerfold.sim.chaos.plan import Plan, Report
 from layerfold.sim.chaos.record import Record
 from layerfold.sim.chaos.stage import Fault, Role, Stage, open_stage
 from layerfold.sim.chaos.wire import Stall
 from layerfold.storage import connect
 
 _MAX_DETAILS = 20
-
-
-class Plan(Struct, frozen=True, kw_only=True):
-    seed: int
-    seconds: float
-    storage_nodes: int
-    faults: Sequence[str] = ("*",)
-    """Patterns for the names of the faults to draw."""
-    check_ins_per_s: float = CHECK_INS_PER_S
-    stall_s: float = STALL_S
-    plant: str | None = None
-    """A bug to put in the aggregators, which the checker must then find."""
-
-    def __post_init__(self) -> None:
-        chosen_faults(self.faults)
-        if self.plant not in (None, *planted.BUGS):
-            raise LayerfoldError(f"no bug is named {self.plant}. There are: {', '.join(planted.BUGS)}")
-
-
-class Report(Struct, kw_only=True):
-    seed: int = 0
-    storage_nodes: int = 0
-    acknowledged: int = 0
-    versions: int = 0
-    faults_fired: int = 0
-    violations: int = 0
-    stall: str | None = None
-    details: list[str] = []
-    """The first few violations."""
-    promises_broken: list[str] = []
-    longest_gap_s: float = 0.0
-    """The longest time without a new receipt."""
-    slowest_recovery: tuple[float, str] = (0.0, "")
-    """Seconds from healing a fault until every node was ready and a new round was published."""
-    layers_stepped: int = 0
-    layers_carried_over: int = 0
-    layers_not_recomputed: int = 0
-    faults: dict[str, int] = {}
-    faults_unconfirmed: list[str] = []
-    """Injected, and not seen to fire. They are not counted."""
-    faults_left_out: list[str] = []
-    answers: dict[str, int] = {}
-    kept: str | None = None
-    """The folder of the record and the logs."""
-
-    @property
-    def passed(self) -> bool:
-        return not self.violations and not self.stall
 
 
 def judge(directory: Path, report: Report) -> Report:
@@ -86,13 +37,13 @@ def judge(directory: Path, report: Report) -> Report:
     return report
 
 
-def chosen_faults(patterns: Sequence[str]) -> list[Fault]:
-    for pattern in patterns:
+def require_known_names(plan: Plan) -> None:
+    for pattern in plan.faults:
         if not any(fnmatch(fault.name, pattern) for fault in FAULTS):
-            raise LayerfoldError(
-                f"no fault is named {pattern}. There are: {', '.join(f.name for f in FAULTS)}"
-            )
-    return [fault for fault in FAULTS if any(fnmatch(fault.name, pattern) for pattern in patterns)]
+            known = ", ".join(fault.name for fault in FAULTS)
+            raise LayerfoldError(f"no fault is named {pattern}. There are: {known}")
+    if plan.plant not in (None, *planted.BUGS):
+        raise LayerfoldError(f"no bug is named {plan.plant}. There are: {', '.join(planted.BUGS)}")
 
 
 def _deal(faults: Sequence[Fault], rng: Random) -> Iterator[Fault]:
@@ -156,17 +107,11 @@ async def _running(load: Load, plan: Plan, report: Report) -> AsyncIterator[None
 
 
 async def run_local(isolated: bool, plan: Plan, directory: Path) -> Report:
-    faults = chosen_faults(plan.faults)
+    faults = [fault for fault in FAULTS if any(fnmatch(fault.name, pattern) for pattern in plan.faults)]
     report = Report(seed=plan.seed, storage_nodes=plan.storage_nodes)
     report.faults_left_out = [fault.name for fault in faults if fault.needs_namespaces and not isolated]
     faults = [fault for fault in faults if fault.name not in report.faults_left_out]
-    settings, aggregators = model.settings(plan.seed), 2 + plan.seed // 3 % 2
-    async with (
-        open_stage(
-            directory, plan.seed, settings, plan.storage_nodes, aggregators, isolated, plan.stall_s
-        ) as stage,
-        _running(stage.load, plan, report),
-    ):
+    async with open_stage(directory, plan, isolated) as stage, _running(stage.load, plan, report):
         await stage.load.progress()
         if bug := plan.plant:
             with stage.switches.on(bug, "planted"):

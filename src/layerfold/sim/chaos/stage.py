@@ -11,10 +11,10 @@ from typing import Literal
 
 from layerfold.errors import LayerfoldError
 from layerfold.local import LocalCluster, Node, Placement
-from layerfold.protocol.settings import RoundSettings
 from layerfold.sim.chaos import model, network, switches
 from layerfold.sim.chaos.load import Load, open_load
 from layerfold.sim.chaos.network import Network
+from layerfold.sim.chaos.plan import Plan
 from layerfold.sim.chaos.switches import Switches
 from layerfold.sim.chaos.wire import Stall
 
@@ -124,15 +124,8 @@ class Fault:
 
 
 @asynccontextmanager
-async def open_stage(
-    directory: Path,
-    seed: int,
-    settings: RoundSettings,
-    storage_nodes: int,
-    aggregators: int,
-    isolated: bool,
-    stall_s: float,
-) -> AsyncIterator[Stage]:
+async def open_stage(directory: Path, plan: Plan, isolated: bool) -> AsyncIterator[Stage]:
+    settings = model.settings(plan.seed)
     (directory / "switches").mkdir(parents=True, exist_ok=True)
     hosts = Hosts(
         directory / "cluster",
@@ -140,13 +133,14 @@ async def open_stage(
         Switches(directory / "switches"),
     )
     names = [
-        *(f"storage-{i}" for i in range(storage_nodes)),
-        *(f"aggregator-{i}" for i in range(aggregators)),
+        *(f"storage-{i}" for i in range(plan.storage_nodes)),
+        *(f"aggregator-{i}" for i in range(plan.aggregators)),
     ]
     async with LocalCluster(
         hosts.directory,
-        storage_nodes,
-        aggregators,
+        plan.storage_nodes,
+        plan.aggregators,
+        tls=plan.tls,
         ledger="etcd",
         aggregator_settings=AGGREGATOR_SETTINGS,
         storage_settings=STORAGE_SETTINGS,
@@ -154,9 +148,15 @@ async def open_stage(
         module="layerfold.sim.chaos.node",
     ) as cluster:
         try:
-            await cluster.init(model.checkpoint(seed), settings)
+            await cluster.init(model.checkpoint(plan.seed), settings)
             async with open_load(
-                directory, cluster.urls, cluster.maker_keys, settings, seed, stall_s
+                directory,
+                cluster.urls,
+                cluster.maker_keys,
+                settings,
+                plan.seed,
+                plan.stall_s,
+                cluster.ssl_context,
             ) as load:
                 yield Stage(cluster, load, hosts, list(cluster.aggregators), list(cluster.storage))
         finally:

@@ -66,7 +66,9 @@ def _orthogonal(matrix: Doubles) -> Doubles:
         )
     if not matrix.any():
         return matrix
+    if len(matrix) == 1:
+        return np.asarray(0.25 * matrix / np.linalg.norm(matrix))
     left, values, right = np.linalg.svd(matrix / np.linalg.norm(matrix), full_matrices=False)
-    for _ in range(5 if len(matrix) > 1 else 0):
+    for _ in range(5):
         values = 3.4445 * values - 4.7750 * values**3 + 2.0315 * values**5
     return np.asarray(left * values @ right)

@@ -43,7 +43,7 @@ async def _replace_aggregator(stage: Stage, rng: Random) -> bool:
 @asynccontextmanager
 async def _operating(stage: Stage) -> AsyncIterator[storage.Cluster]:
     try:
-        async with storage.connect(node.url for node in stage.storage) as cluster:
+        async with storage.connect([node.url for node in stage.storage], stage.cluster.identity) as cluster:
             yield cluster
     except LayerfoldError as error:
         raise Stall(f"the operator's command failed: {error}") from None

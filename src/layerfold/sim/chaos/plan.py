@@ -1,0 +1,58 @@
+"""What a run is asked to do, and what it reports."""
+
+from collections.abc import Sequence
+
+from msgspec import Struct
+
+from layerfold.sim.chaos.load import CHECK_INS_PER_S, STALL_S
+
+
+class Plan(Struct, frozen=True, kw_only=True):
+    seed: int
+    seconds: float
+    storage_nodes: int
+    faults: Sequence[str] = ("*",)
+    """Patterns for the names of the faults to draw."""
+    check_ins_per_s: float = CHECK_INS_PER_S
+    stall_s: float = STALL_S
+    plant: str | None = None
+    """A bug to put in the aggregators, which the checker must then find."""
+
+    @property
+    def aggregators(self) -> int:
+        return 2 + self.seed // 3 % 2
+
+    @property
+    def tls(self) -> bool:
+        return self.seed % 5 == 4
+
+
+class Report(Struct, kw_only=True):
+    seed: int = 0
+    storage_nodes: int = 0
+    acknowledged: int = 0
+    versions: int = 0
+    faults_fired: int = 0
+    violations: int = 0
+    stall: str | None = None
+    details: list[str] = []
+    """The first few violations."""
+    promises_broken: list[str] = []
+    longest_gap_s: float = 0.0
+    """The longest time without a new receipt."""
+    slowest_recovery: tuple[float, str] = (0.0, "")
+    """Seconds from healing a fault until every node was ready and a new round was published."""
+    layers_stepped: int = 0
+    layers_carried_over: int = 0
+    layers_not_recomputed: int = 0
+    faults: dict[str, int] = {}
+    faults_unconfirmed: list[str] = []
+    """Injected, and not seen to fire. They are not counted."""
+    faults_left_out: list[str] = []
+    answers: dict[str, int] = {}
+    kept: str | None = None
+    """The folder of the record and the logs."""
+
+    @property
+    def passed(self) -> bool:
+        return not self.violations and not self.stall

@@ -1,0 +1,160 @@
+"""The checker against a real record, which passes, and against that record with one thing falsified."""
+
+import asyncio
+import json
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from layerfold.sim.chaos import model
+from layerfold.sim.chaos.checker import arithmetic, check
+from layerfold.sim.chaos.checker.optimisers import Optimiser
+from layerfold.sim.chaos.record import End, Exchange, Record, Start, Update
+
+
+class Forged(Record):
+    def __init__(self, directory, events):
+        super().__init__(directory)
+        self.events = lambda: events
+
+
+def refusal(exchange, reason, status, final):
+    problem = {"reason": reason, "message": "", "final": final, "retry_after_s": None if final else 1}
+    return replace(exchange, status=status, answer=json.dumps(problem))
+
+
+def forgeries(events):
+    """Each gives the words that the checker must use, and the falsified events."""
+    answers = [event for event in events if isinstance(event, Exchange) and event.status == 200]
+    start, end = (next(event for event in events if isinstance(event, kind)) for kind in (Start, End))
+    update = next(
+        e
+        for e in events
+        if isinstance(e, Update) and e.round == 1 and any(a.subject == e.digest for a in answers)
+    )
+    receipt = [answer for answer in answers if answer.subject == update.digest][-1]
+    late = replace(receipt, began_s=receipt.ended_s + 1, ended_s=receipt.ended_s + 2)
+    versions = {a.number: a for a in answers if a.ask == "version"}
+    listing = [a for a in answers if (a.ask, a.number, a.subject) == ("receipts", 1, update.maker)]
+    weights = [a for a in answers if a.ask == "file" and "-weights." in a.subject][-1]
+
+    def edited(exchange, **changes):
+        return replace(exchange, answer=json.dumps(json.loads(exchange.answer) | changes))
+
+    def relisted(change):
+        text = json.dumps(change(json.loads(listing[0].answer)))
+        return [replace(event, answer=text) if event in listing else event for event in events]
+
+    def resent(at_s):
+        is_sent = lambda e: isinstance(e, Exchange) and (e.ask, e.subject) == ("upload", update.digest)  # noqa: E731
+        return [replace(event, began_s=at_s) if is_sent(event) else event for event in events]
+
+    added = {
+        "was stale .* and it was counted": refusal(late, "stale", 409, True),
+        "was conflict .* and it was counted": refusal(late, "conflict", 409, True),
+        "after its receipt": refusal(late, "not_received", 404, False),
+        "was no_longer_known": refusal(late, "no_longer_known", 410, False),
+        "does not go with the reason": refusal(late, "overloaded", 503, True),
+        "got 500": replace(late, status=500, answer="Internal Server Error"),
+        "has 2 receipts": edited(late, examples=999),
+        "then changed": edited(replace(versions[1], began_s=late.began_s + 999), manifest="v1-manifest.0"),
+        "latest went back": replace(versions[0], ask="latest", began_s=end.audit_began_s + 999),
+        "had seen version 1 was given 0": replace(
+            next(a for a in answers if '"round":1,' in a.answer and a.ask == "check_in"), number=1
+        ),
+        "served with other bytes": replace(weights, answer="0" * 64),
+        "version +1 was not_found": refusal(versions[1], "not_found", 404, True),
+    }
+    for words, event in added.items():
+        yield words, [*events, event]
+    yield "is not listed", relisted(lambda listed: [r for r in listed if r["digest"] != update.digest])
+    yield "holds a receipt twice", relisted(lambda listed: listed + listed[:1])
+    yield "sent after the seal", resent(end.audit_began_s)
+    yield "could not be read in the end", [e for e in events if getattr(e, "subject", "") != weights.subject]
+    others = [event for event in events if event is not start]
+    yield (
+        "bad signature",
+        [
+            replace(start, manifest_key="3b6a27bcceb6a42d62a3a8d02a6f0d73653215771de243a63ac048a18b59da29"),
+            *others,
+        ],
+    )
+    yield "changed with only", [replace(start, settings=start.settings | {"quorum": 1000}), *others]
+
+
+async def test_a_running_cluster_passes_and_no_falsified_record_does(start_cluster, tmp_path):
+    cluster = await start_cluster(checkpoint=None)
+    options = [
+        "--cluster",
+        cluster.config_path,
+        "--init",
+        "--seconds",
+        3,
+        "--stall-seconds",
+        120,
+        "--keep",
+        tmp_path,
+    ]
+    command = [sys.executable, "-m", "layerfold", "chaos", "--json", *map(str, options)]
+    done = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    report = json.loads(done.stdout.splitlines()[-1])
+    assert report["acknowledged"] > 0 and report["faults_fired"] == 0
+
+    directory = Path(report["kept"])
+    for words, events in forgeries(Record(directory).events()):
+        details = [violation.detail for violation in check(Forged(directory, events)).violations]
+        assert any(re.search(words, detail) for detail in details), (words, details[:5])
+
+
+def test_its_arithmetic_gives_the_protocols_test_vectors():
+    text = (Path(__file__).parents[2] / "docs/protocol.md").read_text()
+    vectors = json.loads(text.partition("## Test vectors")[2].split("```")[1].removeprefix("json"))
+    layout = msgspec.convert(
+        {"layers": [{"name": "w", "tensors": [{"name": "w", "shape": [3]}]}]}, model.Layout
+    )
+    total = arithmetic.Total(3)
+    for update in vectors["updates"]:
+        header = update["header"].encode()
+        body = len(header).to_bytes(8, "little") + header + bytes.fromhex(update["data"])
+        tensors = arithmetic.read_body(layout, body).layers[0]
+        norm = arithmetic.norm(tensors)
+        scaling = arithmetic.multiplier_and_shift(norm, 3, update["weight"], vectors["clip"])
+        assert (norm, *scaling) == (update["norm"], update["multiplier"], update["shift"])
+        total.add(tensors[0], update["weight"], *scaling)
+    assert total.hash() == vectors["total_hash"]
+    assert total.mean(vectors["clip"]).tolist() == vectors["mean"]
+
+
+def test_a_step_taken_twice_or_without_its_state_is_not_explained():
+    from layerfold.learning.optimiser import step
+
+    layer, rng = model.checkpoint(0).layout.layers[1], np.random.default_rng(0)
+    old, first, second = rng.standard_normal((3, layer.size), np.float32)
+    for kind in ("momentum", "adam", "muon"):
+        settings = model.LearningSettings(optimiser=kind)
+        middle, state = step(settings, layer, old, first, {}, 0, 0.1)
+        right, later = step(settings, layer, middle, second, state, 1, 0.1)
+        twice, _ = step(settings, layer, right, second, later, 2, 0.1)
+        forgetful, _ = step(settings, layer, middle, second, {}, 1, 0.1)
+        for new, expected in ((right, True), (twice, False), (forgetful, False)):
+            optimiser = Optimiser({"optimiser": kind}, layer)
+            assert optimiser.explains(old, middle, first, 0.1)
+            assert optimiser.explains(middle, new, second, 0.1) is expected
+
+
+def test_it_imports_none_of_the_servers_logic():
+    code = "import sys, layerfold.sim.chaos.checker; print(*sys.modules)"
+    modules = subprocess.run(
+        [sys.executable, "-c", code], capture_output=True, text=True, check=True
+    ).stdout.split()
+    shared = {
+        name for name in modules if name.startswith("layerfold.") and not name.startswith("layerfold.sim")
+    }
+    shapes = {f"layerfold.protocol{name}" for name in ("", ".layout", ".messages", ".reasons")}
+    assert shared == {"layerfold.errors", *shapes}
