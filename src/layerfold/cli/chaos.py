@@ -10,7 +10,7 @@ from layerfold.cli._options import JsonOption
 from layerfold.errors import LayerfoldError
 
 if TYPE_CHECKING:
-    from layerfold.sim.chaos.run import Report
+    from layerfold.sim.chaos.plan import Report
 
 
 def register(app: typer.Typer) -> None:
@@ -39,8 +39,11 @@ def chaos(
             help="Load and check the running test cluster of this operator.toml, and inject nothing."
         ),
     ] = None,
+    init: Annotated[
+        bool, typer.Option("--init", help="First give that cluster, which must be new, the tiny model.")
+    ] = False,
     check: Annotated[Path | None, typer.Option(help="Only check the record in this folder.")] = None,
-    check_ins_per_s: Annotated[float, typer.Option(min=1)] = 80,
+    check_ins_per_s: Annotated[float, typer.Option(min=1, help="How many phones arrive a second.")] = 100,
     stall_seconds: Annotated[float, typer.Option(min=1, help="No progress for this long is a stall.")] = 45,
     keep: Annotated[
         Path | None, typer.Option(help="Keep records and logs here, also if the run passes.")
@@ -53,16 +56,18 @@ def chaos(
 
     import msgspec
 
-    from layerfold.sim.chaos import launch, network, run
+    from layerfold.sim.chaos import launch, network, plan, run
 
     if cluster and (seeds > 1 or fault or plant or storage_nodes):
         raise LayerfoldError("--cluster does not go with --seeds, --fault, --plant or --storage-nodes")
+    if init and not cluster:
+        raise LayerfoldError("--init needs --cluster")
     if check:
-        reports = [run.judge(check, run.Report())]
+        reports = [run.judge(check, plan.Report())]
         _tell(reports[0])
     else:
         plans = [
-            run.Plan(
+            plan.Plan(
                 seed=number,
                 seconds=seconds,
                 storage_nodes=storage_nodes or (3, 5, 7)[number % 3],
@@ -73,11 +78,12 @@ def chaos(
             )
             for number in range(seed, seed + seeds)
         ]
+        run.require_known_names(plans[0])
         if why := None if cluster else network.why_unavailable():
             print(
                 f"No private namespaces, so partitions and full volumes are left out: {why}", file=sys.stderr
             )
-        runner = partial(run.run_existing, cluster) if cluster else partial(launch.launch, why is None)
+        runner = partial(run.run_existing, cluster, init) if cluster else partial(launch.launch, why is None)
         reports = asyncio.run(launch.campaign(runner, plans, jobs, keep, _tell))
     if as_json:
         print(msgspec.json.encode(launch.summary(reports) if len(reports) > 1 else reports[0]).decode())
@@ -87,7 +93,8 @@ def chaos(
 def _tell(report: "Report") -> None:
     lines = [
         f"seed {report.seed} {'passed' if report.passed else 'FAILED'}: {report.acknowledged} acknowledged, "
-        f"{report.versions} versions, {report.faults_fired} faults fired, {report.violations} violations",
+        f"{report.versions} versions, {report.faults_fired} faults fired, {report.violations} violations, "
+        f"at most {report.longest_gap_s:.0f} s without a receipt",
         *report.details,
     ]
     notes = {

@@ -13,7 +13,8 @@ import msgspec
 
 from layerfold.errors import LayerfoldError
 from layerfold.sim.chaos import network
-from layerfold.sim.chaos.run import Plan, Report, run_local
+from layerfold.sim.chaos.plan import Plan, Report
+from layerfold.sim.chaos.run import run_local
 
 
 async def launch(isolated: bool, plan: Plan, directory: Path) -> Report:
@@ -86,6 +87,7 @@ def summary(reports: Sequence[Report]) -> dict[str, object]:
         "stalls": sum(report.stall is not None for report in reports),
         "failed_seeds": [report.seed for report in reports if not report.passed],
         "longest_gap_s": max(report.longest_gap_s for report in reports),
+        "slowest_recovery": max((*report.slowest_recovery, report.seed) for report in reports),
         "faults": dict(sorted(sum((Counter(report.faults) for report in reports), Counter[str]()).items())),
         "faults_unconfirmed": Counter(name for report in reports for name in report.faults_unconfirmed),
         "faults_left_out": reports[0].faults_left_out,
