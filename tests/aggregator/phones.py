@@ -2,8 +2,10 @@
 
 import asyncio
 import json
+import re
 import zlib
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import aiohttp
@@ -18,6 +20,16 @@ from layerfold.protocol.weights import decode_layer, decode_manifest
 from tests.aggregator import twin
 
 PATIENCE_S = 90
+
+
+def _documented_reasons():
+    text = (Path(__file__).parents[2] / "docs/protocol.md").read_text()
+    for kind, section in re.findall(r"\*\*(Final|Try again|Neither)\*\*(.*?)(?=\n\*\*|\n## )", text, re.S):
+        for reason, status in re.findall(r"`([a-z_]+)`(?: \| | \()([0-9]{3})", section):
+            yield reason, (int(status), kind)
+
+
+DOCUMENTED = dict(_documented_reasons())
 
 
 async def until(probe):
@@ -39,7 +51,17 @@ class Answer(NamedTuple):
 
     @property
     def reason(self):
-        return self.json["reason"] if self.status >= 400 else None
+        """Every refusal that a test looks at must also be in the form that the protocol states."""
+        if self.status < 400:
+            return None
+        problem = self.json
+        status, kind = DOCUMENTED[problem["reason"]]
+        assert (self.status, problem["final"]) == (status, kind == "Final"), problem
+        assert (
+            (problem["retry_after_s"] is not None) == ("Retry-After" in self.headers) == (kind == "Try again")
+        )
+        assert problem["message"] and self.headers["Layerfold-Reason"] == problem["reason"]
+        return problem["reason"]
 
     @property
     def receipt(self):
@@ -122,6 +144,12 @@ class Phones:
 
     async def cohort(self, *layer_sets, server=0, prefix="p"):
         return [await self.prepare(f"{prefix}{i}", layers, server) for i, layers in enumerate(layer_sets)]
+
+    async def metric(self, name):
+        return float(re.search(rf"^{name} (.*)$", (await self.ask("GET", "/metrics")).body.decode(), re.M)[1])
+
+    async def check_alone_in_its_round(self, upload, answer):
+        await self.check_version(answer.receipt.round, [(answer.receipt, upload.deltas)])
 
     async def file(self, name, server=0):
         answer = await self.insist("GET", f"/v1/files/{name}", server=server)

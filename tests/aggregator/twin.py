@@ -29,7 +29,7 @@ def check_version(manifest, before, counted, weights_of):
         assert (outcome.phones, outcome.weight) == (phones, weight), f"layer {layer}'s phones and weight"
         assert outcome.applied == (phones >= record.quorum), f"layer {layer}'s quorum"
         if phones:
-            packed = b"".join((int(value) % 2**64).to_bytes(8, "little") for value in exact)
+            packed = (exact % 2**64).astype("<u8").tobytes()
             assert outcome.total_hash == blake3(packed).hexdigest(), f"layer {layer}'s total"
         if not outcome.applied:
             assert manifest.layers[layer] == before.layers[layer], f"layer {layer} changed below quorum"
