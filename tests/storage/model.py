@@ -20,10 +20,13 @@ class Node(NamedTuple):
     formed: bool = True
     term: int = 0
     voted: bool = False
+    cluster: int = 0
     # In memory. "cleared" may start, but still reports "waiting".
     phase: str = "running"
     campaign: tuple = ()
     leads: bool = False
+    stale: bool = False
+    """It has run since before some waiting node stopped."""
     # What others remember of it, however much it forgets: (campaign, entries acknowledged), 0 for a vote.
     given: tuple = ()
 
@@ -58,7 +61,7 @@ class Model(NamedTuple):
     rule: str = "ours"
     new_cluster: bool = False
 
-    def check(self, limit=20_000_000):
+    def check(self, limit=30_000_000):
         """Return the number of states, and the shortest counter-example or None."""
         node = Node(blank=True, formed=False, phase="waiting") if self.new_cluster else Node()
         first = State((node,) * self.size, in_use=not self.new_cluster)
@@ -88,10 +91,15 @@ class Model(NamedTuple):
                 continue
             if node.phase == "running":
                 yield from self.raft(state, i)
+                if node.stale and sum(n.phase == "running" for n in nodes) < majority(self.size):
+                    yield "stop when asked", stopped(state, i)
             else:
                 yield from self.start_up(state, i)
             if node.phase != "waiting" and state.restarts < self.restarts:
-                after = changed(state, i, phase="waiting", campaign=(), leads=False)
+                after = stopped(state, i)
+                if self.size >= startup.STALE_CAMPAIGNS_FROM:
+                    marked = (n._replace(stale=n.phase == "running") for n in after.nodes)
+                    after = after._replace(nodes=tuple(marked))
                 yield "restart", after._replace(restarts=state.restarts + 1)
                 if state.forgettings < self.size - majority(self.size):
                     after = after._replace(restarts=state.restarts + 1, forgettings=state.forgettings + 1)
@@ -109,6 +117,8 @@ class Model(NamedTuple):
         for j, other in enumerate(nodes):
             if j == i or not me.campaign or other.phase != "running" or other.term > me.term:
                 continue
+            if other.cluster != me.cluster:
+                continue
             if me.leads:
                 yield f"replicate term {me.term}", self.commit(replicate(state, i, j), i)
             elif (other.term < me.term or not other.voted) and me.position >= other.position:
@@ -125,7 +135,9 @@ class Model(NamedTuple):
         me = state.nodes[i]
         if self.backers(state, i, 0) < majority(self.size):
             return state
-        if state.in_use and any(node.leads and node.term == me.term for node in state.nodes):
+        if state.in_use and any(
+            n.leads and (n.term, n.cluster) == (me.term, me.cluster) for n in state.nodes
+        ):
             raise Violation("a vote makes a second leader in one term")
         return changed(state, i, leads=True, log=(*me.log, me.campaign))
 
@@ -135,7 +147,9 @@ class Model(NamedTuple):
             return state
         if not state.in_use:
             # A node records that the cluster has formed once it has read the ledger.
-            nodes = (node._replace(formed=True) if node.log == me.log else node for node in state.nodes)
+            nodes = (
+                n._replace(formed=n.formed or (n.log, n.cluster) == (me.log, me.cluster)) for n in state.nodes
+            )
             return state._replace(nodes=tuple(nodes))
         shorter, longer = sorted((me.log, state.committed), key=len)
         if longer[: len(shorter)] != shorter:
@@ -149,6 +163,8 @@ class Model(NamedTuple):
             return
         yield from self.barriers(state, i)
         others = [node.report for j, node in enumerate(state.nodes) if j != i]
+        if self.rule != "no restarts" and any(node.stale for node in state.nodes):
+            return
         if self.rule == "first draft":
             ranked = sorted((node.position for node in state.nodes), reverse=True)
             if me.position >= ranked[majority(self.size) - 1]:
@@ -160,8 +176,6 @@ class Model(NamedTuple):
             for heard in itertools.combinations(others, majority(self.size) - 1):
                 if self.decide(me, heard, lost=True) == "start":
                     yield "start after hearing a majority", started
-        elif self.rule == "empty majority founds" and me.blank and any(r[1:] == (False, ()) for r in others):
-            yield "found", self.found(state, i)
         elif me.phase == "waiting":
             if (action := self.decide(me, others)) == "found":
                 yield "found", self.found(state, i)
@@ -176,7 +190,11 @@ class Model(NamedTuple):
     def found(self, state, i):
         if state.in_use:
             raise Violation("a new cluster is founded over one that is in use")
-        return changed(state, i, phase="running", blank=False)
+        return changed(state, i, **Node(formed=False, cluster=self.token(state))._asdict())
+
+    def token(self, state):
+        """A founding token is made from the nodes' lives, so any restart changes it."""
+        return 0 if self.rule == "fixed token" else state.restarts
 
     def decide(self, me, others, lost=False):
         names = [*map(str, range(self.size - 1)), "wins ties"]
@@ -193,21 +211,36 @@ class Model(NamedTuple):
             near = [
                 j for j, n in enumerate(nodes) if j != lead and n.phase == "running" and n.term <= leader.term
             ]
+            near = [j for j in near if nodes[j].cluster == leader.cluster]
+            if nodes[i].cluster != leader.cluster and nodes[i].formed:
+                continue
             for quorum in itertools.combinations(near, majority(self.size) - 1):
                 after = state
-                if self.rule == "read barrier":
-                    if all(nodes[j].term == leader.term for j in quorum):
-                        yield "read through the others", changed(after, i, phase="running")
-                    continue
+                if nodes[i].cluster != leader.cluster:
+                    after = changed(state, i, log=(), blank=True, term=0, voted=False, cluster=leader.cluster)
                 after = changed(after, lead, log=(*leader.log, leader.campaign))
                 for j in quorum:
                     after = replicate(after, lead, j)
                 phase = "cleared" if self.rule == "silent barrier" else "running"
-                yield "barrier", changed(self.commit(after, lead), i, phase=phase)
+                after = self.commit(after, lead)
+                all_saw_it = all(n.phase != "running" or n.log == after.nodes[lead].log for n in after.nodes)
+                risky = self.size >= startup.STALE_CAMPAIGNS_FROM
+                risky &= self.rule != "trust a log of this term" or nodes[i].position.term < leader.term
+                if self.rule == "any barrier" or all_saw_it or not risky:
+                    yield "barrier", changed(after, i, phase=phase)
+                else:
+                    yield (
+                        "barrier, and catch up as a learner",
+                        changed(replicate(after, lead, i), i, phase=phase),
+                    )
 
 
 def changed(state, i, **changes):
     return state._replace(nodes=(*state.nodes[:i], state.nodes[i]._replace(**changes), *state.nodes[i + 1 :]))
+
+
+def stopped(state, i):
+    return changed(state, i, phase="waiting", campaign=(), leads=False, stale=False)
 
 
 def follow(state, j, term):
@@ -235,24 +268,31 @@ def tidy(state):
     nodes = (
         n._replace(given=tuple(sorted(wanted.intersection(n.given)))) if n.given else n for n in state.nodes
     )
+    if all(node.phase == "running" for node in state.nodes):
+        nodes = (node._replace(stale=False) for node in nodes)
     return state._replace(nodes=tuple(sorted(nodes)))
 
 
-SURVEY = [
+BROKEN = [
     Model(rule="plain"),
     Model(rule="hear a majority"),
     Model(rule="first draft"),
     Model(rule="ask once"),
     Model(rule="silent barrier", restarts=4),
-    Model(rule="empty majority founds", new_cluster=True),
-    Model(size=5, restarts=1, rule="read barrier"),
+    Model(rule="fixed token", new_cluster=True),
+    Model(rule="any barrier", size=5, terms=1, restarts=1),
+    Model(rule="no restarts", size=5, terms=1, restarts=3),
+    Model(rule="trust a log of this term", size=5, restarts=2),
+]
+SOUND = [
     Model(terms=3, entries=4, restarts=5),
-    Model(terms=2, new_cluster=True, restarts=4),
-    Model(size=5, restarts=2),
-    Model(size=5, restarts=4),
+    Model(new_cluster=True, restarts=4),
+    Model(size=5, terms=1, restarts=5),
+    Model(size=5, terms=2, restarts=2),
+    Model(size=5, terms=2, entries=2, restarts=3),
 ]
 
 if __name__ == "__main__":
-    for model in [SURVEY[int(index)] for index in sys.argv[1:]] or SURVEY:
+    for model in [(BROKEN + SOUND)[int(index)] for index in sys.argv[1:]] or BROKEN + SOUND:
         states, story = model.check()
         print(model, f"{states:,} states:", ", ".join(story or ["safe"]), flush=True)

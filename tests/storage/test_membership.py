@@ -44,7 +44,10 @@ async def test_every_original_node_can_leave_and_nothing_is_lost(tmp_path):
         await moved.says("not in the cluster")
         await membership.replace(rig.cluster, "s1", "s1", moved.url)
 
+        put_back = fourth.copy_disk()
         fourth.wipe()
+        await rig.start(fourth)
+        put_back()  # It holds an identity that etcd has since removed.
         await rig.start(fourth)
         assert (await rig.storage()).nodes == {node.name: node.url for node in rig.nodes}
         for node in rig.nodes:

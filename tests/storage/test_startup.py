@@ -1,6 +1,7 @@
 """Old, empty and corrupt disks, on real etcd."""
 
 import os
+import signal
 import subprocess
 
 import psutil
@@ -8,6 +9,7 @@ import psutil
 from layerfold.config import load
 from layerfold.protocol import records
 from layerfold.storage import etcd, gateway, membership, wal
+from layerfold.storage.etcd_admin import EtcdAdmin
 from layerfold.storage.ledger import LedgerClient
 from layerfold.storage.settings import StorageSettings
 from tests.storage.rig import Rig, until
@@ -142,6 +144,11 @@ async def test_five_nodes_restart_together_with_one_old_and_one_empty_disk(tmp_p
         await rig.start(*rig.nodes)
         assert {await value_at(node, "x") for node in rig.nodes} == {b"on three"}
 
+        # Two empty members that started together would each wait for ever for the other's version.
+        for node in rig.nodes[:2]:
+            node.wipe()
+        await rig.start(*rig.nodes[:2])
+
 
 async def test_lost_nodes_are_waited_for_until_an_operator_declares_them_lost(tmp_path):
     async with Rig(tmp_path, 3) as rig:
@@ -160,3 +167,32 @@ async def test_lost_nodes_are_waited_for_until_an_operator_declares_them_lost(tm
         await membership.declare_lost(rig.cluster, ["s1", "s2"])
         await rig.ready(survivor, emptied)
         assert await value_at(emptied, "x") == b"1"
+
+
+async def test_beside_a_silent_member_an_emptied_node_catches_up_before_it_votes(tmp_path):
+    async with Rig(tmp_path, 5) as rig:
+        emptied, silent, *others = rig.nodes
+        admin = EtcdAdmin(rig.peers, (await others[0].info()).ledger_url)
+        before = {member.name: member.id for member in await admin.members()}
+        await rig.set({"x": b"1"})
+        silent.signal(signal.SIGSTOP)
+        emptied.wipe()
+        emptied.start()
+        await emptied.says("waiting for s1, frozen")
+        psutil.Process(silent.process.pid).children()[
+            0
+        ].resume()  # Its etcd, but not the node that speaks for it.
+        await rig.ready(emptied)
+        assert await value_at(emptied, "x") == b"1"
+        after = {member.name: member.id for member in await admin.members()}
+        assert [name for name in before if before[name] != after[name]] == ["s0"]
+        silent.signal(signal.SIGCONT)
+
+        # With no majority the service waits and says why, and members that kept running start again.
+        for node in others:
+            node.kill()
+        await emptied.says("no ledger majority: waiting for s2, s3, s4")
+        await rig.start(*others)
+        await rig.ready()
+        assert "every member starts again" in silent.log.read_text()
+        assert await value_at(silent, "x") == b"1"

@@ -3,12 +3,11 @@
 import asyncio
 import fcntl
 import os
-import secrets
 from pathlib import Path
 from typing import Any
 
 import msgspec
-from msgspec import Struct, field
+from msgspec import Struct
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.names import digest
@@ -25,7 +24,6 @@ class Memory(Struct, frozen=True, kw_only=True):
 
     name: str
     ledger: str
-    disk_id: str = field(default_factory=lambda: secrets.token_hex(8))
     cluster: str = ""
     formed: bool = False
     nodes: dict[str, str] = {}

@@ -58,6 +58,10 @@ class EtcdAdmin:
         request.success += gateway.read_request(records.STORAGE, RESHAPED).success
         return (await self._call(gateway.TXN, request, gateway.Reply)).snapshot()
 
+    async def ping(self) -> None:
+        """Succeeds only if this member has applied all that was committed."""
+        await self._call(gateway.TXN, gateway.read_request(BARRIER), gateway.Reply)
+
     async def nodes(self) -> dict[str, str]:
         reply = await self._call(gateway.TXN, gateway.read_request(records.STORAGE), gateway.Reply)
         return msgspec.json.decode(
@@ -66,6 +70,7 @@ class EtcdAdmin:
 
     async def fingerprint(self, revision: int = 0) -> tuple[int, str]:
         """A revision, by default the newest, and a hash of the whole ledger as it was then."""
+        await self.ping()  # A member that is still starting accepts calls, and holds them.
         everything = gateway.Operation(request_range=gateway.Range(b"\0", b"\0", revision=revision))
         request = gateway.Request([], [everything])
         reply = await self._call(gateway.TXN, request, gateway.Reply, FINGERPRINT_TIMEOUT_S)

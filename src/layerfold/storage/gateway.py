@@ -54,7 +54,6 @@ class Result(Struct):
 
 class Header(Struct):
     revision: int = 0
-    member_id: int = 0
 
 
 class Reply(Struct):

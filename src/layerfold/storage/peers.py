@@ -1,6 +1,7 @@
 """The storage nodes that a client knows, how to reach them, and how each has behaved lately."""
 
 import asyncio
+import errno
 import random
 import time
 from collections.abc import Iterable, Mapping
@@ -28,6 +29,10 @@ class Rejected(Unavailable):
     def __init__(self, status: int, reason: str) -> None:
         super().__init__(reason)
         self.status = status
+
+
+class Down(Unavailable):
+    """The host answered that nothing listens there."""
 
 
 class Peer:
@@ -100,7 +105,8 @@ class Peers:
                 raise Rejected(response.status, answer[:300].decode(errors="replace").strip())
             return msgspec.json.decode(answer, type=reply, strict=False)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise Unavailable(str(error) or "no answer") from None
+            refused = isinstance(error, OSError) and error.errno == errno.ECONNREFUSED
+            raise (Down if refused else Unavailable)(str(error) or "no answer") from None
 
     async def info(self, url: str, timeout_s: float = 2.0) -> wire.NodeInfo:
         return await self.call(url + wire.NODE, None, wire.NodeInfo, timeout_s)

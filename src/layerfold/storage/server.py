@@ -86,6 +86,8 @@ class _Handler(BaseHTTPRequestHandler):
         elif self.path == wire.CHECK:
             for name in self._json(list[str]):
                 state.check(name)
+        elif self.path == wire.RESTART:
+            state.life_to_end = self._json(str)
         elif self.path == wire.LOST:
             state.lost = frozenset(self._json(list[str]))
         else:
@@ -164,6 +166,9 @@ class _Server(socketserver.ThreadingTCPServer):
             super().__init__((host, port), _Handler)
         except OSError as error:
             raise LayerfoldError(f"cannot listen on {host}:{port}: {error.strerror}") from None
+
+    def handle_error(self, request: Any, client_address: Any) -> None:
+        log.exception("request_failed")
 
     def verify_request(self, request: Any, client_address: Any) -> bool:
         return len(self.connections) < MAX_CONNECTIONS

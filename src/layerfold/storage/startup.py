@@ -11,12 +11,18 @@ as a start from an old disk, and takes one of two ways in:
 
 This module decides the second. A node that is told to start says "starting", asks everyone again, and starts
 only if it is told so again. Of two nodes that race for the last place, one then sees the other.
+
+From five nodes up, a candidate can keep old votes and later win with this node's. So by the first way, every
+running member must have seen the barrier, or else this node catches up as a learner before it votes. By the
+second, members that ran on without a quorum restart first.
 """
 
 from collections.abc import Collection, Mapping
 from typing import Literal, NamedTuple
 
 from layerfold.storage.wire import Position, Report, majority
+
+STALE_CAMPAIGNS_FROM = 5
 
 
 class Decision(NamedTuple):
@@ -51,6 +57,14 @@ def decide(me: str, nodes: Collection[str], reports: Mapping[str, Report], lost:
     if me in chosen:
         return Decision("start")
     return Decision("wait", f"waiting for {_listed(sorted([*active, *chosen]))} to make a ledger majority")
+
+
+def to_stop(size: int, lives: Mapping[str, str], first_seen: Mapping[str, str | None]) -> list[str]:
+    """Before the second way: the running members that must restart, since they may still be candidates.
+
+    `lives` has the running ones, and `first_seen` what each ran when this node first heard from it.
+    """
+    return [name for name, life in lives.items() if size >= STALE_CAMPAIGNS_FROM and first_seen[name] == life]
 
 
 def _listed(names: Collection[str]) -> str:

@@ -1,6 +1,7 @@
 """What a node knows about itself. Its loops write this, and its HTTP threads read it."""
 
 import logging
+import secrets
 import threading
 import time
 from collections.abc import Iterable
@@ -52,6 +53,8 @@ class NodeState:
         self.data = data
         self.disk = disk
         self.report: wire.Report | None = None
+        self.life = secrets.token_hex(8)
+        self.life_to_end = ""
         self.serving = False
         self.takes_writes = False
         self.synced_epoch = 0
@@ -143,7 +146,7 @@ class NodeState:
             nodes=self.nodes,
             epoch=self.epoch,
             synced_epoch=self.synced_epoch,
-            disk_id=memory.disk_id,
+            life=self.life,
             cluster=memory.cluster,
             formed=memory.formed,
             report=self.report,

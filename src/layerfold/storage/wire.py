@@ -6,6 +6,7 @@ from msgspec import Struct
 
 NODE = "/v1/node"  # GET: NodeInfo
 LOST = "/v1/lost"  # POST a list of node names: stop waiting for them
+RESTART = "/v1/restart"  # POST a `life`: stop the etcd member of that life, and start it by the rule
 BLOBS = "/v1/blobs"  # POST: store the blobs that BATCH_HEADER lists. GET BLOBS/NAME: one blob.
 DELETE = "/v1/delete"  # POST a list of blob names
 CHECK = "/v1/check"  # POST a list of blob names: hash them, and drop those that are damaged
@@ -55,11 +56,16 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     """The storage epoch at which it last read `nodes`. 0 if they come from its settings."""
     synced_epoch: int
     """It holds every blob that the ledger named when this epoch began."""
-    disk_id: str
+    life: str
+    """Changes whenever its etcd member stops."""
     cluster: str
     formed: bool
     report: Report | None
     """None until it has read its disk."""
+
+    @property
+    def starting(self) -> bool:
+        return self.report is not None and self.report.phase == "starting"
 
     @property
     def running(self) -> bool:
