@@ -6,9 +6,9 @@ import transformers
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Missing
-from layerfold.models.export import export
 from layerfold.models.layers import Patterns
 from layerfold.models.sources import open_checkpoint
+from layerfold.operator.export import export
 from layerfold.operator.initialise import write_version_0
 from layerfold.protocol import weights
 
@@ -71,7 +71,7 @@ def train_first_layer(manifest, files, change):
 @pytest.mark.parametrize("kind", MODELS)
 async def test_version_0_gives_identical_logits(kind, tmp_path, monkeypatch):
     if kind != "gpt2":
-        monkeypatch.setattr("layerfold.models.export.SHARD_BYTES", 3000)
+        monkeypatch.setattr("layerfold.operator.export.SHARD_BYTES", 3000)
     manifest, files = await load(kind, tmp_path / "in")
     assert [layer.name for layer in manifest.layout.layers] == LAYERS[kind]
     await export(manifest, files.fetch, tmp_path / "out")

@@ -36,9 +36,9 @@ def export(
 ) -> None:
     """Write a version as a Hugging Face folder."""
     from layerfold import storage
-    from layerfold.models.export import Exported, Fetch
-    from layerfold.models.export import export as write
     from layerfold.operator.catalogue import find_version
+    from layerfold.operator.export import Exported, Fetch
+    from layerfold.operator.export import export as write
     from layerfold.protocol.messages import VersionRef
     from layerfold.protocol.weights import decode_manifest
     from layerfold.storage import archive

@@ -1,21 +1,19 @@
 """Opens a safetensors file, a Hugging Face folder or a model on the hub."""
 
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from fnmatch import fnmatchcase
-from itertools import combinations
+from itertools import combinations, starmap
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import msgspec
 import numpy as np
-import safetensors
 
 from layerfold.errors import LayerfoldError
 from layerfold.models.checkpoint import Checkpoint
 from layerfold.models.layers import Patterns, block_of, find_layout, natural
-from layerfold.models.tensors import DTYPES, Tensor
-from layerfold.protocol.layout import TensorSpec
+from layerfold.models.tensors import Tensor, open_file, spec_of
 
 T = TypeVar("T")
 
@@ -40,36 +38,6 @@ class _Config(msgspec.Struct):
     tie_word_embeddings: bool | None = None
 
 
-class _Shards(Mapping[str, Tensor]):
-    """Reads a tensor when it is asked for, so that a model need not fit in memory."""
-
-    def __init__(self, paths: Sequence[Path]) -> None:
-        self.specs: dict[str, TensorSpec] = {}
-        self._files: dict[str, Any] = {}
-        for path in paths:
-            try:
-                file: Any = safetensors.safe_open(path, framework="np")
-            except (OSError, safetensors.SafetensorError) as error:
-                raise LayerfoldError(f"cannot read {path} as a safetensors file: {error}") from None
-            for name in file.offset_keys():
-                entry = file.get_slice(name)
-                if name in self.specs:
-                    raise LayerfoldError(f"{name} is in {path} and in another shard")
-                if entry.get_dtype() not in DTYPES:
-                    raise LayerfoldError(f"{name} has the unsupported type {entry.get_dtype()}")
-                self.specs[name] = TensorSpec(name, tuple(entry.get_shape()), entry.get_dtype())
-                self._files[name] = file
-
-    def __getitem__(self, name: str) -> Tensor:
-        return np.asarray(self._files[name].get_tensor(name))
-
-    def __iter__(self) -> Iterator[str]:
-        return iter(self.specs)
-
-    def __len__(self) -> int:
-        return len(self.specs)
-
-
 def open_checkpoint(source: str, patterns: Patterns, ties: Mapping[str, str]) -> Checkpoint:
     """`ties` maps a second name to the stored one, on top of the ties that are found."""
     path = Path(source).expanduser()
@@ -77,8 +45,8 @@ def open_checkpoint(source: str, patterns: Patterns, ties: Mapping[str, str]) ->
         path = _download(source)
     elif path.name == INDEX:
         path = path.parent
-    shards = _open_folder(path) if path.is_dir() else _Shards([path])
-    if not shards:
+    tensors = _open_folder(path) if path.is_dir() else open_file(path)
+    if not tensors:
         raise LayerfoldError(f"{path} holds no tensors")
     folder = path if path.is_dir() else path.parent if path.name == WEIGHTS else None
     assets = {
@@ -87,34 +55,44 @@ def open_checkpoint(source: str, patterns: Patterns, ties: Mapping[str, str]) ->
         if file.is_file() and any(fnmatchcase(file.name, pattern) for pattern in ASSETS)
     }
     config = _decode("config.json", assets.get("config.json", b"{}"), _Config)
-    tied = _find_ties(shards, config.tie_word_embeddings is not False)
+    tied = _find_ties(tensors, config.tie_word_embeddings is not False)
     for alias, name in ties.items():
-        if name not in shards.specs or alias == name:
+        if name not in tensors or alias == name:
             raise LayerfoldError(f"cannot tie {alias} to {name}: the checkpoint has no such other tensor")
-        if alias in shards.specs and not _same(shards, alias, name):
+        if alias in tensors and not _same(tensors[alias], tensors[name]):
             raise LayerfoldError(f"cannot tie {alias} to {name}: they differ")
         tied.pop(name, None)
         tied = {second: name if first == alias else first for second, first in tied.items()} | {alias: name}
-    return Checkpoint(find_layout(shards.specs.values(), tied, patterns), shards, assets)
+    return Checkpoint(find_layout(starmap(spec_of, tensors.items()), tied, patterns), tensors, assets)
 
 
-def _open_folder(folder: Path) -> _Shards:
+def _open_shards(paths: Sequence[Path]) -> dict[str, Tensor]:
+    tensors: dict[str, Tensor] = {}
+    for path in paths:
+        shard = open_file(path)
+        if twice := shard.keys() & tensors.keys():
+            raise LayerfoldError(f"{min(twice)} is in {path} and in another shard")
+        tensors |= shard
+    return tensors
+
+
+def _open_folder(folder: Path) -> dict[str, Tensor]:
     """Prefers the same files as transformers does."""
     if (folder / WEIGHTS).exists():
-        return _Shards([folder / WEIGHTS])
+        return open_file(folder / WEIGHTS)
     if (folder / INDEX).exists():
         wanted = _decode(folder / INDEX, (folder / INDEX).read_bytes(), _Index).weight_map
-        shards = _Shards([folder / name for name in sorted(set(wanted.values()))])
-        if missing := wanted.keys() - shards.specs.keys():
+        tensors = _open_shards([folder / name for name in sorted(set(wanted.values()))])
+        if missing := wanted.keys() - tensors.keys():
             raise LayerfoldError(f"{INDEX} lists {min(missing)}, which is in none of its shards")
-        return shards
+        return tensors
     found = sorted(folder.glob("*.safetensors"))
     if len(found) != 1 or re.search(r"-of-\d+\.", found[0].name):
         raise LayerfoldError(
             f"{folder} has neither {WEIGHTS} nor {INDEX}. Name one file, or save the model again with "
             "transformers' save_pretrained: Layerfold reads only safetensors"
         )
-    return _Shards(found)
+    return open_file(found[0])
 
 
 def _download(name: str) -> Path:
@@ -146,20 +124,22 @@ def _decode(source: object, data: bytes, kind: type[T]) -> T:
         raise LayerfoldError(f"cannot read {source}: {error}") from None
 
 
-def _find_ties(shards: _Shards, head_may_be_tied: bool) -> dict[str, str]:
+def _find_ties(tensors: Mapping[str, Tensor], head_may_be_tied: bool) -> dict[str, str]:
     """Copies of an embedding. Equal tensors in blocks are left alone: they may only have started equal."""
-    matrices = [name for name, spec in shards.specs.items() if len(spec.shape) == 2 and not block_of(name)]
+    matrices = [name for name, tensor in tensors.items() if tensor.ndim == 2 and not block_of(name)]
     matrices.sort(key=lambda name: (not _EMBEDDING.search(name), "shared" not in name, natural(name)))
     tied: dict[str, str] = {}
     for first, second in combinations(matrices, 2):
         may_be_tied = _EMBEDDING.search(first) and (head_may_be_tied or _EMBEDDING.search(second))
-        if may_be_tied and first not in tied and second not in tied and _same(shards, first, second):
+        if (
+            may_be_tied
+            and first not in tied
+            and second not in tied
+            and _same(tensors[first], tensors[second])
+        ):
             tied[second] = first
     return tied
 
 
-def _same(shards: _Shards, first: str, second: str) -> bool:
-    one, other = shards.specs[first], shards.specs[second]
-    if (one.shape, one.dtype) != (other.shape, other.dtype):
-        return False
-    return shards[first].tobytes() == shards[second].tobytes()
+def _same(one: Tensor, other: Tensor) -> bool:
+    return one.dtype == other.dtype and np.array_equal(one, other)

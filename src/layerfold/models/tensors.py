@@ -1,14 +1,18 @@
 """Tensors of every type that checkpoints use, in safetensors files, without PyTorch."""
 
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Any
 
 import ml_dtypes
+import msgspec
 import numpy as np
 import safetensors
 import safetensors.numpy
 from numpy.typing import NDArray
 
+from layerfold.errors import LayerfoldError
+from layerfold.protocol.layout import TensorSpec
 from layerfold.protocol.names import Bytes
 
 Tensor = NDArray[Any]
@@ -31,6 +35,7 @@ DTYPES: dict[str, np.dtype[Any]] = {
         "BOOL": "?",
     }.items()
 }
+_NAMES = {dtype: name for name, dtype in DTYPES.items()}
 TRAINABLE = ("F32", "F16", "BF16")
 """The types that widen to float32 exactly."""
 FLOATS = (*TRAINABLE, "F64")
@@ -42,7 +47,31 @@ def encode(tensors: Mapping[str, Tensor]) -> bytes:
 
 
 def decode(data: Bytes) -> dict[str, Tensor]:
+    """Read-only views into a file that is known to be sound. The library would copy every tensor."""
+    whole = memoryview(data)
+    start = 8 + int.from_bytes(whole[:8], "little")
+    header = msgspec.json.decode(whole[8:start])
+    header.pop("__metadata__", None)
+    payload = whole[start:]
     return {
-        name: np.frombuffer(view["data"], DTYPES[view["dtype"]]).reshape(view["shape"])
-        for name, view in safetensors.deserialize(bytes(data))  # type: ignore[no-untyped-call]
+        name: np.frombuffer(payload[slice(*entry["data_offsets"])], DTYPES[entry["dtype"]]).reshape(
+            entry["shape"]
+        )
+        for name, entry in header.items()
     }
+
+
+def open_file(path: Path) -> dict[str, Tensor]:
+    """Maps the file, so that a model need not fit in memory."""
+    try:
+        checked: Any = safetensors.safe_open(path, framework="np")
+    except (OSError, safetensors.SafetensorError) as error:
+        raise LayerfoldError(f"cannot read {path} as a safetensors file: {error}") from None
+    for name in checked.keys():  # noqa: SIM118
+        if (dtype := checked.get_slice(name).get_dtype()) not in DTYPES:
+            raise LayerfoldError(f"{name} has the unsupported type {dtype}")
+    return decode(np.memmap(path, mode="r").data)
+
+
+def spec_of(name: str, tensor: Tensor) -> TensorSpec:
+    return TensorSpec(name, tensor.shape, _NAMES[tensor.dtype])

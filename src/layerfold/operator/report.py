@@ -98,5 +98,12 @@ def outage_lines(outage: Outage) -> list[str]:
 
 
 def _storage(nodes: Sequence[NodeHealth]) -> list[str]:
-    rows = [[node.name, node.url, "ready" if node.ready else "NOT READY", node.detail] for node in nodes]
-    return table(["Storage", "Address", "State", ""], rows)
+    rows = [
+        [
+            "?" if node.name == node.url else node.name,
+            node.url,
+            node.detail if node.ready else f"NOT READY: {node.detail}",
+        ]
+        for node in nodes
+    ]
+    return table(["Storage", "Address", "State"], rows)

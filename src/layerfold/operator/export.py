@@ -3,9 +3,9 @@
 import asyncio
 import json
 import tempfile
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import msgspec
 import numpy as np
@@ -15,16 +15,22 @@ from layerfold.errors import LayerfoldError
 from layerfold.models import tensors
 from layerfold.models.sources import INDEX, WEIGHTS
 from layerfold.models.tensors import Tensor
+from layerfold.operator.tasks import each
 from layerfold.protocol.layout import Layer
-from layerfold.protocol.messages import Manifest
+from layerfold.protocol.messages import FileRef, Manifest
 from layerfold.protocol.names import Bytes
-from layerfold.protocol.tensors import view
 
 Fetch = Callable[[str], Awaitable[Bytes]]
 """Gives a file's bytes, checked against its name."""
 Precision = Literal["exact", "original"]
 
-SHARD_BYTES = 1 << 30
+SHARD_BYTES = 1 << 29
+
+
+class _Piece(NamedTuple):
+    file: FileRef
+    layer: Layer | None
+    """None for the frozen tensors."""
 
 
 class Exported(msgspec.Struct):
@@ -54,7 +60,7 @@ async def export(
         with tempfile.TemporaryDirectory(prefix=".export-", dir=directory.resolve().parent) as scratch:
             draft = Path(scratch, "model")
             draft.mkdir()
-            await _write_weights(_read(manifest, fetch, widen), manifest, draft)
+            await _write_weights(manifest, fetch, draft, widen)
             for name, file in manifest.assets.items():
                 data = bytes(await fetch(file.name))
                 if Path(name).name != name or (draft / name).exists():
@@ -67,14 +73,43 @@ async def export(
     return Exported(manifest.version, str(directory), size_bytes, widen, outgrown and not widen)
 
 
-async def _read(manifest: Manifest, fetch: Fetch, widen: bool) -> AsyncIterator[dict[str, Tensor]]:
-    if manifest.frozen:
-        yield tensors.decode(await fetch(manifest.frozen.name))
-    for layer, files in zip(manifest.layout.layers, manifest.layers, strict=True):
-        arrays = {
-            name: tensor.array() for name, tensor in view(await fetch(files.float32.name)).tensors.items()
+async def _write_weights(manifest: Manifest, fetch: Fetch, folder: Path, widen: bool) -> None:
+    shards = _plan_shards(manifest)
+    metadata = {"format": "pt", "layerfold_version": str(manifest.version)}
+    weight_map: dict[str, str] = {}
+
+    async def read(piece: _Piece) -> dict[str, Tensor]:
+        arrays = tensors.decode(await fetch(piece.file.name))
+        if piece.layer and not widen:
+            arrays = await asyncio.to_thread(_narrowed, piece.layer, arrays)
+        return arrays | {
+            alias: arrays[name] for alias, name in manifest.layout.tied.items() if name in arrays
         }
-        yield arrays if widen else _narrowed(layer, arrays)
+
+    async def write(index: int) -> int:
+        file = f"model-{index + 1:05}-of-{len(shards):05}.safetensors" if shards[1:] else WEIGHTS
+        arrays = {name: array for group in await each(shards[index], read) for name, array in group.items()}
+        await asyncio.to_thread(safetensors.numpy.save_file, arrays, folder / file, metadata)
+        # The library makes its files private, whatever the umask.
+        (folder / file).chmod(folder.stat().st_mode & 0o666)
+        weight_map.update(dict.fromkeys(arrays, file))
+        return sum(array.nbytes for array in arrays.values())
+
+    sizes = await each(range(len(shards)), write, at_once=2)
+    if shards[1:]:
+        listing = {"metadata": {"total_size": sum(sizes)}, "weight_map": weight_map}
+        (folder / INDEX).write_text(json.dumps(listing, indent=2, sort_keys=True))
+
+
+def _plan_shards(manifest: Manifest) -> list[list[_Piece]]:
+    pieces = [_Piece(manifest.frozen, None)] if manifest.frozen else []
+    pieces += map(_Piece, (files.float32 for files in manifest.layers), manifest.layout.layers)
+    shards: list[list[_Piece]] = [[]]
+    for piece in pieces:
+        if sum(earlier.file.size_bytes for earlier in shards[-1]) >= SHARD_BYTES:
+            shards.append([])
+        shards[-1].append(piece)
+    return shards
 
 
 def _narrowed(layer: Layer, arrays: Mapping[str, Tensor]) -> dict[str, Tensor]:
@@ -86,34 +121,6 @@ def _narrowed(layer: Layer, arrays: Mapping[str, Tensor]) -> dict[str, Tensor]:
         except FloatingPointError:
             raise LayerfoldError(f"{spec.name} has outgrown {spec.dtype}: export it exactly") from None
     return result
-
-
-async def _write_weights(groups: AsyncIterator[dict[str, Tensor]], manifest: Manifest, folder: Path) -> None:
-    shards: list[list[str]] = []
-    pending: dict[str, Tensor] = {}
-    metadata = {"format": "pt", "layerfold_version": str(manifest.version)}
-    total_bytes = 0
-
-    async def flush() -> None:
-        await asyncio.to_thread(safetensors.numpy.save_file, pending, folder / str(len(shards)), metadata)
-        shards.append(list(pending))
-        pending.clear()
-
-    async for group in groups:
-        if sum(tensor.nbytes for tensor in pending.values()) >= SHARD_BYTES:
-            await flush()
-        group |= {alias: group[name] for alias, name in manifest.layout.tied.items() if name in group}
-        total_bytes += sum(tensor.nbytes for tensor in group.values())
-        pending |= group
-    await flush()
-    weight_map: dict[str, str] = {}
-    for index, names in enumerate(shards):
-        file = WEIGHTS if len(shards) == 1 else f"model-{index + 1:05}-of-{len(shards):05}.safetensors"
-        (folder / str(index)).rename(folder / file).chmod(folder.stat().st_mode & 0o666)
-        weight_map |= dict.fromkeys(names, file)
-    if len(shards) > 1:
-        index_file = {"metadata": {"total_size": total_bytes}, "weight_map": weight_map}
-        (folder / INDEX).write_text(json.dumps(index_file, indent=2))
 
 
 def _as_float32(config: bytes) -> bytes:
