@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -10,9 +11,13 @@ import typer
 from layerfold.cli._options import ConfigOption, JsonOption
 from layerfold.cli._torch import require_torch
 from layerfold.cli.bench import Layers, PopulationSize, WireType
+from layerfold.errors import LayerfoldError
 
 if TYPE_CHECKING:
+    from layerfold.operator.settings import OperatorSettings
     from layerfold.sim.fleet import RoundReport
+
+_NARRATE_S = 10
 
 
 def register(app: typer.Typer) -> None:
@@ -31,6 +36,20 @@ def _print(report: "RoundReport", as_json: bool) -> None:
     counts = ", ".join(f"{count:,} {result}" for result, count in results.most_common())
     print(f"Version {report.manifest.version}: {counts}", f"Phones by layer: {by_layer}", sep="\n  ")
     print("  " + "\n  ".join(report.problems or ["Every receipt is in the totals exactly once."]), flush=True)
+
+
+async def _narrate(cluster: "OperatorSettings") -> None:
+    """Phones are not told why a round is slow, so ask as the operator."""
+    from layerfold.operator.client import OperatorClient
+
+    while True:
+        await asyncio.sleep(_NARRATE_S)
+        try:
+            operator = OperatorClient(cluster.aggregators, cluster.operator_token(), cluster.ssl_context())
+            status = await operator.status(history=1)
+            print(f"Round {status.round.number}: {status.waiting_for}", file=sys.stderr, flush=True)
+        except LayerfoldError as error:
+            print(error, file=sys.stderr, flush=True)
 
 
 def simulate(
@@ -88,6 +107,7 @@ def simulate(
             fleet = Fleet(
                 cluster.aggregators, cluster.load_maker_keys(), phones, source, plan, cluster.ssl_context()
             )
+            stack.callback(asyncio.create_task(_narrate(cluster)).cancel)
             async for report in await stack.enter_async_context(aclosing(fleet.rounds(rounds))):
                 _print(report, as_json)
                 verified &= not report.problems

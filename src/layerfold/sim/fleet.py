@@ -17,7 +17,7 @@ from layerfold.client.phone import Precision
 from layerfold.client.servers import Servers, Trust
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import tokens
-from layerfold.protocol.messages import Invitation, Manifest, VersionRef
+from layerfold.protocol.messages import ComeBack, Invitation, Manifest, VersionRef
 from layerfold.sim.downloads import ColdDownload
 from layerfold.sim.links import pause
 from layerfold.sim.outcomes import Outcome, check_round, receipts_of
@@ -31,6 +31,9 @@ __all__ = ["Churn", "Fleet", "FleetSettings", "Outcome", "RoundReport", "Source"
 _POLL_S = 0.2
 _IDLE_POLL_S = 2.0
 _TURNED_AWAY_S = 0.1
+_CLOSING_S = 3.0
+_PATIENT = Timeouts(call_patience_s=600)
+"""A cluster that has lost its majority for a while should not end the simulation."""
 
 
 class FleetSettings(Struct, frozen=True, kw_only=True):
@@ -121,7 +124,7 @@ class Fleet:
         token = tokens.sign(
             self._keys[phone.maker], "phone", maker=phone.maker, subject=phone.name, valid_s=1e7
         )
-        return Client(self._urls, token, session=self._session)
+        return Client(self._urls, token, session=self._session, timeouts=_PATIENT)
 
     def _log(self, number: int) -> RoundLog:
         if number not in self._logs:
@@ -188,7 +191,7 @@ class Fleet:
                 self.check_ins += 1
                 if not self._takes_part(phone, answer):
                     free_quota()
-                    await asyncio.sleep(0 if self._settings.check_ins_per_s else _TURNED_AWAY_S)
+                    await self._rest(answer)
                     return
                 assert isinstance(answer, Invitation)
                 log = self._log(answer.round)
@@ -204,7 +207,18 @@ class Fleet:
                     free_quota()
                     log.invited.discard(phone.index)
 
-    def _takes_part(self, phone: Phone, answer: object) -> bool:
+    async def _rest(self, answer: Invitation | ComeBack) -> None:
+        """Invitations to the round after the last would be wasted, and leave it waiting for nobody."""
+        if isinstance(answer, Invitation) and answer.round >= self._numbers.stop:
+            self._arrivals.cancel()
+        elif not self._settings.check_ins_per_s:
+            last = self._logs.get(self._numbers.stop - 1)
+            if last and isinstance(answer, ComeBack) and answer.reason == "round_closing":
+                await pause(_CLOSING_S, last.published)
+            else:
+                await asyncio.sleep(_TURNED_AWAY_S)
+
+    def _takes_part(self, phone: Phone, answer: Invitation | ComeBack) -> bool:
         """A phone never trains twice for one round, though a server may invite it twice."""
         return (
             isinstance(answer, Invitation)
@@ -226,9 +240,9 @@ class Fleet:
                 manifest = await self._manifest(invitation.base)
                 files = [getattr(layer, precision) for layer in manifest.layers]
                 files += [manifest.frozen] if manifest.frozen else []
-                servers = Servers(self._urls, self._session, Timeouts())
+                servers = Servers(self._urls, self._session, _PATIENT)
                 download = ColdDownload(servers, files, visit.throttle(phone.downlink_bytes_s), log.published)
-            async with Client(self._urls, client.token, session=self._session) as twin:
+            async with Client(self._urls, client.token, session=self._session, timeouts=_PATIENT) as twin:
                 await visit.play(self._source, client, twin, download, free_worker)
         self.making_s += visit.making_s
         self.counted += visit.outcome.receipt is not None

@@ -1,9 +1,11 @@
 """A measured round on a fresh local cluster."""
 
 import asyncio
+import shutil
 import tempfile
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
+from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
@@ -59,6 +61,18 @@ def round_settings(phones: int, speed: float | None, changes: Mapping[str, Any])
     return config.convert(config.merged(values, changes), RoundSettings, "--set")
 
 
+@asynccontextmanager
+async def _logs_kept_on_failure(cluster: Path, say: Callable[[str], object]) -> AsyncIterator[None]:
+    try:
+        yield
+    except Exception:
+        kept = tempfile.mkdtemp(prefix="layerfold-logs-")
+        for log in cluster.glob("*/log.txt"):
+            shutil.copy(log, Path(kept, f"{log.parent.name}.txt"))
+        say(f"The servers' logs are in {kept}")
+        raise
+
+
 async def run(bench: Bench, say: Callable[[str], object]) -> figures.Figures:
     settings = round_settings(bench.phones, bench.load.fleet.speed, bench.round_settings)
     if bench.kill == "aggregator" and bench.aggregators < 2:
@@ -67,14 +81,17 @@ async def run(bench: Bench, say: Callable[[str], object]) -> figures.Figures:
     with tempfile.TemporaryDirectory(prefix="layerfold-bench-", dir=bench.directory) as scratch:
         pool = Path(scratch, "pool")
         say(f"Starting {bench.storage_nodes} storage nodes and {bench.aggregators} aggregators in {scratch}")
-        async with LocalCluster(
-            Path(scratch, "cluster"),
-            storage_nodes=bench.storage_nodes,
-            aggregators=bench.aggregators,
-            ledger="etcd" if bench.storage_nodes > 1 else "sqlite",
-            aggregator_settings=bench.aggregator_settings,
-            tls=bench.tls,
-        ) as cluster:
+        async with (
+            _logs_kept_on_failure(Path(scratch, "cluster"), say),
+            LocalCluster(
+                Path(scratch, "cluster"),
+                storage_nodes=bench.storage_nodes,
+                aggregators=bench.aggregators,
+                ledger="etcd" if bench.storage_nodes > 1 else "sqlite",
+                aggregator_settings=bench.aggregator_settings,
+                tls=bench.tls,
+            ) as cluster,
+        ):
             await cluster.init(shapes.checkpoint(bench.shape, bench.load.seed), settings)
             await asyncio.to_thread(
                 write_pool, pool, shapes.layout(bench.shape), bench.load.wire, bench.load.seed
