@@ -15,6 +15,8 @@ VARIANCE_DECAY = 0.99
 ADAM_EPSILON = 1e-8
 NEWTON_SCHULZ = (3.4445, -4.7750, 2.0315)
 NEWTON_SCHULZ_STEPS = 5
+VECTOR_NORM = 0.25
+"""Every block's biases push the same residual stream, so at full size they overshoot together."""
 MAX_STRIP_ROWS = 512
 """Taller matrices are orthogonalised in strips, which keeps the cost linear in the model's size."""
 
@@ -79,7 +81,7 @@ def _blend(old: Floats | None, new: Floats, keep: float) -> Floats:
 
 
 def _orthogonalise(matrix: Floats) -> None:
-    """Bring every singular value near 1, in place. A vector gets a norm of exactly 1."""
+    """Bring every singular value near 1, in place. A vector is only rescaled."""
     wide = matrix if matrix.shape[0] <= matrix.shape[1] else matrix.T
     a, b, c = NEWTON_SCHULZ
     for strip in np.array_split(wide, -(-len(wide) // MAX_STRIP_ROWS)):
@@ -88,7 +90,10 @@ def _orthogonalise(matrix: Floats) -> None:
             continue
         x = strip / largest  # Squares of tiny deltas would underflow.
         x /= np.linalg.norm(x)
-        for _ in range(NEWTON_SCHULZ_STEPS if len(x) > 1 else 0):
-            gram = x @ x.T
-            x = a * x + (b * gram + c * (gram @ gram.T)) @ x
+        if len(x) == 1:
+            x *= VECTOR_NORM
+        else:
+            for _ in range(NEWTON_SCHULZ_STEPS):
+                gram = x @ x.T
+                x = a * x + (b * gram + c * (gram @ gram.T)) @ x
         strip[:] = x

@@ -18,8 +18,8 @@ from layerfold.protocol.settings import RoundSettings
 LEARNING_FORMAT = 1
 
 MOMENTUM_RATE = 3.0
-MUON_RATE = 0.05
-ADAM_RATE = 0.2
+MUON_RATE = 0.2
+ADAM_RATE = 0.4
 """Divided by the layer's width: Adam moves every weight about equally, and a row's moves add up."""
 LATE_DISCOUNT = 30.0
 """Enough to outweigh any price and any plausible difference in gradients."""

@@ -14,13 +14,13 @@ class LearningSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     """`mean` adds `rate` times the weighted mean, and ignores the other settings of this group."""
     rate: Annotated[float, Meta(gt=0, le=1000)] = 1.0
     """A multiple of the optimiser's own base rate, so that 1 suits every optimiser."""
-    decay_after_rounds: Annotated[int, Meta(ge=0, le=10**9)] = 30
+    decay_after_rounds: Annotated[int, Meta(ge=0, le=10**9)] = 10
     """From this round on, the rate falls as one over the root of the round. 0 keeps it constant."""
-    depth_factor: Annotated[float, Meta(ge=1, le=1e6)] = 16.0
+    depth_factor: Annotated[float, Meta(ge=1, le=1e6)] = 8.0
     """The top block's rate over the bottom block's."""
     head_factor: Annotated[float, Meta(gt=0, le=1000)] = 1.0
     """A further multiple for the output head."""
-    reach_power: Annotated[float, Meta(ge=0, le=16)] = 2.0
+    reach_power: Annotated[float, Meta(ge=0, le=16)] = 4.0
     """A layer's rate is multiplied by the share of phones that can reach it, to this power."""
 
     weights: Literal["examples", "maker", "device"] = "device"
