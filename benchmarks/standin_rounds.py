@@ -31,6 +31,8 @@ from layerfold.sim.text import World
 from layerfold.sim.trainers import Recipe, open_source
 
 HELD_OUT_SEQUENCES = 64
+PATIENT = {"fence_after_s": 20, "give_up_s": 120, "flush_s": 30}
+"""Servers share their cores with the phones here, and a starved one should not be taken for dead."""
 
 
 class RandomLayers(Recipe):
@@ -78,7 +80,9 @@ async def run(options, directory):
         "rounds": [],
     }
     async with (
-        LocalCluster(directory, options.storage_nodes, options.aggregators) as cluster,
+        LocalCluster(
+            directory, options.storage_nodes, options.aggregators, aggregator_settings=PATIENT
+        ) as cluster,
         open_source(population, options.workers, recipe) as source,
         Client(cluster.urls, cluster.operator_token) as client,
     ):

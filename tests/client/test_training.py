@@ -85,6 +85,8 @@ def test_a_run_that_diverges_says_so_and_restores_the_weights():
 def test_nothing_to_train_is_named():
     with pytest.raises(LayerfoldError, match="no batch"):
         make_trainer().train([], [1])
+    with pytest.raises(LayerfoldError, match="layers from 0 to 8"):
+        make_trainer().train(BATCHES, [-1])
     with pytest.raises(LayerfoldError, match="top layer is 8"):
         make_trainer().choose_and_train(BATCHES, Profile(1, 9), FREE, 8, np.random.default_rng(0))
 

@@ -102,6 +102,8 @@ class Trainer(Generic[Batch]):
         """Take one step a batch on layers that the caller chose."""
         if not batches:
             raise LayerfoldError("there is no batch to train on")
+        if not layers or not set(layers) <= set(range(len(self.parameters))):
+            raise LayerfoldError(f"expected layers from 0 to {len(self.parameters) - 1}, got {list(layers)}")
         with self.training(layers):
             self._backward(batches[0])
             return self._descend(batches[1:], layers)
@@ -109,18 +111,18 @@ class Trainer(Generic[Batch]):
     @contextmanager
     def training(self, layers: Collection[int]) -> Iterator[None]:
         """Inside, only `layers` get gradients, so nothing is kept for the blocks below them."""
-        blocks = list(self.blocks().values()) if self.recompute else []
+        forwards = {block: block.forward for block in self.blocks().values()} if self.recompute else {}
         try:
             for index in layers:
                 for parameter in self.parameters[index]:
                     parameter.requires_grad_(True)
-            for block in blocks:
-                block.forward = partial(checkpoint, block.forward, use_reentrant=False)
+            for block, forward in forwards.items():
+                block.forward = partial(checkpoint, forward, use_reentrant=False)
             with torch.enable_grad():
                 yield
         finally:
-            for block in blocks:
-                del block.forward
+            for block, forward in forwards.items():
+                block.forward = forward
             for index in layers:
                 for parameter in self.parameters[index]:
                     parameter.requires_grad_(False).grad = None
@@ -181,7 +183,7 @@ class Trainer(Generic[Batch]):
         flat = {index: torch.zeros(self.layout.layers[index].size) for index in layers}
         moving = [
             (parameter, parameter.detach().clone(), delta.view_as(parameter))
-            for index in layers
+            for index in flat
             for parameter, delta in zip(
                 self.parameters[index],
                 torch.split(flat[index], [each.numel() for each in self.parameters[index]]),

@@ -45,6 +45,7 @@ class Evaluator:
     async def follow(self) -> AsyncIterator[Evaluation]:
         """Score recent versions for ever, newest first, so that falling behind never hides the present."""
         gone: set[int] = set()
+        unscored: set[int] = set()
         while True:
             try:
                 history = (await self._operator.status()).history
@@ -54,9 +55,10 @@ class Evaluator:
                     yield await self.evaluate(max(unscored))
                     continue
             except Refusal as refusal:
-                if refusal.reason is not Reason.NOT_FOUND:
+                if refusal.reason is not Reason.NOT_FOUND or not unscored:
                     raise
-                gone.add(max(unscored))
+                gone.add(max(unscored))  # Retention has deleted its weights.
+                unscored.clear()
                 continue
             except Unavailable as error:
                 logs.event(logger, "evaluator_waiting", cause=str(error))
