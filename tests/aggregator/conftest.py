@@ -1,4 +1,4 @@
-"""One real aggregator for a module's tests. Its rounds close at one phone, so each test ends by checking one."""
+"""One real aggregator for each module. Its rounds close at one phone, so any test can check a version."""
 
 import numpy as np
 import pytest_asyncio

@@ -35,6 +35,7 @@ def check_version(manifest, before, counted, weights_of):
             assert manifest.layers[layer] == before.layers[layer], f"layer {layer} changed below quorum"
             continue
         assert manifest.layers[layer].steps == before.layers[layer].steps + 1
+        assert np.isfinite(weights_of(manifest, layer)).all(), f"layer {layer} is not finite"
         if record.optimiser == "mean":
             unit = 2.0 ** (math.frexp(outcome.clip)[1] - 40)
             mean = (exact.astype(np.float64) * (unit / weight)).astype(np.float32)

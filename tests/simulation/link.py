@@ -65,6 +65,10 @@ class Link:
         self._traps.append(Trap(label, how, matches))
         return self._traps[-1]
 
+    def disarm(self, trap):
+        """False if it has caught something."""
+        return trap in self._traps and not self._traps.remove(trap)
+
     def _strikes(self, fault):
         if (chance := getattr(self._weather, fault)) and self._rng.random() < chance:
             self._weather.fired[fault] += 1

@@ -14,6 +14,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from layerfold.aggregator.shared import wait_for_event
 from layerfold.learning.settings import LearningSettings
 from layerfold.protocol import records
 from layerfold.protocol.messages import Invitation, Receipt
@@ -22,8 +23,9 @@ from layerfold.storage.interfaces import under
 from tests.simulation.loop import watched
 from tests.simulation.world import UNDECIDED, simulate
 
-STORM_S = 20
+STORM_S = 30
 HEAL_S = 90
+STEPS = ("claim", "commit", "close", "seal", "reduce", "publish")
 LINK_FAULTS = ("slow", "lost", "reply_lost", "late", "resent")
 
 
@@ -39,15 +41,17 @@ class Storm:
         await self._start()
         # Each seed has only some kinds of fault, so that the loud ones do not drown the quiet ones.
         for fault in LINK_FAULTS:
-            setattr(world.weather, fault, rng.choice([0, 0.02, 0.1, 0.2]))
+            setattr(world.weather, fault, rng.choice([0, 0, 0.01, 0.03, 0.15]))
         world.weather.ignored_guard = self._ignored_guard
         kinds = [self._crash, self._stop, self._pause, self._partition, self._wipe, self._jump, self._operate]
         loops = [self._every(rng.choice([0.2, 0.5]), self._phone, self._phones)]
         loops += [
-            self._every(rng.choice([1.5, 6]), kind, self._faults) for kind in kinds if rng.random() < 0.4
+            self._every(rng.choice([2, 6, 12]), kind, self._faults) for kind in kinds if rng.random() < 0.4
         ]
+        loops.append(self._every(rng.choice([1, 6]), self._ambush, self._faults))
         await asyncio.gather(*loops)
-        await asyncio.gather(*self._faults)
+        while self._faults:
+            await self._faults.pop()
         for fault in LINK_FAULTS:
             setattr(world.weather, fault, 0)
         await self._check_recovery()
@@ -64,18 +68,21 @@ class Storm:
             aggregator={
                 "commit_interval_s": rng.choice([0, 0.1, 1.5]),
                 "fence_after_s": rng.choice([1.0, 2.5]),
-                "flush_s": rng.choice([0.1, 5.0]),
+                "flush_s": rng.choice([0.1, 1.0, 5.0]),
                 "give_up_s": rng.choice([3.0, 15.0]),
             },
-            goal=rng.choice([2, 4, 12]),
+            goal=rng.choice([1, 2, 4, 12]),
             quorum=rng.choice([1, 2, 3]),
             quorum_wait_s=rng.choice([0, 2]),
             deadline_s=rng.choice([2, 10]),
             phone_s=1,
-            learning=LearningSettings(optimiser=rng.choice(["mean", "mean", "adam", "muon"])),
+            learning=self._learning(),
         )
         retention = Retention(versions=rng.choice([None, 1]), receipt_days=rng.choice([7, 5 / 86_400]))
         self.world.configure(retention=retention)
+
+    def _learning(self):
+        return LearningSettings(optimiser=self.rng.choice(["mean", "mean", "momentum", "adam", "muon"]))
 
     async def _every(self, mean_gap_s, action, tasks):
         ends_s = asyncio.get_running_loop().time() + STORM_S
@@ -88,7 +95,7 @@ class Storm:
         return self.rng.choice(self.world.servers)
 
     async def _phone(self):
-        rng, name = self.rng, next(self._names)
+        rng, name = self.rng, f"returning-{self.rng.randrange(80)}"
         invitation = await self._any_server().check_in(name, patience_s=3)
         # One that is turned away goes ahead too, so that faults do not thin the load.
         number = invitation.round if isinstance(invitation, Invitation) else self.world.history.round.number
@@ -136,8 +143,9 @@ class Storm:
         server.stop()
         await self._replace(server, down_s)
 
-    async def _pause(self):
-        server, paused_s = self._victim()
+    async def _pause(self, server=None):
+        anyone, paused_s = self._victim()
+        server = server or anyone
         server.pause()
         await asyncio.sleep(paused_s)
         server.resume()
@@ -161,9 +169,21 @@ class Storm:
 
     async def _operate(self):
         world = self.world
-        world.configure(paused=True, settings=replace(world.config.settings, quorum=self.rng.randint(1, 3)))
+        settings = replace(world.config.settings, quorum=self.rng.randint(1, 3), learning=self._learning())
+        world.configure(paused=True, settings=settings)
         await asyncio.sleep(self.rng.uniform(0, 1))
         world.configure(paused=False)
+
+    async def _ambush(self):
+        """Hold one write in the network while something else goes wrong. Chance alone seldom does this."""
+        (server, held_s), rng = self._victim(), self.rng
+        trap = server.link.trap(rng.choice(STEPS), rng.choice(["before", "late"]))
+        await wait_for_event(trap.sprung, 5)
+        if not server.link.disarm(trap):
+            fault = rng.choice([self._wipe, self._wipe, self._operate, partial(self._pause, server)])
+            self._faults.append(watched(fault()))
+            await asyncio.sleep(held_s)
+            await trap.release()
 
     async def _check_recovery(self):
         world, ledger = self.world, self.world.ledger

@@ -5,19 +5,13 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from layerfold.aggregator import diagnosis
-from layerfold.aggregator.tracker import now_s
 from layerfold.learning.settings import LearningSettings
 from layerfold.protocol import records
 from layerfold.protocol.messages import Invitation, Release
 from layerfold.protocol.settings import Retention
-from tests.simulation.world import counted, simulated
+from tests.simulation.world import counted, simulated, why_late
 
 DAY_S = 86_400
-
-
-async def why_late(server):
-    return diagnosis.waiting_for(*await server.core.tracker.fresh(), 0, now_s())
 
 
 async def run_round(world, server, *layer_sets):

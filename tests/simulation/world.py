@@ -14,9 +14,10 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from layerfold.aggregator import checkin
+from layerfold.aggregator import checkin, diagnosis
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.aggregator.tracker import now_s
 from layerfold.errors import Unavailable
 from layerfold.learning.settings import LearningSettings
 from layerfold.models import Checkpoint
@@ -149,6 +150,10 @@ async def counted(server, update):
     return receipt
 
 
+async def why_late(server):
+    return diagnosis.waiting_for(*await server.core.tracker.fresh(), 0, now_s())
+
+
 async def _reason_if_refused(handler):
     try:
         return await handler()
@@ -184,7 +189,7 @@ class World:
         return Server(self, AggregatorSettings(name=f"aggregator-{index}", **self._aggregator))
 
     def update(self, phone, layers=(0,), number=None, maker="acme", deltas=None):
-        size = 10 ** self.rng.uniform(-6, 1)
+        size = 10 ** self.rng.uniform(*self.rng.choice([(-6, 1)] * 3 + [(-50, 37)]))
         deltas = deltas or {layer: self._values.normal(0, size, 4).astype(np.float32) for layer in layers}
         body = encode_update(self.layout, deltas, self.rng.randint(1, 99))
         ticket = Ticket(number or self.history.round.number, maker, phone, KEY_ID, PROFILE)

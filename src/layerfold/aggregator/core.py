@@ -188,7 +188,7 @@ class Aggregator:
                 refusals=self.refusals,
             )
             # One that cannot follow the round falls silent, or it would keep the lead and its claims.
-            if now_s() - self.tracker.read_at_s < self.settings.give_up_s:
+            if now_s() - self.tracker.read_at_s < self.settings.poll_s + self.settings.give_up_s:
                 with contextlib.suppress(Unavailable):
                     await self.tracker.ledger.write(
                         Transaction("beat", me.guard, {records.BEAT + me.id: msgspec.json.encode(beat)})

@@ -1,0 +1,134 @@
+"""Pacing and sampling, with real check-ins in virtual time."""
+
+import asyncio
+import itertools
+
+import pytest
+
+from layerfold.aggregator.tracker import now_s
+from layerfold.protocol.messages import Invitation, Profile
+from tests.simulation.loop import watched
+from tests.simulation.world import counted, simulate
+
+PACED = {"goal": 100, "deadline_s": 200, "invite_s": 60, "phone_s": 20, "return_rate": 0.8}
+
+
+class Crowd:
+    """New phones check in at a steady rate, and some of the invited upload a little later."""
+
+    def __init__(self, world, traffic, returning=0.8, per_s=20):
+        self.invited_s, self.started_s = [], now_s()
+        self._world, self._traffic, self._returning = world, traffic, returning
+        watched(self._arrive(per_s))
+
+    def invited_by(self, elapsed_s):
+        return sum(at_s <= elapsed_s for at_s in self.invited_s)
+
+    async def _arrive(self, per_s):
+        for number in itertools.count():
+            await asyncio.sleep(1 / per_s)
+            watched(self._visit(f"p{number}"))
+
+    async def _visit(self, phone):
+        world = self._world
+        [server] = world.rng.choices(world.servers, self._traffic)
+        answer = await server.check_in(phone)
+        if isinstance(answer, Invitation) and answer.round == 1:
+            self.invited_s.append(now_s() - self.started_s)
+            count = len(self.invited_s)
+            if int(count * self._returning) > int((count - 1) * self._returning):
+                await asyncio.sleep(world.rng.uniform(2, 10))
+                await server.deliver(world.update(phone, (0, 1, 2), number=1))
+
+
+@pytest.mark.parametrize("traffic", [[1], [1, 1, 1, 1], [97, 1, 1, 1], [1, 0, 0, 0]], ids=str)
+def test_invitations_are_spread_over_time_however_traffic_is_spread_over_servers(traffic):
+    async def main(world):
+        await world.start(servers=len(traffic), **PACED)
+        crowd = Crowd(world, traffic)
+        await world.published(1, within_s=90)
+        assert now_s() - crowd.started_s > 50
+        for elapsed_s in (20, 40):
+            assert abs(crowd.invited_by(elapsed_s) - 125 * elapsed_s / 60) <= 25
+        assert 120 <= len(crowd.invited_s) <= 150
+
+    simulate(main)
+
+
+def test_a_round_that_falls_short_invites_more():
+    async def main(world):
+        await world.start(**PACED)
+        crowd = Crowd(world, [1, 1], returning=0.5)
+        assert (await world.published(1, within_s=190)).round.phones >= 100
+        assert len(crowd.invited_s) <= 230
+
+    simulate(main)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_the_invitations_of_a_dead_server_are_not_made_again(restarts):
+    async def main(world):
+        survivor, victim = await world.start(**PACED)
+        crowd = Crowd(world, traffic := [1, 1])
+        await asyncio.sleep(30)
+        victim.crash()
+        traffic[1] = int(restarts)
+        world.servers[1] = world.new_server(1) if restarts else survivor
+        assert (await world.published(1, within_s=100)).round.phones >= 100
+        assert crowd.invited_by(45) <= 125 * 45 / 60 + 25
+
+    simulate(main)
+
+
+def test_late_invitations_go_to_phones_that_can_reach_the_starved_layer():
+    async def main(world):
+        [server] = await world.start(servers=1, goal=2, quorum=2, quorum_wait_s=60)
+        for phone in "ab":
+            await counted(server, world.update(phone, (1, 2)))
+        await asyncio.sleep(5)
+        assert (await server.check_in("a")).reason == "already_counted"
+        assert (await server.check_in("small", profile=Profile(1, reach=1))).reason == "not_sampled"
+        answers = [await server.check_in(f"large{number}") for number in range(30)]
+        invited = [answer for answer in answers if isinstance(answer, Invitation)]
+        assert 2 <= len(invited) <= 8
+        assert all(answer.prices[0] < min(answer.prices[1:]) for answer in invited)
+
+    simulate(main)
+
+
+def test_asking_again_neither_wins_a_place_nor_uses_one():
+    async def main(world):
+        [server] = await world.start(servers=1, goal=3, return_rate=1)
+        await asyncio.sleep(5)
+        assert len({(await server.check_in("eager")).ticket for _ in range(10)}) == 1
+        answers = [await server.check_in(f"p{number}") for number in range(10)]
+        assert sum(isinstance(answer, Invitation) for answer in answers) == 2
+
+    simulate(main)
+
+
+def test_turning_a_phone_away_touches_no_storage():
+    async def main(world):
+        [server] = await world.start(servers=1, goal=1, return_rate=1)
+        assert isinstance(await server.check_in("first"), Invitation)
+        server.link.refuses = lambda label: True
+        answer = await server.check_in("second")
+        assert answer.reason == "not_sampled"
+        assert 0 < answer.after_s < answer.before_s
+
+    simulate(main)
+
+
+@pytest.mark.parametrize("servers", [1, 4])
+def test_one_maker_cannot_pass_its_share_through_many_servers(servers):
+    async def main(world):
+        await world.start(servers=servers, makers=("acme", "bolt", "core"), goal=40, max_maker_share=0.5)
+        updates = [world.update(f"p{number}") for number in range(80)]
+        for _ in range(10):
+            await asyncio.gather(*(world.rng.choice(world.servers).upload(update) for update in updates))
+            await asyncio.sleep(1)
+        book = (await world.servers[0].core.tracker.fresh()).book
+        assert (book.number, 20 <= book.by_maker["acme"] < 20 + servers) == (1, True)
+        assert (await world.servers[0].check_in("more")).reason == "maker_full"
+
+    simulate(main)

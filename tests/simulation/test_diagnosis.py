@@ -1,0 +1,69 @@
+"""What `status` says about a late round, and what it warns of."""
+
+import pytest
+
+from layerfold.aggregator import diagnosis
+from layerfold.protocol.operator import Evaluation, NodeHealth, Score, VersionSummary
+from tests.simulation.world import counted, simulated, why_late
+
+
+@simulated
+async def test_each_stage_of_a_round_is_named(world):
+    [server] = await world.start(servers=1)
+    seal, publish = server.link.trap("seal"), server.link.trap("publish")
+    await counted(server, world.update("a"))
+    assert (await why_late(server)).startswith("Waiting for phones: 1 of 2 counted")
+    await counted(server, world.update("b"))
+    await seal.sprung.wait()
+    assert "is closing" in await why_late(server)
+    await seal.release()
+    await publish.sprung.wait()
+    assert "is sealed" in await why_late(server)
+    server.stop()
+    await world.until(lambda: world.history.landed["leave"])
+    assert "No aggregator leads" in await why_late(server)
+
+
+@simulated
+async def test_a_full_maker_and_missing_keys_are_named(world):
+    [server] = await world.start(servers=1, makers=("acme", "bolt", "core"), max_maker_share=0.5)
+    await counted(server, world.update("a"))
+    assert "At max_maker_share: acme." in await why_late(server)
+    world.configure(makers={})
+    assert "No maker has a key" in await why_late(server)
+
+
+def summary(by_layer=(5, 5), loss=None, makers_loss=None):
+    evaluation = loss and Evaluation(0, Score(loss, 0, 0), {"acme": Score(makers_loss or loss, 0, 0)})
+    return VersionSummary(
+        version=0,
+        published_at=0,
+        close_s=0,
+        phones=5,
+        quorum=2,
+        by_layer=list(by_layer),
+        evaluation=evaluation,
+    )
+
+
+@pytest.mark.parametrize(
+    ("history", "expected"),
+    [
+        ([], None),
+        ([summary(()), summary((1, 5)), summary((0, 5))], None),
+        ([summary((1, 5)), summary((2, 5)), summary((0, 5))], None),
+        ([summary(), summary((1, 5)), summary((0, 1)), summary((1, 5))], "3 rounds running: bottom."),
+        ([summary(loss=3.0)], None),
+        ([summary(loss=loss) for loss in (3.0, 2.9, 2.8, 2.7, 2.73, 2.69)], None),
+        ([summary(loss=loss) for loss in (3.0, 2.7, 2.7, 2.7, 2.73, 2.76)], "rising for all makers (+0.030)"),
+        ([summary(loss=3 - n / 10, makers_loss=3 + n / 10) for n in range(5)], "rising for acme (+0.200)."),
+    ],
+)
+def test_warnings_about_learning(history, expected):
+    found = diagnosis.warnings(["bottom", "top"], history, [])
+    assert [expected in warning for warning in found] == [True] if expected else not found
+
+
+def test_a_storage_node_that_is_not_ready_is_named_with_its_reason():
+    nodes = [NodeHealth("one", "", True, ""), NodeHealth("two", "", False, "refilling")]
+    assert diagnosis.warnings(["top"], [], nodes) == ["Storage node two is not ready: refilling"]

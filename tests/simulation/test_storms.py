@@ -1,0 +1,36 @@
+"""Random runs, and proof that they can fail."""
+
+from collections import Counter
+
+import pytest
+
+from layerfold.protocol import records
+from tests.simulation.storm import LINK_FAULTS, run_seed
+
+
+@pytest.mark.parametrize("first", [0, 25])
+def test_no_seed_breaks_a_promise_or_stalls(first):
+    totals = sum(map(run_seed, range(first, first + 25)), Counter())
+    faults = (*LINK_FAULTS, "crash", "stop", "pause", "partition", "wipe", "jump", "ambush", "fenced")
+    assert [name for name in (*faults, "acknowledged", "stale", "conflict") if not totals[name]] == []
+
+
+def test_a_seed_repeats_exactly():
+    assert run_seed(1) == run_seed(1) != run_seed(2)
+
+
+@pytest.mark.parametrize(
+    "guard",
+    [
+        ("claim", records.CLAIM),
+        ("commit", records.ROUND),
+        ("commit", records.SEQUENCE),
+        ("commit", records.STORAGE),
+        ("close", records.ROUND),
+    ],
+    ids=" ".join,
+)
+def test_a_missing_guard_is_found(guard):
+    with pytest.raises(AssertionError):
+        for seed in range(300):
+            run_seed(seed, guard)
