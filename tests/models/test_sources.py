@@ -141,3 +141,12 @@ def test_an_incomplete_folder_is_refused(tmp_path):
     refused(f"cannot read .*{second}")
     save_file({"h.2.w": ONES}, tmp_path / second)
     refused(r"lists h\.1\.w")
+
+
+def test_a_tie_that_only_the_metadata_records_is_kept(tmp_path):
+    save_file(
+        {"h.0.w": ONES, "lm_head.weight": ONES}, tmp_path / "m.safetensors", {"wte.weight": "lm_head.weight"}
+    )
+    layout = open_checkpoint(str(tmp_path / "m.safetensors"), Patterns(), {}).layout
+    assert layout.tied == {"wte.weight": "lm_head.weight"}
+    assert [spec.name for spec in layout.frozen] == ["lm_head.weight"]

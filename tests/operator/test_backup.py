@@ -1,3 +1,4 @@
+import asyncio
 import shutil
 import time
 from pathlib import Path
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 from layerfold.client import Client
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.learning.settings import LearningSettings
-from layerfold.operator.backup import Backup
+from layerfold.operator.backup import Backup, back_up
 from layerfold.operator.restore import fresh_number, restore
 from layerfold.protocol import tokens
 from layerfold.protocol.reasons import Refusal
@@ -77,6 +78,8 @@ async def test_a_damaged_or_interrupted_restore_changes_nothing_and_can_be_repea
     with pytest.raises(LayerfoldError, match="clock"):
         fresh_number(Backup(Path("safe")).index, time.time() - 3600)
 
+    assert fresh_number(Backup(Path("safe")).index, 0, above=10**15) == 10**15 + 1
+
     shutil.copytree("safe", "good")
     target = await start_cluster(checkpoint=None)
     cli.use(target)
@@ -106,3 +109,23 @@ async def test_a_damaged_or_interrupted_restore_changes_nothing_and_can_be_repea
     await cli.text("restore", "safe", "--check")
     cli.use(await start_cluster())
     assert "another cluster" in await cli.error("backup", "safe")
+
+
+async def test_a_backup_that_retention_overtakes_is_still_whole(start_cluster, train_round, tmp_path):
+    cluster = await start_cluster()
+    await train_round(cluster)
+    old_layer = (await manifest_of(cluster, 0)).layers[0].float32.name
+
+    class Overtaken:
+        async def get(self, name):
+            if name == old_layer:
+                await cluster.operator.change_retention({"versions": 1})
+                async with asyncio.timeout(60):
+                    while any(cluster.storage[0].data_dir.rglob(name)):
+                        await asyncio.sleep(0.1)
+            return await storage.blobs.get(name)
+
+    async with connect(cluster.storage_urls) as storage:
+        summary = await back_up(storage.ledger, Overtaken(), tmp_path / "safe")
+    assert (summary.version, summary.versions_with_weights) == (1, 1)
+    assert await Backup(tmp_path / "safe").verify() == summary

@@ -40,6 +40,10 @@ def backup(
 def restore(
     source: Annotated[Path, typer.Argument(help="A backup folder, or one of the backup-TIME files in it.")],
     check: Annotated[bool, typer.Option("--check", help="Only verify the backup. Needs no cluster.")] = False,
+    above: Annotated[
+        int | None,
+        typer.Option(min=0, max=2**52, help="If a clock was ever wrong: the highest number used so far."),
+    ] = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -55,7 +59,7 @@ def restore(
         return
     settings = load(config)
     key = keys.load_key(Path(settings.operator_key))
-    ref = with_storage(settings, lambda ledger, blobs: restore_into(ledger, blobs, found, key))
+    ref = with_storage(settings, lambda ledger, blobs: restore_into(ledger, blobs, found, key, above=above))
     old = found.index.versions[-1].ref.version
     show(
         as_json,

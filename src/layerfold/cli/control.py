@@ -18,13 +18,13 @@ def register(app: typer.Typer) -> None:
 
 
 def pause(config: ConfigOption = None, as_json: JsonOption = False) -> None:
-    """Stop inviting phones. Those that hold a ticket can still upload."""
+    """Stop inviting phones and closing rounds. Phones that hold a ticket can still upload."""
     with_aggregators(config, lambda client: client.pause())
     show(as_json, {"paused": True}, "Paused. `layerfold resume` carries on.")
 
 
 def resume(config: ConfigOption = None, as_json: JsonOption = False) -> None:
-    """Invite phones again."""
+    """Invite phones and close rounds again."""
     with_aggregators(config, lambda client: client.resume())
     show(as_json, {"paused": False}, "Resumed.")
 

@@ -166,7 +166,7 @@ class LocalCluster:
 
     def _lock_directory(self) -> TextIO:
         try:
-            self.directory.mkdir(parents=True, exist_ok=True)
+            self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             lock = (self.directory / "lock").open("w")
         except OSError as error:
             raise LayerfoldError(f"cannot use {self.directory}: {error.strerror}") from None

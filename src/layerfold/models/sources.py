@@ -13,7 +13,7 @@ import numpy as np
 from layerfold.errors import LayerfoldError
 from layerfold.models.checkpoint import Checkpoint
 from layerfold.models.layers import Patterns, block_of, find_layout, natural
-from layerfold.models.tensors import Tensor, open_file, spec_of
+from layerfold.models.tensors import Stored, Tensor, open_file, spec_of
 
 T = TypeVar("T")
 
@@ -45,7 +45,7 @@ def open_checkpoint(source: str, patterns: Patterns, ties: Mapping[str, str]) ->
         path = _download(source)
     elif path.name == INDEX:
         path = path.parent
-    tensors = _open_folder(path) if path.is_dir() else open_file(path)
+    tensors, aliases = _open_folder(path) if path.is_dir() else open_file(path)
     if not tensors:
         raise LayerfoldError(f"{path} holds no tensors")
     folder = path if path.is_dir() else path.parent if path.name == WEIGHTS else None
@@ -56,7 +56,7 @@ def open_checkpoint(source: str, patterns: Patterns, ties: Mapping[str, str]) ->
     }
     config = _decode("config.json", assets.get("config.json", b"{}"), _Config)
     tied = _find_ties(tensors, config.tie_word_embeddings is not False)
-    for alias, name in ties.items():
+    for alias, name in {**aliases, **ties}.items():
         if name not in tensors or alias == name:
             raise LayerfoldError(f"cannot tie {alias} to {name}: the checkpoint has no such other tensor")
         if alias in tensors and not _same(tensors[alias], tensors[name]):
@@ -66,26 +66,27 @@ def open_checkpoint(source: str, patterns: Patterns, ties: Mapping[str, str]) ->
     return Checkpoint(find_layout(starmap(spec_of, tensors.items()), tied, patterns), tensors, assets)
 
 
-def _open_shards(paths: Sequence[Path]) -> dict[str, Tensor]:
-    tensors: dict[str, Tensor] = {}
+def _open_shards(paths: Sequence[Path]) -> Stored:
+    whole = Stored({}, {})
     for path in paths:
         shard = open_file(path)
-        if twice := shard.keys() & tensors.keys():
+        if twice := shard.tensors.keys() & whole.tensors.keys():
             raise LayerfoldError(f"{min(twice)} is in {path} and in another shard")
-        tensors |= shard
-    return tensors
+        whole.tensors.update(shard.tensors)
+        whole.aliases.update(shard.aliases)
+    return whole
 
 
-def _open_folder(folder: Path) -> dict[str, Tensor]:
+def _open_folder(folder: Path) -> Stored:
     """Prefers the same files as transformers does."""
     if (folder / WEIGHTS).exists():
         return open_file(folder / WEIGHTS)
     if (folder / INDEX).exists():
         wanted = _decode(folder / INDEX, (folder / INDEX).read_bytes(), _Index).weight_map
-        tensors = _open_shards([folder / name for name in sorted(set(wanted.values()))])
-        if missing := wanted.keys() - tensors.keys():
+        whole = _open_shards([folder / name for name in sorted(set(wanted.values()))])
+        if missing := wanted.keys() - whole.tensors.keys():
             raise LayerfoldError(f"{INDEX} lists {min(missing)}, which is in none of its shards")
-        return tensors
+        return whole
     found = sorted(folder.glob("*.safetensors"))
     if len(found) != 1 or re.search(r"-of-\d+\.", found[0].name):
         raise LayerfoldError(

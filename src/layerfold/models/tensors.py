@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import ml_dtypes
 import msgspec
@@ -41,6 +41,12 @@ TRAINABLE = ("F32", "F16", "BF16")
 FLOATS = (*TRAINABLE, "F64")
 
 
+class Stored(NamedTuple):
+    tensors: dict[str, Tensor]
+    aliases: dict[str, str]
+    """Tied tensors that `safetensors.torch.save_model` left out, and noted in the metadata."""
+
+
 def encode(tensors: Mapping[str, Tensor]) -> bytes:
     # safetensors copies from the first element's address, whatever the strides are.
     return safetensors.numpy.save({name: np.require(t, requirements="C") for name, t in tensors.items()})
@@ -61,7 +67,7 @@ def decode(data: Bytes) -> dict[str, Tensor]:
     }
 
 
-def open_file(path: Path) -> dict[str, Tensor]:
+def open_file(path: Path) -> Stored:
     """Maps the file, so that a model need not fit in memory."""
     try:
         checked: Any = safetensors.safe_open(path, framework="np")
@@ -70,7 +76,11 @@ def open_file(path: Path) -> dict[str, Tensor]:
     for name in checked.keys():  # noqa: SIM118
         if (dtype := checked.get_slice(name).get_dtype()) not in DTYPES:
             raise LayerfoldError(f"{name} has the unsupported type {dtype}")
-    return decode(np.memmap(path, mode="r").data)
+    tensors = decode(np.memmap(path, mode="r").data)
+    notes = checked.metadata() or {}
+    return Stored(
+        tensors, {key: name for key, name in notes.items() if name in tensors and key not in tensors}
+    )
 
 
 def spec_of(name: str, tensor: Tensor) -> TensorSpec:

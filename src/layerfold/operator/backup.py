@@ -26,6 +26,8 @@ from layerfold.trust import files
 
 BACKUP_FORMAT = 1
 _ATTEMPTS = 10
+_BATCH_BYTES = 4 << 20
+_BATCH_FILES = 128
 
 
 class Index(Struct, frozen=True, kw_only=True):
@@ -68,6 +70,18 @@ class Backup:
     def read(self, name: str) -> bytes:
         return _read_checked(self.path.parent / "files" / name)
 
+    def batches(self) -> list[list[str]]:
+        """The files, with small ones grouped, so that each does not cost a request and a sync."""
+        batches: list[list[str]] = [[]]
+        size_bytes = 0
+        for name in self.index.files:
+            if size_bytes >= _BATCH_BYTES or len(batches[-1]) == _BATCH_FILES:
+                batches.append([])
+                size_bytes = 0
+            batches[-1].append(name)
+            size_bytes += (self.path.parent / "files" / name).stat().st_size
+        return batches
+
     async def verify(self) -> Summary:
         """Read every file and check it against its hash."""
         sizes = await each(self.index.files, lambda name: asyncio.to_thread(lambda: len(self.read(name))))
@@ -81,6 +95,7 @@ async def back_up(ledger: Ledger, blobs: Blobs, folder: Path, newest: int | None
         raise LayerfoldError(f"{folder} holds the backups of another cluster")
     try:
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        (folder / "files").mkdir(mode=0o700, exist_ok=True)
         for _ in range(_ATTEMPTS):
             try:
                 return await copier.copy(index)
@@ -141,7 +156,10 @@ class _Copier:
         data = json.encode(index)
         stamp = datetime.fromtimestamp(index.taken_at, UTC).strftime("%Y%m%dT%H%M%S.%fZ")
         path = self._folder / f"backup-{stamp}.{names.digest(data)}"
-        _sync(self._folder / "files")
+        # Syncing at the end lets the file system commit thousands of small files together.
+        await asyncio.to_thread(
+            _sync, *(self._folder / "files" / name for name in wanted), self._folder / "files"
+        )
         files.write(path, data, secret=True)
         _sync(self._folder)
         return _summary(path, index, sum(self._sizes[name] for name in wanted))
@@ -152,7 +170,7 @@ class _Copier:
             data = await asyncio.to_thread(_read_checked, path)
         except LayerfoldError:
             data = bytes(await self._blobs.get(name))
-            await asyncio.to_thread(files.write, path, data)
+            await asyncio.to_thread(_write_unsynced, path, data)
         self._sizes[name] = len(data)
         return data
 
@@ -171,12 +189,23 @@ def _read_checked(path: Path) -> bytes:
     return data
 
 
-def _sync(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
+def _write_unsynced(path: Path, data: bytes) -> None:
+    draft = path.with_name(f"{path.name}.part-{os.getpid()}")
     try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+        draft.write_bytes(data)
+        draft.replace(path)
+    except OSError:
+        draft.unlink(missing_ok=True)
+        raise
+
+
+def _sync(*paths: Path) -> None:
+    for path in paths:
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
 
 
 def _summary(path: Path, index: Index, size_bytes: int) -> Summary:

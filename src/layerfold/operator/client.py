@@ -107,8 +107,8 @@ class OperatorClient:
                         failures[url] = str(error) or "no answer in time"
                     self._urls.sort(key=url.__eq__)
                 if time.monotonic() >= deadline:
-                    causes = "".join(f"\n  {url}: {why}" for url, why in failures.items())
-                    raise Unavailable(f"no aggregator could answer{causes}")
+                    causes = "; ".join(f"{url} did not serve: {why}" for url, why in failures.items())
+                    raise Unavailable(causes or "there is no aggregator to ask")
                 await asyncio.sleep(0.5)
 
 

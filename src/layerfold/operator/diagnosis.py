@@ -2,7 +2,6 @@
 
 import asyncio
 
-import aiohttp
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -16,8 +15,7 @@ from layerfold.protocol.operator import NodeHealth, Status
 from layerfold.storage import connect
 from layerfold.storage.interfaces import Ledger
 
-_PROBE_S = 3.0
-_ANSWER_S = 6.0
+_ANSWER_S = 8.0
 
 
 class Outage(Struct, frozen=True):
@@ -25,35 +23,45 @@ class Outage(Struct, frozen=True):
 
     waiting_for: str
     version: int | None
-    aggregator_errors: str
+    aggregator_errors: list[str]
     storage: list[NodeHealth]
 
 
 async def diagnose(settings: OperatorSettings, history: int) -> Status | Outage:
-    context = settings.ssl_context()
-    async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=_PROBE_S)) as session:
-
-        async def silence(url: str) -> str | None:
-            try:
-                async with session.get(f"{url}/healthz", ssl=context or True) as response:
-                    return None if response.ok else f"HTTP status {response.status}"
-            except (aiohttp.ClientError, TimeoutError) as error:
-                return str(error) or "no answer in time"
-
-        causes = await asyncio.gather(*map(silence, settings.aggregators))
-    silent = {url: cause for url, cause in zip(settings.aggregators, causes, strict=True) if cause}
-    problems = [f"The aggregator at {url} does not answer: {cause}" for url, cause in silent.items()]
-    # Without a ledger they all fail alike, and each takes its time about it.
-    if alive := [url for url in settings.aggregators if url not in silent][:2]:
-        client = OperatorClient(alive, settings.operator_token(), context, patience_s=0, timeout_s=_ANSWER_S)
-        try:
-            status = await client.status(history)
+    # In an outage both questions run into their time limits, so they are asked together.
+    storage = asyncio.create_task(_ask_storage(settings))
+    try:
+        status, problems = await _ask_aggregators(settings, history)
+        if status:
             return replace(status, warnings=[*status.warnings, *problems])
+        (why, version), health = await storage
+        return Outage(why, version, problems, health)
+    finally:
+        storage.cancel()
+        await asyncio.gather(storage, return_exceptions=True)
+
+
+async def _ask_aggregators(settings: OperatorSettings, history: int) -> tuple[Status | None, list[str]]:
+    """Asks all of them: one that is down is missing from the others' status, and is worth a warning."""
+    token, context = settings.operator_token(), settings.ssl_context()
+
+    async def ask(url: str) -> Status | str:
+        try:
+            return await OperatorClient([url], token, context, patience_s=0, timeout_s=_ANSWER_S).status(
+                history
+            )
         except Unavailable as error:
-            problems.append(str(error))
+            return f"Aggregator {error}"
+
+    answers = await asyncio.gather(*map(ask, settings.aggregators))
+    statuses = [answer for answer in answers if isinstance(answer, Status)]
+    newest = max(statuses, key=lambda status: (status.version, status.round.counted), default=None)
+    return newest, [answer for answer in answers if isinstance(answer, str)]
+
+
+async def _ask_storage(settings: OperatorSettings) -> tuple[tuple[str, int | None], list[NodeHealth]]:
     async with connect(settings.storage, settings.cluster_tls) as cluster:
-        (why, version), health = await asyncio.gather(_ask_ledger(cluster.ledger), cluster.blobs.health())
-    return Outage(why, version, "\n".join(problems), health)
+        return await asyncio.gather(_ask_ledger(cluster.ledger), cluster.blobs.health())
 
 
 async def _ask_ledger(ledger: Ledger) -> tuple[str, int | None]:

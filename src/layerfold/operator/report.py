@@ -91,7 +91,7 @@ def outage_lines(outage: Outage) -> list[str]:
         *version,
         outage.waiting_for,
         "",
-        *outage.aggregator_errors.splitlines(),
+        *outage.aggregator_errors,
         "",
         *_storage(outage.storage),
     ]

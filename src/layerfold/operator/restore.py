@@ -20,22 +20,31 @@ from layerfold.storage.interfaces import Blobs, Ledger, Transaction, under
 _BATCH = 100
 
 
-def fresh_number(index: Index, now: float) -> int:
+def fresh_number(index: Index, now: float, above: int | None = None) -> int:
     """A version and release number above every one that the cluster, or any restore of it, has used.
 
     A backup cannot know what came after it, but the clock can bound that. Numbers start at 0 or at the
     Unix millisecond of a restore, and each further one takes a synced ledger write and more than a
-    millisecond. So none has caught up with the clock.
+    millisecond. So none has caught up with the clock. `above` is for when a clock has been wrong.
     """
-    number = int(now * 1000)
+    number = max(int(now * 1000), (above or 0) + 1)
     used = max(index.versions[-1].ref.version, index.release.number if index.release else 0)
-    if now < index.taken_at or number <= max(used, index.config.release_floor):
-        raise LayerfoldError("this machine's clock is behind the backup's. Set it: new numbers come from it")
+    if (now < index.taken_at and above is None) or number <= max(used, index.config.release_floor):
+        raise LayerfoldError(
+            "new numbers come from this machine's clock, which is behind the backup's: set it, "
+            "or give the highest version or release number ever used with --above"
+        )
     return number
 
 
 async def restore(
-    ledger: Ledger, blobs: Blobs, backup: Backup, operator_key: Ed25519PrivateKey, *, patience_s: float = 10.0
+    ledger: Ledger,
+    blobs: Blobs,
+    backup: Backup,
+    operator_key: Ed25519PrivateKey,
+    *,
+    above: int | None = None,
+    patience_s: float = 10.0,
 ) -> VersionRef:
     """Republish the backup's latest weights under a new number. Safe to run again.
 
@@ -44,17 +53,19 @@ async def restore(
     index = backup.index
     refuse_if_it_has_a_model(await ledger.read(records.ROUND))
     await backup.verify()
-    number, latest = fresh_number(index, time.time()), index.versions[-1].ref
+    number, latest = fresh_number(index, time.time(), above), index.versions[-1].ref
     manifest = weights.decode_manifest(backup.read(latest.manifest))
     ref, data = weights.sign_manifest(
         replace(manifest, version=number, previous=latest.manifest, round=None), index.secrets
     )
 
     async def write_files(storage: records.StorageMap) -> VersionRef:
-        async def put(name: str) -> None:
-            await blobs.put({name: await asyncio.to_thread(backup.read, name)}, storage)
+        async def put(batch: list[str]) -> None:
+            await blobs.put(
+                await asyncio.to_thread(lambda: {name: backup.read(name) for name in batch}), storage
+            )
 
-        await each(index.files, put, at_once=8)
+        await each(backup.batches(), put)
         await blobs.put({ref.manifest: data}, storage)
         return ref
 
