@@ -8,12 +8,13 @@ from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from random import Random
+from typing import Literal
 
 from layerfold.local import Node
 from layerfold.protocol import names
 from layerfold.sim.chaos import network
 from layerfold.sim.chaos.faults import partitions
-from layerfold.sim.chaos.faults.processes import hold, is_frozen, start_one_by_one
+from layerfold.sim.chaos.faults.processes import hold, is_frozen, kill_while_starting, start_one_by_one
 from layerfold.sim.chaos.stage import DISK_SIZE, Fault, Stage
 
 
@@ -64,6 +65,18 @@ async def _destroy(stage: Stage, rng: Random, nodes: Sequence[Node]) -> bool:
 
 async def _empty(stage: Stage, rng: Random) -> bool:
     return await _destroy(stage, rng, [rng.choice(stage.storage)])
+
+
+async def _interrupt_refill(stage: Stage, rng: Random) -> bool:
+    nodes = stage.minority(rng)
+    return await _destroy(stage, rng, nodes) and await kill_while_starting(stage, rng, nodes)
+
+
+async def _empty_after_total_outage(stage: Stage, rng: Random) -> bool:
+    fired = await stage.kill(stage.aggregators + stage.storage)
+    await stage.wipe(stage.minority(rng))
+    await start_one_by_one(stage, rng, stage.aggregators + stage.storage)
+    return fired
 
 
 async def _destroy_two_minorities(stage: Stage, rng: Random) -> bool:
@@ -153,10 +166,11 @@ def _is_repaired(stage: Stage, node: Node, path: Path) -> bool:
         return sum((other.data_dir / inside).exists() for other in stage.storage) < len(stage.storage) // 2
 
 
-async def _corrupt(ledger_too: bool, stage: Stage, rng: Random) -> bool:
+async def _corrupt(stop: Literal["none", "those", "all"], stage: Stage, rng: Random) -> bool:
+    """Running nodes get damaged blobs. Stopped ones get damage in any file, the ledger's included."""
     nodes = stage.minority(rng)
-    if ledger_too:
-        await stage.kill(nodes)
+    stopped = {"none": [], "those": nodes, "all": stage.aggregators + stage.storage}[stop]
+    await stage.kill(stopped)
     stage.note("corrupt", nodes)
     fired, damaged = False, []
     for node in nodes:
@@ -164,10 +178,10 @@ async def _corrupt(ledger_too: bool, stage: Stage, rng: Random) -> bool:
         dice = Random(rng.getrandbits(64))
         for path in sorted(path for path in node.data_dir.rglob("*") if path.is_file()):
             is_blob = names.parse(path.name) is not None
-            if (is_blob or ledger_too) and dice.random() < (0.3 if is_blob else 0.6) and _damage(path, dice):
+            if (is_blob or stopped) and dice.random() < (0.3 if is_blob else 0.6) and _damage(path, dice):
                 fired = True
                 damaged += [(node, path)] * is_blob
-    await stage.start(nodes)
+    await stage.start(stopped)
     await stage.load.progress()
 
     def all_repaired() -> bool:
@@ -189,6 +203,9 @@ FAULTS = (
     Fault("old_disk", "storage", partial(_old, False)),
     Fault("old_disk_after_total_outage", "all", partial(_old, True)),
     Fault("old_disk_with_witness_down", "storage", _old_with_witness_down, needs_namespaces=True),
-    Fault("corrupt_blobs", "storage", partial(_corrupt, False)),
-    Fault("corrupt_disk", "storage", partial(_corrupt, True)),
+    Fault("corrupt_blobs", "storage", partial(_corrupt, "none")),
+    Fault("corrupt_disk", "storage", partial(_corrupt, "those")),
+    Fault("interrupted_refill", "storage", _interrupt_refill),
+    Fault("total_outage_with_empty_disk", "all", _empty_after_total_outage),
+    Fault("total_outage_with_corrupt_disk", "all", partial(_corrupt, "all")),
 )

@@ -1,6 +1,7 @@
 """Processes that die, freeze, restart or get the date wrong."""
 
 import asyncio
+import signal
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import ExitStack
 from functools import partial
@@ -65,6 +66,33 @@ async def _kill(pick: Pick, survivable: bool, stage: Stage, rng: Random) -> bool
     return fired
 
 
+async def kill_while_starting(stage: Stage, rng: Random, nodes: Sequence[Node]) -> bool:
+    for node in nodes:
+        await node.start()
+    await asyncio.sleep(rng.uniform(0, 1.5))
+    fired = await stage.kill(nodes)
+    await start_one_by_one(stage, rng, nodes)
+    return fired
+
+
+async def _interrupt_restart(stage: Stage, rng: Random) -> bool:
+    fired = await _kill(_all_storage, False, stage, rng)
+    return await kill_while_starting(stage, rng, rng.choice((stage.minority, stage.majority))(rng)) and fired
+
+
+async def _signal_etcd(number: signal.Signals, stage: Stage, rng: Random) -> bool:
+    """Only the ledger's member suffers. Its node goes on answering."""
+    nodes = stage.minority(rng)
+    stage.note(f"{number.name} to the etcd of", nodes)
+    members = [child for node in nodes for child in psutil.Process(node.pid).children()]
+    for member in members:
+        member.send_signal(number)
+    await stage.load.progress()
+    for node in nodes:
+        node.resume()
+    return len(members) == len(nodes)
+
+
 def is_frozen(node: Node) -> bool:
     return node.running and psutil.Process(node.pid).status() == psutil.STATUS_STOPPED
 
@@ -125,4 +153,7 @@ FAULTS = (
     ),
     Fault("clock_jump_aggregators", "aggregator", partial(_jump_clocks, _all_aggregators), weight=2),
     Fault("clock_jump_storage", "storage", partial(_jump_clocks, _all_storage)),
+    Fault("interrupted_restart", "storage", _interrupt_restart),
+    Fault("kill_etcd", "storage", partial(_signal_etcd, signal.SIGKILL)),
+    Fault("pause_etcd", "storage", partial(_signal_etcd, signal.SIGSTOP)),
 )
