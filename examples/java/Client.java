@@ -43,7 +43,8 @@ final class Client {
     private final HttpClient http;
     private final List<URI> servers;
     private final String token, manifestKey;
-    private int current, seenVersion;
+    private int current;
+    private long seenVersion; // Not an int: a restore from backup makes version numbers jump past 2^40.
 
     Client(List<URI> servers, String token, String manifestKey, SSLContext tls) {
         this.http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(tls)
@@ -78,8 +79,8 @@ final class Client {
         }
         Json manifest = Json.parse(bytes);
         if (manifest.get("format").integer() != 1) throw new IOException("unknown manifest format " + manifest.get("format"));
-        int version = manifest.get("version").integer();
-        if (version != base.get("version").integer() || version < seenVersion) {
+        long version = manifest.get("version").whole();
+        if (version != base.get("version").whole() || version < seenVersion) {
             throw new GeneralSecurityException("the manifest is for another version: " + version);
         }
         seenVersion = version;

@@ -20,7 +20,8 @@ record Json(Object value) {
     Json get(String field) { return new Json(value instanceof Map<?, ?> map ? map.get(field) : null); }
     List<Json> items() { return ((List<?>) value).stream().map(Json::new).toList(); }
     String text() { return (String) value; }
-    int integer() { return ((Number) value).intValue(); }
+    long whole() { return ((Number) value).longValue(); }
+    int integer() { return Math.toIntExact(whole()); }
     double number() { return ((Number) value).doubleValue(); }
     boolean isNull() { return value == null; }
     byte[] bytes() { return toString().getBytes(StandardCharsets.UTF_8); }

@@ -39,6 +39,7 @@ public final class Phone {
             throws IOException, InterruptedException, Client.Refusal, GeneralSecurityException {
         Json invitation = client.invitation(BUDGET_LAYERS);
         Json manifest = client.manifest(invitation);
+        System.err.println("training version " + manifest.get("version").whole());
         List<Safetensors.Tensor> deltas = new ArrayList<>();
         for (int layer : cheapestLayers(invitation)) {
             String file = manifest.get("layers").items().get(layer).get("float32").get("name").text();

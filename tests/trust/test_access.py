@@ -158,6 +158,23 @@ async def test_a_maker_sees_its_own_receipts_and_no_others(start_cluster):
         assert (await call(f"{url}/v1/files/{file.name}"))[1]["reason"] == "not_found"
 
 
+async def test_a_phones_update_leaves_the_disks_with_its_round(start_cluster, tiny_settings):
+    cluster = await start_cluster(replace(tiny_settings, goal=2))
+
+    def sums():
+        return list(cluster.storage[0].data_dir.rglob("sum-*"))
+
+    async def gone():
+        return not sums()
+
+    await phone_of(cluster, "maker-0", "first").take_part()
+    assert sums()
+    await phone_of(cluster, "maker-0", "second").take_part()
+    await published(cluster.operator, 1)
+    await until(gone)
+    assert list(cluster.aggregators[0].data_dir.rglob("*")) == []
+
+
 async def test_no_token_ticket_or_key_reaches_a_log(start_cluster):
     cluster = await start_cluster(tls=True)
     url, trust = cluster.urls[0], cluster.ssl_context

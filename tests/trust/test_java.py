@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from layerfold.models import Checkpoint
 from layerfold.protocol import tokens
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
-from tests.trust.callers import call, model_of, run
+from tests.trust.callers import call, layerfold, model_of, run
 
 pytestmark = pytest.mark.skipif(not shutil.which("javac"), reason="needs a JDK, 17 or later")
 
@@ -56,8 +56,9 @@ async def java_phone(classes, cluster, urls, manifest_key=None):
 
 async def check_round(cluster, checkpoint, done):
     assert done.returncode == 0, done.stderr
-    trained = {f"b{layer['layer']}" for layer in json.loads(done.stdout)["layers"]}
-    model = await model_of(cluster, 1)
+    receipt = json.loads(done.stdout)
+    trained = {f"b{layer['layer']}" for layer in receipt["layers"]}
+    model = await model_of(cluster, receipt["round"])
     assert len(trained) == 2 and model.manifest.round.phones == 1
     for name, old in checkpoint.tensors.items():
         expected = -old / 1024 * (name.partition(".")[0] in trained)
@@ -73,6 +74,20 @@ async def test_java_completes_a_round_over_tls(classes, start_cluster, tiny_sett
     never_started = cluster.add_aggregator().url
     done = await java_phone(classes, cluster, [never_started, cluster.urls[0]])
     await check_round(cluster, checkpoint, done)
+
+
+async def test_java_takes_part_after_a_restore(classes, start_cluster, tiny_settings, checkpoint, tmp_path):
+    """A restore makes version numbers too large for an `int`."""
+    old, cluster = await asyncio.gather(
+        start_cluster(replace(tiny_settings, goal=1, quorum=1), checkpoint), start_cluster(checkpoint=None)
+    )
+    await layerfold("backup", tmp_path / "backup", "--config", old.config_path)
+    await layerfold("restore", tmp_path / "backup", "--config", cluster.config_path)
+    await cluster.operator.resume()
+    cluster.maker_keys = old.maker_keys
+    done = await java_phone(classes, cluster, cluster.urls)
+    await check_round(cluster, checkpoint, done)
+    assert f"training version {json.loads(done.stdout)['round'] - 1}" in done.stderr
 
 
 @asynccontextmanager
