@@ -16,7 +16,7 @@ ADAM_EPSILON = 1e-8
 NEWTON_SCHULZ = (3.4445, -4.7750, 2.0315)
 NEWTON_SCHULZ_STEPS = 5
 VECTOR_NORM = 0.25
-"""Every block's biases push the same residual stream, so at full size they overshoot together."""
+"""Gains and biases learn best with shorter steps than matrices."""
 MAX_STRIP_ROWS = 512
 """Taller matrices are orthogonalised in strips, which keeps the cost linear in the model's size."""
 

@@ -117,7 +117,7 @@ class Policy:
         """How many of these phones the prices aim to have on each layer."""
         cohort = Cohort.of(receipts, len(self._layers))
         by_maker = steering.targets(cohort, self._quorum, self._learning.coverage_slope)
-        return [float(count) for count in by_maker.reshape(-1, len(self._layers)).sum(axis=0)]
+        return [float(count) for count in by_maker.sum(axis=0)]
 
     def advance(self, receipts: Sequence[Receipt]) -> LearningState:
         """The state to publish with the version that these receipts made."""
@@ -126,11 +126,11 @@ class Policy:
         controllers = {maker: each for maker, each in self._controllers.items() if maker in coverage}
         if gain := self._learning.steering_gain:
             targets = steering.targets(cohort, self._quorum, self._learning.coverage_slope)
-            for maker, counts, target in zip(
-                cohort.makers, cohort.by_maker_and_layer(), targets, strict=True
-            ):
+            counts = cohort.by_maker_and_layer()
+            shared = steering.signal(counts.sum(axis=0), targets.sum(axis=0))
+            for index, maker in enumerate(cohort.makers):
                 controller = controllers.get(maker, self._newcomer)
-                controllers[maker] = steering.steer(controller, counts, target, gain)
+                controllers[maker] = steering.steer(controller, counts[index], targets[index], gain, shared)
         return LearningState(
             rounds=self._state.rounds + 1,
             median_norms=[self._median_norm(cohort, layer) for layer in range(len(self._layers))],

@@ -7,9 +7,10 @@ from msgspec import Struct
 
 from layerfold.learning.cohort import Cohort, Reals
 
-MAX_PRICE = 6.0
-MAX_ERROR = 2.5
-MIN_DAMPING = 0.1
+MAX_PRICE = 5.0
+MAX_ERROR = 3.0
+MIN_SIGNAL = 0.15
+MIN_DAMPING = 0.125
 MAX_BOOST = 50.0
 """How far a layer's odds may be raised to lift it above the quorum."""
 
@@ -42,7 +43,8 @@ def targets(cohort: Cohort, quorum: int, slope: float) -> Reals:
     for _ in range(30):
         counts = _spread(all_phones, all_slots, odds)
         odds = np.clip(odds * floors / np.maximum(counts, 1e-9), wanted, wanted * MAX_BOOST)
-    return np.array([_spread(*maker, odds) for maker in zip(phones, slots, strict=True)])
+    by_maker = [_spread(*maker, odds) for maker in zip(phones, slots, strict=True)]
+    return np.array(by_maker).reshape(phones.shape)
 
 
 def _spread(phones: Reals, slots: Reals, odds: Reals) -> Reals:
@@ -56,17 +58,24 @@ def _spread(phones: Reals, slots: Reals, odds: Reals) -> Reals:
     return counts
 
 
-def steer(controller: Controller, counts: Reals, target: Reals, gain: float) -> Controller:
-    """Move one maker's prices after a round.
+def signal(counts: Reals, target: Reals) -> float:
+    """The share of the squared error that the luck of the draw does not explain."""
+    chi_square = float(((counts - target) ** 2 / (target + 1)).sum()) / max(1, int(np.count_nonzero(target)))
+    return max(MIN_SIGNAL, 1 - 1 / max(1.0, chi_square))
+
+
+def steer(controller: Controller, counts: Reals, target: Reals, gain: float, shared: float) -> Controller:
+    """Move one maker's prices after a round. `shared` is the `signal` of all makers together.
 
     A phone's odds are proportional to exp(-price), so the log of count over target is the whole
-    correction. Errors that reverse mean overshoot or mere noise, and both call for shorter steps.
+    correction. Only its signal is applied. Damping is for phones that react more strongly than that.
     """
-    errors = np.clip(np.log((counts + 1) / (target + 1)), -MAX_ERROR, MAX_ERROR)
-    reversed_ = errors @ np.array(controller.errors) < 0
-    damping = max(MIN_DAMPING, controller.damping / 2) if reversed_ else min(1.0, controller.damping * 1.5)
-    if np.abs(counts - target).sum() > 0.2 * target.sum() + 2 * np.sqrt(target).sum() and not reversed_:
-        damping = 1.0  # Far more than noise: the phones' tastes have changed.
+    strength = max(signal(counts, target), shared)
+    errors = strength * np.clip(np.log((counts + 1) / (target + 1)), -MAX_ERROR, MAX_ERROR)
+    last, damping = np.array(controller.errors), controller.damping
+    agreement = errors @ last
+    if strength > 0.5 and abs(agreement) > 0.25 * max(errors @ errors, last @ last):
+        damping = min(1.0, damping * 2) if agreement > 0 else max(MIN_DAMPING, damping / 2)
     prices = np.array(controller.prices) + gain * damping * errors
     # The bound is what keeps phones that ignore prices from winding the controller up.
     prices = np.clip(prices - prices.mean(), -MAX_PRICE, MAX_PRICE)

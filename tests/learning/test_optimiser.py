@@ -1,0 +1,100 @@
+import numpy as np
+import pytest
+
+from layerfold.learning.optimiser import step
+from layerfold.learning.settings import LearningSettings
+from layerfold.protocol.layout import Layer, TensorSpec
+
+OPTIMISERS = ["mean", "momentum", "adam", "muon"]
+
+
+def layer_of(*shapes, kind="block"):
+    return Layer("layer", tuple(TensorSpec(f"t{i}", shape) for i, shape in enumerate(shapes)), kind)
+
+
+def normal(size, seed=0):
+    return np.random.default_rng(seed).standard_normal(size, np.float32)
+
+
+def first_move(name, layer, mean):
+    return step(LearningSettings(optimiser=name), layer, np.zeros_like(mean), mean, {}, 0, 1.0)[0]
+
+
+def test_mean_adds_the_rate_times_the_mean_bit_for_bit():
+    weights, mean = normal(60, 1), normal(60, 2)
+    moved, state = step(LearningSettings(optimiser="mean"), layer_of((6, 10)), weights, mean, {}, 7, 0.3)
+    assert moved.tobytes() == (weights + np.float32(0.3) * mean).tobytes()
+    assert state == {}
+
+
+def test_adam_matches_pytorch():
+    torch = pytest.importorskip("torch")
+    weights, state = normal(60), {}
+    twin = torch.tensor(weights)
+    adam = torch.optim.Adam([twin], lr=0.1, betas=(0.9, 0.99), eps=1e-8)
+    for steps in range(6):
+        mean = normal(60, steps + 1)
+        weights, state = step(
+            LearningSettings(optimiser="adam"), layer_of((60,)), weights, mean, state, steps, 0.1
+        )
+        twin.grad = torch.tensor(-mean)
+        adam.step()
+    np.testing.assert_allclose(weights, twin.numpy(), atol=1e-5)
+
+
+@pytest.mark.parametrize("shape", [(16, 48), (48, 16), (1, 16, 3, 16)])
+@pytest.mark.parametrize("scale", [1e-30, 1.0, 1e30])
+def test_muon_keeps_the_singular_vectors_and_evens_out_the_values(shape, scale):
+    rows = 48 if shape[0] == 48 else 16
+    left, _, right = np.linalg.svd(normal(768).reshape(rows, -1), full_matrices=False)
+    mean = (left * np.geomspace(1, 0.02, 16) @ right * scale).astype(np.float32).ravel()
+    inner = left.T @ first_move("muon", layer_of(shape), mean).reshape(rows, -1) @ right.T
+    assert np.all((np.diag(inner) > 0.6) & (np.diag(inner) < 1.25))
+    np.testing.assert_allclose(inner, np.diag(np.diag(inner)), atol=1e-3)
+
+
+def test_muon_takes_a_large_matrix_in_strips():
+    mean = normal(514 * 600)
+    strips = first_move("muon", layer_of((257, 600), (257, 600)), mean)
+    np.testing.assert_allclose(first_move("muon", layer_of((514, 600)), mean), strips, atol=1e-6)
+
+
+def test_muon_leaves_the_head_to_adam():
+    head, mean = layer_of((6, 10), kind="head"), normal(60)
+    assert np.array_equal(first_move("muon", head, mean), first_move("adam", head, mean))
+
+
+@pytest.mark.parametrize("name", OPTIMISERS)
+def test_every_tensor_moves_with_its_mean_whatever_its_rank(name):
+    layer = layer_of((), (0, 4), (5,), (1, 1), (3, 1), (2, 3, 4), (4, 4))
+    mean = normal(layer.size)
+    mean[-16:] = 0
+    moved = first_move(name, layer, mean)
+    for start, end in [(0, 1), (1, 6), (6, 7), (7, 10), (10, 34)]:
+        assert moved[start:end] @ mean[start:end] > 0
+    assert not moved[-16:].any()
+
+
+@pytest.mark.parametrize("name", OPTIMISERS)
+def test_a_step_changes_none_of_its_arguments(name):
+    weights, mean, momentum, variance = arrays = np.abs(normal((4, 60)))
+    before = arrays.copy()
+    state = {"momentum": momentum, "variance": variance}
+    moved, kept = step(LearningSettings(optimiser=name), layer_of((6, 10)), weights, mean, state, 3, 0.1)
+    assert np.array_equal(arrays, before)
+    assert {each.dtype for each in (moved, *kept.values())} == {np.dtype(np.float32)}
+
+
+@pytest.mark.parametrize("name", OPTIMISERS)
+@pytest.mark.parametrize(("value", "rate"), [(np.nan, 1.0), (np.inf, 1.0), (1e30, 1e60)])
+def test_a_step_that_is_not_finite_keeps_the_weights(name, value, rate):
+    weights, mean = normal(60), np.full(60, value, np.float32)
+    moved, state = step(LearningSettings(optimiser=name), layer_of((6, 10)), weights, mean, {}, 0, rate)
+    assert np.array_equal(moved, weights)
+    assert state == {}
+
+
+def test_switching_to_adam_with_inherited_momentum_takes_a_bounded_step():
+    zeros, state = np.zeros(60, np.float32), {"momentum": normal(60)}
+    moved, _ = step(LearningSettings(optimiser="adam"), layer_of((60,)), zeros, zeros, state, 500, 0.01)
+    assert 0 < np.abs(moved).max() <= 0.0301
