@@ -10,6 +10,7 @@ import json
 import sys
 import tempfile
 from pathlib import Path
+from statistics import linear_regression
 
 import psutil
 from msgspec.structs import replace
@@ -63,6 +64,19 @@ def grown(samples: list[dict[str, float]]) -> list[str]:
     ]
 
 
+def kb_per_round(samples: list[dict[str, float]]) -> dict[str, float]:
+    """The slope over the second half. Each process has an index of the kept versions, so it is not zero."""
+    half = samples[len(samples) // 2 :]
+    rounds = [sample["round"] for sample in half]
+    return {
+        name.removesuffix("_mb"): round(
+            1000 * linear_regression(rounds, [sample[name] for sample in half]).slope, 1
+        )
+        for name in samples[0]
+        if name.endswith("_mb")
+    }
+
+
 async def soak(directory: Path, rounds: int) -> list[dict[str, float]]:
     settings, samples = (
         replace(model.settings(seed=1), goal=12, quorum=2, quorum_wait_s=0, deadline_s=0.5),
@@ -103,7 +117,7 @@ def main() -> None:
         "acknowledged": report.acknowledged,
         "violations": report.violations,
     }
-    print(json.dumps(result | {"grown": grown(samples)}))
+    print(json.dumps(result | {"grown": grown(samples), "kb_per_round": kb_per_round(samples)}))
     sys.exit(bool(report.violations or grown(samples)))
 
 

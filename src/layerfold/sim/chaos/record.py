@@ -43,7 +43,7 @@ class Exchange(Struct, tag=True, kw_only=True, omit_defaults=True):
     subject: str = ""
     """An update's digest, a file's name, or the maker whose receipts were asked for."""
     number: int = 0
-    """The version or round asked for, or the highest version that the caller said it had seen."""
+    """The version or round asked for, the highest version that the caller had seen, or an upload's offset."""
     began_s: float
     ended_s: float = 0.0
     status: int = 0

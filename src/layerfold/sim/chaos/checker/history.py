@@ -51,8 +51,9 @@ class History:
         for exchange in sorted(self.exchanges, key=lambda exchange: exchange.began_s):
             if exchange.ask == "upload":
                 self.first_sent_s.setdefault(exchange.subject, exchange.began_s)
+            ask = "resume" if exchange.ask == "upload" and exchange.number else exchange.ask
             try:
-                self.outcomes[f"{exchange.ask}:{self._index(exchange)}"] += 1
+                self.outcomes[f"{ask}:{self._index(exchange)}"] += 1
             except ValueError as error:
                 problem = f"{exchange.ask} got {exchange.status} {exchange.answer[:80]!r}: {error}"
                 self.malformed.append(Violation("clear_answers", f"{problem} ({Answer(exchange, None)})"))
