@@ -96,6 +96,9 @@ class Node:
     async def info(self):
         return await self.rig.peers.info(self.url)
 
+    async def is_ready(self):
+        return (await self.info()).ready
+
     async def says(self, words):
         async def said():
             return words in (await self.info()).detail
@@ -134,9 +137,20 @@ class Rig:
 
     async def ready(self, *nodes):
         async def all_ready():
-            return all([(await node.info()).ready for node in nodes or self.nodes])
+            return all([await node.is_ready() for node in nodes or self.nodes])
 
         await until(all_ready)
+
+    async def etcd_leader(self):
+        async def find():
+            for node in self.nodes:
+                status = await self.peers.call(
+                    (await node.info()).ledger_url + "/v3/maintenance/status", {}, dict, 5
+                )
+                if status.get("leader") == status["header"]["member_id"]:
+                    return node
+
+        return await until(find)
 
     async def storage(self):
         return msgspec.json.decode(await self.get(records.STORAGE), type=records.StorageMap)

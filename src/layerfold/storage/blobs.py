@@ -36,7 +36,7 @@ class BlobClient:
     async def get(self, name: str) -> bytes:
         if names.parse(name) is None:
             raise Missing(f"not a blob's name: {name[:200]!r}")
-        untried = best_first(self._peers.at(url) for url in self._peers.urls if url != self._without)
+        untried = self._sources()
         asked: dict[asyncio.Task[bytes], Peer] = {}
         failures: dict[str, Unavailable] = {}
         sizes: list[int] = []
@@ -63,6 +63,16 @@ class BlobClient:
         reasons = "; ".join(f"{url}: {error}" for url, error in failures.items())
         raise self._verdict(failures.values())(f"no storage node gave {name} ({reasons})")
 
+    async def get_small(self, wanted: list[str]) -> dict[str, bytes]:
+        """Those of the small ones that one node has. A request for each would cost more than its bytes."""
+        found = {}
+        for peer in self._sources()[:1]:
+            try:
+                found = await self._peers.call(peer.url + wire.SMALL, wanted, dict[str, bytes], PATIENCE_S)
+            except Unavailable:
+                peer.failed()
+        return {name: data for name, data in found.items() if names.matches(name, data)}
+
     async def delete(self, names: Collection[str]) -> None:
         listed = list(names)
         await asyncio.gather(
@@ -85,6 +95,9 @@ class BlobClient:
             return NodeHealth(info.name, url, info.ready, info.detail)
 
         return await asyncio.gather(*map(ask, self._peers.urls))
+
+    def _sources(self) -> list[Peer]:
+        return best_first(self._peers.at(url) for url in self._peers.urls if url != self._without)
 
     def _verdict(self, failures: Collection[Unavailable]) -> type[Unavailable]:
         count = len(self._peers.nodes)  # 0 if the URLs may be only some of the nodes.

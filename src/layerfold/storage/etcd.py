@@ -20,7 +20,7 @@ from layerfold.storage.settings import StorageSettings, address, origin
 log = logging.getLogger(__name__)
 
 _PR_SET_PDEATHSIG = 1
-STOP_TIMEOUT_S = 2.0
+STOP_TIMEOUT_S = 1.0
 
 
 def find_etcd() -> str | None:
@@ -58,8 +58,10 @@ def command(
         "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
         "initial-cluster-state": "new" if token else "existing",
         "initial-cluster-token": token or "layerfold",
-        "heartbeat-interval": 150,
-        "election-timeout": 750,
+        "heartbeat-interval": 200,
+        "election-timeout": 1000,
+        # The log makes a write durable. The database need not also be synced ten times a second.
+        "backend-batch-interval": "2s",
         "pre-vote": "true",
         # It would refuse to add a member while another is dead, which is when one is needed.
         "strict-reconfig-check": "false",
@@ -121,7 +123,7 @@ async def running(arguments: list[str]) -> AsyncIterator[Etcd]:
             os._exit(1)
 
     # etcd refuses a flag that is also set in the environment. More threads would only spin.
-    environment = {"GOMAXPROCS": "2"} | {k: v for k, v in os.environ.items() if not k.startswith("ETCD_")}
+    environment = {"GOMAXPROCS": "1"} | {k: v for k, v in os.environ.items() if not k.startswith("ETCD_")}
     process = await asyncio.create_subprocess_exec(
         *arguments,
         stdin=asyncio.subprocess.DEVNULL,

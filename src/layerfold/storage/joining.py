@@ -59,7 +59,10 @@ def founding_token(state: NodeState, others: Survey) -> str:
 
 
 class Joining:
-    def __init__(self, state: NodeState, peers: Peers, position: Position | None) -> None:
+    def __init__(
+        self, state: NodeState, peers: Peers, position: Position | None, may_have_forgotten: bool
+    ) -> None:
+        self._may_have_forgotten = may_have_forgotten
         self._state, self._peers, self._position = state, peers, position
         self._name, self._peer_url, self._data = state.settings.name, state.settings.etcd_peer_url, state.data
         self._report = Report()
@@ -210,7 +213,8 @@ class Joining:
         others = await self._survey()
         self._decide(others)
         lives = {name: info.life for name, info in others.items() if info.running}
-        if stale := startup.to_stop(len(self._state.nodes), lives, self._first_seen):
+        stale = startup.to_stop(len(self._state.nodes), lives, self._first_seen)
+        if stale and self._may_have_forgotten:
             for name in stale:
                 await self._peers.call(self._state.nodes[name] + wire.RESTART, lives[name], bool, TIMEOUT_S)
             raise Unavailable(f"waiting for {', '.join(stale)} to restart etcd")

@@ -1,6 +1,7 @@
 """Makes a node's disk match the ledger: it fetches what is needed, and sweeps what never will be."""
 
 import asyncio
+import sqlite3
 import time
 from collections.abc import Collection
 
@@ -11,6 +12,7 @@ from layerfold.protocol import records
 from layerfold.protocol.messages import Manifest
 from layerfold.storage import garbage
 from layerfold.storage.blobs import BlobClient
+from layerfold.storage.catalogue import Catalogue
 from layerfold.storage.disk import BadBlob
 from layerfold.storage.interfaces import Snapshot, Span, Transaction, under
 from layerfold.storage.ledger import LedgerClient
@@ -19,20 +21,36 @@ from layerfold.storage.refill import Refill
 from layerfold.storage.state import NodeState
 
 POLL_S = 1.0
+IDLE_POLL_S = 3.0
+"""Each read wakes every etcd member. Between publications there is little to learn from it."""
+BUSY_S = 8.0
+LEDGER_DEADLINE_S = 2.5
+"""Longer than an election. After this the node says that it has no majority."""
 ENTRIES_A_READ = 2000
 REREAD_S_PER_VERSION = 0.02
 """Retention shows only in a read of every entry. The more there are, the less often it is made."""
 
 
+async def keep(state: NodeState, peers: Peers) -> None:
+    while True:
+        try:
+            await Keeper(state, peers).run()
+        except (sqlite3.Error, OSError) as error:
+            # The catalogue cannot be trusted after a failed write.
+            state.disk_failed(str(error))
+            await asyncio.sleep(IDLE_POLL_S)
+
+
 class Keeper:
     def __init__(self, state: NodeState, peers: Peers) -> None:
         self._state, self._disk, self._peers = state, state.disk, peers
-        self._ledger = LedgerClient(peers, only=state.settings.url)
+        self._ledger = LedgerClient(peers, only=state.settings.url, deadline_s=LEDGER_DEADLINE_S)
         self._refill = Refill(state, BlobClient(peers, without=state.settings.url))
-        self._catalogue = garbage.Catalogue()
+        self._catalogue = Catalogue(state.data.path / "catalogue.sqlite")
         self._catalogue.changed.update(self._disk.versions())
         self._reread_at = 0.0
         self._round_revision = 0
+        self._news, self._busy_until = 0, 0.0
         self._wanted: set[str] = set()
         """Version files that are needed and not here."""
         self._owed_sums: set[str] = set()
@@ -59,6 +77,9 @@ class Keeper:
                 state.disk_failed(str(error))
                 pause_s = POLL_S
             await asyncio.sleep(pause_s)
+            idle_until = time.monotonic() + IDLE_POLL_S - pause_s
+            while self._busy_until < time.monotonic() < idle_until and state.is_settled:
+                await asyncio.sleep(POLL_S)
 
     async def _bump_epoch(self) -> None:
         """A commit whose blobs this disk may have forgotten now either fails, or is seen by the refill."""
@@ -86,7 +107,10 @@ class Keeper:
         """Return whether there is more to do at once."""
         state, catalogue = self._state, self._catalogue
         sums = await asyncio.to_thread(self._disk.names, None)
-        snapshot = await self._ledger.read(records.STORAGE, *garbage.SUM_KEYS)
+        snapshot = await self._ledger.read(records.STORAGE, records.CONFIG, *garbage.SUM_KEYS)
+        news = max(map(snapshot.revision_of, (records.STORAGE, records.CONFIG, records.ROUND)))
+        if news != self._news or self._owed_sums or self._wanted or catalogue.unread:
+            self._news, self._busy_until = news, time.monotonic() + BUSY_S
         self._follow_nodes(snapshot)
         if dead := garbage.garbage_sums(sums, snapshot):
             await asyncio.to_thread(self._sweep, dead)
@@ -125,7 +149,8 @@ class Keeper:
         catalogue.update(entries, complete)
         self._round_revision = round_revision
         if complete:
-            self._reread_at = time.monotonic() + max(3 * POLL_S, len(entries) * REREAD_S_PER_VERSION)
+            least_s = 3 * (POLL_S if time.monotonic() < self._busy_until else IDLE_POLL_S)
+            self._reread_at = time.monotonic() + max(least_s, len(entries) * REREAD_S_PER_VERSION)
 
     async def _match_versions(self) -> set[str]:
         catalogue, stored = self._catalogue, set[str]()
@@ -194,6 +219,6 @@ class Keeper:
         state = self._state
         if not state.is_member:
             return str(error)
-        found = await self._peers.survey(state.nodes)
+        found = await self._peers.survey(state.nodes, 1.0)
         awaited = [name for name in state.nodes if not (name in found and found[name].running)]
         return f"no ledger majority: waiting for {', '.join(awaited)}" if awaited else str(error)

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import random
 import time
 
 from layerfold.errors import Unavailable
@@ -19,7 +20,8 @@ FAIL_WITHOUT_LEADER = {"Grpc-Metadata-hasleader": "true"}
 
 
 class LedgerClient:
-    def __init__(self, peers: Peers, only: str | None = None) -> None:
+    def __init__(self, peers: Peers, only: str | None = None, deadline_s: float = DEADLINE_S) -> None:
+        self._deadline_s = deadline_s
         self._peers = peers
         self._only = only
         self._preferred: str | None = None
@@ -33,10 +35,9 @@ class LedgerClient:
         return reply.header.revision if reply.succeeded else None
 
     async def _send(self, request: gateway.Request) -> gateway.Reply:
-        urls = sorted(
-            [self._only] if self._only else self._peers.urls, key=lambda url: url != self._preferred
-        )
-        deadline = time.monotonic() + DEADLINE_S
+        urls = [self._only] if self._only else self._peers.urls
+        urls = sorted(urls, key=lambda url: (url != self._preferred, random.random()))
+        deadline = time.monotonic() + self._deadline_s
         asked: dict[asyncio.Task[gateway.Reply], str] = {}
         failures: dict[str, str] = {}
         try:

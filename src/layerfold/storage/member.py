@@ -43,6 +43,8 @@ class Member:
         self._failures = 0
         """Starts in a row that went wrong."""
         self._last_failure = ""
+        self._stopped_on_request = False
+        """Then it has forgotten nothing, and asks nobody to restart: that would go round for ever."""
 
     async def run(self) -> None:
         while True:
@@ -61,7 +63,8 @@ class Member:
 
     async def _wait_for_turn(self) -> Launch:
         position = await asyncio.to_thread(wal.last_position, self._data.etcd)
-        joining, began = Joining(self._state, self._peers, position), time.monotonic()
+        joining = Joining(self._state, self._peers, position, not self._stopped_on_request)
+        began = time.monotonic()
         while True:
             if time.monotonic() - began > RETRY_DAMAGED_S:
                 self._failures = min(self._failures, 1)
@@ -92,6 +95,7 @@ class Member:
                 self._failures = 2 if stop.damaged else self._failures
             state.say("member", stop.cause)
         state.report = None
+        self._stopped_on_request = state.life_to_end == state.life and not self._failures
         if not stop.same_life:
             state.life = secrets.token_hex(8)
         logs.event(log, "etcd_stopped", logging.WARNING, node=self._settings.name, cause=stop.cause)

@@ -7,7 +7,7 @@ from layerfold.errors import LayerfoldError
 from layerfold.storage import etcd, server
 from layerfold.storage.datadir import DataDir
 from layerfold.storage.disk import Disk
-from layerfold.storage.keeper import Keeper
+from layerfold.storage.keeper import keep
 from layerfold.storage.member import Member
 from layerfold.storage.peers import Peers
 from layerfold.storage.scrub import scrub
@@ -34,7 +34,7 @@ async def serve(settings: StorageSettings) -> None:
         if settings.ledger == "sqlite":
             embedded = stack.enter_context(contextlib.closing(SqliteLedger(data.sqlite)))
         stack.enter_context(server.listening(state, embedded))
-        loops = [Keeper(state, peers).run(), scrub(state)]
+        loops = [keep(state, peers), scrub(state)]
         if embedded:
             state.serving = True
             state.say("member", "")

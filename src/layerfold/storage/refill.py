@@ -4,6 +4,7 @@ import asyncio
 import io
 import time
 from collections.abc import Iterable, Mapping
+from itertools import islice
 
 from layerfold.errors import Unavailable
 from layerfold.storage import wire
@@ -34,18 +35,24 @@ class Refill:
         began, stored = time.monotonic(), set[str]()
         queue = (name for name in wanted if self._retry_at.get(name, 0.0) <= began)
 
-        async def work() -> None:
-            batch: dict[str, bytes] = {}
-            for name in queue:
-                if (data := known.get(name) or await self._fetch(name)) is not None:
-                    batch[name] = data
-                if len(batch) == wire.MAX_BATCH_BLOBS or sum(map(len, batch.values())) >= BATCH_BYTES:
-                    stored.update(await asyncio.to_thread(self._store, batch))
-                    batch = {}
-                if time.monotonic() - began > TURN_S:
-                    break
+        async def store(batch: dict[str, bytes]) -> None:
             if batch:
                 stored.update(await asyncio.to_thread(self._store, batch))
+                batch.clear()
+
+        async def work() -> None:
+            while time.monotonic() - began < TURN_S and (group := list(islice(queue, wire.MAX_BATCH_BLOBS))):
+                batch = {name: known[name] for name in group if name in known}
+                if unknown := [name for name in group if name not in known]:
+                    batch |= await self._blobs.get_small(unknown)
+                for name in [name for name in group if name not in batch]:
+                    if (data := await self._fetch(name)) is not None:
+                        batch[name] = data
+                    if sum(map(len, batch.values())) >= BATCH_BYTES:
+                        await store(batch)
+                    if time.monotonic() - began > TURN_S:
+                        break
+                await store(batch)
 
         await asyncio.gather(*(work() for _ in range(WORKERS)))
         self.lost -= stored

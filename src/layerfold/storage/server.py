@@ -17,6 +17,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 from layerfold import logs, tls
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.storage import gateway, wire
+from layerfold.storage.disk import BadBlob
 from layerfold.storage.sqlite import SqliteLedger
 from layerfold.storage.state import NodeState
 
@@ -79,6 +80,8 @@ class _Handler(BaseHTTPRequestHandler):
     def _post(self, state: NodeState) -> None:
         if self.path == gateway.TXN and self.server.ledger:
             return self._reply_json(self.server.ledger.transact(self._json(gateway.Request)))
+        if self.path == wire.SMALL:
+            return self._send_small(state, self._json(list[str])[: wire.MAX_BATCH_BLOBS])
         if self.path == wire.BLOBS:
             self._store(state)
         elif self.path == wire.DELETE:
@@ -124,6 +127,15 @@ class _Handler(BaseHTTPRequestHandler):
                 sent += len(chunk)
         self.close_connection |= sent != size
         state.metrics.served_bytes.inc(sent)
+
+    def _send_small(self, state: NodeState, wanted: list[str]) -> None:
+        found = {}
+        for name in wanted:
+            with contextlib.suppress(OSError, BadBlob):
+                if state.disk.size(name) <= wire.SMALL_BYTES:
+                    found[name] = state.disk.load(name)
+        self._reply_json(found)
+        state.metrics.served_bytes.inc(sum(map(len, found.values())))
 
     def _length(self) -> int:
         return int(self.headers.get("Content-Length", 0))

@@ -76,6 +76,10 @@ class NodeState:
     def is_member(self) -> bool:
         return self.nodes.get(self.settings.name) == self.settings.url
 
+    @property
+    def is_settled(self) -> bool:
+        return not (self._touched or self._damaged_sums or any(self._obstacles.values()))
+
     def learn_nodes(self, nodes: dict[str, str], epoch: int) -> None:
         if epoch > self.epoch:
             self.nodes, self.epoch = nodes, epoch

@@ -8,6 +8,7 @@ NODE = "/v1/node"  # GET: NodeInfo
 LOST = "/v1/lost"  # POST a list of node names: stop waiting for them
 RESTART = "/v1/restart"  # POST a `life`: stop the etcd member of that life, and start it by the rule
 BLOBS = "/v1/blobs"  # POST: store the blobs that BATCH_HEADER lists. GET BLOBS/NAME: one blob.
+SMALL = "/v1/small"  # POST a list of blob names: name -> bytes, for those up to SMALL_BYTES that it has
 DELETE = "/v1/delete"  # POST a list of blob names
 CHECK = "/v1/check"  # POST a list of blob names: hash them, and drop those that are damaged
 PUBLISHED = "/v1/published"  # GET: the names of the node's "published" blobs
@@ -15,6 +16,7 @@ PUBLISHED = "/v1/published"  # GET: the names of the node's "published" blobs
 BATCH_HEADER = "Layerfold-Blobs"
 """NAME:SIZE,NAME:SIZE,... in the order of the body."""
 MAX_BATCH_BLOBS = 32
+SMALL_BYTES = 64 << 10
 ABSENT, SURELY_ABSENT = 404, 410
 """A node gives the second once it has refilled."""
 

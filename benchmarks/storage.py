@@ -1,0 +1,111 @@
+"""Times storage nodes alone: `python -m benchmarks.storage [blobs|failover|idle|refill|versions]`."""
+
+import asyncio
+import itertools
+import os
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import psutil
+
+from layerfold.storage.interfaces import Transaction
+from layerfold.storage.wire import majority
+from layerfold.trust.authority import Authority
+from tests.storage.rig import Rig, a_sum, until
+from tests.storage.versions import History
+
+LAYER_BYTES = 7_500_000
+
+
+def core_seconds(nodes, etcd=False):
+    processes = [psutil.Process(node.process.pid) for node in nodes]
+    if etcd:
+        processes = [child for process in processes for child in process.children()]
+    return sum(sum(process.cpu_times()[:2]) for process in processes)
+
+
+async def blobs(directory, commits=20):
+    """Commits of 20 sums, each deleted once the next has landed."""
+    data = [os.urandom(LAYER_BYTES) for _ in range(20)]
+    batches = [{a_sum(part, n, layer): part for layer, part in enumerate(data)} for n in range(commits + 1)]
+    for identity in (None, Authority.open_or_create(directory / "tls").issue("node", ["127.0.0.1"])):
+        (folder := directory / ("mutual" if identity else "plain")).mkdir()
+        async with Rig(folder, 5, identity) as rig:
+            storage = await rig.storage()
+            await rig.blobs.put(batches[0], storage)
+            began, sender, nodes = time.monotonic(), time.process_time(), core_seconds(rig.nodes)
+            for old, new in itertools.pairwise(batches):
+                await rig.blobs.put(new, storage)
+                await rig.blobs.delete(old)
+            gb = commits * len(data) * LAYER_BYTES * majority(5) / 1e9
+            print(
+                f"{folder.name}: {gb / (time.monotonic() - began):.2f} stored GB/s, core-s per stored GB: "
+                f"sender {(time.process_time() - sender) / gb:.2f}, "
+                f"nodes {(core_seconds(rig.nodes) - nodes) / gb:.2f}"
+            )
+
+
+async def failover(directory):
+    async with Rig(directory, 5) as rig:
+        for how in (signal.SIGKILL, signal.SIGSTOP):
+            gaps = []
+            for _ in range(5):
+                leader = await rig.etcd_leader()
+                await rig.set({"x": b""})
+                leader.signal(how)
+                began = time.monotonic()
+                await until(lambda: rig.ledger.write(Transaction("probe", {}, {"x": b""})))
+                gaps.append(round(time.monotonic() - began, 2))
+                leader.kill()
+                await rig.start(leader)
+            print(f"{how.name} to the leader's node: seconds until a write lands {gaps}")
+
+
+async def idle(directory, seconds=40):
+    async with Rig(directory, 5) as rig:
+        await History(rig).publish()
+        await asyncio.sleep(10)
+        before = core_seconds(rig.nodes), core_seconds(rig.nodes, etcd=True)
+        await asyncio.sleep(seconds)
+        after = core_seconds(rig.nodes), core_seconds(rig.nodes, etcd=True)
+        nodes, etcd = ((b - a) * 600 / seconds for a, b in zip(before, after, strict=True))
+        print(f"5 idle nodes, core-s in ten minutes: nodes {nodes:.1f}, etcd {etcd:.1f}")
+
+
+async def refill(directory, versions=8, layer_bytes=LAYER_BYTES, layers=24):
+    async with Rig(directory, 3) as rig:
+        history, node = History(rig), rig.nodes[0]
+        began, before = time.monotonic(), core_seconds(rig.nodes)
+        for _ in range(versions):
+            await history.publish(layer_bytes=layer_bytes, layers=layers)
+        await until(lambda: all(other.blobs().keys() >= history.needed() for other in rig.nodes), 600)
+        each = (core_seconds(rig.nodes) - before) / versions
+        print(
+            f"{versions / (time.monotonic() - began):.1f} versions a second, "
+            f"nodes spend {each:.3f} core-s on each"
+        )
+        for prepare, name in ((node.kill, "restart"), (node.wipe, "refill")):
+            prepare()
+            began = time.monotonic()
+            node.start()
+            await until(node.is_ready, 600)
+            seconds, files = time.monotonic() - began, node.blobs().values()
+            print(
+                f"{name}: {sum(path.stat().st_size for path in files) / 1e9:.2f} GB in {len(files)} files, "
+                f"ready in {seconds:.1f} s, {core_seconds([node]):.1f} core-s, "
+                f"{psutil.Process(node.process.pid).memory_info().rss >> 20} MiB"
+            )
+
+
+async def versions(directory):
+    await refill(directory, versions=1000, layer_bytes=1000, layers=6)
+
+
+if __name__ == "__main__":
+    known = {run.__name__: run for run in (blobs, failover, idle, refill, versions)}
+    for name in sys.argv[1:] or known:
+        with tempfile.TemporaryDirectory() as directory:
+            asyncio.run(known[name](Path(directory)))

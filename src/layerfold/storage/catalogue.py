@@ -1,0 +1,79 @@
+"""A node's index of the files that the kept versions need."""
+
+import sqlite3
+from collections.abc import Mapping
+from pathlib import Path
+
+from layerfold.errors import LayerfoldError
+from layerfold.protocol import records
+from layerfold.protocol.messages import MANIFEST_FORMAT, Manifest
+from layerfold.storage.garbage import number_in, version_files
+
+
+class Catalogue:
+    """The files of the kept versions, by the number in their names.
+
+    It may lag the ledger. That is safe, because retention only ever takes needs away, and a new version names
+    only its own files and those of the version before it.
+    """
+
+    def __init__(self, scratch: Path) -> None:
+        self.entries: dict[int, records.VersionEntry] = {}
+        self.latest = -1
+        self.unread: set[int] = set()
+        """Versions whose manifest must be given to `read`."""
+        self.changed: set[int] = set()
+        """Numbers whose files may have to be fetched or swept. The caller clears them."""
+        # On disk, because a year of versions has millions of names. It is rebuilt at every start.
+        scratch.unlink(missing_ok=True)
+        self._database = sqlite3.connect(scratch, isolation_level=None, check_same_thread=False)
+        self._database.executescript("""
+            PRAGMA journal_mode = OFF;
+            PRAGMA synchronous = OFF;
+            CREATE TABLE needs (name TEXT, version INTEGER, PRIMARY KEY (name, version)) WITHOUT ROWID;
+            CREATE INDEX by_version ON needs (version);
+            BEGIN;
+        """)
+        scratch.unlink()
+
+    def update(self, entries: Mapping[int, records.VersionEntry], complete: bool) -> None:
+        """Take every entry above `latest`, or if `complete` every entry that there is."""
+        for version in self.entries.keys() - entries.keys() if complete else ():
+            del self.entries[version]
+            self.unread.discard(version)
+            self._set_files(version, set())
+        for version, entry in entries.items():
+            if self.entries.get(version) != entry:
+                self.entries[version] = entry
+                self.unread.add(version)
+        self.latest = max([self.latest, *entries])
+
+    def read(self, version: int, manifest: Manifest) -> None:
+        if manifest.format != MANIFEST_FORMAT:
+            raise LayerfoldError(f"version {version} has a manifest of the unknown format {manifest.format}")
+        self._set_files(version, set(version_files(self.entries[version], manifest)))
+        self.unread.discard(version)
+
+    def files_of(self, version: int) -> set[str]:
+        return {
+            name for (name,) in self._database.execute("SELECT name FROM needs WHERE version = ?", [version])
+        }
+
+    def needed(self, number: int) -> set[str]:
+        query = "SELECT DISTINCT name FROM needs WHERE name > ? AND name < ?"
+        return {name for (name,) in self._database.execute(query, [f"v{number}-", f"v{number}."])}
+
+    def can_sweep(self, number: int) -> bool:
+        """A higher number may be about to be published, and an unread manifest may name anything."""
+        return number <= self.latest and not self.unread
+
+    def _set_files(self, version: int, files: set[str]) -> None:
+        execute, old = self._database.execute, self.files_of(version)
+        for name in old - files:
+            execute("DELETE FROM needs WHERE name = ? AND version = ?", [name, version])
+        for name in old ^ files:
+            if not execute("SELECT 1 FROM needs WHERE name = ?", [name]).fetchone():
+                self.changed.add(number_in(name))
+        self._database.executemany(
+            "INSERT INTO needs VALUES (?, ?)", [(name, version) for name in files - old]
+        )

@@ -1,0 +1,126 @@
+import asyncio
+import os
+import signal
+import ssl
+
+import aiohttp
+import pytest
+
+from layerfold.errors import Missing, Unavailable
+from layerfold.protocol import records
+from layerfold.storage import disk, spread, wire
+from layerfold.storage.peers import Peer
+from layerfold.trust.authority import Authority
+from tests.storage.rig import Rig, a_sum
+
+
+def sums(*sizes):
+    return {a_sum(data, layer=layer): data for layer, data in enumerate(map(os.urandom, sizes))}
+
+
+async def test_blobs_outlive_a_minority_and_never_come_back_wrong(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        storage = await rig.storage()
+        blobs = sums(0, 1, disk.BLOCK_BYTES, disk.CHUNK_BYTES, 2 * disk.CHUNK_BYTES + 1)
+        await rig.blobs.put(blobs, storage)
+        for name, data in blobs.items():
+            assert sum(name in node.blobs() for node in rig.nodes) >= 2
+            assert await rig.blobs.get(name) == data
+
+        name = list(blobs)[2]
+        *damaged, sound = [node.blobs()[name] for node in rig.nodes if name in node.blobs()]
+        for path in damaged:
+            path.write_bytes(b"rot")
+        assert [await rig.blobs.get(name) for _ in range(5)] == [blobs[name]] * 5
+        sound.write_bytes(b"rot")
+        with pytest.raises(Missing):
+            await rig.blobs.get(name)
+
+        with pytest.raises(Unavailable, match="another hash"):
+            await rig.blobs.put({a_sum(b"this"): b"that"}, storage)
+        with pytest.raises(Unavailable, match="not a blob's name"):
+            await rig.blobs.put({"../node.json": b""}, storage)
+        assert not any(a_sum(b"this") in node.blobs() for node in rig.nodes)
+
+        rig.nodes[0].signal(signal.SIGSTOP)
+        more = sums(*[10] * 100)
+        await rig.blobs.put(more, storage)
+        assert all(node.blobs().keys() >= more.keys() for node in rig.nodes[1:])
+        rig.nodes[0].kill()
+        rig.nodes[1].kill()
+        with pytest.raises(Unavailable, match="needs 2 of 3"):
+            await rig.blobs.put(sums(10), storage)
+        with pytest.raises(Unavailable) as doubt:
+            await rig.blobs.get(a_sum(b"never stored"))
+        assert not isinstance(doubt.value, Missing)
+
+
+async def test_with_mutual_tls_every_port_wants_a_certificate(tmp_path):
+    identity = Authority.open_or_create(tmp_path / "tls").issue("node", ["127.0.0.1"])
+    async with Rig(tmp_path, 3, identity) as rig:
+        blobs = sums(disk.CHUNK_BYTES + 5)
+        await rig.blobs.put(blobs, await rig.storage())
+        rig.nodes[0].wipe()
+        await rig.start(rig.nodes[0])
+        assert {name: await rig.blobs.get(name) for name in blobs} == blobs
+        assert await rig.get(records.STORAGE)
+
+        info = await rig.nodes[1].info()
+        without_certificate = ssl.create_default_context(cafile=identity.ca)
+        async with aiohttp.ClientSession() as session:
+            for url in (
+                rig.nodes[1].url + "/healthz",
+                f"{info.ledger_url}/version",
+                f"{info.peer_url}/version",
+            ):
+                with pytest.raises(aiohttp.ClientError):
+                    await session.get(url, ssl=without_certificate)
+
+
+class FakeLink:
+    def __init__(self):
+        self.stored, self.asked, self.fault = set(), 0, None
+
+    async def put(self, blobs):
+        self.asked += 1
+        if self.fault == "full":
+            raise Unavailable("the disk is full")
+        await (asyncio.Future() if self.fault == "silent" else asyncio.sleep(0))
+        self.stored |= blobs.keys()
+
+
+async def test_a_write_goes_to_a_bare_majority_spread_evenly(monkeypatch):
+    monkeypatch.setattr(spread, "PATIENCE_S", 600)
+    peers = [Peer(str(index), FakeLink()) for index in range(5)]
+    blobs = sums(*[1] * 50 * wire.MAX_BATCH_BLOBS)
+    await spread.Spread(blobs, peers, spread.Pace()).run()
+    assert {sum(name in peer.link.stored for peer in peers) for name in blobs} == {3}
+    assert all(20 <= peer.link.asked <= 40 for peer in peers)
+
+
+@pytest.mark.parametrize("fault", ["silent", "full"])
+async def test_a_bad_node_is_left_and_remembered_but_used_when_needed(monkeypatch, fault):
+    monkeypatch.setattr(spread, "PATIENCE_S", 0.2)
+    monkeypatch.setattr("layerfold.storage.peers.RETRY_REFUSED_S", 600)
+    bad, *good = peers = [Peer(str(index), FakeLink()) for index in range(3)]
+    bad.link.fault = fault
+
+    async def write():
+        blobs = sums(8)
+        await spread.Spread(blobs, peers, spread.Pace()).run()
+        return sum(peer.link.stored >= blobs.keys() for peer in peers)
+
+    assert [await write() for _ in range(30)] == [2] * 30
+    assert bad.link.asked == 1
+    bad.link.fault, good[0].link.fault = None, "full"
+    assert await write() == 2
+    assert [peer.transfers for peer in peers] == [0, 0, 0]
+
+
+def test_a_nearly_full_disk_leaves_room_for_the_ledger(tmp_path, monkeypatch):
+    store = disk.Disk(tmp_path)
+    store.prepare()
+    monkeypatch.setattr(store, "free_bytes", lambda: disk.RESERVE_BYTES)
+    with pytest.raises(OSError, match="full"):
+        store.write([(a_sum(b"x"), 1)], None)
+    assert not [path for path in tmp_path.rglob("*") if path.is_file()]

@@ -1,0 +1,77 @@
+import asyncio
+import signal
+
+import pytest
+
+from layerfold.errors import Unavailable
+from layerfold.storage import connect, gateway, ledger
+from layerfold.storage.interfaces import Entry, Span, Transaction, under
+from tests.storage.rig import Rig, free_port, until
+
+
+@pytest.mark.parametrize("kind", ["etcd", "sqlite"])
+async def test_both_ledgers_keep_the_same_contract(tmp_path, kind):
+    async with Rig(tmp_path, 1, ledger=kind) as rig:
+        read, write = rig.ledger.read, rig.ledger.write
+        first = await write(
+            Transaction("", {"a/1": 0}, {"a/1": b"one", "a/2": b"", "a/é": b"\0\xff", "a0": b"x"})
+        )
+        assert (await read(under("a/"), "absent")).entries == {
+            "a/1": Entry(b"one", first),
+            "a/2": Entry(b"", first),
+            "a/é": Entry(b"\0\xff", first),
+        }
+        assert list((await read(Span("a/2", "b", limit=2))).entries) == ["a/2", "a/é"]
+
+        assert await write(Transaction("", {"a/1": first, "a/2": 0}, {"b": b""}, ["a/1"])) is None
+        second = await write(Transaction("", {"a/1": first}, {"b": b""}, [under("a/")]))
+        snapshot = await read(under("a"), "b")
+        assert (list(snapshot.entries), snapshot.revision) == (["a0", "b"], second)
+        assert second == first + 1
+        assert await write(Transaction("", {"a/1": 0}, deletes=["a/1"])) == second
+
+        for impossible in (
+            Transaction("", {}, {str(key): b"" for key in range(gateway.MAX_OPERATIONS + 1)}),
+            Transaction("", {}, {"big": bytes(gateway.MAX_WRITE_BYTES + 1)}),
+            Transaction("", {}, {"a/1": b""}, [under("a/")]),
+        ):
+            with pytest.raises(ValueError, match="can never accept"):
+                await write(impossible)
+
+        await rig.set({"count": b"0"})
+
+        async def increment():
+            while True:
+                value, revision = (await read("count")).entries["count"]
+                if await write(Transaction("", {"count": revision}, {"count": b"%d" % (int(value) + 1)})):
+                    return
+
+        await asyncio.gather(*(increment() for _ in range(8)))
+        rig.nodes[0].kill()
+        await rig.start(rig.nodes[0])
+        # A resent write that had landed reports a failed guard, so a slow machine may count more.
+        assert int(await rig.get("count")) >= 8
+
+
+async def test_one_url_finds_every_node_and_a_paused_leader_is_left_for_good(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        leader = await rig.etcd_leader()
+        async with connect([leader.url]) as cluster:
+            await until(lambda: cluster.ledger.read("x"))
+            leader.signal(signal.SIGSTOP)
+            await until(lambda: cluster.ledger.write(Transaction("", {}, {"x": b"1"})))
+            asked, call = [], cluster.peers.call
+            cluster.peers.call = lambda url, *rest: asked.append(url) or call(url, *rest)
+            assert (await until(lambda: cluster.ledger.read("x"))).entries["x"].value == b"1"
+            assert not any(
+                f":{port}/" in asked[0] for port in (leader.url.split(":")[2], *leader.ports.values())
+            )
+
+
+async def test_with_every_node_down_only_the_calls_fail():
+    url = f"http://127.0.0.1:{free_port()}"
+    async with connect([url + "/"]) as cluster:
+        with pytest.raises(Unavailable, match=url):
+            await ledger.LedgerClient(cluster.peers, deadline_s=0.3).read("x")
+        await cluster.blobs.delete(["anything"])
+        assert [node.ready for node in await cluster.blobs.health()] == [False]

@@ -1,0 +1,31 @@
+"""Small bounds. `python -m tests.storage.model` checks larger ones."""
+
+import pytest
+
+from tests.storage.model import Model
+
+
+@pytest.mark.parametrize(
+    "model",
+    [Model(restarts=3), Model(size=5, terms=1, restarts=2), Model(new_cluster=True, terms=1, restarts=3)],
+    ids=["three nodes", "five nodes", "a new cluster"],
+)
+def test_no_order_of_events_breaks_the_start_up_rule(model):
+    states, counter_example = model.check()
+    assert counter_example is None
+    assert states > 5_000  # It did get somewhere.
+
+
+@pytest.mark.parametrize(
+    "model",
+    [
+        Model(rule="plain"),
+        Model(rule="hear a majority"),
+        Model(rule="first draft"),
+        Model(rule="ask once"),
+        Model(rule="any barrier", size=5, terms=1, restarts=1),
+    ],
+    ids=lambda model: model.rule,
+)
+def test_the_model_breaks_weaker_rules(model):
+    assert model.check()[1]

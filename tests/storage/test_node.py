@@ -1,0 +1,77 @@
+"""Settings, the data directory and the operator's view of a node."""
+
+import json
+import subprocess
+import sys
+
+import aiohttp
+import pytest
+from msgspec.structs import replace
+
+from layerfold.errors import LayerfoldError
+from layerfold.storage import datadir
+from layerfold.storage.datadir import DataDir
+from layerfold.storage.node import serve
+from layerfold.storage.settings import StorageSettings
+from layerfold.tls import Identity
+from tests.storage.rig import Rig
+
+ONE = {"a": "http://127.0.0.1:7400"}
+
+
+@pytest.mark.parametrize(
+    ("changes", "cause"),
+    [
+        ({"name": "b"}, "must include this node"),
+        ({"nodes": {"a": "127.0.0.1:7400"}}, "looks like https://HOST:PORT"),
+        ({"nodes": ONE | {"b,c": "http://127.0.0.1:1"}}, "only letters"),
+        ({"nodes": ONE | {"b": ONE["a"] + "/"}}, "the same URL"),
+        ({"nodes": ONE | {"b": "http://127.0.0.1:1"}, "ledger": "sqlite"}, "not replicated"),
+        ({"listen": "0.0.0.0:7400"}, "not loopback"),
+        ({"listen": "7400"}, "HOST:PORT"),
+        ({"cluster_tls": Identity("c", "k")}, "needs ca"),
+        ({"cluster_tls": Identity("c", "k", "ca")}, "must start with https://"),
+    ],
+)
+async def test_bad_settings_are_named_and_change_nothing(tmp_path, changes, cause):
+    settings = StorageSettings(name="a", data_dir=str(tmp_path / "data"), nodes=ONE)
+    with pytest.raises(LayerfoldError, match=cause):
+        await serve(replace(settings, **changes))
+    assert not list(tmp_path.iterdir())
+
+
+async def test_a_data_directory_serves_one_node_of_one_format(tmp_path, monkeypatch):
+    settings = StorageSettings(name="a", data_dir=str(tmp_path), nodes=ONE)
+
+    async def refused(other, cause):
+        with pytest.raises(LayerfoldError, match=cause):
+            await DataDir(other).__aenter__()
+
+    async with DataDir(settings) as data:
+        data.etcd.mkdir()
+        await refused(settings, "another storage node is using")
+    await refused(replace(settings, name="b"), "belongs to node 'a'")
+    await refused(replace(settings, ledger="sqlite"), "this node's ledger is in")
+    monkeypatch.setattr(datadir, "DATA_FORMAT", 2)
+    await refused(settings, "has format 1, and this release reads 2")
+
+
+async def test_a_node_shows_its_state_to_monitors_and_operators(tmp_path):
+    async with Rig(tmp_path, 1, ledger="sqlite") as rig, aiohttp.ClientSession() as session:
+        (node,) = rig.nodes
+        for path, words in (("healthz", "ok"), ("readyz", "ready"), ("metrics", "layerfold_storage_ready 1")):
+            async with session.get(f"{node.url}/{path}", raise_for_status=True) as response:
+                assert words in await response.text()
+        assert all("event" in json.loads(line) for line in node.log.read_text().splitlines())
+
+        config = tmp_path / "operator.toml"
+        config.write_text(f'storage = ["{node.url}"]\naggregators = ["{node.url}"]\noperator_key = "unused"')
+
+        def nodes(*arguments):
+            command = [sys.executable, "-m", "layerfold", "nodes", *arguments, "--config", config]
+            return subprocess.run(command, capture_output=True, text=True)
+
+        assert json.loads(nodes("list", "--json").stdout) == [
+            {"name": "s0", "url": node.url, "ready": True, "detail": "ready"}
+        ]
+        assert "no storage node 's9'. The nodes are s0" in nodes("retire", "s9").stderr

@@ -1,0 +1,110 @@
+import os
+
+import pytest
+from msgspec.structs import replace
+
+from layerfold.protocol import names, records
+from layerfold.storage import archive, garbage
+from layerfold.storage.catalogue import Catalogue
+from layerfold.storage.interfaces import Entry, Snapshot
+from tests.storage.rig import Rig, a_sum, until
+from tests.storage.versions import History, encode, make_version, round_after
+
+NAMED = a_sum(b"named", sequence=1, round=8)
+LEDGER = {
+    records.ROUND: round_after(make_version(7, None)[0]),
+    records.MEMBER + "aa": b"{}",
+    records.MEMBER + "bb": b"{}",
+    records.SEQUENCE + "aa": b"2",
+    records.SUMS + "aa": encode([records.Part(0, NAMED, "<i4", 0)]),
+}
+
+
+def swept(name, without=None):
+    entries = {key: Entry(value, 1) for key, value in LEDGER.items() if key != without}
+    return garbage.garbage_sums([name], Snapshot(1, entries)) == [name]
+
+
+@pytest.mark.parametrize(
+    ("name", "without", "is_garbage"),
+    [
+        pytest.param(NAMED, None, False, id="committed"),
+        pytest.param(NAMED, records.MEMBER + "aa", False, id="committed, and its writer fenced"),
+        pytest.param(a_sum(b"named", 2, round=8), None, True, id="replaced"),
+        pytest.param(a_sum(b"", 3, round=8), None, False, id="about to be committed"),
+        pytest.param(a_sum(b"", 1, round=8, incarnation="bb"), None, False, id="about to be a first commit"),
+        pytest.param(a_sum(b"", 3, round=8), records.MEMBER + "aa", True, id="its writer fenced first"),
+        pytest.param(a_sum(b"", 9, round=7), None, True, id="its round published"),
+        pytest.param(a_sum(b"", 1, round=9, incarnation="cc"), None, False, id="a later round"),
+        pytest.param(a_sum(b"", 1, round=1), records.ROUND, False, id="no round"),
+    ],
+)
+def test_which_sums_are_garbage(name, without, is_garbage):
+    assert swept(name, without) == is_garbage
+
+
+def test_no_version_file_is_swept_while_a_manifest_is_unread_or_above_the_latest(tmp_path):
+    catalogue = Catalogue(tmp_path / "scratch")
+    entry, manifest, _ = make_version(3, None)
+    catalogue.update({3: entry}, complete=True)
+    assert not catalogue.can_sweep(1)
+    catalogue.read(3, manifest)
+    assert [catalogue.can_sweep(number) for number in (1, 3, 4)] == [True, True, False]
+
+
+async def holds_exactly(rig, expected):
+    await until(lambda: all(node.blobs().keys() == expected for node in rig.nodes))
+
+
+async def test_every_node_ends_up_with_what_the_ledger_needs_and_nothing_else(tmp_path):
+    async with Rig(tmp_path, 3, scrub_interval_s=1) as rig:
+        history, node = History(rig), rig.nodes[0]
+        await history.publish()
+        carried = history.manifest
+        await history.publish()
+        middle = history.manifest
+        await history.put(make_version(1, carried)[2])  # A leader's attempt that lost.
+        await history.publish(1_800_000_000_000)  # As after a restore.
+        await holds_exactly(rig, history.needed())
+
+        # A live sum is on a bare majority. A node that lost its disk takes a copy before it is ready.
+        live = await history.commit(os.urandom(1000))
+        node.wipe()
+        await rig.start(node)
+        assert node.blobs().keys() == history.needed()
+
+        rotten, vanished = (node.blobs()[name] for name in sorted(history.files[1])[-2:])
+        for path in (rotten, node.blobs()[live]):
+            path.write_bytes(b"rot")
+        vanished.unlink()
+        await until(lambda: node.blobs().keys() == history.needed() and all_sound(node))
+
+        receipts_only = replace(history.entries[1], has_weights=False)
+        await rig.set({records.version_key(1): encode(receipts_only)}, [records.version_key(0)])
+        first = carried.layers[0]
+        from_0 = (first.float32, first.bfloat16, first.state, carried.frozen, *carried.assets.values())
+        from_1 = {
+            receipts_only.ref.manifest,
+            garbage.marker(receipts_only.ref)[0],
+            middle.round.receipts[0].name,
+        }
+        kept = {file.name for file in from_0} | from_1 | history.files[history.latest]
+        await holds_exactly(rig, kept | {live})
+
+        # Kept versions can be read with no ledger majority, and from a bare disk.
+        unpublished = make_version(history.latest + 1, history.manifest)[2]
+        await history.put(unpublished)
+        rig.nodes[1].kill()
+        rig.nodes[2].kill()
+        refs = [receipts_only.ref, history.entries[history.latest].ref]
+        for source in (archive.Servers(rig.cluster), archive.Directories([rig.nodes[1].data])):
+            assert await archive.published(source) == refs
+            assert all([names.matches(name, await source.get(name)) for name in kept])
+        assert all(any(name in node.blobs() for node in rig.nodes) for name in unpublished)
+
+
+def all_sound(node):
+    try:
+        return all(names.matches(name, path.read_bytes()) for name, path in node.blobs().items())
+    except FileNotFoundError:
+        return False
