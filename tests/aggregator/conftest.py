@@ -41,3 +41,4 @@ async def phones(request, tmp_path_factory):
     async with LocalCluster(tmp_path_factory.mktemp("cluster"), 1, 1, **options) as cluster:
         await cluster.init(Checkpoint(LAYOUT, tensors), SETTINGS)
         yield Phones(cluster, LAYOUT)
+        assert "request_failed" not in cluster.aggregators[0].log_path.read_text()

@@ -70,6 +70,23 @@ async def test_a_cut_upload_resumes(phones, cuts):
     await finish(phones, upload, held_bytes)
 
 
+@pytest.mark.parametrize("ending", ["close", "abort"])
+async def test_an_upload_that_is_cut_before_the_server_wakes_resumes(phones, ending):
+    upload, node = await phones.prepare("p", LARGE), phones.cluster.aggregators[0]
+    async with connect(phones) as connection:
+        await asyncio.sleep(0.1)
+        node.pause()
+        await connection.head("PUT", upload.path, upload.ticket, {"Content-Length": len(upload.body)})
+        await connection.send(upload.body[:20_000])
+        getattr(connection.writer.transport, ending)()
+        await asyncio.sleep(0.1)
+        node.resume()
+    await phones.look_up(upload)
+    await all_uploads_ended(phones)
+    await finish(phones, upload, int((await phones.look_up(upload)).headers["Upload-Offset"]))
+    assert "request_failed" not in node.log_path.read_text()
+
+
 async def test_a_resume_must_fit_what_the_server_holds(phones):
     upload, other = await phones.cohort(LARGE, LARGE)
     async with begun(phones, upload, len(upload.body) - 100):
@@ -120,6 +137,17 @@ async def test_bytes_after_the_body_are_no_part_of_it(phones):
             await connection.head("PUT", upload.path, upload.ticket, {"Content-Length": len(upload.body)})
             await connection.send(upload.body + b"\r\n")
             await phones.check_alone_in_its_round(upload, await connection.answer())
+
+
+async def test_a_body_that_is_all_there_before_the_server_wakes_is_read_whole(phones):
+    upload, node = await phones.prepare("p", LARGE), phones.cluster.aggregators[0]
+    async with connect(phones) as connection:
+        node.pause()
+        await connection.head("PUT", upload.path, upload.ticket, {"Content-Length": len(upload.body)})
+        connection.writer.write(upload.body)
+        await asyncio.sleep(0.2)
+        node.resume()
+        await phones.check_alone_in_its_round(upload, await connection.answer())
 
 
 async def test_a_trickle_is_not_silence_and_goes_to_a_file(phones):

@@ -112,6 +112,18 @@ async def test_settings_are_fixed_when_a_round_opens(world):
 
 
 @simulated
+async def test_a_change_of_settings_is_in_force_in_every_round_that_opens_after_it(world):
+    [server] = await world.start(servers=1, goal=1)
+    publish = server.link.trap("publish")
+    await counted(server, world.update("a"))
+    await publish.sprung.wait()
+    world.configure(settings=replace(world.config.settings, goal=9))
+    await publish.release()
+    await world.published(1)
+    assert world.history.round.settings.goal == 9
+
+
+@simulated
 async def test_a_pause_holds_a_round_open_even_if_its_close_is_on_the_way(world):
     [server] = await world.start(servers=1, goal=1)
     close = server.link.trap("close")
