@@ -5,19 +5,13 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from layerfold.aggregator import diagnosis
-from layerfold.aggregator.tracker import now_s
 from layerfold.learning.settings import LearningSettings
 from layerfold.protocol import records
 from layerfold.protocol.messages import Invitation, Release
 from layerfold.protocol.settings import Retention
-from tests.simulation.world import counted, simulated
+from tests.simulation.world import counted, simulated, why_late
 
 DAY_S = 86_400
-
-
-async def why_late(server):
-    return diagnosis.waiting_for(*await server.core.tracker.fresh(), 0, now_s())
 
 
 async def run_round(world, server, *layer_sets):
@@ -115,6 +109,18 @@ async def test_settings_are_fixed_when_a_round_opens(world):
     restarted = world.new_server(1)
     assert (await run_round(world, restarted, (0, 1), (0,))).round.quorum == 1
     assert (await run_round(world, server, (0,), (0,), (0,))).round.quorum == 3
+
+
+@simulated
+async def test_a_change_of_settings_is_in_force_in_every_round_that_opens_after_it(world):
+    [server] = await world.start(servers=1, goal=1)
+    publish = server.link.trap("publish")
+    await counted(server, world.update("a"))
+    await publish.sprung.wait()
+    world.configure(settings=replace(world.config.settings, goal=9))
+    await publish.release()
+    await world.published(1)
+    assert world.history.round.settings.goal == 9
 
 
 @simulated
