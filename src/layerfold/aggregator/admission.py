@@ -1,16 +1,15 @@
 """Who is invited, and when. Turning a phone away writes nothing and reads nothing."""
 
 import math
-from collections import deque
-from collections.abc import Mapping
 
 from layerfold.aggregator.book import Book
+from layerfold.aggregator.invitations import Invitations
 from layerfold.aggregator.view import View
 from layerfold.protocol import names
 from layerfold.protocol.messages import ComeBack, Profile
-from layerfold.protocol.records import Beat
 from layerfold.protocol.settings import RoundSettings
 
+_PATIENCE_OVER_EXPERIENCE = 2
 _SMALL_QUOTA = 8
 """Up to this many invitations are not shared out, so a small round fills through any one server."""
 
@@ -37,53 +36,45 @@ class Admission:
     more often does not raise its chance.
     """
 
-    def __init__(self, name: str, window_s: float) -> None:
-        self._name, self._window_s = name, window_s
+    def __init__(self, process: str, window_s: float) -> None:
+        self.process, self._window_s = process, window_s
         self._chance = 1.0
         self._arrivals = 0
         self._come_back_s = window_s
         self._start_round(0)
 
     def _start_round(self, number: int) -> None:
-        self._round = number
+        self._invitations = Invitations(number, self.process)
         self._window_ends_s = 0.0
         self._quota = self._left = 0
-        self._late = False
-        self._invited: set[int] = set()
-        self._recent: deque[tuple[float, bool]] = deque()
-        """When each recent invitation was made, and whether it was a late one."""
-        self._others: dict[str, Beat] = {}
-        """By name, so that the invitations of an aggregator that has died still count."""
+        self._late_since_s: float | None = None
+        self._counted, self._counted_after_s = 0, 0.0
 
-    def counts(self, view: View, now_s: float) -> tuple[int, int]:
-        """This server's invitations in the view's round: all, and the recent ones."""
-        if view.round.number > self._round:
+    def invitations(self, view: View) -> Invitations:
+        if view.round.number > self._invitations.round:
             self._start_round(view.round.number)
-        while self._recent and self._recent[0][0] < now_s - view.round.settings.phone_s:
-            self._recent.popleft()
-        for name, beat in self._live_others(view).items():
-            if beat.invited >= self._others.get(name, beat).invited:
-                self._others[name] = beat
-        return len(self._invited), len(self._recent)
+        self._invitations.hear(view)
+        return self._invitations
 
-    def _live_others(self, view: View) -> Mapping[str, Beat]:
-        beats = {member.name: view.beats[incarnation] for incarnation, member in view.members.items()}
-        return {
-            name: beat for name, beat in beats.items() if beat.round == self._round and name != self._name
-        }
-
-    def invited_by_all(self) -> int:
-        return len(self._invited) + sum(beat.invited for beat in self._others.values())
+    def _patience_s(self, book: Book, now_s: float) -> float:
+        """How long to wait for an invited phone. Less than `phone_s` if most came back much sooner."""
+        if len(book.receipts) > self._counted:
+            self._counted, self._counted_after_s = len(book.receipts), book.elapsed_s(now_s)
+        if 2 * self._counted < book.settings.goal:
+            return book.settings.phone_s
+        return min(book.settings.phone_s, _PATIENCE_OVER_EXPERIENCE * self._counted_after_s)
 
     def _wanted(self, view: View, book: Book, now_s: float) -> int:
-        _, recent = self.counts(view, now_s)
-        if self._late:
+        invitations = self.invitations(view)
+        since_s = now_s - self._patience_s(book, now_s)
+        if book.is_due(now_s):
+            if self._late_since_s is None:
+                self._late_since_s = now_s
             # Twice the shortfall, because a phone may vanish or choose another layer.
-            out = sum(late for _, late in self._recent) * max(1, len(view.members))
+            out = invitations.since(max(since_s, self._late_since_s), now_s)
             return max(0, 2 * sum(book.shortfalls().values()) - out)
-        recent += sum(beat.invited_recently for beat in self._live_others(view).values())
-        elapsed_s = book.elapsed_s(now_s) + self._window_s
-        return invitations_wanted(book.settings, elapsed_s, len(book.receipts), self.invited_by_all(), recent)
+        elapsed_s, recent = book.elapsed_s(now_s) + self._window_s, invitations.since(since_s, now_s)
+        return invitations_wanted(book.settings, elapsed_s, len(book.receipts), invitations.total(), recent)
 
     def _next_window(self, view: View, book: Book, now_s: float) -> None:
         crowd = self._arrivals / max(1, self._quota)
@@ -94,7 +85,6 @@ class Admission:
         self._come_back_s = self._window_s * max(
             1.0, min(2 * crowd, book.settings.deadline_s / self._window_s)
         )
-        self._late = book.is_due(now_s)
         wanted = self._wanted(view, book, now_s)
         share = math.ceil(wanted / max(1, len(view.members)))
         self._quota = self._left = max(share, min(wanted, _SMALL_QUOTA))
@@ -104,17 +94,17 @@ class Admission:
         self, view: View, book: Book, token: str, profile: Profile, now_s: float
     ) -> ComeBack | None:
         """None if this phone may be invited."""
-        if book.number > self._round or now_s >= self._window_ends_s:
+        if book.number > self._invitations.round or now_s >= self._window_ends_s:
             self._next_window(view, book, now_s)
         after_s, before_s = self.come_back_s()
         if view.config.paused:
             return ComeBack("paused", after_s, before_s)
-        if view.round.phase != "open" or book.number < self._round:
+        if view.round.phase != "open" or book.number < self._invitations.round:
             return ComeBack("round_closing", after_s, before_s)
         lot = _lot(book.number, token)
-        if lot in self._invited:
+        if lot in self._invitations.lots:
             return None
-        useful = not self._late or any(layer >= profile.reach for layer in book.shortfalls())
+        useful = self._late_since_s is None or any(layer >= profile.reach for layer in book.shortfalls())
         if self._left and useful and lot % 65_536 < self._chance * 65_536:
             return None
         return ComeBack("not_sampled", after_s, before_s)
@@ -122,12 +112,11 @@ class Admission:
     def arrived(self) -> None:
         self._arrivals += 1
 
-    def invite(self, token: str, now_s: float) -> None:
+    def invite(self, token: str) -> None:
         """A phone that asks again, perhaps having lost the answer, uses no second place."""
-        lot = _lot(self._round, token)
-        if lot not in self._invited:
-            self._invited.add(lot)
-            self._recent.append((now_s, self._late))
+        lot = _lot(self._invitations.round, token)
+        if lot not in self._invitations.lots:
+            self._invitations.lots.add(lot)
             self._left -= 1
 
     def come_back_s(self) -> tuple[float, float]:

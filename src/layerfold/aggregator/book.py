@@ -11,7 +11,7 @@ from layerfold.protocol.messages import Manifest, Receipt
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.records import Round
 from layerfold.protocol.tickets import Ticket, phone_key
-from layerfold.protocol.update import UpdateFormat
+from layerfold.protocol.update import UpdateFormat, has_digest
 
 
 class Book:
@@ -70,8 +70,8 @@ class Book:
         self, ticket: Ticket, digest: str, body: names.Bytes
     ) -> tuple[Receipt, list[fixed_point.Scaled]]:
         """Make every check of a body, and the receipt that it gets if it is committed."""
-        if not names.matches(digest, body):
-            raise Refusal(Reason.DIGEST_MISMATCH, "the body's BLAKE3 hash is not the digest in the address")
+        if not has_digest(body, digest):
+            raise Refusal(Reason.DIGEST_MISMATCH, "the body's hash is not the digest in the address")
         update = self.format.parse(body)
         layers = [
             fixed_point.scale(

@@ -38,7 +38,7 @@ async def check_in(aggregator: Aggregator, token: str, request: CheckIn) -> Invi
         return ComeBack("maker_full", *admission.come_back_s())
     if answer := admission.turn_away(view, book, token, profile, now_s()):
         return answer
-    admission.invite(token, now_s())
+    admission.invite(token)
     ticket = tickets.Ticket(book.number, caller.maker, caller.subject, caller.key_id, profile)
     return Invitation(
         ticket=tickets.issue(ticket, view.secrets.ticket_key),

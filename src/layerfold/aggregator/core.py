@@ -47,7 +47,7 @@ class Aggregator:
         self.tracker = Tracker(ledger, blobs, settings.batch_s)
         self.archive = Archive(ledger, blobs)
         self.uploads = Uploads(self.tracker, self.archive, self._tally_for)
-        self.admission = Admission(settings.name, self._beat_s + 2 * settings.poll_s)
+        self.admission = Admission(secrets.token_hex(4), self._beat_s + 2 * settings.poll_s)
         self.me: Incarnation | None = None
         self.trouble: str | None = "starting"
         """Why this aggregator cannot serve, if it cannot."""
@@ -178,12 +178,11 @@ class Aggregator:
             self._beat_now.clear()
             state = await self.tracker.recent()
             tally = self._tally_for(state)
-            invited, recently = self.admission.counts(state.view, now_s())
             beat = records.Beat(
                 round=state.book.number,
                 flushed=state.view.round.phase != "open" and bool(tally and tally.is_flushed),
-                invited=invited,
-                invited_recently=recently,
+                process=self.admission.process,
+                invited=self.admission.invitations(state.view).to_tell(),
                 open_uploads=self.open_uploads,
                 refusals=self.refusals,
             )

@@ -5,6 +5,7 @@ import os
 
 from aiohttp import web
 
+from layerfold.aggregator.answers import problem_answer
 from layerfold.aggregator.files import CachedFile
 from layerfold.protocol.reasons import Reason, Refusal
 
@@ -18,20 +19,21 @@ def _wanted(request: web.Request, size_bytes: int, tag: str) -> range | None:
     if "Range" not in request.headers or request.headers.get("If-Range", tag) != tag:
         return None
     try:
-        wanted = range(size_bytes)[request.http_range]
+        return range(size_bytes)[request.http_range]
     except ValueError:
         return None
-    if not wanted:
-        raise Refusal(Reason.BAD_RANGE, f"the file has {size_bytes} bytes")
-    return wanted
 
 
 async def send(request: web.Request, name: str, cached: CachedFile, idle_s: float) -> web.StreamResponse:
     tag = f'"{name}"'
     headers = {"ETag": tag, "Cache-Control": "public, max-age=31536000, immutable", "Accept-Ranges": "bytes"}
-    if request.headers.get("If-None-Match") == tag:
+    if any(known.value in (name, "*") for known in request.if_none_match or ()):
         return web.Response(status=304, headers=headers)
     part = _wanted(request, cached.size_bytes, tag)
+    if part is not None and not part:
+        answer = problem_answer(request, Refusal(Reason.BAD_RANGE, f"the file has {cached.size_bytes} bytes"))
+        answer.headers["Content-Range"] = f"bytes */{cached.size_bytes}"
+        return answer
     if part:
         headers["Content-Range"] = f"bytes {part.start}-{part.stop - 1}/{cached.size_bytes}"
     span = part or range(cached.size_bytes)

@@ -9,14 +9,13 @@ import os
 from collections.abc import Iterable, Sequence
 
 import msgspec
-import safetensors.numpy
 
 from layerfold.aggregator.book import Book
 from layerfold.aggregator.tracker import State, Tracker
 from layerfold.aggregator.view import decoded, decoded_under
 from layerfold.learning import fixed_point, optimiser
 from layerfold.learning.sums import SumPart, Total
-from layerfold.protocol import names, records, weights
+from layerfold.protocol import names, records, tensors, weights
 from layerfold.protocol.messages import LayerFiles
 from layerfold.storage.interfaces import Transaction, under
 
@@ -106,7 +105,7 @@ class Reducer:
         book = self.book
         layer, steps = book.base.layout.layers[index], book.base.layers[index].steps
         mean = total.mean(fixed_point.unit_exponent(book.policy.clip(index)), self._weights[index])
-        state = safetensors.numpy.load(bytes(old_state)) if old_state else {}
+        state = weights.decode_state(old_state) if old_state else {}
         stepped, new_state = optimiser.step(
             book.settings.learning,
             layer,
@@ -119,7 +118,7 @@ class Reducer:
         files, blobs = weights.encode_layer(book.number, layer, stepped)
         state_file = None
         if new_state:
-            data = safetensors.numpy.save(dict(new_state))
+            data = tensors.encode(new_state)
             state_file = names.version_file(book.number, "state", data)
             blobs[state_file.name] = data
         return msgspec.structs.replace(files, state=state_file, steps=steps + 1), blobs

@@ -33,8 +33,7 @@ class Reporter:
         history, storage = await asyncio.gather(
             self._history(book.number, max(history_length, _WARNING_HISTORY)), self._tracker.blobs.health()
         )
-        admission, me = self._aggregator.admission, self._aggregator.me
-        admission.counts(view, now_s())
+        invited, me = self._aggregator.admission.invitations(view).total(), self._aggregator.me
         layers = [layer.name for layer in book.base.layout.layers]
         refusals = Counter(self._aggregator.refusals)
         for incarnation, beat in view.beats.items():
@@ -47,13 +46,13 @@ class Reporter:
                 number=book.number,
                 phase=view.round.phase,
                 elapsed_s=book.elapsed_s(now_s()),
-                invited=admission.invited_by_all(),
+                invited=invited,
                 counted=len(book.receipts),
                 by_layer=book.by_layer,
                 by_maker=dict(book.by_maker),
                 settings=book.settings,
             ),
-            waiting_for=diagnosis.waiting_for(view, book, admission.invited_by_all(), now_s()),
+            waiting_for=diagnosis.waiting_for(view, book, invited, now_s()),
             warnings=diagnosis.warnings(layers, history[-_WARNING_HISTORY:], storage),
             paused=view.config.paused,
             next_settings=view.config.settings,

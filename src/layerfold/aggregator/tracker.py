@@ -39,6 +39,7 @@ class Tracker:
     def __init__(self, ledger: Ledger, blobs: Blobs, spacing_s: float) -> None:
         self.ledger, self.blobs = ledger, blobs
         self.state: State | None = None
+        self.read_at_s = 0.0
         reads = SharedRead(self._refresh, spacing_s)
         self.fresh = reads.now
         """A linearizable read."""
@@ -56,7 +57,7 @@ class Tracker:
             same_round = self.state and self.state.book.number == view.round.number
             book = self.state.book if self.state and same_round else await self._open(view.round)
             if await self._catch_up(book, view):
-                self.state = State(view, book)
+                self.state, self.read_at_s = State(view, book), now_s()
                 return self.state
         raise Unavailable("rounds are being published faster than this server can read them")
 

@@ -1,6 +1,7 @@
 """PUT, PATCH and GET of /v1/updates/DIGEST."""
 
 import contextlib
+import functools
 import re
 from collections import Counter
 
@@ -17,7 +18,7 @@ from layerfold.protocol import tickets
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal
 
-_DIGEST = re.compile(r"[0-9a-f]{64}")
+_DIGEST = re.compile(r"[0-9a-f]{32}|[0-9a-f]{64}")
 _RATE_WINDOW_S = 10.0
 _BODIES_A_WINDOW = 10
 
@@ -35,7 +36,9 @@ class UploadRoutes:
             request.match_info["digest"],
         )
         if not _DIGEST.fullmatch(digest):
-            raise Refusal(Reason.BAD_REQUEST, "the digest in the address must be 64 lower-case hex digits")
+            raise Refusal(
+                Reason.BAD_REQUEST, "the digest must be 32 or 64 lower-case hex digits"
+            )
         return ticket, digest, (ticket.round, tickets.phone_key(ticket.maker, ticket.phone), digest)
 
     async def get(self, request: web.Request) -> web.Response:
@@ -88,12 +91,10 @@ class UploadRoutes:
         total_bytes: int,
     ) -> Receipt:
         digest = key[2]
-        if request.headers.get("Expect", "").lower() == "100-continue" and request.transport:
-            request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
         with contextlib.ExitStack() as stack:
-            reader = stack.enter_context(
-                contextlib.closing(BodyReader(request, self._aggregator.settings.idle_s))
-            )
+            is_wanted = functools.partial(self._uploads.is_open, ticket.round)
+            reader = BodyReader(request, self._aggregator.settings.idle_s, is_wanted)
+            stack.callback(reader.close)
             async with self._bodies.receive(reader, key, offset_bytes, total_bytes) as body:
                 received_s = now_s()
                 self._count_received(1)

@@ -58,6 +58,10 @@ class Uploads:
             raise obstacle
         return None
 
+    def is_open(self, round_number: int) -> bool:
+        state = self._tracker.state
+        return state is not None and state.book.number == round_number and state.view.round.phase == "open"
+
     async def fold(self, ticket: Ticket, digest: str, body: names.Bytes) -> None:
         """Check the body and add it to this server's sums if it may be. Afterwards its buffer is free."""
         book = (await self._tracker.recent()).book

@@ -7,6 +7,7 @@ the connection from aiohttp, whose parser then has the wrong count: the connecti
 import asyncio
 import contextlib
 import socket
+from collections.abc import Callable
 
 from aiohttp import web
 
@@ -18,7 +19,9 @@ _WAKE_BYTES = 512 << 10
 
 
 class BodyReader(asyncio.BufferedProtocol):
-    def __init__(self, request: web.BaseRequest, idle_s: float) -> None:
+    def __init__(self, request: web.BaseRequest, idle_s: float, is_wanted: Callable[[], bool]) -> None:
+        self._is_wanted = is_wanted
+        self._awaits_continue = request.headers.get("Expect", "").lower() == "100-continue"
         self._content, self._idle_s = request.content, idle_s
         self._heard_s = now_s()
         self._target = memoryview(b"")
@@ -37,6 +40,12 @@ class BodyReader(asyncio.BufferedProtocol):
 
     async def fill(self, target: memoryview, patience_s: float) -> int:
         """Read until `target` is full or `patience_s` is over. It must not reach past the body's end."""
+        if self._awaits_continue and self._transport:
+            self._awaits_continue = False
+            self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+            self._heard_s = now_s()
+        if not self._is_wanted():
+            raise Refusal(Reason.ROUND_CLOSING, "the round closed while the body was arriving", 0)
         if self._early:
             count = min(len(target), len(self._early))
             target[:count], self._early = self._early[:count], self._early[count:] or memoryview(b"")

@@ -3,7 +3,7 @@
 from collections.abc import AsyncIterator, Sequence
 from typing import BinaryIO, NamedTuple
 
-from blake3 import blake3
+from xxhash import xxh3_128
 
 
 class Piece(NamedTuple):
@@ -22,7 +22,7 @@ class Body:
     def __init__(self, parts: Sequence[Piece], piece_bytes: int = 256 << 10) -> None:
         self.parts, self.piece_bytes = parts, piece_bytes
         self.size_bytes = sum(len(part.data) for part in parts)
-        hasher = blake3()
+        hasher = xxh3_128()
         for part in parts:
             hasher.update(part.data)
         self.digest = hasher.hexdigest()

@@ -98,8 +98,10 @@ class Beat(Struct, frozen=True, kw_only=True):
     round: int = 0
     flushed: bool = False
     """It saw `round` closing, and has committed all that it claimed."""
-    invited: int = 0
-    invited_recently: int = 0
+    process: str = ""
+    """The same for every incarnation of one process."""
+    invited: dict[str, int] = {}
+    """Process -> its invitations in `round`."""
     open_uploads: int = 0
     refusals: dict[str, int] = {}
 

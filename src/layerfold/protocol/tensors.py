@@ -1,9 +1,10 @@
-"""Views into a safetensors file of float32, bfloat16 and int8 tensors.
+"""Safetensors files of float32, bfloat16 and int8 tensors, read with no copy and written with one.
 
 The safetensors library copies every tensor out of a buffer, which costs as much as the rest of an upload.
 """
 
 import math
+from collections.abc import Mapping
 from typing import Annotated, NamedTuple
 
 import ml_dtypes
@@ -48,6 +49,19 @@ class TensorFile(NamedTuple):
 _header = msgspec.json.Decoder(dict[str, msgspec.Raw])
 _entry = msgspec.json.Decoder(_Entry)
 _metadata = msgspec.json.Decoder(dict[str, str] | None)
+
+
+def encode(arrays: Mapping[str, NDArray[np.generic]], metadata: Mapping[str, str] | None = None) -> bytes:
+    dtype_names = {dtype: name for name, dtype in DTYPES.items()}
+    header: dict[str, object] = {"__metadata__": metadata} if metadata else {}
+    position = 0
+    for name, array in arrays.items():
+        header[name] = _Entry(dtype_names[array.dtype], array.shape, (position, position + array.nbytes))
+        position += array.nbytes
+    text = msgspec.json.encode(header)
+    text += b" " * (-len(text) % 8)
+    values = (np.ravel(array).view(np.uint8).data for array in arrays.values())
+    return b"".join([len(text).to_bytes(8, "little"), text, *values])
 
 
 def view(data: Bytes) -> TensorFile:

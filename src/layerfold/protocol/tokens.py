@@ -40,7 +40,7 @@ def sign(
 ) -> str:
     """Make a token. A phone's has a maker and a subject, a maker's only a maker, an operator's neither."""
     claims = {"aud": f"layerfold:{role}", "iss": maker, "sub": subject, "exp": int(time.time() + valid_s)}
-    return jwt.encode(claims, key, "EdDSA", {"kid": key_id(public_hex(key))})
+    return jwt.encode(claims, jwt.Key.load(key, "EdDSA"), "EdDSA", {"kid": key_id(public_hex(key))})
 
 
 def verify(token: str, makers: Mapping[str, Mapping[str, str]], operators: Mapping[str, str]) -> Caller:
@@ -53,7 +53,7 @@ def verify(token: str, makers: Mapping[str, Mapping[str, str]], operators: Mappi
         public = (operators if role == "operator" else makers.get(maker, {})).get(kid)
         if public is None:
             raise jwt.InvalidKeyError("it was signed with an unknown or revoked key")
-        key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(public))
+        key = jwt.Key.load(Ed25519PublicKey.from_public_bytes(bytes.fromhex(public)), "EdDSA")
         jwt.decode(token, key, ["EdDSA"], {"require": ["exp"], "verify_iat": False}, audience=claims["aud"])
     except (jwt.PyJWTError, UnicodeError) as error:
         raise Refusal(Reason.BAD_TOKEN, f"the token is not valid: {error}") from None

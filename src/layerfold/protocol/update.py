@@ -6,10 +6,10 @@ from typing import Literal, NamedTuple
 
 import ml_dtypes
 import numpy as np
-import safetensors.numpy
+import xxhash
 
 from layerfold.errors import LayerfoldError
-from layerfold.protocol import tensors
+from layerfold.protocol import names, tensors
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Reason, Refusal
@@ -35,6 +35,20 @@ class Update(NamedTuple):
     layers: dict[int, list[Values]]
 
 
+def digest(body: Bytes) -> str:
+    """What the Python client names an update by. See `has_digest`."""
+    return xxhash.xxh3_128_hexdigest(body)
+
+
+def has_digest(body: Bytes, expected: str) -> bool:
+    """An update's digest is XXH3-128 or, at five times the cost, BLAKE3.
+
+    It only catches damage, and tells a phone's retry from its other bytes. It is never compared between
+    phones, so a phone that crafts a collision misleads only itself.
+    """
+    return expected == (digest(body) if len(expected) == 32 else names.digest(body))
+
+
 def encode_update(
     layout: Layout, deltas: Mapping[int, Floats], examples: int, wire: Wire = "float32"
 ) -> bytes:
@@ -50,7 +64,7 @@ def encode_update(
             metadata[f"scale.{index}"] = repr(float(scale))
             values = np.rint(values / (scale or 1)).clip(-127, 127).astype(np.int8)
         arrays.update(split(layout.layers[index], values))
-    return safetensors.numpy.save(arrays, metadata)
+    return tensors.encode(arrays, metadata)
 
 
 class UpdateFormat:

@@ -5,7 +5,6 @@ from collections.abc import Mapping
 import ml_dtypes
 import msgspec
 import numpy as np
-import safetensors.numpy
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from numpy.typing import NDArray
 
@@ -34,8 +33,8 @@ def join(layer: Layer, arrays: Mapping[str, NDArray[np.generic]]) -> Floats:
 
 
 def encode_layer(version: int, layer: Layer, flat: Floats) -> tuple[LayerFiles, dict[str, bytes]]:
-    full = safetensors.numpy.save(split(layer, flat))
-    half = safetensors.numpy.save(split(layer, flat.astype(ml_dtypes.bfloat16)))
+    full = tensors.encode(split(layer, flat))
+    half = tensors.encode(split(layer, flat.astype(ml_dtypes.bfloat16)))
     files = LayerFiles(
         names.version_file(version, "weights", full), names.version_file(version, "weights", half)
     )
@@ -45,6 +44,10 @@ def encode_layer(version: int, layer: Layer, flat: Floats) -> tuple[LayerFiles, 
 def decode_layer(layer: Layer, data: names.Bytes) -> Floats:
     """Read either of a layer's two files."""
     return join(layer, {name: tensor.array() for name, tensor in tensors.view(data).tensors.items()})
+
+
+def decode_state(data: names.Bytes) -> dict[str, Floats]:
+    return {name: tensor.array().astype(np.float32) for name, tensor in tensors.view(data).tensors.items()}
 
 
 def signing_key(secrets: Secrets) -> Ed25519PrivateKey:
