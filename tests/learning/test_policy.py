@@ -42,6 +42,11 @@ def test_rates_fall_with_depth_and_with_time():
     assert policy(late, depth_factor=32).rates([receipt([0])]) == pytest.approx(np.divide(rates, 2))
 
 
+def test_a_small_round_takes_a_shorter_step():
+    top_rates = [policy().rates([receipt([0])] * phones)[5] for phones in (16, 256, 1000)]
+    assert top_rates == pytest.approx([0.05, 0.2, 0.2])
+
+
 def test_a_layer_that_half_the_phones_cannot_reach_takes_a_much_shorter_step():
     everyone = policy().rates([receipt([0]), receipt([5])])
     half = policy().rates([receipt([0]), receipt([5], profile=Profile(2, 3))])

@@ -19,8 +19,11 @@ LEARNING_FORMAT = 1
 
 MOMENTUM_RATE = 3.0
 MUON_RATE = 0.2
-ADAM_RATE = 0.4
-"""Divided by the layer's width: Adam moves every weight about equally, and a row's moves add up."""
+ADAM_RATE = 0.1
+MUON_HEAD_RATE = 0.4
+"""These two are divided by the layer's width: Adam moves every weight about equally, and a row adds up."""
+FULL_RATE_PHONES = 256
+"""Adam and Muon step as far on noise as on signal, so smaller rounds get the root of their share of this."""
 LATE_DISCOUNT = 30.0
 """Enough to outweigh any price and any plausible difference in gradients."""
 EXAMPLES_OVER_MEDIAN = 4
@@ -109,6 +112,7 @@ class Policy:
             reaching = cohort.by_maker_and_reach().sum(axis=0).cumsum() / max(1, len(receipts))
             rates *= [self._base_rate(layer) for layer in self._layers]
             rates *= learning.depth_factor**-depths * reaching**learning.reach_power
+            rates *= min(1, math.sqrt(len(receipts) / FULL_RATE_PHONES))
             if learning.decay_after_rounds:
                 rates *= min(1, math.sqrt(learning.decay_after_rounds / (self._state.rounds + 1)))
         return [float(rate) for rate in rates]
@@ -148,7 +152,9 @@ class Policy:
 
     def _base_rate(self, layer: Layer) -> float:
         factor = self._learning.head_factor if layer.kind == "head" else 1.0
+        muon = self._learning.optimiser == "muon"
         if not uses_adam(self._learning, layer):
-            return factor * (MUON_RATE if self._learning.optimiser == "muon" else MOMENTUM_RATE)
+            return factor * (MUON_RATE if muon else MOMENTUM_RATE)
         largest = max(layer.tensors, key=lambda tensor: tensor.size)
-        return factor * ADAM_RATE / min((length for length in largest.shape if length > 1), default=1)
+        width = min((length for length in largest.shape if length > 1), default=1)
+        return factor * (MUON_HEAD_RATE if muon else ADAM_RATE) / width
