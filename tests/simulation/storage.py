@@ -2,12 +2,15 @@
 
 import asyncio
 import functools
+import tempfile
+from pathlib import Path
 
 import msgspec
 
 from layerfold.protocol import records
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import garbage
+from layerfold.storage.catalogue import Catalogue
 from layerfold.storage.interfaces import Entry, Snapshot, Span, Transaction, under
 from tests.simulation.loop import watched
 
@@ -86,7 +89,8 @@ class StorageNode:
         await self.keep()
 
     async def keep(self):
-        catalogue = garbage.Catalogue()
+        with tempfile.TemporaryDirectory() as folder:
+            catalogue = Catalogue(Path(folder, "unlinked-at-once"))
         while True:
             await self._turn(catalogue)
             await asyncio.sleep(self._storage.rng.uniform(0.1, 2))
