@@ -58,7 +58,7 @@ get() {
 ready() { for host; do step "$host: $(get "$host" /readyz)"; done; }
 phones() {
     (echo 'maker_keys = "../../makers"'; cat admin/data/certs/operator/operator.toml) > admin/data/certs/operator/phones.toml
-    become admin layerfold simulate -c certs/operator/phones.toml --rounds "$1" --workers 3 --json >> phones.log 2>&1 &
+    become admin layerfold simulate -c certs/operator/phones.toml --rounds "$1" --workers 3 --json >> phones.log 2>> phones.err &
     pid[phones]=$!
 }
 rounds() {

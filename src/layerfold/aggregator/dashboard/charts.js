@@ -3,6 +3,7 @@
 import { count, html, svg } from "./dom.js";
 
 const LEVELS = [1, 2, 4, 8, 16]; // Multiples of Q at which the colour deepens.
+const MOST_CELLS = 4000; // A very deep model shows fewer rounds, so that drawing keeps up with polling.
 const LINE_PX = 15;
 const CHARACTER_PX = 6.4;
 
@@ -36,7 +37,8 @@ export function coverage(status, width) {
   const left = 10 + CHARACTER_PX * Math.max(...labels.map((label) => label.length));
   const openWidth = 56;
   const room = width - left - openWidth - 8;
-  const past = status.history.filter((version) => version.by_layer.length).slice(-Math.max(1, Math.floor(room / 7)));
+  const columns = Math.max(1, Math.floor(Math.min(room / 7, MOST_CELLS / layers.length)));
+  const past = status.history.filter((version) => version.by_layer.length).slice(-columns);
   const cell = room / Math.max(past.length, 8);
   const row = Math.max(4, Math.min(30, 520 / layers.length));
   const bottom = row * layers.length;

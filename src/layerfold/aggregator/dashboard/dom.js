@@ -13,7 +13,7 @@ export const svg = (tag, attributes, ...children) =>
 
 export const byId = (id) => document.getElementById(id);
 
-export const count = (number) => number.toLocaleString("en");
+export const count = new Intl.NumberFormat("en").format;
 
 // Leaving equal content alone keeps a selection or an open tooltip alive across polls.
 export function fill(id, ...children) {
