@@ -15,8 +15,8 @@ from layerfold.aggregator.tracker import now_s
 from layerfold.aggregator.wire import BodyReader
 from layerfold.protocol.reasons import Reason, Refusal
 
-_BUFFER_PATIENCE_S = 2.0
-_JUDGE_EVERY_S = 0.5
+_BUFFER_PATIENCE_S = 15.0
+_JUDGE_EVERY_S = 1.0
 _SLOW_S = 8.0
 """An upload that will take longer than this at its pace so far goes to a file."""
 _SMALL_BYTES = 64 << 10
@@ -30,6 +30,8 @@ class Bodies:
         self.spools = Spools(folder, settings.spool_mb << 20, settings.resume_s)
         self._pool = BufferPool(settings.memory_mb << 20)
         self._chunks_bytes = 0
+        self._slow_share = 0.0
+        """Of the last few uploads that had memory."""
         self._mapping = asyncio.Semaphore(_MAPPED_AT_ONCE)
 
     @contextlib.asynccontextmanager
@@ -45,6 +47,8 @@ class Bodies:
                 self.spools.forget(key)
                 async with self._memory(total_bytes) as body:
                     held_bytes = await self._while_fast(reader, body)
+                    if len(body) > _SMALL_BYTES:
+                        self._slow_share += ((held_bytes < total_bytes) - self._slow_share) / 8
                     if held_bytes == total_bytes:
                         yield body
                         return
@@ -66,9 +70,15 @@ class Bodies:
     @contextlib.asynccontextmanager
     async def _memory(self, size_bytes: int) -> AsyncIterator[memoryview]:
         """Empty if there is none to be had."""
+        deadline_s = now_s() + _BUFFER_PATIENCE_S
+
+        def is_worth_waiting() -> bool:
+            """Behind fast uploads it is: the server is busy, and a file would cost it still more."""
+            return self._slow_share < 0.5 and now_s() < deadline_s
+
         if size_bytes <= _SMALL_BYTES:
             yield memoryview(bytearray(size_bytes))
-        elif (buffer := await self._pool.take(size_bytes, _BUFFER_PATIENCE_S)) is None:
+        elif (buffer := await self._pool.take(size_bytes, is_worth_waiting)) is None:
             yield memoryview(b"")
         else:
             try:

@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import mmap
 from collections import deque
+from collections.abc import Callable
 
 _GRAIN_BYTES = 4 << 20
+_RECONSIDER_S = 0.5
 
 
 class BufferPool:
@@ -16,15 +18,15 @@ class BufferPool:
         self._free: list[mmap.mmap] = []
         self._waiters: deque[tuple[int, asyncio.Future[mmap.mmap]]] = deque()
 
-    async def take(self, size_bytes: int, patience_s: float) -> mmap.mmap | None:
+    async def take(self, size_bytes: int, is_worth_waiting: Callable[[], bool]) -> mmap.mmap | None:
         size_bytes += -size_bytes % _GRAIN_BYTES
         if size_bytes > self._budget_bytes:
             return None
         granted: asyncio.Future[mmap.mmap] = asyncio.get_running_loop().create_future()
         self._waiters.append((size_bytes, granted))
         self._serve()
-        if not granted.done():
-            await asyncio.wait([granted], timeout=patience_s)
+        while not granted.done() and is_worth_waiting():
+            await asyncio.wait([granted], timeout=_RECONSIDER_S)
         if granted.cancel():
             self._serve()
             return None

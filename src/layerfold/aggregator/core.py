@@ -153,6 +153,8 @@ class Aggregator:
         tally = self._tally_for(state)
         if tally and (view.round.phase != "open" or self.draining):
             tally.hurry()
+        if tally and view.round.phase == "sealed":
+            tally.task.cancel()
         said = view.beats.get(me.id)
         said_flushed = said and said.flushed and said.round == state.book.number
         if view.round.phase == "closing" and tally and tally.is_flushed and not said_flushed:

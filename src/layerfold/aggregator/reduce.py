@@ -20,8 +20,8 @@ from layerfold.protocol.messages import LayerFiles
 from layerfold.storage.interfaces import Transaction, under
 
 _LAYERS_AT_ONCE = min(6, os.cpu_count() or 1)
-_VALUES_AT_ONCE = 24_000_000
-"""A layer being reduced takes about 60 bytes a value."""
+_VALUES_AT_ONCE = 40_000_000
+"""A layer being reduced takes about 50 bytes a value."""
 
 
 def assignments(book: Book, reducers: Sequence[str]) -> dict[int, str]:

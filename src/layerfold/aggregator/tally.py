@@ -102,11 +102,12 @@ class Tally:
         self._nudge.set()
 
     def _fold(self, layers: Sequence[Scaled]) -> None:
+        sums = self._sums
         for scaled in layers:
             layer = scaled.counted.layer
-            if layer not in self._sums:
-                self._sums[layer] = RunningSum(self.book.base.layout.layers[layer].size)
-            self._sums[layer].add(scaled)
+            if layer not in sums:
+                sums[layer] = RunningSum(self.book.base.layout.layers[layer].size)
+            sums[layer].add(scaled)
 
     def _freeze(self, receipts: Sequence[Receipt]) -> dict[PartKey, SumPart]:
         touched = sorted({counted.layer for receipt in receipts for counted in receipt.layers})
@@ -146,6 +147,7 @@ class Tally:
             if not isinstance(error, Unavailable):
                 logger.exception("commit_failed")
         finally:
+            self._sums = {}
             for phone in list(self._pending):
                 self._settle(phone)
 

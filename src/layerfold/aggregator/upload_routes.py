@@ -36,9 +36,7 @@ class UploadRoutes:
             request.match_info["digest"],
         )
         if not _DIGEST.fullmatch(digest):
-            raise Refusal(
-                Reason.BAD_REQUEST, "the digest must be 32 or 64 lower-case hex digits"
-            )
+            raise Refusal(Reason.BAD_REQUEST, "the digest must be 32 or 64 lower-case hex digits")
         return ticket, digest, (ticket.round, tickets.phone_key(ticket.maker, ticket.phone), digest)
 
     async def get(self, request: web.Request) -> web.Response:

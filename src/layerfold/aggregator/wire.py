@@ -14,7 +14,7 @@ from aiohttp import web
 from layerfold.aggregator.tracker import now_s
 from layerfold.protocol.reasons import Reason, Refusal
 
-_WAKE_BYTES = 512 << 10
+_WAKE_BYTES = 2 << 20
 """A slow link delivers a few packets at a time. The kernel gathers this much before it wakes us."""
 
 
@@ -23,19 +23,19 @@ class BodyReader(asyncio.BufferedProtocol):
         self._is_wanted = is_wanted
         self._awaits_continue = request.headers.get("Expect", "").lower() == "100-continue"
         self._content, self._idle_s = request.content, idle_s
-        self._heard_s = now_s()
+        self._heard_s = self._wanted_s = now_s()
         self._target = memoryview(b"")
         self._filled = 0
         self._done: asyncio.Future[None] | None = None
         self._wake_bytes = 1
         self._transport = request.transport
-        self._ended = self._transport is None
+        self._ended = self._transport is None or self._transport.is_closing()
         self._early = memoryview(b"" if self._ended else b"".join(iter(self._content.read_nowait, b"")))
         self._unread_bytes = (request.content_length or 0) - len(self._early)
         self._owner: asyncio.BaseProtocol | None = None
-        if self._transport and self._unread_bytes:
+        if self._transport and self._unread_bytes and not self._ended:
             self._owner = self._transport.get_protocol()
-            self._transport.pause_reading()
+            self._flow(False)
             self._transport.set_protocol(self)
 
     async def fill(self, target: memoryview, patience_s: float) -> int:
@@ -44,7 +44,10 @@ class BodyReader(asyncio.BufferedProtocol):
             self._awaits_continue = False
             self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
             self._heard_s = now_s()
-        if not self._is_wanted():
+        if self._is_wanted():
+            self._wanted_s = now_s()
+        # A phone that is about to finish may do so, and can then read its answer. A trickle ends here.
+        if now_s() - self._wanted_s > self._idle_s:
             raise Refusal(Reason.ROUND_CLOSING, "the round closed while the body was arriving", 0)
         if self._early:
             count = min(len(target), len(self._early))
@@ -55,14 +58,14 @@ class BodyReader(asyncio.BufferedProtocol):
         if now_s() - self._heard_s > self._idle_s and self._done is not None and not self._filled:
             raise Refusal(Reason.IDLE_TIMEOUT, f"no byte of the body came for {self._idle_s} s")
         # After a silent wait, take whatever the kernel holds: a trickle is not silence.
-        self._wake_at(1 if self._done and not self._filled else _WAKE_BYTES)
+        self._wake_at(1 if self._done and not self._filled else min(_WAKE_BYTES, len(target)))
         self._target, self._filled = target, 0
         self._done = asyncio.get_running_loop().create_future()
-        self._transport.resume_reading()
+        self._flow(True)
         try:
             await asyncio.wait([self._done], timeout=min(patience_s, self._idle_s / 3))
         finally:
-            self._transport.pause_reading()
+            self._flow(False)
             self._target = memoryview(b"")
         return self._filled
 
@@ -71,9 +74,12 @@ class BodyReader(asyncio.BufferedProtocol):
         if self._transport and self._owner and not self._transport.is_closing():
             self._wake_at(1)
             self._transport.set_protocol(self._owner)
-            if not self._ended:
-                self._transport.resume_reading()
+            self._flow(not self._ended)
             self._content.feed_eof()
+
+    def _flow(self, on: bool) -> None:
+        if self._transport and not self._transport.is_closing():
+            (self._transport.resume_reading if on else self._transport.pause_reading)()
 
     def _wake_at(self, size_bytes: int) -> None:
         size_bytes = max(1, min(size_bytes, self._unread_bytes))
@@ -100,8 +106,8 @@ class BodyReader(asyncio.BufferedProtocol):
         self._filled += nbytes
         self._unread_bytes -= nbytes
         self._heard_s = now_s()
-        if self._filled == len(self._target) and self._transport:
-            self._transport.pause_reading()
+        if self._filled == len(self._target):
+            self._flow(False)
             self._finish()
         if self._unread_bytes < self._wake_bytes:
             self._wake_at(self._unread_bytes)
