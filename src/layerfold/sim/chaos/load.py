@@ -6,6 +6,7 @@ import secrets
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager, closing
+from itertools import pairwise
 from pathlib import Path
 
 import aiohttp
@@ -19,7 +20,7 @@ from layerfold.protocol.names import digest
 from layerfold.protocol.settings import RoundSettings
 from layerfold.sim.chaos.phones import Visit, make_body
 from layerfold.sim.chaos.reader import Reader
-from layerfold.sim.chaos.record import Exchange, Recorder, Start, Update
+from layerfold.sim.chaos.record import Recorder, Start, Update
 from layerfold.sim.chaos.wire import Stall, Upload, Wire, said
 from layerfold.sim.population import Population
 
@@ -39,15 +40,12 @@ class Load:
     ) -> None:
         self.wire, self.reader = wire, reader
         self.prefix = f"{secrets.token_hex(3)}-"
-        self.longest_gap_s = 0.0
-        """From one update's first receipt to the next one's."""
         self._keys, self._layout, self._rng = list(keys.items()), layout, random.Random(f"phones/{seed}")
         self._population = Population(_POPULATION, seed, len(layout.layers))
         self._uploads: list[Upload] = []
-        self._places: dict[str, int] = {}
-        self._acknowledged: set[str] = set()
-        self._newest_place = -1
-        self._receipt_s: float | None = None
+        self._digests: set[str] = set()
+        self.longest_gap_s = 0.0
+        """From one update's first receipt to the next one's. Set when the load stops."""
         self._crowds: list[asyncio.Task[None]] = []
 
     def start(self, check_ins_per_s: float = CHECK_INS_PER_S) -> None:
@@ -62,6 +60,8 @@ class Load:
 
     async def stop(self) -> None:
         crowds, self._crowds = self._crowds, []
+        if crowds:
+            self.longest_gap_s = max((b - a for a, b in pairwise(self.wire.acknowledged.values())), default=0)
         for crowd in crowds:
             crowd.cancel()
         for outcome in await asyncio.gather(*crowds, return_exceptions=True):
@@ -69,13 +69,18 @@ class Load:
                 raise outcome
 
     async def audit(self) -> None:
-        await self.reader.audit(self._uploads, self._acknowledged)
+        await self.reader.audit(self._uploads)
 
     async def progress(self) -> None:
         """Wait until an update that is made after this call has a receipt, and its round is published."""
         place = len(self._uploads)
-        await self.until(lambda: self._newest_place >= place, "no new update was acknowledged")
-        number = self._uploads[self._newest_place].update.round
+
+        def rounds() -> list[int]:
+            updates = (upload.update for upload in self._uploads[place:])
+            return [update.round for update in updates if update.digest in self.wire.acknowledged]
+
+        await self.until(rounds, "no new update was acknowledged")
+        number = max(rounds())
         await self.until(lambda: self.reader.seen_version >= number, f"round {number} was not published")
 
     async def until(self, condition: Callable[[], object], otherwise: str) -> None:
@@ -113,25 +118,18 @@ class Load:
             return
 
         def train() -> Upload:
-            while digest(body := make_body(self._layout, phone.profile, invitation, rng)) in self._places:
+            while digest(body := make_body(self._layout, phone.profile, invitation, rng)) in self._digests:
                 pass
             kept = wire.recorder.keep(body)
             update = Update(
                 round=invitation.round, maker=maker, phone=name, profile=phone.profile, digest=kept
             )
             wire.recorder.add(update)
-            self._places[kept] = len(self._uploads)
+            self._digests.add(kept)
             self._uploads.append(Upload(update, invitation.ticket, body))
             return self._uploads[-1]
 
-        await Visit(wire, train, self._note, rng).run()
-
-    def _note(self, answer: Exchange) -> None:
-        if answer.status == 200 and answer.subject not in self._acknowledged:
-            self._acknowledged.add(answer.subject)
-            self._newest_place = max(self._newest_place, self._places[answer.subject])
-            self.longest_gap_s = max(self.longest_gap_s, answer.ended_s - (self._receipt_s or answer.ended_s))
-            self._receipt_s = answer.ended_s
+        await Visit(wire, train, rng).run()
 
 
 @asynccontextmanager

@@ -10,7 +10,6 @@ import numpy as np
 from layerfold.protocol import update
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Invitation, Profile
-from layerfold.sim.chaos.record import Exchange
 from layerfold.sim.chaos.wire import Upload, Wire, is_settled, reason
 from layerfold.sim.population import skewed_layers
 
@@ -35,14 +34,8 @@ def make_body(layout: Layout, profile: Profile, invitation: Invitation, rng: ran
 class Visit:
     """One phone with one ticket."""
 
-    def __init__(
-        self,
-        wire: Wire,
-        train: Callable[[], Upload],
-        note: Callable[[Exchange], None],
-        rng: random.Random,
-    ) -> None:
-        self._wire, self._train, self._note, self._rng = wire, train, note, rng
+    def __init__(self, wire: Wire, train: Callable[[], Upload], rng: random.Random) -> None:
+        self._wire, self._train, self._rng = wire, train, rng
 
     async def run(self) -> None:
         habits: dict[Callable[[Upload], Awaitable[object]], int] = {
@@ -67,7 +60,6 @@ class Visit:
                 answer = await self._wire.lookup(server, upload)
             if answer is None or reason(answer) == "not_received":
                 answer = await self._wire.send(server, upload, offset=answer.held_bytes if answer else 0)
-            self._note(answer)
             if is_settled(answer):
                 return
             server, ask = None, self._rng.random() < 0.6

@@ -46,7 +46,7 @@ class Reader:
             maker, token = rng.choice(list(self._maker_tokens.items()))
             await wire.receipts(wire.server(), token, maker, number)
 
-    async def audit(self, uploads: Iterable[Upload], acknowledged: set[str]) -> None:
+    async def audit(self, uploads: Iterable[Upload]) -> None:
         """Download every version, and get a last word on every update that can have one."""
         wire, began_s = self._wire, self._wire.recorder.now_s()
         last = await self._latest()
@@ -66,7 +66,7 @@ class Reader:
         requests += [
             partial(wire.lookup, upload=upload)
             for upload in uploads
-            if upload.update.round <= last or upload.update.digest in acknowledged
+            if upload.update.round <= last or upload.update.digest in wire.acknowledged
         ]
         await _in_parallel(partial(wire.insist, request) for request in requests)
 

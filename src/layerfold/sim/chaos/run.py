@@ -103,6 +103,7 @@ async def _running(load: Load, plan: Plan, report: Report) -> AsyncIterator[None
     except Stall as stall:
         report.stall = str(stall)
         load.wire.recorder.note(f"stall: {stall}")
+    await load.stop()
     report.longest_gap_s = round(load.longest_gap_s, 2)
 
 

@@ -67,6 +67,8 @@ class Wire:
         self.recorder, self.urls, self.stall_s = recorder, urls, stall_s
         self._session, self._rng = session, rng
         self._waiting: Counter[str] = Counter()
+        self.acknowledged: dict[str, float] = {}
+        """Digest -> when its first receipt came, in that order."""
 
     def server(self) -> str:
         """Any server, dead ones too. One with a long queue is passed over: it would soak up the crowd."""
@@ -172,4 +174,6 @@ class Wire:
             # Also when cancelled: the request may have reached the server.
             exchange.ended_s = self.recorder.now_s()
             self.recorder.add(exchange)
+            if exchange.ask in ("upload", "lookup") and exchange.status == 200:
+                self.acknowledged.setdefault(exchange.subject, exchange.ended_s)
         return exchange
