@@ -5,7 +5,9 @@
 
 This is Flower's best case. It uses the legacy gRPC server with plain FedAvg, no TLS and no download. Its
 clients send one message that was serialised beforehand, so they are not the limit. The first round warms
-the server up and is not reported. Flower keeps every update in memory until the round ends, which is why
+the server up and is not reported, and later rounds are the fastest.
+
+Flower keeps every update in memory until the round ends, which is why
 a round here has 64 phones and not 5,000. Nothing that it receives is saved to a disk.
 """
 
@@ -139,7 +141,7 @@ if __name__ == "__main__":
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--phones", type=int, default=64)
-    parser.add_argument("--rounds", type=int, default=1, help="measured rounds, after the warm-up")
+    parser.add_argument("--rounds", type=int, default=3, help="measured rounds, after the warm-up")
     parser.add_argument("--threads", type=int, default=4, help="updates that the server takes at once")
     parser.add_argument("--cores", type=int, default=4, help="pin the server to this many cores")
     parser.add_argument("--arrays", type=int, default=6, help="arrays in an update")

@@ -1,6 +1,5 @@
 """`layerfold bench`: generated load through a cluster, measured and verified."""
 
-import asyncio
 import json
 import random
 import sys
@@ -10,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal
 import typer
 
 from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.cli._signals import run_stoppably
 from layerfold.errors import LayerfoldError
 
 if TYPE_CHECKING:
@@ -142,7 +142,7 @@ def local(
         directory=directory,
         timeout_s=timeout,
     )
-    _finish({"seed": seed} | asyncio.run(run(plan, _say)), as_json)
+    _finish({"seed": seed} | run_stoppably(run(plan, _say)), as_json)
 
 
 @bench.command("slice")
@@ -181,7 +181,7 @@ def one_slice(
     if index >= count:
         raise LayerfoldError(f"{count} slices are numbered from 0 to {count - 1}")
     load = _load(context.params, seed).share(index, count)
-    record = asyncio.run(slices.send(settings.load(config), load, processes, start_at))
+    record = run_stoppably(slices.send(settings.load(config), load, processes, start_at))
     out.write(msgspec.json.encode(record))
     _finish(figures.of_round(record), as_json=True)
 
@@ -197,7 +197,7 @@ def verify(
     """Recompute a round's totals from its slices' records. This needs no cluster."""
     from layerfold.sim.bench.slices import verify_files
 
-    _finish(asyncio.run(verify_files(records, killed_at)), as_json)
+    _finish(run_stoppably(verify_files(records, killed_at)), as_json)
 
 
 @bench.command()
@@ -243,4 +243,4 @@ def storm(
         async with storms.local_cluster(plan, model, aggregators, changes, tls) as cluster:
             return await storms.run(plan, cluster.config_path, lambda: Meter(cluster))
 
-    _finish(asyncio.run(storms.run(plan, config, None) if config else on_a_local_cluster()), as_json)
+    _finish(run_stoppably(storms.run(plan, config, None) if config else on_a_local_cluster()), as_json)

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.cli._signals import run_stoppably
 from layerfold.cli._torch import require_torch
 from layerfold.cli.bench import Layers, PopulationSize, WireType
 from layerfold.errors import LayerfoldError
@@ -114,5 +115,5 @@ def simulate(
         return verified
 
     allow_many_sockets()
-    if not asyncio.run(play()):
+    if not run_stoppably(play()):
         raise typer.Exit(1)

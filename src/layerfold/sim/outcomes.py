@@ -33,6 +33,7 @@ class Outcome(Struct, kw_only=True):
     last_byte_at: float | None = None
     """When it first finished sending. Times are Unix seconds."""
     ended_at: float = 0.0
+    """When it first had its answer, though a duplicate may still have been on its way."""
 
 
 def receipts_of(outcomes: Iterable[Outcome]) -> list[Receipt]:

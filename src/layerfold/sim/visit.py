@@ -115,7 +115,7 @@ class Visit:
             free_worker()
             await self._log.published.wait()
         await self._deliver(body, client, twin, free_worker)
-        outcome.sent_bytes, outcome.ended_at = body.sent_bytes, time.time()
+        outcome.sent_bytes = body.sent_bytes
         outcome.first_byte_at, outcome.last_byte_at = body.first_byte_at, body.last_byte_at
         if outcome.receipt and isinstance(update, bytes):
             await asyncio.to_thread(self._log.totals.add, outcome.receipt, update)
@@ -142,6 +142,8 @@ class Visit:
                 return str(refusal.reason.value)
             except Unavailable:
                 return "gave_up"
+            finally:
+                self.outcome.ended_at = self.outcome.ended_at or time.time()
 
         def on_last_byte() -> None:
             free_worker()

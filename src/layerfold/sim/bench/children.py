@@ -2,6 +2,7 @@
 
 import asyncio
 import resource
+import signal
 import sys
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
@@ -79,6 +80,7 @@ def wait_for_the_word() -> None:
 
 
 def main(kind: type[T], work: Callable[[T], Coroutine[Any, Any, msgspec.Struct]]) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent gets Ctrl-C too, and ends us.
     try:
         say(asyncio.run(work(msgspec.json.decode(sys.stdin.buffer.readline(), type=kind))))
     except LayerfoldError as error:
