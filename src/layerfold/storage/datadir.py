@@ -102,9 +102,13 @@ class DataDir:
         other_ledger = self.sqlite if wanted.ledger == "etcd" else self.etcd
         if other_ledger.exists():
             raise LayerfoldError(f"ledger is {wanted.ledger!r}, but this node's ledger is in {other_ledger}")
-        # A disk that has been used must never help to found a new cluster over its data.
-        used = self.etcd.exists() or any(self.blobs.glob("v*"))
-        self._save(found or msgspec.structs.replace(wanted, formed=used))
+        if found:
+            self.memory = found
+        else:
+            # A disk that has been used must never help to found a new cluster over its data.
+            self._save(
+                msgspec.structs.replace(wanted, formed=self.etcd.exists() or any(self.blobs.glob("v*")))
+            )
 
     def _save(self, memory: Memory) -> None:
         body = msgspec.json.encode(memory)

@@ -1,5 +1,6 @@
 """The calls that a supervisor makes to one particular etcd member."""
 
+import asyncio
 from typing import Any, TypeVar
 
 import msgspec
@@ -11,7 +12,8 @@ from layerfold.protocol.names import digest
 from layerfold.storage import gateway
 from layerfold.storage.interfaces import Snapshot, Transaction
 from layerfold.storage.ledger import FAIL_WITHOUT_LEADER
-from layerfold.storage.peers import Peers
+from layerfold.storage.peers import Down, Peers
+from layerfold.storage.settings import address
 
 T = TypeVar("T")
 
@@ -89,15 +91,29 @@ class EtcdAdmin:
     async def remove(self, member: EtcdMember) -> None:
         await self._call("/v3/cluster/member/remove", {"ID": str(member.id)}, dict)
 
-    async def move_leader(self, candidates: list[EtcdMember]) -> None:
+    async def move_leader(self, members: list[EtcdMember], sound: list[str]) -> None:
         """A leader never forgets how much of the log a member had, and crashes one that has less."""
         leader = (await self._call("/v3/maintenance/status", {}, _Status)).leader
-        present = next((member for member in candidates if member.id == leader), None)
-        heir = next((member for member in candidates if member.id != leader), None)
-        if not (present and heir):
+        present = next((member for member in members if member.id == leader), None)
+        heir = next((member for member in members if member.id != leader and member.name in sound), None)
+        if not (present and present.client_urls and heir):
             raise Unavailable("the ledger's leader cannot hand over")
         at_leader = EtcdAdmin(self._peers, present.client_urls[0])
         await at_leader._call("/v3/maintenance/transfer-leadership", {"targetID": str(heir.id)}, dict)
 
     async def _call(self, path: str, body: Any, reply: type[T], timeout_s: float = TIMEOUT_S) -> T:
         return await self._peers.call(self.url + path, body, reply, timeout_s, FAIL_WITHOUT_LEADER)
+
+
+async def is_frozen(peers: Peers, peer_url: str) -> bool:
+    """Whether an etcd member accepts connections and then says nothing."""
+    try:
+        async with asyncio.timeout(1.0):
+            (await asyncio.open_connection(*address(peer_url)))[1].close()
+    except OSError:
+        return False
+    try:
+        await peers.call(f"{peer_url}/version", None, dict, TIMEOUT_S)
+    except Unavailable as error:
+        return not isinstance(error, Down)
+    return False

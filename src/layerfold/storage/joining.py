@@ -16,9 +16,8 @@ from layerfold import logs
 from layerfold.errors import Unavailable
 from layerfold.protocol import names, records
 from layerfold.storage import startup, wire
-from layerfold.storage.etcd_admin import RESHAPED, TIMEOUT_S, EtcdAdmin, EtcdMember, PeerMember
+from layerfold.storage.etcd_admin import RESHAPED, TIMEOUT_S, EtcdAdmin, EtcdMember, PeerMember, is_frozen
 from layerfold.storage.peers import Down, Peers
-from layerfold.storage.settings import address
 from layerfold.storage.state import NodeState
 from layerfold.storage.wire import NodeInfo, Position, Report, majority
 
@@ -126,10 +125,10 @@ class Joining:
         if not me or (reshaped and not position) or not await self._keeps_identity():
             return await self._join_anew(admin, members)
         if not position:
-            alive = {info.peer_url for info in (await self._take_turn(members)).values() if info.running}
+            others = await self._take_turn(members)
             await self._set_folder_aside()
             if me.name:
-                await admin.move_leader([m for m in members if m.peer_urls[0] in alive and not m.is_learner])
+                await admin.move_leader(members, [name for name, info in others.items() if info.serving])
         return self._launch(members)
 
     def _give_way(self, others: Survey) -> None:
@@ -149,22 +148,10 @@ class Joining:
                 break
             await asyncio.sleep(0.1)
         peers = [member for member in members if self._peer_url not in member.peer_urls]
-        frozen = await asyncio.gather(*(self._is_frozen(member.peer_urls[0]) for member in peers))
+        frozen = await asyncio.gather(*(is_frozen(self._peers, member.peer_urls[0]) for member in peers))
         if stuck := [member.name or member.peer_urls[0] for member in itertools.compress(peers, frozen)]:
             raise Unavailable(f"waiting for {', '.join(stuck)}, frozen, to resume, stop or be retired")
         return others
-
-    async def _is_frozen(self, peer_url: str) -> bool:
-        try:
-            async with asyncio.timeout(1.0):
-                (await asyncio.open_connection(*address(peer_url)))[1].close()
-        except OSError:
-            return False
-        try:
-            await self._peers.call(f"{peer_url}/version", None, dict, TIMEOUT_S)
-        except Unavailable as error:
-            return not isinstance(error, Down)
-        return False
 
     async def _keeps_identity(self) -> bool:
         nodes = self._state.nodes

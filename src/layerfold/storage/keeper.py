@@ -1,6 +1,7 @@
 """Makes a node's disk match the ledger: it fetches what is needed, and sweeps what never will be."""
 
 import asyncio
+import contextlib
 import sqlite3
 import time
 from collections.abc import Collection
@@ -100,7 +101,8 @@ class Keeper:
         entry = snapshot.entries[records.STORAGE]
         nodes = self._peers.nodes = msgspec.json.decode(entry.value, type=records.StorageMap).nodes
         self._state.learn_nodes(nodes, entry.revision)
-        self._state.data.remember(nodes=nodes, epoch=entry.revision)
+        with contextlib.suppress(OSError):  # A full disk needs its sweep most.
+            self._state.data.remember(nodes=nodes, epoch=entry.revision)
         self._state.require_membership()
 
     async def _turn(self) -> bool:

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from layerfold import logs
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.storage import etcd, wal
-from layerfold.storage.etcd_admin import EtcdAdmin
+from layerfold.storage.etcd_admin import EtcdAdmin, is_frozen
 from layerfold.storage.joining import Joining, Launch, Survey, founding_token, own_member, survey
 from layerfold.storage.peers import Peers
 from layerfold.storage.state import NodeState
@@ -113,7 +113,7 @@ class Member:
                     others = await survey(state, self._peers)
                     if self._founding_failed(others):
                         return _Stop("another founder restarted", same_life=True)
-                    if state.serving or sum(i.serving for i in others.values()) < majority(len(state.nodes)):
+                    if state.serving or await self._is_only_waiting(others):
                         deadline = time.monotonic() + CATCH_UP_S
                     if time.monotonic() > deadline:
                         return _Stop("its etcd member did not join the others", damaged=True)
@@ -126,6 +126,11 @@ class Member:
                     tidied_epoch = epoch
             await asyncio.sleep(0.5 if state.serving else POLL_S / 2)
         return _Stop("the ledger lost its majority, and every member starts again")
+
+    async def _is_only_waiting(self, others: Survey) -> bool:
+        if sum(info.serving for info in others.values()) >= majority(len(self._state.nodes)):
+            return False
+        return not await is_frozen(self._peers, self._settings.etcd_peer_url)
 
     def _founding_failed(self, others: Survey) -> bool:
         memory = self._data.memory
