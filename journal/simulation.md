@@ -75,7 +75,7 @@ over 12 seeds, because each of them may lead for `give_up_s`.
 
 `python -m tests.simulation.storm 1000 3000 --processes 4` at commit f5d254a took 401 s on a heavily loaded AMD EPYC, and no
 seed failed. It had 97,153 acknowledged phones, 88,786 commits, 16,358 versions, 45,314 writes that were reported failed and arrived later, 9,039 crashes
-and 12,654 fences. We had hoped for thousands of runs in seconds. A seed takes about half a second, so the test suite runs 50.
+and 12,654 fences. We had hoped for thousands of runs in seconds. A seed takes about half a second, so the test suite runs 30.
 
 ## What it leaves out
 

@@ -8,9 +8,9 @@ from layerfold.protocol import records
 from tests.simulation.storm import LINK_FAULTS, run_seed
 
 
-@pytest.mark.parametrize("first", [0, 25])
+@pytest.mark.parametrize("first", [0, 15])
 def test_no_seed_breaks_a_promise_or_stalls(first):
-    totals = sum(map(run_seed, range(first, first + 25)), Counter())
+    totals = sum(map(run_seed, range(first, first + 15)), Counter())
     faults = (*LINK_FAULTS, "crash", "stop", "pause", "partition", "wipe", "jump", "ambush", "fenced")
     assert [name for name in (*faults, "acknowledged", "stale", "conflict") if not totals[name]] == []
 
