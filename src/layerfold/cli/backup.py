@@ -74,6 +74,6 @@ def _describe(summary: "Summary") -> str:
     from rich.filesize import decimal
 
     return (
-        f"up to version {summary.version}, {summary.versions_with_weights:,} with weights, "
+        f"version {summary.version} and {summary.versions_with_weights - 1:,} older ones, "
         f"{summary.files:,} files, {decimal(summary.size_bytes)}"
     )

@@ -156,10 +156,9 @@ class _Copier:
         data = json.encode(index)
         stamp = datetime.fromtimestamp(index.taken_at, UTC).strftime("%Y%m%dT%H%M%S.%fZ")
         path = self._folder / f"backup-{stamp}.{names.digest(data)}"
-        # Syncing at the end lets the file system commit thousands of small files together.
-        await asyncio.to_thread(
-            _sync, *(self._folder / "files" / name for name in wanted), self._folder / "files"
-        )
+        # Syncing at the end, many at once, lets the file system commit thousands of small files together.
+        copies = [*(self._folder / "files" / name for name in wanted), self._folder / "files"]
+        await each(copies, lambda copy: asyncio.to_thread(_sync, copy), at_once=16)
         files.write(path, data, secret=True)
         _sync(self._folder)
         return _summary(path, index, sum(self._sizes[name] for name in wanted))
@@ -199,13 +198,12 @@ def _write_unsynced(path: Path, data: bytes) -> None:
         raise
 
 
-def _sync(*paths: Path) -> None:
-    for path in paths:
-        descriptor = os.open(path, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def _summary(path: Path, index: Index, size_bytes: int) -> Summary:

@@ -1,0 +1,25 @@
+# Where the operator's commands spent their time
+
+We timed each command as a user runs it, on a tiny model, on 1.8 GB and after 1,000 real rounds
+(`benchmarks/operator_commands.py`). These are single runs on a 32-core machine with a load average between 60 and 130, so
+only large differences mean anything. We expected the big model to be the problem. The two worst cases were small files.
+
+| Case | First | Now | Cause and change |
+|---|---|---|---|
+| `restore`, 1,000 versions | 66.6 s | 6.5 s | One request and one sync on a majority for each small file. They now go 128 at a time. |
+| `backup`, 1,000 versions | 34.0 s | 18.3 s | See below. |
+| `init`, 1.8 GB | 20.7 s | 12.6 s | The safetensors reader copied every tensor, once to check it and once to store it. Files are now mapped. |
+| `export`, 1.8 GB | 12.7 s | 6.7 s | It fetched, then wrote, one thing at a time. Shards are now planned from the manifest's sizes, and two are in hand at once. |
+| `status`, any | 2.4 s | 0.6 to 1.2 s | Importing ml_dtypes 0.7.0 takes 0.77 core-s, against 0.007 for 0.6.0, which casts as fast. |
+
+## A wrong guess about syncing
+
+The backup first wrote each file through a temporary folder, with its own sync. Writing them all and syncing one after
+another at the end halved the processor time, from 33 to 15 core-s, and left the wall time at 33.8 s. We had assumed that
+the first sync would carry the others to disk. It does not. For 3,000 files of 5 kB, one thread took 8.2 and 12.4 s to sync
+them, and 16 threads took 0.6 s both times, because concurrent syncs share a commit.
+
+## What is left
+
+A backup still asks for each small file by itself: the blob servers have a batched put but no batched get. The largest part
+of `init` is `safetensors.numpy.save`, at 2.3 core-s a gigabyte where joining a header to the bytes costs 0.9.
