@@ -27,6 +27,8 @@ class Node(NamedTuple):
     leads: bool = False
     stale: bool = False
     """It has run since before some waiting node stopped."""
+    asked: bool = False
+    """It stopped on request, so it has forgotten nothing."""
     # What others remember of it, however much it forgets: (campaign, entries acknowledged), 0 for a vote.
     given: tuple = ()
 
@@ -92,7 +94,7 @@ class Model(NamedTuple):
             if node.phase == "running":
                 yield from self.raft(state, i)
                 if node.stale and sum(n.phase == "running" for n in nodes) < majority(self.size):
-                    yield "stop when asked", stopped(state, i)
+                    yield "stop when asked", changed(stopped(state, i), i, asked=True)
             else:
                 yield from self.start_up(state, i)
             if node.phase != "waiting" and state.restarts < self.restarts:
@@ -163,7 +165,7 @@ class Model(NamedTuple):
             return
         yield from self.barriers(state, i)
         others = [node.report for j, node in enumerate(state.nodes) if j != i]
-        if self.rule != "no restarts" and any(node.stale for node in state.nodes):
+        if self.rule != "no restarts" and not me.asked and any(node.stale for node in state.nodes):
             return
         if self.rule == "first draft":
             ranked = sorted((node.position for node in state.nodes), reverse=True)
@@ -240,7 +242,7 @@ def changed(state, i, **changes):
 
 
 def stopped(state, i):
-    return changed(state, i, phase="waiting", campaign=(), leads=False, stale=False)
+    return changed(state, i, phase="waiting", campaign=(), leads=False, stale=False, asked=False)
 
 
 def follow(state, j, term):
@@ -270,6 +272,7 @@ def tidy(state):
     )
     if all(node.phase == "running" for node in state.nodes):
         nodes = (node._replace(stale=False) for node in nodes)
+    nodes = (n._replace(asked=False) if n.asked and n.phase == "running" else n for n in nodes)
     return state._replace(nodes=tuple(sorted(nodes)))
 
 

@@ -3,10 +3,8 @@
 import asyncio
 import contextlib
 import os
-import random
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -15,17 +13,10 @@ import msgspec
 import tomli_w
 
 from layerfold.errors import Unavailable
+from layerfold.local.ports import Ports
 from layerfold.protocol import names, records
 from layerfold.storage import connect
 from layerfold.storage.interfaces import Transaction
-
-
-def free_port():
-    """Below the range that the kernel hands to clients, so that it is still free after a restart."""
-    while True:
-        port = random.SystemRandom().randrange(10_000, 30_000)
-        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
-            return port
 
 
 async def until(condition, timeout_s=90):
@@ -46,14 +37,13 @@ def a_sum(data, sequence=1, layer=0, round=1, incarnation="aa"):
 class Node:
     def __init__(self, rig, name):
         self.rig, self.name = rig, name
-        self.url = f"{'https' if rig.identity else 'http'}://127.0.0.1:{free_port()}"
-        self.ports = {"etcd_client_port": free_port(), "etcd_peer_port": free_port()}
+        self.url = f"{'https' if rig.identity else 'http'}://127.0.0.1:{rig.ports.reserve()}"
         self.data = rig.directory / name
         self.log = rig.directory / f"{name}.log"
         self.process = None
 
     def start(self):
-        settings = {"name": self.name, "data_dir": str(self.data), **self.ports, **self.rig.settings}
+        settings = {"name": self.name, "data_dir": str(self.data), **self.rig.settings}
         settings["nodes"] = {node.name: node.url for node in self.rig.nodes}
         if self.rig.identity:
             settings["cluster_tls"] = msgspec.to_builtins(self.rig.identity)
@@ -109,8 +99,10 @@ class Node:
 class Rig:
     def __init__(self, directory, count, identity=None, **settings):
         self.directory, self.identity, self.settings = directory, identity, settings
+        self.ports = Ports()
         self.nodes = [Node(self, f"s{index}") for index in range(count)]
         self._stack = contextlib.AsyncExitStack()
+        self._stack.callback(self.ports.release)
 
     async def __aenter__(self):
         cluster = connect([node.url for node in self.nodes], self.identity)

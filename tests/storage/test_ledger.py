@@ -4,9 +4,10 @@ import signal
 import pytest
 
 from layerfold.errors import Unavailable
+from layerfold.local.ports import Ports
 from layerfold.storage import connect, gateway, ledger
 from layerfold.storage.interfaces import Entry, Span, Transaction, under
-from tests.storage.rig import Rig, free_port, until
+from tests.storage.rig import Rig, until
 
 
 @pytest.mark.parametrize("kind", ["etcd", "sqlite"])
@@ -56,6 +57,7 @@ async def test_both_ledgers_keep_the_same_contract(tmp_path, kind):
 async def test_one_url_finds_every_node_and_a_paused_leader_is_left_for_good(tmp_path):
     async with Rig(tmp_path, 3) as rig:
         leader = await rig.etcd_leader()
+        endpoint = (await leader.info()).ledger_url
         async with connect([leader.url]) as cluster:
             await until(lambda: cluster.ledger.read("x"))
             leader.signal(signal.SIGSTOP)
@@ -63,15 +65,15 @@ async def test_one_url_finds_every_node_and_a_paused_leader_is_left_for_good(tmp
             asked, call = [], cluster.peers.call
             cluster.peers.call = lambda url, *rest: asked.append(url) or call(url, *rest)
             assert (await until(lambda: cluster.ledger.read("x"))).entries["x"].value == b"1"
-            assert not any(
-                f":{port}/" in asked[0] for port in (leader.url.split(":")[2], *leader.ports.values())
-            )
+            assert not asked[0].startswith((leader.url, endpoint))
 
 
 async def test_with_every_node_down_only_the_calls_fail():
-    url = f"http://127.0.0.1:{free_port()}"
+    ports = Ports()
+    url = f"http://127.0.0.1:{ports.reserve()}"
     async with connect([url + "/"]) as cluster:
         with pytest.raises(Unavailable, match=url):
             await ledger.LedgerClient(cluster.peers, deadline_s=0.3).read("x")
         await cluster.blobs.delete(["anything"])
         assert [node.ready for node in await cluster.blobs.health()] == [False]
+    ports.release()

@@ -30,6 +30,7 @@ async def test_every_original_node_can_leave_and_nothing_is_lost(tmp_path):
             await membership.add(rig.cluster, name, node.url)
             assert node.blobs().keys() >= history.needed()
         first, second, _ = rig.nodes
+        await first.says("its settings is out of date")
 
         await history.commit(os.urandom(1000))
         fourth = newcomer(rig, "s3")

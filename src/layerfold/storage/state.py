@@ -133,6 +133,14 @@ class NodeState:
             self.metrics.damaged_blobs.inc()
             logs.event(log, "blob_damaged", node=self.settings.name, blob=name)
 
+    def _ready_detail(self) -> str:
+        if self.lost_blobs:
+            return f"ready, but {self.lost_blobs} blobs are on no node"
+        if self.nodes != self.settings.urls:
+            # With an empty disk, its settings are all that it would know of the cluster.
+            return "ready, but `nodes` in its settings is out of date"
+        return "ready"
+
     def info(self) -> wire.NodeInfo:
         settings, memory = self.settings, self.data.memory
         failure, shown_until = self._disk_failure
@@ -141,8 +149,7 @@ class NodeState:
         return wire.NodeInfo(
             name=settings.name,
             ready=not obstacle,
-            detail=obstacle
-            or (f"ready, but no node has {self.lost_blobs} blobs" if self.lost_blobs else "ready"),
+            detail=obstacle or self._ready_detail(),
             ledger=settings.ledger,
             ledger_url=settings.etcd_client_url if settings.ledger == "etcd" else settings.url,
             serving=self.serving,
