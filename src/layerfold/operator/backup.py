@@ -21,6 +21,7 @@ from layerfold.protocol import names, records, weights
 from layerfold.protocol.messages import Release
 from layerfold.protocol.operator import Evaluation
 from layerfold.storage import garbage
+from layerfold.storage.disk import sync_directory as sync_path
 from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.trust import files
 
@@ -158,9 +159,9 @@ class _Copier:
         path = self._folder / f"backup-{stamp}.{names.digest(data)}"
         # Syncing at the end, many at once, lets the file system commit thousands of small files together.
         copies = [*(self._folder / "files" / name for name in wanted), self._folder / "files"]
-        await each(copies, lambda copy: asyncio.to_thread(_sync, copy), at_once=16)
+        await each(copies, lambda copy: asyncio.to_thread(sync_path, copy), at_once=16)
         files.write(path, data, secret=True)
-        _sync(self._folder)
+        sync_path(self._folder)
         return _summary(path, index, sum(self._sizes[name] for name in wanted))
 
     async def _fetch(self, name: str) -> bytes:
@@ -196,14 +197,6 @@ def _write_unsynced(path: Path, data: bytes) -> None:
     except OSError:
         draft.unlink(missing_ok=True)
         raise
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def _summary(path: Path, index: Index, size_bytes: int) -> Summary:
