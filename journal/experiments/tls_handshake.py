@@ -1,4 +1,4 @@
-"""A server's processor time for one TLS 1.3 handshake, by the type of its key. No sockets."""
+"""A server's processor time for one TLS 1.3 handshake, by its key and the key exchange. No sockets."""
 
 import contextlib
 import ssl
@@ -14,16 +14,18 @@ KEYS = {
 HANDSHAKES = 1000
 
 
-def server_ms(key: str, tickets: int) -> float:
+def server_ms(key: str, exchange: str) -> list[float]:
     server = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    server.num_tickets = tickets
     with tempfile.TemporaryDirectory() as folder:
         command = f"openssl req -x509 -nodes -subj /CN=a -keyout key -out cert -newkey {key}"
         subprocess.run(command.split(), cwd=folder, check=True, capture_output=True)
         server.load_cert_chain(f"{folder}/cert", f"{folder}/key")
         client = ssl.create_default_context(cafile=f"{folder}/cert")
-    spent_s = 0.0
+    for context in (client, server):
+        context.set_ecdh_curve(exchange)
+    times_ms = []
     for _ in range(HANDSHAKES):
+        spent_s = 0.0
         up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
         phone, aggregator = client.wrap_bio(down, up, server_hostname="a"), server.wrap_bio(up, down, True)
         for end in (phone, aggregator) * 2:
@@ -32,10 +34,12 @@ def server_ms(key: str, tickets: int) -> float:
                 end.do_handshake()
             spent_s += (time.process_time() - started_s) * (end is aggregator)
         assert aggregator.version() == "TLSv1.3"
-    return 1000 * spent_s / HANDSHAKES
+        times_ms.append(1000 * spent_s)
+    return sorted(times_ms)
 
 
 print(ssl.OPENSSL_VERSION)
 for name, key in KEYS.items():
-    for tickets in (2, 0):
-        print(f"{name}, {tickets} session tickets:", *(f"{server_ms(key, tickets):.2f} ms" for _ in range(3)))
+    for exchange in ("X25519", "prime256v1", "secp384r1"):
+        times_ms = server_ms(key, exchange)
+        print(f"{name}, {exchange}: least {times_ms[0]:.2f} ms, median {times_ms[HANDSHAKES // 2]:.2f} ms")
