@@ -31,7 +31,9 @@ The second run's last line said 13 of 27. The script had counted the simulator's
 
 - Version numbers after a restore overflow a 32-bit integer: see [the second client](second-client.md).
 - The cap on a maker's share was applied by each aggregator to its own uploads in flight. With two aggregators and twelve
-  phones sending at once, one maker passed its three places. A test with one aggregator cannot show that.
-- Writing down how long an update can stay on a disk showed that a body had an idle limit and no overall one.
+  phones sending at once, one maker passed its three places. A test with one aggregator cannot show that. The cap is now
+  kept in the ledger.
+- Writing down how long an update can stay on a disk showed that a body had an idle limit and no overall one. It now
+  ends with its round.
 - The web page took 2.4 to 3.4 s to redraw 1,024 layers, and polls every 2 s. With at most 4,000 cells and one shared number
   formatter it takes 0.10 to 0.16 s.

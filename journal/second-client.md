@@ -9,7 +9,7 @@ document is enough.
 
 `examples/java/` was written from the first draft of `docs/protocol.md`, before reading the protocol's source and before
 a server existed. It has its own BLAKE3, JSON and safetensors code. It completed a round, unchanged, the first time that it
-met a server. The draft had still left these open:
+met a server. The draft had still left these open, and the document now answers them:
 
 | Gap | What a client would have done |
 |---|---|

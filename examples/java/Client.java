@@ -142,10 +142,13 @@ final class Client {
 
     private byte[] send(HttpRequest.Builder request) throws IOException, InterruptedException, Refusal {
         var response = http.send(request.timeout(PATIENCE).build(), HttpResponse.BodyHandlers.ofByteArray());
-        if (response.statusCode() == 200) return response.body();
-        Json body = parse(response.body());
-        if (body.get("reason").isNull()) throw new IOException("status " + response.statusCode() + " with no reason");
-        throw new Refusal(body, (int) response.headers().firstValueAsLong("Upload-Offset").orElse(0));
+        int status = response.statusCode();
+        if (status == 200) return response.body();
+        if (response.headers().firstValue("Layerfold-Reason").isEmpty()) {
+            if (status / 100 != 4) throw new IOException("status " + status + " with no reason");
+            throw new Refusal(new Json(Map.of("reason", "bad_request", "message", "status " + status)), 0);
+        }
+        throw new Refusal(parse(response.body()), (int) response.headers().firstValueAsLong("Upload-Offset").orElse(0));
     }
 
     /** An answer that is not JSON comes from something in between, such as a proxy, and is worth a retry. */
