@@ -6,6 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 import safetensors.numpy
+import xxhash
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from layerfold.protocol import tickets, tokens
@@ -99,6 +100,16 @@ async def test_bad_addresses_and_tickets(phones):
     assert (await phones.ask("PATCH", good.path, good.ticket, data=good.body)).reason == "bad_request"
     assert (await phones.look_up(good)).reason == "not_received"
     await phones.check_alone_in_its_round(good, await phones.deliver(good))
+
+
+async def test_an_update_may_be_named_by_xxh3(phones):
+    upload = await phones.prepare("p", (0,))
+    path = "/v1/updates/" + xxhash.xxh3_128_hexdigest(upload.body)
+    damaged = upload.body[:-1] + bytes([upload.body[-1] ^ 1])
+    assert (await phones.ask("PUT", path, upload.ticket, data=damaged)).reason == "digest_mismatch"
+    answer = await phones.insist("PUT", path, upload.ticket, data=upload.body)
+    await phones.check_alone_in_its_round(upload, answer)
+    assert (await phones.ask("GET", path, upload.ticket)).receipt == answer.receipt
 
 
 async def test_head_gives_the_reason_in_a_header(phones):

@@ -25,7 +25,8 @@ from tests.simulation.world import UNDECIDED, simulate
 
 STORM_S = 30
 HEAL_S = 90
-STEPS = ("claim", "commit", "close", "seal", "reduce", "publish")
+MAKERS = ("acme", "bolt", "core")
+STEPS = ("seats", "claim", "commit", "close", "seal", "reduce", "publish")
 LINK_FAULTS = ("slow", "lost", "reply_lost", "late", "resent")
 
 
@@ -76,6 +77,8 @@ class Storm:
             quorum_wait_s=rng.choice([0, 2]),
             deadline_s=rng.choice([2, 10]),
             phone_s=1,
+            makers=MAKERS,
+            max_maker_share=rng.choice([1, 0.5]),
             learning=self._learning(),
         )
         retention = Retention(versions=rng.choice([None, 1]), receipt_days=rng.choice([7, 5 / 86_400]))
@@ -95,13 +98,14 @@ class Storm:
         return self.rng.choice(self.world.servers)
 
     async def _phone(self):
-        rng, name = self.rng, f"returning-{self.rng.randrange(80)}"
-        invitation = await self._any_server().check_in(name, patience_s=3)
+        rng, index = self.rng, self.rng.randrange(80)
+        name, maker = f"returning-{index}", MAKERS[index % len(MAKERS)]
+        invitation = await self._any_server().check_in(name, maker, patience_s=3)
         # One that is turned away goes ahead too, so that faults do not thin the load.
         number = invitation.round if isinstance(invitation, Invitation) else self.world.history.round.number
         attempts = []
         for _ in range(rng.choice([1, 1, 1, 2])):
-            update = self.world.update(name, rng.sample([0, 1, 2, 2], rng.randint(1, 3)), number)
+            update = self.world.update(name, rng.sample([0, 1, 2, 2], rng.randint(1, 3)), number, maker)
             attempts += [self._insist(update) for _ in range(rng.choice([1, 1, 2, 3]))]
         answers = await asyncio.gather(*attempts)
         self.counts["acknowledged"] += any(isinstance(answer, Receipt) for answer in answers)
@@ -110,7 +114,7 @@ class Storm:
     async def _insist(self, update):
         rng, answer = self.rng, "not_received"
         await asyncio.sleep(rng.choice([0, 0, rng.uniform(0, 6)]))
-        while answer in UNDECIDED:
+        while answer in UNDECIDED and answer != "maker_full":  # which lasts as long as the round
             if answer == "not_received" or rng.random() < 0.6:
                 answer = await self._any_server().upload(
                     update, rng.choice([0, 0, 0.5]), rng.choice([0.5, 5])
@@ -195,7 +199,7 @@ class Storm:
         version = world.history.round.number + 1
         async with asyncio.timeout(HEAL_S):
             while version not in world.history.manifests:
-                updates = [world.update(next(self._names), (0, 1, 2)) for _ in range(3)]
+                updates = [world.update(next(self._names), (0, 1, 2), maker=maker) for maker in MAKERS]
                 await asyncio.gather(*(self._any_server().deliver(update) for update in updates))
                 await asyncio.sleep(1)
 
