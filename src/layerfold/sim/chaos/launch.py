@@ -5,8 +5,10 @@ import os
 import shutil
 import sys
 import tempfile
+import threading
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import closing
 from pathlib import Path
 
 import msgspec
@@ -18,20 +20,19 @@ from layerfold.sim.chaos.run import run_local
 
 
 async def launch(isolated: bool, plan: Plan, directory: Path) -> Report:
-    command = [*network.ENTER] * isolated + [sys.executable, "-m", __name__]
+    order = msgspec.json.encode((plan, str(directory), isolated)).decode()
     process = await asyncio.create_subprocess_exec(
-        *command,
+        *(network.ENTER if isolated else ()),
+        *(sys.executable, "-m", __name__, order),
         stdin=asyncio.subprocess.PIPE,
         stdout=asyncio.subprocess.PIPE,
         env=os.environ | {"OMP_NUM_THREADS": "1"},
     )
-    try:
-        output, _ = await process.communicate(msgspec.json.encode((plan, str(directory), isolated)))
-    finally:
-        if process.returncode is None:
-            process.kill()
-    if process.returncode:
-        return Report(seed=plan.seed, stall=f"the run itself failed, with status {process.returncode}")
+    assert process.stdin and process.stdout
+    with closing(process.stdin):
+        output = await process.stdout.read()
+        if status := await process.wait():
+            return Report(seed=plan.seed, stall=f"the run itself failed, with status {status}")
     return msgspec.json.decode(output, type=Report)
 
 
@@ -94,8 +95,15 @@ def summary(reports: Sequence[Report]) -> dict[str, object]:
     }
 
 
+def _end_with_parent() -> None:
+    """Its end of the pipe closes however it dies. The nodes then die with this process."""
+    os.read(sys.stdin.fileno(), 1)
+    os._exit(1)
+
+
 def main() -> None:
-    plan, directory, isolated = msgspec.json.decode(sys.stdin.read(), type=tuple[Plan, str, bool])
+    threading.Thread(target=_end_with_parent, daemon=True).start()
+    plan, directory, isolated = msgspec.json.decode(sys.argv[1], type=tuple[Plan, str, bool])
     try:
         report = asyncio.run(run_local(isolated, plan, Path(directory)))
     except LayerfoldError as error:

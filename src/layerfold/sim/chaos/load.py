@@ -12,6 +12,7 @@ from pathlib import Path
 import aiohttp
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from xxhash import xxh3_128_hexdigest
 
 from layerfold.protocol import tokens
 from layerfold.protocol.layout import Layout
@@ -43,7 +44,7 @@ class Load:
         self._keys, self._layout, self._rng = list(keys.items()), layout, random.Random(f"phones/{seed}")
         self._population = Population(_POPULATION, seed, len(layout.layers))
         self._uploads: list[Upload] = []
-        self._digests: set[str] = set()
+        self._files: set[str] = set()
         self.longest_gap_s = 0.0
         """From one update's first receipt to the next one's. Set when the load stops."""
         self._crowds: list[asyncio.Task[None]] = []
@@ -118,14 +119,19 @@ class Load:
             return
 
         def train() -> Upload:
-            while digest(body := make_body(self._layout, phone.profile, invitation, rng)) in self._digests:
+            while digest(body := make_body(self._layout, phone.profile, invitation, rng)) in self._files:
                 pass
-            kept = wire.recorder.keep(body)
+            file = wire.recorder.keep(body)
+            self._files.add(file)
             update = Update(
-                round=invitation.round, maker=maker, phone=name, profile=phone.profile, digest=kept
+                round=invitation.round,
+                maker=maker,
+                phone=name,
+                profile=phone.profile,
+                digest=rng.choice((file, xxh3_128_hexdigest(body))),
+                file=file,
             )
             wire.recorder.add(update)
-            self._digests.add(kept)
             self._uploads.append(Upload(update, invitation.ticket, body))
             return self._uploads[-1]
 

@@ -39,5 +39,6 @@ def settings(seed: int) -> RoundSettings:
         phone_s=0.5,
         return_rate=0.4,
         max_layers=4,
+        max_maker_share=(0.5, 0.2, 1.0, 0.3)[seed % 4],
         learning=LearningSettings(optimiser=OPTIMISERS[seed % len(OPTIMISERS)]),  # type: ignore[arg-type]
     )

@@ -35,6 +35,8 @@ class Update(Struct, tag=True, frozen=True, kw_only=True):
     phone: str
     profile: Profile
     digest: str
+    """As the phone names it, which may be XXH3."""
+    file: str
 
 
 class Exchange(Struct, tag=True, kw_only=True, omit_defaults=True):

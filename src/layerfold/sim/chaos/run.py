@@ -112,6 +112,8 @@ async def run_local(isolated: bool, plan: Plan, directory: Path) -> Report:
     report = Report(seed=plan.seed, storage_nodes=plan.storage_nodes)
     report.faults_left_out = [fault.name for fault in faults if fault.needs_namespaces and not isolated]
     faults = [fault for fault in faults if fault.name not in report.faults_left_out]
+    if model.settings(plan.seed).max_maker_share == 1:
+        faults = [fault for fault in faults if not fault.name.endswith("_seats")]  # Nobody would take any.
     async with open_stage(directory, plan, isolated) as stage, _running(stage.load, plan, report):
         await stage.load.progress()
         if bug := plan.plant:

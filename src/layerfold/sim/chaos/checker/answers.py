@@ -63,7 +63,7 @@ def _receipts(history: History, given: set[Receipt]) -> Iterator[Violation]:
     for receipt in given:
         sent_s = history.first_sent_s.get(receipt.digest)
         if sent_s is None:
-            if not from_earlier_run(history, receipt):
+            if not _from_earlier_run(history, receipt):
                 yield Violation("counted_once", f"round {receipt.round} counted {receipt.digest}, never sent")
             continue
         update = history.updates[receipt.digest]
@@ -75,7 +75,7 @@ def _receipts(history: History, given: set[Receipt]) -> Iterator[Violation]:
             yield Violation("clear_answers", f"{describe(update)} got a receipt for another phone or profile")
 
 
-def from_earlier_run(history: History, receipt: Receipt) -> bool:
+def _from_earlier_run(history: History, receipt: Receipt) -> bool:
     """Only the round that was open when the record began can hold other phones than its own."""
     start = history.start
     return receipt.round == start.first_version + 1 and not receipt.phone.startswith(start.phone_prefix)

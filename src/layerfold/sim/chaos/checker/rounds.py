@@ -8,7 +8,6 @@ import numpy as np
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Manifest, Receipt, RoundRecord
 from layerfold.sim.chaos.checker import arithmetic
-from layerfold.sim.chaos.checker.answers import from_earlier_run
 from layerfold.sim.chaos.checker.arithmetic import Total
 from layerfold.sim.chaos.checker.history import History, Violation, describe
 from layerfold.sim.chaos.checker.optimisers import Optimiser
@@ -27,7 +26,8 @@ class Audit:
         history = self._history
         for number, manifest in sorted(self._manifests.items()):
             before, receipts = self._manifests.get(number - 1), history.listed(number)
-            if before is None or receipts is None or any(from_earlier_run(history, r) for r in receipts):
+            # The check of answers names a receipt that was never sent, unless an earlier run sent it.
+            if before is None or receipts is None or any(r.digest not in history.updates for r in receipts):
                 continue
             try:
                 yield from self._round(before, manifest, receipts)
@@ -43,7 +43,7 @@ class Audit:
                     )
 
     def _body(self, layout: Layout, digest: str) -> arithmetic.Body:
-        return arithmetic.read_body(layout, self._history.record.read(digest))
+        return arithmetic.read_body(layout, self._history.record.read(self._history.updates[digest].file))
 
     def _round(self, before: Manifest, after: Manifest, receipts: Sequence[Receipt]) -> Iterator[Violation]:
         name, outcome = f"round {after.version}", after.round

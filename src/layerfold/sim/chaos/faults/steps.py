@@ -8,7 +8,7 @@ from layerfold.sim.chaos.faults.processes import hold, is_frozen
 from layerfold.sim.chaos.stage import Fault, Role, Stage
 from layerfold.sim.chaos.wire import Stall
 
-_WRITES = ("join", "claim", "commit", "close", "seal", "reduce", "publish")
+_WRITES = ("join", "seats", "claim", "commit", "close", "seal", "reduce", "publish")
 _PUTS = ("put_sums", "put_layer", "put_manifest")
 
 
