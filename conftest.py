@@ -1,0 +1,6 @@
+"""Tests run side by side, where each library's own pool of spinning threads would starve the rest."""
+
+import os
+
+os.environ.setdefault("OMP_NUM_THREADS", "1")
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
