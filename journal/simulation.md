@@ -56,7 +56,7 @@ result that overwrites another holds a layer's weights and state together, and o
   blob write and one transaction. So the run now also ambushes: it holds a chosen write in the network and strikes meanwhile.
 - **More faults gave less.** With up to 20% of calls failing in each way, a seed published about one version during its
   faults, and the close was hardly exercised. Milder rates and half as long again gave about 3.5.
-- **Random runs found no bug in the aggregator.** Their faults all heal, and the bugs that it had were in faults that do not.
+- **Random runs found no bug in the aggregator.** Their faults all heal, and its stalls needed a fault that does not.
 
 ## What it found
 
@@ -67,6 +67,8 @@ All came from reading the code for a suspicion and then forcing it. None broke a
 | A leader that reached the ledger but no majority of blob servers gave up, waited a second "to let another lead", joined again and took the lead back, for ever. Only its joining freed the lead, so the wait came too early. | It joins at once, and leaves the lead alone for three polls. |
 | A leader whose reads failed went on beating, and so was never fenced. | It falls silent after `give_up_s`. |
 | The last round's "flushed" beat suppressed this round's, so a quick round waited for the next regular beat. | The round is compared too. |
+| With every maker at its cap and no layer at Q, a round could take no more phones, and its settings were fixed. | The cap is lifted in that case. |
+| A restarted aggregator forgot its own invitations: 124 had gone out when the schedule said 94. | Counts are shared by process. |
 
 The lead still passes by chance, not by health. With three of four aggregators unable to write blobs, a round took 16 to 94 s
 over 12 seeds, because each of them may lead for `give_up_s`.
@@ -76,6 +78,10 @@ over 12 seeds, because each of them may lead for `give_up_s`.
 `python -m tests.simulation.storm 1000 3000 --processes 4` at commit f5d254a took 401 s on a heavily loaded AMD EPYC, and no
 seed failed. It had 97,153 acknowledged phones, 88,786 commits, 16,358 versions, 45,314 writes that were reported failed and arrived later, 9,039 crashes
 and 12,654 fences. We had hoped for thousands of runs in seconds. A seed takes about half a second, so the test suite runs 30.
+
+Claims were then batched and makers' seats added, so half of the seeds got a cap. Seeds 10000 to 10999 passed on that code, with
+26,351 acknowledged phones and 5,439 versions. In 150 seeds of `test_seats.py` a maker got exactly its share every time.
+The table of removed comparisons is from before that change.
 
 ## What it leaves out
 
