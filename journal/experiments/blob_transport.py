@@ -41,7 +41,7 @@ def finish(descriptor):
     os.unlink(PATH)
 
 
-def blocking(listener, chunk=4 << 20, direct=True, huge=False, store=True):
+def blocking(listener, chunk=4 << 20, direct=True, huge=False, store=True, low_water=0):
     buffer = aligned(chunk, huge)
     with listener.accept()[0] as connection, connection.makefile("rb") as reader:
         connection.settimeout(30)
@@ -51,7 +51,12 @@ def blocking(listener, chunk=4 << 20, direct=True, huge=False, store=True):
             descriptor, hasher = os.open(PATH, os.O_WRONLY | os.O_CREAT | os.O_DIRECT * direct), blake3()
             for offset in range(0, SIZE, chunk):
                 view = buffer[: SIZE - offset]
-                reader.readinto(view)
+                filled = 0
+                while low_water and len(view) - filled > 2 * low_water:
+                    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_water)
+                    filled += reader.readinto1(view[filled:])
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+                reader.readinto(view[filled:])
                 if store:
                     hasher.update(view)
                     os.write(descriptor, view)
@@ -97,11 +102,12 @@ WAYS = {
     "O_DIRECT, 4 MiB": blocking,
     "O_DIRECT, 1 MiB, huge pages": partial(blocking, chunk=1 << 20, huge=True),
     "O_DIRECT, 4 MiB, huge pages": partial(blocking, huge=True),
+    "O_DIRECT, 4 MiB, fewer wakes": partial(blocking, low_water=512 << 10),
 }
 
 if __name__ == "__main__":
     costs, results = {name: [] for name in WAYS}, multiprocessing.Queue()
-    for _ in range(3):
+    for _ in range(5):
         for name, receive in WAYS.items():
             with socket.create_server(("127.0.0.1", 0)) as listener:
                 sender = multiprocessing.Process(target=send, args=(listener.getsockname()[1], results))

@@ -56,3 +56,10 @@ async def test_every_original_node_can_leave_and_nothing_is_lost(tmp_path):
         await rig.start(*rig.nodes)
         await history.publish()
         assert all(node.blobs().keys() >= history.files[0] for node in rig.nodes)
+
+        # From two to one, the node that leaves is needed for the vote that lets it go.
+        for node in rig.nodes[:2]:
+            await membership.retire(rig.cluster, node.name)
+            await node.says("not in the cluster")
+            node.kill()
+        await history.publish()

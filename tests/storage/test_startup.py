@@ -1,5 +1,6 @@
 """Old, empty and corrupt disks, on real etcd."""
 
+import asyncio
 import os
 import signal
 import subprocess
@@ -9,8 +10,10 @@ import psutil
 from layerfold.config import load
 from layerfold.protocol import records
 from layerfold.storage import etcd, gateway, membership, wal
+from layerfold.storage.disk import Disk
 from layerfold.storage.etcd_admin import EtcdAdmin
 from layerfold.storage.ledger import LedgerClient
+from layerfold.storage.node import serve
 from layerfold.storage.settings import StorageSettings
 from tests.storage.rig import Rig, until
 
@@ -194,5 +197,24 @@ async def test_beside_a_silent_member_an_emptied_node_catches_up_before_it_votes
         await emptied.says("no ledger majority: waiting for s2, s3, s4")
         await rig.start(*others)
         await rig.ready()
-        assert "every member starts again" in silent.log.read_text()
+        # Each returning node may ask once. Members that also asked each other went round for ever.
+        stops = [node.log.read_text().count('"etcd_stopped"') for node in rig.nodes]
+        assert stops[1] >= 1
+        assert max(stops) <= len(others)
         assert await value_at(silent, "x") == b"1"
+
+
+async def test_a_full_disk_delays_a_start_and_costs_no_ledger(tmp_path, monkeypatch):
+    async with Rig(tmp_path, 1) as rig:
+        (node,) = rig.nodes
+        await rig.set({"x": b"1"})
+        node.kill()
+        monkeypatch.setattr(Disk, "free_bytes", lambda _: 0)
+        serving = asyncio.create_task(serve(load(StorageSettings, tmp_path / "s0.toml", {})))
+        try:
+            await node.says("the disk is full")
+            monkeypatch.undo()
+            assert await value_at(node, "x") == b"1"
+        finally:
+            serving.cancel()
+            await asyncio.wait([serving])

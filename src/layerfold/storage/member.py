@@ -106,7 +106,8 @@ class Member:
         state, checked_at, tidied_epoch = self._state, 0.0, 0
         deadline = time.monotonic() + CATCH_UP_S
         while state.life_to_end != state.life:
-            if not state.is_member:
+            # A retired voter runs on until etcd drops it, since that may need its vote.
+            if not state.is_member and not state.serving:
                 return _Stop("this node was retired")
             with contextlib.suppress(Unavailable, OSError):
                 if not state.serving or time.monotonic() - checked_at > self._settings.scrub_interval_s:

@@ -133,16 +133,28 @@ async def _step(cluster: Cluster, edit: Callable[[Nodes], Nodes], awaited: set[s
     found = await cluster.peers.survey(old)
     whole = {name for name, info in found.items() if info.ready and info.synced_epoch >= entry.revision}
     staying = old.keys() & new.keys()
-    enough = len(whole) >= wire.majority(len(old)) and len(whole & staying) >= wire.majority(len(staying))
+    enough = len(whole & staying) >= wire.majority(len(staying))
     if not enough or not awaited & old.keys() <= whole:
         lagging = (
             f"{name}: {found[name].detail if name in found else 'no answer'}" for name in old.keys() - whole
         )
         raise Unavailable(f"too few nodes are caught up ({'; '.join(sorted(lagging))})")
-    members = await EtcdAdmin(cluster.peers, found[min(whole)].ledger_url).members()
-    if leaving := [member.name for member in members if member.name and member.name not in old]:
-        raise Unavailable(f"etcd still lists {leaving[0]}")
-    if new != old:
-        puts = {records.STORAGE: msgspec.json.encode(records.StorageMap(new)), RESHAPED: b""}
-        await cluster.ledger.write(Transaction("nodes", {records.STORAGE: entry.revision}, puts))
-    return new == old
+    admin = EtcdAdmin(cluster.peers, found[min(whole & staying)].ledger_url)
+    voters = [member for member in await admin.members() if member.name and not member.is_learner]
+    if strays := [member.name for member in voters if member.name not in old]:
+        raise Unavailable(f"etcd still lists {strays[0]}")
+    if new == old:
+        return True
+
+    async def write(nodes: Nodes, replaces: int) -> int | None:
+        puts = {records.STORAGE: msgspec.json.encode(records.StorageMap(dict(nodes))), RESHAPED: b""}
+        return await cluster.ledger.write(Transaction("nodes", {records.STORAGE: replaces}, puts))
+
+    # The first write shuts out other changes. A node leaves etcd before it leaves the list, because the
+    # start-up rule starts only a majority of the list, which might be too few of a larger etcd.
+    if revision := await write(old, entry.revision):
+        for member in voters:
+            if member.name not in new:
+                await admin.remove(member)
+        await write(new, revision)
+    return False

@@ -1,0 +1,82 @@
+# Starting etcd on a disk that may have forgotten
+
+## The problem
+
+Raft is safe only if a member remembers its log and its vote. Operators restore snapshots of disks, replace disks, and
+own disks that rot. On three members, put an older copy back on one while the only other up-to-date member is down, and
+a committed value goes from 2 back to 1. `test_plain_etcd_loses_a_committed_write_to_an_old_disk` does that, and the test
+after it keeps the value on the same disks. Nothing on a disk shows that it is old, so one rule must cover every start.
+
+The first draft: if the others have a quorum, commit a write (the barrier) through them before starting. If not, wait
+for every node and start the majority with the best logs. It had been reasoned about but never checked.
+
+## The model
+
+`tests/storage/model.py` is a breadth-first search over Raft's elections, replication and commits, with restarts. On up
+to a minority of those, the disk goes back to any earlier log and term, or to nothing. Candidates and leaders keep the
+votes and acknowledgements that a node has forgotten. It calls the product's `startup.decide`. It fails on two leaders in
+one term, on a commit that overwrites another, and on a cluster founded over one in use. Nodes have no names, so
+symmetric states are one.
+
+It broke the first draft, and then three rules that we believed complete: the fixed token, "any barrier" and the last row.
+The other rows each take away one part of the final rule, to show that it is needed.
+
+| Rule | Nodes | States | Shortest counter-example |
+|---|---|---|---|
+| Plain etcd | 3 | 1,289 | A and B stand in one term. X votes for A, loses its disk, and votes for B. |
+| Without a quorum, hear from a majority only | 3 | 1,297 | The same. |
+| First draft: the best majority starts | 3 | 1,388 | The same, because members that kept running were not counted in that majority. |
+| Count them, and decide on one look | 3 | 27,072 | Two nodes each see the last place free, both start, and elect without the best log. |
+| Look twice, but take the barrier unannounced | 3 | 31,625 | X passes the barrier and pauses while it still says "waiting". Y forgets and takes the last place. Both start. |
+| A fixed founding token | 3 | 83,915 | A founder restarts before the cluster has formed, and votes twice in term 1. |
+| Any barrier is enough | 5 | 1,513 | A wins with X's vote while B has two. X forgets, and its barrier misses B. X gives B the third. |
+| Members that ran on without a quorum may stay | 5 | 84,726 | The same B, with X coming in by the second way. |
+| A log of the barrier's term cannot vote twice | 5 | 1,171,932 | B stands in a higher term and gets X's vote. X rejoins and helps to commit. Y forgets that commit, and gives B the third vote. |
+
+The "any barrier" case was the wrong guess that mattered. We had a proof that the barrier makes a forgotten vote
+harmless, since a candidate who lacks the barrier cannot collect votes afterwards. It missed the candidate who has
+collected them already and needs only X. With three nodes the barrier reaches everyone, so it shows only from five up.
+The last row was an attempt to spare intact disks the cost of that fix.
+
+The rule that stands:
+
+| Nodes | Terms | Log entries | Restarts | States | |
+|---|---|---|---|---|---|
+| 3 | 3 | 4 | 5 | 2,668,842 | safe |
+| 3, from empty disks | 2 | 3 | 4 | 681,166 | safe |
+| 5 | 2 | 3 | 2 | 1,278,250 | safe |
+
+The model leaves out changes of membership, takes each look at the other nodes and each barrier as one step, treats a
+learner's catching up as instant, and checks no liveness.
+
+## A new cluster, or a lost one?
+
+Both look like empty disks. A node records `formed` once its member has agreed with another. Nodes found a cluster only
+if all answer and none is formed, and the first record is written only when all are. A majority of empty disks beside a
+formed one waits for an operator.
+
+## Keep the identity, or join anew?
+
+The usual way back for an empty member is to remove it and add a learner. That shrinks the quorum meanwhile: if two of
+five did it together, a write would need only two disks. So an empty member normally keeps its identity. The leader
+remembers how much log it had and would crash it ("tocommit out of range"), so the node first moves the leadership,
+which costs one short pause. It joins as a learner, one node at a time, in two cases only: a member that might be a
+candidate has not seen the barrier, or the list of nodes has ever changed, since replaying the log would pass through
+lists in which today's minority is a quorum.
+
+A retired node leaves etcd before it leaves our list. The other order was written first, and could leave a ledger that
+never starts: the rule starts a bare majority of the list, which is too few of an etcd that is one larger.
+
+## What only real etcd showed
+
+- **Its database has no checksums.** With one byte of a value changed in `snap/db`, etcd starts and holds the wrong
+  value. So a member serves only once a hash of its whole ledger matches another's, and is discarded when two others
+  agree against it. We hash a range read, which is the same call in every etcd version.
+- **An empty member asks every peer's version with no time limit**, and answers no peer until it is done. Three empty
+  members started together never came up, and one beside a paused process was still silent after 60 s. Now they take
+  turns, and a node looks for a frozen peer before it gives anything up.
+- **A removed member exits with status 0.** An old disk with a former identity restarted for ever until any exit before
+  serving counted against the folder. But a full disk must not count, or a sound ledger is thrown away.
+- **Asking stale members to restart went round in a circle** on 5 and 7 nodes, for 31 s and 32 s: each restarted node saw
+  the others running and asked them. A node that stopped on request has forgotten nothing, so it now asks nobody.
+- etcd tells its last log position only once it has a quorum, so `wal.py` reads it from the files.
