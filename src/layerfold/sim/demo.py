@@ -87,6 +87,7 @@ class _Demo:
             view.doing("Scoring the untrained model")
             self._story.evaluations.append(await evaluator.evaluate(0))
             view.scored(self._story.evaluations[0], None)
+            view.counted(1, 0)
             upload_late = await self._straggler(stack)
 
             plan = FleetSettings(workers=workers + 1)
