@@ -27,6 +27,8 @@ DEVICE = Device(memory_bytes=700 << 20, battery_joules=100, flops_per_joule=2e10
 async def take_part(client, trainer, plan, text):
     """One phone's round, from check-in to receipt."""
     while not isinstance(invitation := await client.check_in(plan.profile), Invitation):
+        if invitation.reason == "already_counted":  # By an earlier run that was interrupted.
+            return
         await asyncio.sleep(invitation.after_s)
     model = await client.download(invitation)
     rng = np.random.default_rng()
@@ -36,7 +38,6 @@ async def take_part(client, trainer, plan, text):
     body = encode_update(trainer.layout, deltas, examples=len(batches), wire="bfloat16")
     receipt = await client.upload(invitation, body)
     print(f"Round {receipt.round}: {receipt.phone} trained layers {sorted(deltas)}", flush=True)
-    return receipt
 
 
 async def main(options):
@@ -62,13 +63,13 @@ async def main(options):
     plan = measure(trainer, text[0]).plan(DEVICE, steps=STEPS, max_layers=3)
     trainer.recompute = plan.recompute
 
-    for _ in range(options.rounds):
+    for number in range(manifest.version + 1, manifest.version + 1 + options.rounds):
         for index in range(PHONES):
             share = text[index * len(text) // PHONES : (index + 1) * len(text) // PHONES]
             async with phone(index) as client:
-                receipt = await take_part(client, trainer, plan, share)
+                await take_part(client, trainer, plan, share)
         async with phone(0) as client, asyncio.timeout(900):
-            while (await client.latest()).version < receipt.round:
+            while (await client.latest()).version < number:
                 await asyncio.sleep(0.5)
 
 

@@ -3,6 +3,7 @@ import asyncio
 import json
 import sys
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 import tokenizers
@@ -66,11 +67,18 @@ async def test_the_example_lowers_the_loss_that_evaluate_reports(start_cluster, 
     acme = torch.tensor([[*range(1, len(WORDS))] * 5 + [0]])
     assert before.makers["acme"].loss == pytest.approx(model(acme, labels=acme).loss.item(), rel=1e-5)
 
-    await phones.main(
-        argparse.Namespace(
-            folder=tmp_path / "text", model=tmp_path / "model", rounds=2, config=cluster.config_path
-        )
+    arguments = argparse.Namespace(
+        folder=tmp_path / "text", model=tmp_path / "model", rounds=2, config=cluster.config_path
     )
+    take_part = phones.take_part
+
+    async def stop_after_one_phone(*parts):
+        await take_part(*parts)
+        raise InterruptedError
+
+    with patch.object(phones, "take_part", stop_after_one_phone), pytest.raises(InterruptedError):
+        await phones.main(arguments)
+    await phones.main(arguments)
     options = ["--once", "--json", "--text", tmp_path / "held", "--config", cluster.config_path]
     command = await asyncio.create_subprocess_exec(
         sys.executable, "-m", "layerfold", "evaluate", *options, stdout=asyncio.subprocess.PIPE
