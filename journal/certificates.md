@@ -15,8 +15,8 @@ Python's, curl's, Java's and Go's, in etcd.
 | One authority, and the phones' certificate is for serving only | Chosen. OpenSSL and Go both check a client's key usage. A test shows it refused on the blob, etcd client and etcd peer ports. |
 
 Cluster certificates have both usages, because etcd's peers and its JSON gateway act as clients with the server's
-certificate. They passed with etcd 3.4.16 and 3.4.23; 3.5 and 3.6 were not tried. Every cluster certificate has the same
-rights, and there is no revocation. A leak means a new authority and a stop of every server, which took 12 s in
+certificate. They passed with etcd 3.4.16 and 3.4.23; later versions were not tried with them. Every cluster certificate has the same
+rights, and there is no revocation. A leak means a new authority and a stop of every server, which took 10 to 12 s in
 [the rehearsal](operations-rehearsal.md).
 
 ## Which key

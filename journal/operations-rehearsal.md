@@ -14,16 +14,16 @@ unprivileged user, read-only settings and an installed package. No container eng
 ## Results
 
 The Tallow shape, a goal of 12 phones, TLS throughout, three storage nodes and two aggregators, on 32 cores with a load
-average of 50 to 100 from other work. Phones played rounds through the restarts and losses, and recomputed each
+average of 50 to 170 from other work. Phones played rounds through the restarts and losses, and recomputed each
 version's totals.
 
-| Step | First run | Second run |
-|---|---|---|
-| Rolling restart of five servers | 45 s | 24 s |
-| Replacing a dead storage host, with its refill | 28 s | 23 s |
-| From starting on empty disks to a restored model | 9 s | 12 s |
-| A new authority, with every server stopped | not run | 12 s |
-| Versions verified | 15 of 15 | 13 of 13 |
+| Step | First run | Second run | Third run |
+|---|---|---|---|
+| Rolling restart of five servers | 45 s | 24 s | 32 s |
+| Replacing a dead storage host, with its refill | 28 s | 23 s | 23 s |
+| From starting on empty disks to a restored model | 9 s | 12 s | 15 s |
+| A new authority, with every server stopped | not run | 12 s | 10 s |
+| Versions verified | 15 of 15 | 13 of 13 | 22 of 22 |
 
 The second run's last line said 13 of 27. The script had counted the simulator's progress messages as versions.
 
