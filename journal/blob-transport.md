@@ -41,5 +41,6 @@ a file over three nodes, and a refill of 73,000 files was stopped unfinished aft
 under 64 KiB 32 at a time brought it to 1.9 ms (on versions of fewer files, under another load), and 19,000 files refill in 21 s.
 
 The index of needed files began as Python sets, and a soak of 1,000 rounds showed a node growing by 9 KB a round. It is
-now a scratch SQLite table, rebuilt at each start. We rejected working it out from the next kept manifest alone. That
+now a scratch SQLite table, rebuilt at each start, and the same soak still shows 5 KB a round between rounds 500 and
+1,000. How much of that is bounded caches filling is not known. We rejected working it out from the next kept manifest alone. That
 needs a file to be used by an unbroken run of versions, and a sweep should not rest on what a restore may break.

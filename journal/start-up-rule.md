@@ -18,7 +18,7 @@ votes and acknowledgements that a node has forgotten. It calls the product's `st
 one term, on a commit that overwrites another, and on a cluster founded over one in use. Nodes have no names, so
 symmetric states are one.
 
-It broke the first draft, and then three rules that we believed complete: the fixed token, "any barrier" and the last row.
+It broke the first draft, and then four rules that we believed complete: the fixed token, "any barrier" and the last two.
 The other rows each take away one part of the final rule, to show that it is needed.
 
 | Rule | Nodes | States | Shortest counter-example |
@@ -32,11 +32,13 @@ The other rows each take away one part of the final rule, to show that it is nee
 | Any barrier is enough | 5 | 1,513 | A wins with X's vote while B has two. X forgets, and its barrier misses B. X gives B the third. |
 | Members that ran on without a quorum may stay | 5 | 84,726 | The same B, with X coming in by the second way. |
 | A log of the barrier's term cannot vote twice | 5 | 1,171,932 | B stands in a higher term and gets X's vote. X rejoins and helps to commit. Y forgets that commit, and gives B the third vote. |
+| A member that was asked to stop may start at once | 5 | 1,804,062 | R starts, stands, and gets the vote of S, which then stops. X takes S's place and gives R the third vote, without the best log. |
 
 The "any barrier" case was the wrong guess that mattered. We had a proof that the barrier makes a forgotten vote
 harmless, since a candidate who lacks the barrier cannot collect votes afterwards. It missed the candidate who has
 collected them already and needs only X. With three nodes the barrier reaches everyone, so it shows only from five up.
-The last row was an attempt to spare intact disks the cost of that fix.
+The next to last row was an attempt to spare intact disks the cost of that fix. The last was our first cure for a livelock
+(below). It showed that a bare majority is no bar if its places can change hands during one election.
 
 The rule that stands:
 
@@ -44,7 +46,9 @@ The rule that stands:
 |---|---|---|---|---|---|
 | 3 | 3 | 4 | 5 | 2,668,842 | safe |
 | 3, from empty disks | 2 | 3 | 4 | 681,166 | safe |
+| 5 | 1 | 3 | 5 | 369,264 | safe |
 | 5 | 2 | 3 | 2 | 1,278,250 | safe |
+| 5 | 2 | 2 | 3 | 4,681,574 | safe |
 
 The model leaves out changes of membership, takes each look at the other nodes and each barrier as one step, treats a
 learner's catching up as instant, and checks no liveness.
@@ -78,5 +82,6 @@ never starts: the rule starts a bare majority of the list, which is too few of a
 - **A removed member exits with status 0.** An old disk with a former identity restarted for ever until any exit before
   serving counted against the folder. But a full disk must not count, or a sound ledger is thrown away.
 - **Asking stale members to restart went round in a circle** on 5 and 7 nodes, for 31 s and 32 s: each restarted node saw
-  the others running and asked them. A node that stopped on request has forgotten nothing, so it now asks nobody.
+  the others running and asked them. Letting such a node ask nobody ended the circle, and the model then broke it. Now all
+  nodes judge alike: a member is stale if any member has stopped since it started, and nobody starts while one runs.
 - etcd tells its last log position only once it has a quorum, so `wal.py` reads it from the files.

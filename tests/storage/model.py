@@ -26,7 +26,7 @@ class Node(NamedTuple):
     campaign: tuple = ()
     leads: bool = False
     stale: bool = False
-    """It has run since before some waiting node stopped."""
+    """It has run since before some other node stopped."""
     asked: bool = False
     """It stopped on request, so it has forgotten nothing."""
     # What others remember of it, however much it forgets: (campaign, entries acknowledged), 0 for a vote.
@@ -94,7 +94,10 @@ class Model(NamedTuple):
             if node.phase == "running":
                 yield from self.raft(state, i)
                 if node.stale and sum(n.phase == "running" for n in nodes) < majority(self.size):
-                    yield "stop when asked", changed(stopped(state, i), i, asked=True)
+                    yield (
+                        "stop when asked",
+                        changed(stopped(state, i), i, asked=self.rule == "asked ones go first"),
+                    )
             else:
                 yield from self.start_up(state, i)
             if node.phase != "waiting" and state.restarts < self.restarts:
@@ -286,6 +289,7 @@ BROKEN = [
     Model(rule="any barrier", size=5, terms=1, restarts=1),
     Model(rule="no restarts", size=5, terms=1, restarts=3),
     Model(rule="trust a log of this term", size=5, restarts=2),
+    Model(rule="asked ones go first", size=5, terms=1, restarts=5),
 ]
 SOUND = [
     Model(terms=3, entries=4, restarts=5),

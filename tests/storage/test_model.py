@@ -2,6 +2,7 @@
 
 import pytest
 
+from layerfold.storage import startup
 from tests.storage.model import Model
 
 
@@ -29,3 +30,8 @@ def test_no_order_of_events_breaks_the_start_up_rule(model):
 )
 def test_the_model_breaks_weaker_rules(model):
     assert model.check()[1]
+
+
+def test_a_member_that_outlived_another_stops_before_anyone_starts():
+    launched_in = {"by barrier": "", "earlier": "1", "just now": "2"}
+    assert startup.to_stop(5, launched_in, "2") == ["by barrier", "earlier"]

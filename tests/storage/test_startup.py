@@ -197,7 +197,7 @@ async def test_beside_a_silent_member_an_emptied_node_catches_up_before_it_votes
         await emptied.says("no ledger majority: waiting for s2, s3, s4")
         await rig.start(*others)
         await rig.ready()
-        # Each returning node may ask once. Members that also asked each other went round for ever.
+        # Members must not go on asking each other to stop.
         stops = [node.log.read_text().count('"etcd_stopped"') for node in rig.nodes]
         assert stops[1] >= 1
         assert max(stops) <= len(others)

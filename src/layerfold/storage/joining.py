@@ -50,22 +50,18 @@ async def survey(state: NodeState, peers: Peers) -> Survey:
     return {name: info for name, info in found.items() if state.nodes.get(name) == asked[name]}
 
 
-def founding_token(state: NodeState, others: Survey) -> str:
-    """A founder that restarts may have forgotten a vote, so it founds another cluster."""
+def generation(state: NodeState, others: Survey) -> str:
+    """Changes whenever any member stops. It also names a new cluster, since a founder can forget a vote."""
     return names.digest(" ".join(sorted([state.life, *(info.life for info in others.values())])).encode())[
         :16
     ]
 
 
 class Joining:
-    def __init__(
-        self, state: NodeState, peers: Peers, position: Position | None, may_have_forgotten: bool
-    ) -> None:
-        self._may_have_forgotten = may_have_forgotten
+    def __init__(self, state: NodeState, peers: Peers, position: Position | None) -> None:
         self._state, self._peers, self._position = state, peers, position
         self._name, self._peer_url, self._data = state.settings.name, state.settings.etcd_peer_url, state.data
         self._report = Report()
-        self._first_seen: dict[str, str | None] = {}
         self._first_barrier_s = 0.0
 
     async def attempt(self, failures: int) -> Launch:
@@ -75,21 +71,15 @@ class Joining:
         self._report = Report(
             "waiting", memory.formed, None if failures > 1 or memory.learner else self._position
         )
-        self._state.report = self._report
+        self._state.report, self._state.launched_in = self._report, ""
         try:
-            others = await self._survey()
+            others = await survey(self._state, self._peers)
             launch = await self._by_barrier(others, trusted=not failures) or await self._by_best_logs(others)
         except BaseException:
             self._say("waiting")
             raise
         self._say("running")
         return launch
-
-    async def _survey(self) -> Survey:
-        others = await survey(self._state, self._peers)
-        for name, info in others.items():
-            self._first_seen.setdefault(name, info.life if info.running else None)
-        return others
 
     async def _by_barrier(self, others: Survey, trusted: bool) -> Launch | None:
         """The first way in. None if the others have no quorum."""
@@ -141,7 +131,7 @@ class Joining:
         So empty members start one at a time, and never beside a peer that accepts calls and holds them.
         """
         while True:
-            others = await self._survey()
+            others = await survey(self._state, self._peers)
             self._give_way(others)
             patient = time.monotonic() - self._first_barrier_s < TURN_S
             if not any(i.starting or (patient and i.running and not i.serving) for i in others.values()):
@@ -197,20 +187,21 @@ class Joining:
         if self._decide(others) == "found":
             return await self._found(others)
         self._say("starting")
-        others = await self._survey()
+        others = await survey(self._state, self._peers)
         self._decide(others)
-        lives = {name: info.life for name, info in others.items() if info.running}
-        stale = startup.to_stop(len(self._state.nodes), lives, self._first_seen)
-        if stale and self._may_have_forgotten:
+        state, current = self._state, generation(self._state, others)
+        running = {name: info.launched_in for name, info in others.items() if info.running}
+        if stale := startup.to_stop(len(state.nodes), running, current):
             for name in stale:
-                await self._peers.call(self._state.nodes[name] + wire.RESTART, lives[name], bool, TIMEOUT_S)
+                await self._peers.call(state.nodes[name] + wire.RESTART, others[name].life, bool, TIMEOUT_S)
             raise Unavailable(f"waiting for {', '.join(stale)} to restart etcd")
+        state.launched_in = current
         if self._report.position:
             return Launch({self._name: self._peer_url})
         # Declared lost: it starts empty, under its old identity, beside a member that has a log.
-        if not lives:
+        if not running:
             raise Unavailable("waiting for a node that has a ledger to start")
-        url = f"{others[min(lives)].peer_url}/members"
+        url = f"{others[min(running)].peer_url}/members"
         members = await self._peers.call(url, None, list[PeerMember], TIMEOUT_S)
         await self._set_folder_aside()
         return self._launch([EtcdMember(member.id, member.peer_urls) for member in members])
@@ -226,7 +217,7 @@ class Joining:
     async def _found(self, others: Survey) -> Launch:
         if differing := [name for name, info in others.items() if info.nodes != self._state.nodes]:
             raise Unavailable(f"the settings of {', '.join(differing)} list other nodes than this node's")
-        token = founding_token(self._state, others)
+        token = self._state.launched_in = generation(self._state, others)
         await self._set_folder_aside()
         self._data.remember(cluster=token)
         return Launch(

@@ -14,7 +14,7 @@ from layerfold import logs
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.storage import etcd, wal
 from layerfold.storage.etcd_admin import EtcdAdmin, is_frozen
-from layerfold.storage.joining import Joining, Launch, Survey, founding_token, own_member, survey
+from layerfold.storage.joining import Joining, Launch, Survey, generation, own_member, survey
 from layerfold.storage.peers import Peers
 from layerfold.storage.state import NodeState
 from layerfold.storage.wire import Report, majority
@@ -43,8 +43,6 @@ class Member:
         self._failures = 0
         """Starts in a row that went wrong."""
         self._last_failure = ""
-        self._stopped_on_request = False
-        """Then it has forgotten nothing, and asks nobody to restart: that would go round for ever."""
 
     async def run(self) -> None:
         while True:
@@ -63,7 +61,7 @@ class Member:
 
     async def _wait_for_turn(self) -> Launch:
         position = await asyncio.to_thread(wal.last_position, self._data.etcd)
-        joining = Joining(self._state, self._peers, position, not self._stopped_on_request)
+        joining = Joining(self._state, self._peers, position)
         began = time.monotonic()
         while True:
             if time.monotonic() - began > RETRY_DAMAGED_S:
@@ -95,7 +93,6 @@ class Member:
                 self._failures = 2 if stop.damaged else self._failures
             state.say("member", stop.cause)
         state.report = None
-        self._stopped_on_request = state.life_to_end == state.life and not self._failures
         if not stop.same_life:
             state.life = secrets.token_hex(8)
         logs.event(log, "etcd_stopped", logging.WARNING, node=self._settings.name, cause=stop.cause)
@@ -140,7 +137,7 @@ class Member:
         if formed := {info.cluster for info in others.values() if info.formed}:
             return memory.cluster not in formed
         everyone = len(others) + 1 == len(self._state.nodes)
-        return everyone and founding_token(self._state, others) != memory.cluster
+        return everyone and generation(self._state, others) != memory.cluster
 
     async def _is_sound(self, others: Survey) -> bool:
         """etcd's database has no checksums, so a damaged one would answer wrongly. Compare it."""

@@ -14,7 +14,7 @@ only if it is told so again. Of two nodes that race for the last place, one then
 
 From five nodes up, a candidate can keep old votes and later win with this node's. So by the first way, every
 running member must have seen the barrier, or else this node catches up as a learner before it votes. By the
-second, members that ran on without a quorum restart first.
+second, members that ran on while another stopped must stop too.
 """
 
 from collections.abc import Collection, Mapping
@@ -59,12 +59,12 @@ def decide(me: str, nodes: Collection[str], reports: Mapping[str, Report], lost:
     return Decision("wait", f"waiting for {_listed(sorted([*active, *chosen]))} to make a ledger majority")
 
 
-def to_stop(size: int, lives: Mapping[str, str], first_seen: Mapping[str, str | None]) -> list[str]:
-    """Before the second way: the running members that must restart, since they may still be candidates.
+def to_stop(size: int, launched_in: Mapping[str, str], generation: str) -> list[str]:
+    """Before anyone takes the second way: the running members that must stop, having outlived some other.
 
-    `lives` has the running ones, and `first_seen` what each ran when this node first heard from it.
+    Such a member may hold the vote of one that has stopped, and with it win beside fewer than a majority.
     """
-    return [name for name, life in lives.items() if size >= STALE_CAMPAIGNS_FROM and first_seen[name] == life]
+    return [name for name, own in launched_in.items() if size >= STALE_CAMPAIGNS_FROM and own != generation]
 
 
 def _listed(names: Collection[str]) -> str:

@@ -54,6 +54,7 @@ class NodeState:
         self.disk = disk
         self.report: wire.Report | None = None
         self.life = secrets.token_hex(8)
+        self.launched_in = ""
         self.life_to_end = ""
         self.serving = False
         self.takes_writes = False
@@ -158,6 +159,7 @@ class NodeState:
             epoch=self.epoch,
             synced_epoch=self.synced_epoch,
             life=self.life,
+            launched_in=self.launched_in,
             cluster=memory.cluster,
             formed=memory.formed,
             report=self.report,

@@ -60,6 +60,8 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     """It holds every blob that the ledger named when this epoch began."""
     life: str
     """Changes whenever its etcd member stops."""
+    launched_in: str
+    """The generation in which its member started, unless that was through a barrier."""
     cluster: str
     formed: bool
     report: Report | None
