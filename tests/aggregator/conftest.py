@@ -27,7 +27,14 @@ SETTINGS = RoundSettings(
     max_maker_share=1,
     learning=LearningSettings(optimiser="mean"),
 )
-AGGREGATOR = {"commit_interval_s": 0, "poll_s": 0.05, "idle_s": 3, "max_open_uploads": 6, "spool_mb": 4}
+AGGREGATOR = {
+    "commit_interval_s": 0,
+    "poll_s": 0.05,
+    "idle_s": 3,
+    "max_open_uploads": 6,
+    "spool_mb": 4,
+    "memory_mb": 512,
+}
 
 
 @pytest_asyncio.fixture(scope="module", loop_scope="module", params=["plain"])

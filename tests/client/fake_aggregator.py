@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
-from layerfold.protocol import tokens, update, weights
+from layerfold.protocol import names, tokens, weights
 from layerfold.protocol.messages import FileRef, Manifest, Profile, Receipt, Release, ServerInfo
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.records import Secrets
@@ -118,7 +118,7 @@ class FakeAggregator:
         data = await (request.content.readexactly(100_000) if fault == "cut" else request.content.read())
         self.held += data
         self.body_bytes += len(data)
-        if update.has_digest(self.held, digest):
+        if names.matches(digest, self.held):
             self.receipts[digest] = Receipt(2, "acme", "p", digest, 1, Profile(2), ())
         if fault == "silence":
             await asyncio.sleep(3)

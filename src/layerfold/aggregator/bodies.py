@@ -19,9 +19,11 @@ _BUFFER_PATIENCE_S = 15.0
 _JUDGE_EVERY_S = 1.0
 _SLOW_S = 8.0
 """An upload that will take longer than this at its pace so far goes to a file."""
+_KEPT_FOR_FAST_BYTES = 512 << 20
+"""Unless this much memory is spare without it: a file costs four times as much."""
 _SMALL_BYTES = 64 << 10
 _CHUNK_BYTES = 1 << 20
-_CHUNKS_BUDGET_BYTES = 512 << 20
+_CHUNKS_BUDGET_BYTES = 256 << 20
 _MAPPED_AT_ONCE = 8
 
 
@@ -49,6 +51,10 @@ class Bodies:
                     held_bytes = await self._while_fast(reader, body)
                     if len(body) > _SMALL_BYTES:
                         self._slow_share += ((held_bytes < total_bytes) - self._slow_share) / 8
+                    if self._pool.spare_bytes >= _KEPT_FOR_FAST_BYTES:
+                        with contextlib.suppress(Refusal):
+                            while held_bytes < len(body):
+                                held_bytes += await reader.fill(body[held_bytes:], float("inf"))
                     if held_bytes == total_bytes:
                         yield body
                         return

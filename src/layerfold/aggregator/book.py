@@ -11,7 +11,7 @@ from layerfold.protocol.messages import Manifest, Receipt
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.records import Round
 from layerfold.protocol.tickets import Ticket, phone_key
-from layerfold.protocol.update import UpdateFormat, has_digest
+from layerfold.protocol.update import UpdateFormat
 
 
 class Book:
@@ -70,7 +70,7 @@ class Book:
         self, ticket: Ticket, digest: str, body: names.Bytes
     ) -> tuple[Receipt, list[fixed_point.Scaled]]:
         """Make every check of a body, and the receipt that it gets if it is committed."""
-        if not has_digest(body, digest):
+        if not names.matches(digest, body):
             raise Refusal(Reason.DIGEST_MISMATCH, "the body's hash is not the digest in the address")
         update = self.format.parse(body)
         layers = [

@@ -18,6 +18,10 @@ class BufferPool:
         self._free: list[mmap.mmap] = []
         self._waiters: deque[tuple[int, asyncio.Future[mmap.mmap]]] = deque()
 
+    @property
+    def spare_bytes(self) -> int:
+        return self._unused_bytes + sum(map(len, self._free))
+
     async def take(self, size_bytes: int, is_worth_waiting: Callable[[], bool]) -> mmap.mmap | None:
         size_bytes += -size_bytes % _GRAIN_BYTES
         if size_bytes > self._budget_bytes:
@@ -51,7 +55,7 @@ class BufferPool:
         for index, buffer in enumerate(self._free):
             if len(buffer) >= size_bytes:
                 return self._free.pop(index)
-        if self._unused_bytes + sum(map(len, self._free)) < size_bytes:
+        if self.spare_bytes < size_bytes:
             return None
         while self._unused_bytes < size_bytes:
             self._unused_bytes += len(self._free.pop(0))

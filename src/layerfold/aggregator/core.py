@@ -44,7 +44,7 @@ class Aggregator:
     ) -> None:
         self.settings, self._new_id = settings, new_id
         self._beat_s = settings.fence_after_s / _BEATS_BEFORE_FENCING
-        self.tracker = Tracker(ledger, blobs, settings.batch_s)
+        self.tracker = Tracker(ledger, blobs, settings.poll_s / 2)
         self.archive = Archive(ledger, blobs)
         self.uploads = Uploads(self.tracker, self.archive, self._tally_for)
         self.admission = Admission(secrets.token_hex(4), self._beat_s + 2 * settings.poll_s)

@@ -8,6 +8,7 @@ from aiohttp import web
 from layerfold.aggregator.answers import problem_answer
 from layerfold.aggregator.files import CachedFile
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.sockets import unpace_loopback
 
 _TLS_CHUNK_BYTES = 256 << 10
 _SLOWEST_BYTES_S = 4096
@@ -58,6 +59,7 @@ async def _copy(
     cached: CachedFile,
     span: range,
 ) -> None:
+    unpace_loopback(transport.get_extra_info("socket"), request.remote or "")
     if not request.secure:
         await asyncio.get_running_loop().sendfile(
             transport, cached.file, span.start, len(span), fallback=False

@@ -33,7 +33,7 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """The same once `busy_updates` are waiting. Never less than `commit_interval_s`."""
     busy_updates: Positive = 24
     poll_s: Period = 0.5
-    """How often the ledger is read. A fifth of it spaces the reads and claims that phones cause."""
+    """How often the ledger is read. Phones' reads are spaced by half of this, and claims by a quarter."""
     fence_after_s: Period = 2.5
     """An aggregator that is silent this long is fenced, and its claims pass to others."""
     give_up_s: Period = 15.0
@@ -45,13 +45,9 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     idle_s: Period = 30.0
     max_open_uploads: Positive = 12_000
-    memory_mb: Positive = 1024
-    """For the bodies of fast uploads."""
+    memory_mb: Positive = 1536
+    """For the bodies of uploads. Slow ones get only what is beyond 512, and otherwise go to files."""
     spool_mb: Positive = 32_768
     """Scratch disk for the bodies of slow and cut uploads."""
     resume_s: Interval = 120.0
     """How long the start of a cut upload is kept."""
-
-    @property
-    def batch_s(self) -> float:
-        return self.poll_s / 5

@@ -44,7 +44,7 @@ class Tally:
     def __init__(self, tracker: Tracker, me: Incarnation, book: Book, settings: AggregatorSettings) -> None:
         self.me, self.book = me, book
         self._tracker, self._settings = tracker, settings
-        self._claims = Claims(tracker, me, book.number, settings.batch_s)
+        self._claims = Claims(tracker, me, book.number, settings.poll_s / 4)
         self._seats = Seats(tracker, me, book)
         self._committer = Committer(tracker, me, book.number)
         self._pending: dict[str, tuple[Receipt, asyncio.Event]] = {}

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import socket
 import ssl
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
@@ -15,12 +16,19 @@ import msgspec
 from layerfold.client.retry import Backoff, Setback, Timeouts, judge
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.reasons import Problem
+from layerfold.sockets import unpace_loopback
 
 T = TypeVar("T")
 Trust = ssl.SSLContext | Path | str | None
 """A TLS context, the path of a CA certificate, or None for the system's own trust."""
 
 _LONGEST_ANSWER_BYTES = 4 << 20
+
+
+def _new_socket(address: aiohttp.AddrInfoType) -> socket.socket:
+    connection = socket.socket(*address[:3])
+    unpace_loopback(connection, address[4][0])
+    return connection
 
 
 def open_session(ca: Trust = None) -> aiohttp.ClientSession:
@@ -31,7 +39,7 @@ def open_session(ca: Trust = None) -> aiohttp.ClientSession:
         except OSError as error:
             raise LayerfoldError(f"cannot load the CA certificate {ca}: {error}") from None
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(limit=0, ssl=ca or True),
+        connector=aiohttp.TCPConnector(limit=0, ssl=ca or True, socket_factory=_new_socket),
         timeout=aiohttp.ClientTimeout(),
         cookie_jar=aiohttp.DummyCookieJar(),
         headers={"Accept-Encoding": "identity"},

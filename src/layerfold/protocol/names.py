@@ -1,9 +1,14 @@
-"""Blob names. Each ends in the BLAKE3 hash of its bytes, so a blob verifies itself."""
+"""Blob names. Each ends in the hash of its bytes, so a blob verifies itself.
+
+Phones trust a version's files by their names, so those take BLAKE3. Sums never leave the cluster, and are
+hashed four times a commit only to catch damage, so they take XXH3-128.
+"""
 
 import re
 from typing import Literal, NamedTuple
 
 from blake3 import blake3
+from xxhash import xxh3_128
 
 from layerfold.protocol.messages import FileRef
 
@@ -14,7 +19,7 @@ Kind = Literal["weights", "asset", "manifest", "state", "learning", "receipts", 
 PUBLIC_KINDS = ("weights", "asset", "manifest")
 
 _VERSION_FILE = re.compile(r"v([0-9]{1,18})-([a-z]{1,16})\.[0-9a-f]{64}")
-_SUM = re.compile(r"sum-([0-9]{1,18})-([0-9a-f]{1,32})-([0-9]{1,18})-[0-9]{1,5}-[0-9]{1,9}\.[0-9a-f]{64}")
+_SUM = re.compile(r"sum-([0-9]{1,18})-([0-9a-f]{1,32})-([0-9]{1,18})-[0-9]{1,5}-[0-9]{1,9}\.[0-9a-f]{32}")
 
 
 class VersionFileName(NamedTuple):
@@ -32,8 +37,15 @@ def digest(data: Bytes) -> str:
     return blake3(data).hexdigest()
 
 
+def hasher_for(name: str) -> blake3 | xxh3_128:
+    """The length of the hash that ends a name says which it is."""
+    return xxh3_128() if len(name.rpartition(".")[2]) == 32 else blake3()
+
+
 def matches(name: str, data: Bytes) -> bool:
-    return name.rpartition(".")[2] == digest(data)
+    hasher = hasher_for(name)
+    hasher.update(data)
+    return name.rpartition(".")[2] == hasher.hexdigest()
 
 
 def version_file(version: int, kind: Kind, data: Bytes) -> FileRef:
@@ -43,7 +55,8 @@ def version_file(version: int, kind: Kind, data: Bytes) -> FileRef:
 
 def sum_file(commit: SumName, layer: int, part: int, data: Bytes) -> str:
     """Equal bytes in two sums get two names, so that deleting one cannot take the other."""
-    return f"sum-{commit.round}-{commit.incarnation}-{commit.sequence}-{layer}-{part}.{digest(data)}"
+    content = xxh3_128(data).hexdigest()
+    return f"sum-{commit.round}-{commit.incarnation}-{commit.sequence}-{layer}-{part}.{content}"
 
 
 def parse(name: str) -> VersionFileName | SumName | None:

@@ -9,7 +9,7 @@ import numpy as np
 import xxhash
 
 from layerfold.errors import LayerfoldError
-from layerfold.protocol import names, tensors
+from layerfold.protocol import tensors
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Reason, Refusal
@@ -36,17 +36,12 @@ class Update(NamedTuple):
 
 
 def digest(body: Bytes) -> str:
-    """What the Python client names an update by. See `has_digest`."""
-    return xxhash.xxh3_128_hexdigest(body)
+    """An update is named by XXH3-128 or, at five times the cost, BLAKE3. `names.matches` takes either.
 
-
-def has_digest(body: Bytes, expected: str) -> bool:
-    """An update's digest is XXH3-128 or, at five times the cost, BLAKE3.
-
-    It only catches damage, and tells a phone's retry from its other bytes. It is never compared between
-    phones, so a phone that crafts a collision misleads only itself.
+    The digest only catches damage, and tells a phone's retry from its other bytes. It is never compared
+    between phones, so a phone that crafts a collision misleads only itself.
     """
-    return expected == (digest(body) if len(expected) == 32 else names.digest(body))
+    return xxhash.xxh3_128_hexdigest(body)
 
 
 def encode_update(

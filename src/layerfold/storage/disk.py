@@ -10,8 +10,6 @@ import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
-from blake3 import blake3
-
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import names
 
@@ -93,7 +91,7 @@ class Disk:
         return data
 
     def drop_if_damaged(self, name: str) -> bool:
-        hasher = blake3()
+        hasher = names.hasher_for(name)
         try:
             for chunk in self.read(name):
                 hasher.update(chunk)
@@ -132,7 +130,7 @@ class Disk:
         return shutil.disk_usage(self.root).free
 
     def _receive(self, descriptor: int, name: str, size: int, fill: Callable[[memoryview], None]) -> None:
-        buffer, hasher = self._buffer(), blake3()
+        buffer, hasher = self._buffer(), names.hasher_for(name)
         for offset in range(0, size, CHUNK_BYTES):
             chunk = buffer[: size - offset]
             fill(chunk)

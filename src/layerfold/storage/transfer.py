@@ -12,6 +12,7 @@ from typing import TypeVar
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import names
+from layerfold.sockets import unpace_loopback
 from layerfold.storage import wire
 from layerfold.storage.settings import address
 
@@ -99,6 +100,7 @@ class Link:
         def run() -> T:
             if not connection.sock:
                 connection.connect()
+                unpace_loopback(connection.sock, self._address[0])
             connection.sock.settimeout(SILENCE_TIMEOUT_S)
             if abandoned:
                 raise ConnectionAbortedError
