@@ -39,7 +39,7 @@ class Run(Struct, frozen=True, kw_only=True):
     consistency: float = 1.0
     recompute: bool = False
     """Every phone reaches every block. Its battery pays for that, and its budget stays."""
-    phone_rate: float = 0.05
+    phone_rate: float = 0.005
     weight_decay: float = 0.0
     learning: LearningSettings = field(default_factory=LearningSettings)
 

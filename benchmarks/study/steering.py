@@ -17,7 +17,7 @@ ROUNDS = 15
 """In each of a scenario's two phases."""
 SETTINGS = RoundSettings()
 SKEW = -1.3 * np.array(battery_costs(BLOCKS))
-"""Left alone, about 70% of phones train the top block, and under 1% the bottom."""
+"""Left alone, 77% of phones train the top block, and under 1% the bottom."""
 TOLERANCE = 0.25
 
 

@@ -35,11 +35,16 @@ def test_the_plain_mean_has_rate_one_and_weighs_by_examples_in_every_round():
     assert plain.clip(5) == 1e3
 
 
-def test_rates_fall_with_depth_and_with_time():
+def test_rates_fall_with_depth():
     rates = policy(depth_factor=32).rates([receipt([0])])
     assert np.divide(rates[1:], rates[:-1]) == pytest.approx(2)
-    late = msgspec.structs.replace(initial_state(LAYOUT), rounds=39)
-    assert policy(late, depth_factor=32).rates([receipt([0])]) == pytest.approx(np.divide(rates, 2))
+
+
+@pytest.mark.parametrize(("number", "share"), [(10, 1), (90, 1 / 3), (250, 0.08), (10**6, 0.02)])
+def test_the_rate_settles_but_never_stops(number, share):
+    state = msgspec.structs.replace(initial_state(LAYOUT), rounds=number - 1)
+    assert policy(state).rates([receipt([0])] * 256)[5] == pytest.approx(0.2 * share)
+    assert policy(state, decay_after_rounds=0).rates([receipt([0])] * 256)[5] == pytest.approx(0.2)
 
 
 def test_a_small_round_takes_a_shorter_step():

@@ -24,6 +24,8 @@ MUON_HEAD_RATE = 0.4
 """These two are divided by the layer's width: Adam moves every weight about equally, and a row adds up."""
 FULL_RATE_PHONES = 256
 """Adam and Muon step as far on noise as on signal, so smaller rounds get the root of their share of this."""
+MIN_DECAY = 0.02
+"""A service runs for years, and its phones' text keeps changing."""
 LATE_DISCOUNT = 30.0
 """Enough to outweigh any price and any plausible difference in gradients."""
 EXAMPLES_OVER_MEDIAN = 4
@@ -113,8 +115,7 @@ class Policy:
             rates *= [self._base_rate(layer) for layer in self._layers]
             rates *= learning.depth_factor**-depths * reaching**learning.reach_power
             rates *= min(1, math.sqrt(len(receipts) / FULL_RATE_PHONES))
-            if learning.decay_after_rounds:
-                rates *= min(1, math.sqrt(learning.decay_after_rounds / (self._state.rounds + 1)))
+            rates *= self._decay()
         return [float(rate) for rate in rates]
 
     def targets(self, receipts: Sequence[Receipt]) -> list[float]:
@@ -149,6 +150,16 @@ class Policy:
         if len(norms) < self._quorum or not norms.any():
             return self._state.median_norms[layer]
         return float(np.median(norms[norms > 0]))
+
+    def _decay(self) -> float:
+        learning, number = self._learning, self._state.rounds + 1
+        if not learning.decay_after_rounds:
+            return 1.0
+        decay = min(1, math.sqrt(learning.decay_after_rounds / number))
+        if learning.settle_after_rounds:
+            # A well-trained model swings between makers with the luck of each cohort, unless steps shrink.
+            decay *= min(1, learning.settle_after_rounds / number)
+        return max(MIN_DECAY, decay)
 
     def _base_rate(self, layer: Layer) -> float:
         factor = self._learning.head_factor if layer.kind == "head" else 1.0

@@ -16,6 +16,8 @@ class LearningSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     """A multiple of the optimiser's own base rate, so that 1 suits every optimiser."""
     decay_after_rounds: Annotated[int, Meta(ge=0, le=10**9)] = 10
     """From this round on, the rate falls as one over the root of the round. 0 keeps it constant."""
+    settle_after_rounds: Annotated[int, Meta(ge=0, le=10**9)] = 100
+    """From this round on, a decaying rate also falls as one over the round. 0 leaves that out."""
     depth_factor: Annotated[float, Meta(ge=1, le=1e6)] = 8.0
     """The top block's rate over the bottom block's."""
     head_factor: Annotated[float, Meta(gt=0, le=1000)] = 1.0
