@@ -1,0 +1,56 @@
+# Sending 900 GB a round
+
+**Problem.** Every phone downloads the whole model, so downloads are six times the uploads. A round with them should cost 300 core-s,
+of which uploads take about 150. That leaves 0.17 core-s per GB.
+
+The figures come from `experiments/send_paths.py`, on a 32-core virtual machine (Linux 7.3, ext4, loopback) at a load average of 145 to 200.
+The same work costs about half as much when it is quiet, so trust the ratios. Each cell is server core-s per GB in three alternating runs.
+
+## What was tried
+
+| Way | 16 fast readers | 500 readers at up to 6 MB/s |
+|---|---|---|
+| `loop.sendfile` from a file in the page cache | 0.33, 0.38, 0.39 | 0.17, 0.15, 0.15 |
+| aiohttp's `FileResponse` | 0.35, 0.39, 0.37 | 0.23, 0.23, 0.19 |
+| Writes of 1 MiB from memory | 0.33, 0.33, 0.28 | 0.50, 0.40, 0.50 |
+| A blocking `sendfile` in a thread | 0.37, 0.39, 0.35 | 0.18, 0.16, 0.17 |
+| Our own loop round `os.sendfile` | 0.32, 0.33, 0.27 | 0.13, 0.12, 0.14 |
+| The first, with `SO_SNDBUF` at 4 MiB | 0.29, 0.26, 0.28 | 0.14, 0.14, 0.13 |
+| ... `TCP_NOTSENT_LOWAT` at 128 KiB | 0.38, 0.40, 0.43 | 0.29, 0.23, 0.29 |
+| ... a file of 4 KiB pages, not large folios | 0.48, 0.36, 0.32 | 0.23, 0.17, 0.17 |
+| ... a file on tmpfs | 0.41, 0.38, 0.31 | 0.23, 0.21, 0.20 |
+| ... **CUBIC in place of BBR** | **0.18, 0.13, 0.14** | 0.17, 0.12, 0.15 |
+
+We expected the pages behind the file to matter most. They matter little, and the product already gets large folios, because it writes each file in one call.
+The clue was that copying from memory cost no more than `sendfile`, so the bytes were not the cost. It was the congestion control: this machine defaults to BBR,
+which paces its packets, and changing that alone halves the cost on both sides of the socket.
+
+A second series, at a load of 66 to 88, with fast readers. Reno stands in for CUBIC because any process may choose it, and loopback loses no packets.
+
+| Way | Server | Readers |
+|---|---|---|
+| `loop.sendfile`, BBR | 0.37, 0.36, 0.35 | 0.25, 0.28, 0.26 |
+| Reno, set on the listening socket | 0.22, 0.17, 0.20 | 0.17, 0.14, 0.15 |
+| **Reno, set for each download** | 0.18, 0.19, 0.19 | 0.14, 0.14, 0.13 |
+| Reno and `SO_SNDBUF` | 0.19, 0.17, 0.16 | 0.14, 0.15, 0.12 |
+| Reno and our own loop | 0.17, 0.16, 0.16 | 0.13, 0.14, 0.13 |
+| Reno and a thread | 0.22, 0.21, 0.19 | 0.07, 0.07, 0.07 |
+| Reno, from memory | 0.30, 0.31, 0.22 | 0.24, 0.23, 0.17 |
+
+We had guessed that BBR's pacing would stay on if the change came after `accept`. The cost is the same either way, so the choice can be made for each peer.
+
+On the real cluster (`bench --downloads --phones 300 --senders 16`, 56 GB down and 9 GB up, load 81 to 98) the aggregators spent 47, 49 and 51 core-s
+with BBR, and 38, 37 and 42 with CUBIC. Storage and etcd, which were not changed, also fell by about a fifth, so part of that gain may be a shorter round or a kinder machine.
+
+## Choice
+
+`loop.sendfile`, with Reno towards loopback peers only. **That helps a proxy on the same host, and our own benchmark. It does nothing for a real phone**, whose
+link is better off with the system's choice.
+
+- A fixed `SO_SNDBUF` turns off the kernel's tuning, is capped by `wmem_max`, and lets each stalled phone pin 8 MB of socket memory.
+- Our own loop saves 0.03 core-s per GB, about a sixth. It needs a second descriptor for each download and goes behind the transport's back. It is the next thing to take if downloads must be cheaper.
+
+## What this cannot show
+
+On loopback, the sending that an acknowledgement sets off runs in the reader's process. That is why slow readers look cheaper for the server (0.16, with 0.41 on their side)
+than fast ones. With a real network card that work is the server's. Neither a card nor TLS was measured here.
