@@ -24,6 +24,8 @@ logger = logging.getLogger(__name__)
 
 Hold = Literal["paused", "phones", "any_quorum", "quorum"]
 
+_REDUCERS_A_FLUSH = 4
+
 
 def hold(book: Book, paused: bool, due_for_s: float | None) -> Hold | None:
     """What keeps an open round from closing. `due_for_s` is the time since its goal or deadline."""
@@ -45,18 +47,31 @@ class Closer:
         self._reducer: Reducer | None = None
         self._stage: tuple[int, str] = (0, "")
         self._stage_began_s = 0.0
+        self._progress: tuple[int, int] = (0, 0)
+        self._progressed_s = 0.0
 
     def _time_in(self, round_number: int, stage: str) -> float:
         if self._stage != (round_number, stage):
             self._stage, self._stage_began_s = (round_number, stage), now_s()
         return now_s() - self._stage_began_s
 
+    def _is_stuck(self, sealed: records.Round, reduced: int) -> bool:
+        """Redoing the layers of reducers that are only slow would slow them further.
+
+        Each of them stored a sum of the whole model, so the bytes to fetch grow with their number.
+        """
+        if self._progress != (sealed.number, reduced):
+            self._progress, self._progressed_s = (sealed.number, reduced), now_s()
+        patience_s = self._settings.flush_s * max(1.0, len(sealed.reducers) / _REDUCERS_A_FLUSH)
+        return now_s() - self._progressed_s >= patience_s
+
     async def step(self, state: State) -> bool:
         """Do what the round needs of this aggregator now. Return whether that was anything."""
         view, book = state
         leads = view.leader == self._me.id
         if view.round.phase == "sealed":
-            return await self._finish(state, leads, self._time_in(book.number, "sealed"))
+            self._time_in(book.number, "sealed")  # the close is timed from here
+            return await self._finish(state, leads)
         self._reducer = None
         if view.round.phase == "closing":
             beats = view.beats.values()
@@ -77,7 +92,7 @@ class Closer:
             logs.event(logger, to.phase, round=to.number, phones=len(state.book.receipts))
         return True
 
-    async def _finish(self, state: State, leads: bool, sealed_for_s: float) -> bool:
+    async def _finish(self, state: State, leads: bool) -> bool:
         view, book = state
         if self._reducer is None or self._reducer.book is not book:
             self._reducer = await asyncio.to_thread(Reducer, self._tracker, book)
@@ -89,10 +104,8 @@ class Closer:
         }
         mine = [layer for layer, owner in left.items() if owner == self._me.id]
         if leads and not mine:
-            impatient = sealed_for_s >= self._settings.flush_s
-            mine = [
-                layer for layer, owner in reversed(left.items()) if impatient or owner not in view.members
-            ]
+            stuck = self._is_stuck(view.round, len(results))
+            mine = [layer for layer, owner in reversed(left.items()) if stuck or owner not in view.members]
         if mine:
             await self._reducer.reduce(state, mine)
         elif leads and not left:

@@ -1,0 +1,46 @@
+"""When the links to storage are full, nobody may answer the delay by sending more."""
+
+import asyncio
+
+import pytest
+
+from layerfold.protocol.messages import Receipt
+from tests.simulation.loop import watched
+from tests.simulation.world import counted, simulated
+
+
+@simulated
+async def test_no_server_asks_for_a_body_that_another_is_saving(world):
+    first, second = await world.start()
+    update, commit = world.update("a"), first.link.trap("commit")
+    sending = watched(first.upload(update))
+    await commit.sprung.wait()
+    assert await second.look_up(update) == "in_progress"
+    await commit.release()
+    assert isinstance(await sending, Receipt)
+    assert await second.look_up(update) == await sending
+
+
+@simulated
+async def test_the_body_is_asked_for_once_its_holder_is_fenced(world):
+    first, second = await world.start()
+    update, commit = world.update("a"), first.link.trap("commit")
+    watched(first.upload(update))
+    await commit.sprung.wait()
+    first.crash()
+    await asyncio.sleep(5)
+    assert await second.look_up(update) == "not_received"
+
+
+@pytest.mark.parametrize(("servers", "gap_s"), [(4, 3.0), (8, 7.0)])
+@simulated
+async def test_the_leader_redoes_no_layer_while_results_keep_arriving(world, servers, gap_s):
+    leader, *others = await world.start(servers, layers=servers, goal=1, aggregator={"give_up_s": 600.0})
+    held = [other.link.trap("reduce") for other in others]
+    await counted(leader, world.update("a", range(servers)))
+    for result in held:
+        await result.sprung.wait()
+    for result in held:
+        await asyncio.sleep(gap_s)
+        assert await result.release() is not None
+    await world.published(1)
