@@ -25,7 +25,7 @@ of writes. Huge pages gain too little to pin 4 MiB for every connection, and few
 
 So the node is the standard library's HTTP server, with a thread and one aligned buffer for each connection, and the
 client is `http.client` in threads. A blob of any size streams through that buffer. [Storage](../docs/storage.md#figures)
-has the product's figures. They miss the aim: on that machine a bare send and receive alone cost 1.0 to 1.2.
+has the product's figures. They miss the aim, at 1.6, 1.3 and 1.3 in three runs, the last with XXH3 names: on that machine a bare send and receive alone cost 1.0 to 1.2.
 
 ## Placing copies
 
@@ -42,5 +42,5 @@ under 64 KiB 32 at a time brought it to 1.9 ms (on versions of fewer files, unde
 
 The index of needed files began as Python sets, and a soak of 1,000 rounds showed a node growing by 9 KB a round. It is
 now a scratch SQLite table, rebuilt at each start, and the same soak still shows 5 KB a round between rounds 500 and
-1,000. How much of that is bounded caches filling is not known. We rejected working it out from the next kept manifest alone. That
+1,000. A single node measured 61.6, 65.4 and 66.9 MB at 1,000, 2,000 and 3,000 versions, so the slope falls as caches fill. We rejected working it out from the next kept manifest alone. That
 needs a file to be used by an unbroken run of versions, and a sweep should not rest on what a restore may break.
