@@ -16,13 +16,14 @@ from layerfold.aggregator.admission import Admission
 from layerfold.aggregator.archive import Archive
 from layerfold.aggregator.closing import Closer
 from layerfold.aggregator.incarnation import Incarnation, Silences, join, keys_of
+from layerfold.aggregator.monotonic import GONE_BACK, MonotonicLedger
 from layerfold.aggregator.retention import Pruner
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.shared import wait_for_event
 from layerfold.aggregator.tally import Tally
 from layerfold.aggregator.tracker import State, Tracker, now_s
 from layerfold.aggregator.uploads import Uploads
-from layerfold.errors import Unavailable
+from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import records
 from layerfold.storage.interfaces import Blobs, Ledger, Transaction
 
@@ -44,8 +45,9 @@ class Aggregator:
     ) -> None:
         self.settings, self._new_id = settings, new_id
         self._beat_s = settings.fence_after_s / _BEATS_BEFORE_FENCING
-        self.tracker = Tracker(ledger, blobs, settings.poll_s / 2)
-        self.archive = Archive(ledger, blobs)
+        self._ledger = MonotonicLedger(ledger)
+        self.tracker = Tracker(self._ledger, blobs, settings.poll_s / 2)
+        self.archive = Archive(self._ledger, blobs)
         self.uploads = Uploads(self.tracker, self.archive, self._tally_for)
         self.admission = Admission(secrets.token_hex(4), self._beat_s + 2 * settings.poll_s)
         self.me: Incarnation | None = None
@@ -64,12 +66,13 @@ class Aggregator:
 
     async def run(self) -> None:
         """Serve as one incarnation after another, until cancelled."""
-        while True:
+        while not self._ledger.has_gone_back:
             try:
                 await self._live(await self._join())
             except Unavailable as error:
                 self._report(str(error))
             await asyncio.sleep(self.settings.poll_s / 2)
+        raise LayerfoldError(GONE_BACK)
 
     def drain(self) -> None:
         self.draining = True
@@ -132,7 +135,7 @@ class Aggregator:
 
     async def _poll(self, me: Incarnation) -> None:
         silences = Silences(longest_step_s=2 * self.settings.poll_s)
-        while True:
+        while not self._ledger.has_gone_back:
             pause_s = self.settings.poll_s
             try:
                 state = await self.tracker.fresh()
@@ -143,6 +146,7 @@ class Aggregator:
             except Unavailable as error:
                 self._report(str(error))
             await asyncio.sleep(pause_s)
+        me.retire(GONE_BACK)
 
     def _react(self, me: Incarnation, state: State) -> None:
         view = state.view

@@ -1,0 +1,41 @@
+"""Keeps a ledger that answers from its past away from the rest of the aggregator.
+
+The books and sums in memory only go forward, and mixing them with an older state would lose updates or count
+them twice. That state can come in two ways. An etcd member that was paused may answer one linearizable read
+from before the pause. And a ledger that is restored, or has lost a majority of its disks, goes back for good.
+"""
+
+from layerfold.errors import Unavailable
+from layerfold.storage.interfaces import Ledger, Snapshot, Span, Transaction
+
+GONE_BACK = "the ledger has gone back to an earlier state, so this aggregator must be started again"
+_READS = 3
+
+
+class MonotonicLedger:
+    """No read is older than an answer that this process had before the read began."""
+
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self._revision = 0
+        self.has_gone_back = False
+
+    async def read(self, *keys: str | Span) -> Snapshot:
+        seen = self._revision
+        for _ in range(_READS):
+            snapshot = await self._usable().read(*keys)
+            if snapshot.revision >= seen:
+                self._revision = max(self._revision, snapshot.revision)
+                return snapshot
+        self.has_gone_back = True
+        raise Unavailable(GONE_BACK)
+
+    async def write(self, transaction: Transaction) -> int | None:
+        revision = await self._usable().write(transaction)
+        self._revision = max(self._revision, revision or 0)
+        return revision
+
+    def _usable(self) -> Ledger:
+        if self.has_gone_back:
+            raise Unavailable(GONE_BACK)
+        return self._ledger
