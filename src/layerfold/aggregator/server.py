@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import resource
 import signal
 import socket
 import tempfile
@@ -14,9 +13,10 @@ import msgspec
 from aiohttp import web
 from yarl import URL
 
-from layerfold import logs, tls
+from layerfold import descriptors, logs, tls
 from layerfold.aggregator.app import make_app
 from layerfold.aggregator.core import Aggregator
+from layerfold.aggregator.listener import listeners
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.tracker import now_s
 from layerfold.errors import LayerfoldError
@@ -70,16 +70,12 @@ def _scratch_folder(settings: AggregatorSettings) -> Path:
     return folder
 
 
-def _fitted(settings: AggregatorSettings, port: int) -> AggregatorSettings:
+def _fitted(settings: AggregatorSettings, port: int, open_files: int) -> AggregatorSettings:
     """Fill in the name, and admit no more uploads than there are descriptors for: each may need two."""
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    with contextlib.suppress(ValueError, OSError):
-        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    descriptors, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
     return msgspec.structs.replace(
         settings,
         name=settings.name or f"{socket.gethostname()}:{port}",
-        max_open_uploads=min(settings.max_open_uploads, descriptors * 2 // 5),
+        max_open_uploads=min(settings.max_open_uploads, open_files * 2 // 5),
     )
 
 
@@ -100,7 +96,8 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     require_safe(settings)
     host, port = _address(settings.listen)
     context = tls.server_context(settings.tls) if settings.tls else None
-    aggregator = Aggregator(_fitted(settings, port), cluster.ledger, cluster.blobs)
+    open_files = descriptors.raise_limit()
+    aggregator = Aggregator(_fitted(settings, port, open_files), cluster.ledger, cluster.blobs)
     runner = web.AppRunner(
         make_app(aggregator, _scratch_folder(settings)),
         access_log=None,
@@ -115,7 +112,8 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     await runner.setup()
     try:
-        await web.TCPSite(runner, host, port, ssl_context=context, backlog=_BACKLOG).start()
+        for listener in listeners(host, port, open_files):
+            await web.SockSite(runner, listener, ssl_context=context, backlog=_BACKLOG).start()
     except OSError as error:
         raise LayerfoldError(f"cannot listen on {settings.listen}: {error.strerror}") from None
     logs.event(logger, "listening", address=settings.listen, tls=bool(context))
