@@ -27,6 +27,17 @@ def test_every_server_is_tried_before_waits_grow_and_they_stop_growing():
     assert all(step.move for step in steps)
 
 
+def test_waits_reach_a_minute_only_in_a_long_outage():
+    backoff = Backoff(servers=1, patience_s=3600)
+    waits_s = {now_s: backoff.after(Setback("down"), now_s, jitter=1).wait_s for now_s in range(1000)}
+    assert [waits_s[now_s] for now_s in (10, 100, 240, 999)] == [4, 25, 60, 60]
+
+
+@pytest.mark.parametrize(("reason", "moves"), [(Reason.MAKER_FULL, True), (Reason.IN_PROGRESS, False)])
+def test_a_phone_moves_on_when_another_server_may_answer_otherwise(reason, moves):
+    assert Backoff(2, 60).after(judge(reason.status, Refusal(reason, "why").problem), 0, 0).move == moves
+
+
 def test_no_server_holds_a_phone_for_good():
     backoff = Backoff(servers=2, patience_s=60)
     assert [backoff.after(Setback("cut", stay=True), 0, 0).move for _ in range(4)] == [

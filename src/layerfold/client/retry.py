@@ -7,10 +7,13 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol.reasons import Problem, Reason, Refusal
 
 _FIRST_BACKOFF_S = 0.1
-_LONGEST_BACKOFF_S = 4.0
+_LONGEST_BACKOFF_S = (4.0, 60.0)
+"""Between these, a quarter of the time spent failing. A long outage then ends in no stampede."""
 _ABOUT_ONE_SERVER = {
-    reason.value for reason in (Reason.BEHIND, Reason.OVERLOADED, Reason.DRAINING, Reason.UNAVAILABLE)
+    reason.value
+    for reason in (Reason.BEHIND, Reason.OVERLOADED, Reason.DRAINING, Reason.UNAVAILABLE, Reason.MAKER_FULL)
 }
+"""Another server may still hold some of a full maker's places."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -74,7 +77,9 @@ class Backoff:
         """`jitter` is a random number from 0 to 1. Raises `Unavailable` when it is time to give up."""
         if self._first_failure_at is None:
             self._first_failure_at = now_s
-        backoff_s = min(_LONGEST_BACKOFF_S, _FIRST_BACKOFF_S * 2 ** min(16, self._failures // self._servers))
+        least_s, most_s = _LONGEST_BACKOFF_S
+        longest_s = min(most_s, max(least_s, (now_s - self._first_failure_at) / 4))
+        backoff_s = min(longest_s, _FIRST_BACKOFF_S * 2 ** min(16, self._failures // self._servers))
         wait_s = setback.retry_after_s + backoff_s * jitter
         self._failures += 1
         self._hopeless = self._hopeless + 1 if setback.hopeless else 0
