@@ -50,6 +50,7 @@ async def test_a_restore_never_reuses_a_version_or_release_number(
         assert await manifest_of(cluster, 1) == saved
         status = await cluster.status()
         assert status.paused and (status.release is None) == (source == unreleased)
+        assert [old.version for old in status.history] == [0, 1, number]
         if status.release:
             assert status.release.number > max(releases) and status.release.target.version == 0
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections import Counter
+from typing import NamedTuple
 
 from layerfold.aggregator import diagnosis
 from layerfold.aggregator.core import Aggregator
@@ -14,6 +15,7 @@ from layerfold.protocol import records
 from layerfold.protocol.messages import RoundRecord
 from layerfold.protocol.operator import AggregatorHealth, Evaluation, RoundStatus, Status, VersionSummary
 from layerfold.protocol.weights import decode_manifest
+from layerfold.storage.garbage import number_in
 from layerfold.storage.interfaces import Span
 
 MAX_HISTORY = 500
@@ -21,10 +23,16 @@ _WARNING_HISTORY = 20
 _READS_AT_ONCE = 16
 
 
+class _Origin(NamedTuple):
+    round: RoundRecord | None
+    previous: int
+    """The number of the version before, or -1."""
+
+
 class Reporter:
     def __init__(self, aggregator: Aggregator) -> None:
         self._aggregator, self._tracker = aggregator, aggregator.tracker
-        self._record = Memo(self._load_record, MAX_HISTORY)
+        self._origin = Memo(self._load_origin, MAX_HISTORY)
         self._turns = asyncio.Semaphore(_READS_AT_ONCE)
 
     async def status(self, state: State, history_length: int) -> Status:
@@ -69,6 +77,14 @@ class Reporter:
         )
 
     async def _history(self, end: int, length: int) -> list[VersionSummary]:
+        """The last `length` versions below `end`. A restore's manifest says where its number jumped from."""
+        history: list[VersionSummary] = []
+        while end and len(history) < length and (run := await self._run(end, length - len(history))):
+            history = [summary for summary, _ in run] + history
+            end = run[0][1].previous + 1
+        return history
+
+    async def _run(self, end: int, length: int) -> list[tuple[VersionSummary, _Origin]]:
         spans = [
             Span(records.version_key(max(0, end - length), prefix), records.version_key(end, prefix))
             for prefix in (records.VERSION, records.EVALUATION)
@@ -81,11 +97,11 @@ class Reporter:
 
     async def _summary(
         self, entry: records.VersionEntry, evaluation: Evaluation | None
-    ) -> VersionSummary | None:
+    ) -> tuple[VersionSummary, _Origin] | None:
         """None if its manifest cannot be read now: the rest of the status matters most when that is so."""
         with contextlib.suppress(Unavailable):
-            record = await self._record(entry.ref.manifest)
-            return VersionSummary(
+            record, _ = origin = await self._origin(entry.ref.manifest)
+            summary = VersionSummary(
                 version=entry.ref.version,
                 published_at=entry.published_at,
                 close_s=entry.close_s,
@@ -94,8 +110,10 @@ class Reporter:
                 by_layer=[outcome.phones for outcome in record.layers] if record else [],
                 evaluation=evaluation,
             )
+            return summary, origin
         return None
 
-    async def _load_record(self, manifest: str) -> RoundRecord | None:
+    async def _load_origin(self, name: str) -> _Origin:
         async with self._turns:
-            return decode_manifest(await self._tracker.blobs.get(manifest)).round
+            manifest = decode_manifest(await self._tracker.blobs.get(name))
+        return _Origin(manifest.round, number_in(manifest.previous) if manifest.previous else -1)
