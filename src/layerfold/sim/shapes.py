@@ -9,12 +9,13 @@ from layerfold.models import Checkpoint
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.weights import Floats, split
 
-Shape = Literal["tallow", "uneven", "large", "small"]
+Shape = Literal["tallow", "uneven", "large", "tenth", "small"]
 
 _LAYER_SIZES: dict[Shape, list[int]] = {
     "tallow": [1_875_000] * 24,
     "uneven": [37_000, 3_700_000] * 12,
     "large": [18_750_000] * 24,
+    "tenth": [187_500] * 24,
     "small": [18_750] * 24,
 }
 
