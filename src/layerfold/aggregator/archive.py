@@ -6,7 +6,6 @@ from collections.abc import Iterable
 import msgspec
 
 from layerfold.aggregator.shared import Memo
-from layerfold.aggregator.view import decoded
 from layerfold.errors import Unavailable
 from layerfold.protocol import names, records
 from layerfold.protocol.messages import FileRef, Receipt
@@ -41,7 +40,7 @@ class Archive:
     async def _entry(self, version: int) -> tuple[records.VersionEntry | None, dict[str, int]]:
         key = records.version_key(version)
         snapshot = await self._ledger.read(key)
-        return decoded(snapshot, key, records.VersionEntry), {key: snapshot.revision_of(key)}
+        return snapshot.decoded(key, records.VersionEntry), {key: snapshot.revision_of(key)}
 
     async def kept(self, version: int) -> tuple[records.VersionEntry, dict[str, int]]:
         """A version that still has its weights, and the guard that says so."""

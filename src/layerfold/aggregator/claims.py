@@ -9,7 +9,7 @@ import msgspec
 from layerfold.aggregator.incarnation import Incarnation
 from layerfold.aggregator.shared import spawn
 from layerfold.aggregator.tracker import Tracker, now_s
-from layerfold.aggregator.view import View, decoded
+from layerfold.aggregator.view import View
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.storage.interfaces import Transaction
@@ -51,7 +51,7 @@ class Claims:
                 # In this order: a holder that is fenced in the later view has all its commits in the book.
                 held = await self._tracker.ledger.read(key)
                 view, book = await self._tracker.fresh()
-                holder = decoded(held, key, str)
+                holder = held.decoded(key, str)
                 if me.is_fenced(view):
                     me.retire("fenced")
                 if not self._is_open(view) or phone in book.receipts:

@@ -12,7 +12,6 @@ import msgspec
 
 from layerfold.aggregator.book import Book
 from layerfold.aggregator.tracker import State, Tracker
-from layerfold.aggregator.view import decoded, decoded_under
 from layerfold.learning import fixed_point, optimiser
 from layerfold.learning.sums import SumPart, Total
 from layerfold.protocol import names, records, tensors, weights
@@ -56,9 +55,8 @@ class Reducer:
         self._slots = asyncio.Semaphore(max(1, min(_LAYERS_AT_ONCE, _VALUES_AT_ONCE // largest)))
 
     async def results(self, epoch: int) -> dict[int, records.Reduced]:
-        found = decoded_under(
-            await self._ledger.read(under(records.REDUCED)), records.REDUCED, records.Reduced
-        )
+        snapshot = await self._ledger.read(under(records.REDUCED))
+        found = snapshot.decoded_under(records.REDUCED, records.Reduced)
         return {int(layer): result for layer, result in found.items() if result.epoch == epoch}
 
     async def reduce(self, state: State, layers: Iterable[int]) -> None:
@@ -67,7 +65,7 @@ class Reducer:
             return
         parts = [
             part
-            for listed in decoded_under(snapshot, records.SUMS, list[records.Part]).values()
+            for listed in snapshot.decoded_under(records.SUMS, list[records.Part]).values()
             for part in listed
         ]
         work = (
@@ -81,7 +79,7 @@ class Reducer:
         view, key = state.view, f"{records.REDUCED}{layer}"
         async with self._slots:
             before = await self._ledger.read(key)
-            if (done := decoded(before, key, records.Reduced)) and done.epoch >= view.epoch:
+            if (done := before.decoded(key, records.Reduced)) and done.epoch >= view.epoch:
                 return
             total = Total(self.book.base.layout.layers[layer].size)
             for part in parts:

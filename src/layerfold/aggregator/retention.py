@@ -6,7 +6,6 @@ from itertools import islice
 import msgspec
 
 from layerfold.aggregator.tracker import State
-from layerfold.aggregator.view import decoded_under
 from layerfold.protocol import records
 from layerfold.protocol.settings import Retention
 from layerfold.storage.interfaces import Ledger, Span, Transaction, under
@@ -75,6 +74,6 @@ class Pruner:
             page = await self._ledger.read(
                 Span(records.version_key(start), under(records.VERSION).end, _ENTRIES_A_READ)
             )
-            for number, entry in sorted(decoded_under(page, records.VERSION, records.VersionEntry).items()):
+            for number, entry in sorted(page.decoded_under(records.VERSION, records.VersionEntry).items()):
                 self._entries[int(number)] = entry
                 self._revisions[int(number)] = page.revision_of(records.VERSION + number)

@@ -12,7 +12,6 @@ import msgspec
 from layerfold.aggregator.book import Book
 from layerfold.aggregator.incarnation import Incarnation
 from layerfold.aggregator.tracker import Tracker
-from layerfold.aggregator.view import decoded
 from layerfold.protocol import records
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.storage.interfaces import Transaction
@@ -52,7 +51,7 @@ class Seats:
             raise Refusal(Reason.ROUND_CLOSING, f"round {self._book.number} takes no new updates")
         held = {
             holder: count if holder in view.members else book.by_holder[holder, maker]
-            for holder, count in (decoded(before, key, dict[str, int]) or {}).items()
+            for holder, count in (before.decoded(key, dict[str, int]) or {}).items()
         }
         mine = held.get(self._me.id, 0)
         if mine <= self._held[maker]:  # otherwise a write that went unconfirmed has landed

@@ -9,7 +9,6 @@ from layerfold.aggregator import diagnosis
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.shared import Memo
 from layerfold.aggregator.tracker import State, now_s
-from layerfold.aggregator.view import decoded_under
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.protocol.messages import RoundRecord
@@ -90,8 +89,8 @@ class Reporter:
             for prefix in (records.VERSION, records.EVALUATION)
         ]
         snapshot = await self._tracker.ledger.read(*spans)
-        scores = decoded_under(snapshot, records.EVALUATION, Evaluation)
-        entries = sorted(decoded_under(snapshot, records.VERSION, records.VersionEntry).items())
+        scores = snapshot.decoded_under(records.EVALUATION, Evaluation)
+        entries = sorted(snapshot.decoded_under(records.VERSION, records.VersionEntry).items())
         summaries = await asyncio.gather(*(self._summary(entry, scores.get(key)) for key, entry in entries))
         return [summary for summary in summaries if summary]
 

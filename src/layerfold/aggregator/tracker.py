@@ -10,8 +10,8 @@ from layerfold.aggregator.book import Book
 from layerfold.aggregator.shared import SharedRead
 from layerfold.aggregator.view import View
 from layerfold.errors import Unavailable
-from layerfold.learning.policy import LearningState
-from layerfold.protocol import records
+from layerfold.learning.policy import LEARNING_FORMAT, LearningState
+from layerfold.protocol import formats, records
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage.interfaces import Blobs, Ledger, under
@@ -63,7 +63,8 @@ class Tracker:
 
     async def _open(self, opened: records.Round) -> Book:
         base = decode_manifest(await self.blobs.get(opened.base.manifest))
-        learning = msgspec.json.decode(await self.blobs.get(base.learning.name), type=LearningState)
+        stored = await self.blobs.get(base.learning.name)
+        learning = formats.decode(stored, LearningState, LEARNING_FORMAT, "the learning state")
         return Book(opened, base, learning, now_s(), time.time())
 
     async def _catch_up(self, book: Book, view: View) -> bool:

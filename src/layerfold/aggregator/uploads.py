@@ -12,7 +12,6 @@ from layerfold.aggregator.seats import maker_full
 from layerfold.aggregator.shared import wait_for_event
 from layerfold.aggregator.tally import Tally
 from layerfold.aggregator.tracker import State, Tracker, now_s
-from layerfold.aggregator.view import decoded
 from layerfold.protocol import names, records
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal
@@ -64,7 +63,7 @@ class Uploads:
     async def _is_claimed_elsewhere(self, state: State, ticket: Ticket) -> bool:
         """If so a second body would be thrown away, and when commits are slow every phone would send one."""
         key = records.CLAIM + phone_key(ticket.maker, ticket.phone)
-        holder, tally = decoded(await self._tracker.ledger.read(key), key, str), self._tally_for(state)
+        holder, tally = (await self._tracker.ledger.read(key)).decoded(key, str), self._tally_for(state)
         return holder in state.view.members and tally is not None and holder != tally.me.id
 
     def is_open(self, round_number: int) -> bool:

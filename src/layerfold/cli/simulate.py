@@ -77,8 +77,8 @@ def simulate(
     import tempfile
     from contextlib import AsyncExitStack, aclosing
 
+    from layerfold import descriptors
     from layerfold.operator import settings
-    from layerfold.sim.bench.children import allow_many_sockets
     from layerfold.sim.bench.slices import current_layout
     from layerfold.sim.fleet import Churn, Fleet, FleetSettings, Source
     from layerfold.sim.payloads import open_pool, write_pool
@@ -114,6 +114,6 @@ def simulate(
                 verified &= not report.problems
         return verified
 
-    allow_many_sockets()
+    descriptors.raise_limit()
     if not run_stoppably(play()):
         raise typer.Exit(1)

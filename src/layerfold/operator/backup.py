@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError, Missing
 from layerfold.operator import catalogue
 from layerfold.operator.tasks import each
-from layerfold.protocol import names, records, weights
+from layerfold.protocol import formats, names, records, weights
 from layerfold.protocol.messages import Release
 from layerfold.protocol.operator import Evaluation
 from layerfold.storage import garbage
@@ -63,8 +63,7 @@ class Backup:
         self.path = found[-1]
         data = _read_checked(self.path)
         try:
-            weights.require_format(data, BACKUP_FORMAT, str(self.path))
-            self.index = json.decode(data, type=Index)
+            self.index = formats.decode(data, Index, BACKUP_FORMAT, str(self.path))
         except msgspec.DecodeError as error:
             raise LayerfoldError(f"{self.path} is not a backup's index: {error}") from None
 
@@ -113,7 +112,7 @@ async def back_up(ledger: Ledger, blobs: Blobs, folder: Path, newest: int | None
 async def _read_ledger(ledger: Ledger, newest: int | None) -> Index:
     snapshot = await ledger.read(records.ROUND, records.CONFIG, records.SECRETS, records.RELEASE)
     current = catalogue.current_round(snapshot)
-    release = catalogue.record(snapshot, records.RELEASE, Release)
+    release = snapshot.decoded(records.RELEASE, Release)
     latest = current.base.version
     versions = await catalogue.by_version(ledger, records.VERSION, records.VersionEntry, latest)
     if newest:

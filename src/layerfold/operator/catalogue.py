@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import records
 from layerfold.protocol.messages import Release, VersionRef
-from layerfold.protocol.weights import require_format
 from layerfold.storage.interfaces import Ledger, Snapshot, Span, Transaction
 
 T = TypeVar("T")
@@ -17,17 +16,10 @@ _PAGE = 500
 _ATTEMPTS = 10
 
 
-def record(snapshot: Snapshot, key: str, kind: type[T]) -> T | None:
-    entry = snapshot.entries.get(key)
-    return json.decode(entry.value, type=kind) if entry else None
-
-
 def current_round(snapshot: Snapshot) -> records.Round:
     if records.ROUND not in snapshot.entries:
         raise LayerfoldError("the cluster has no model yet: run `layerfold init`")
-    value = snapshot.entries[records.ROUND].value
-    require_format(value, records.LEDGER_FORMAT, "the ledger")
-    return json.decode(value, type=records.Round)
+    return records.decode_round(snapshot.entries[records.ROUND].value)
 
 
 async def by_version(ledger: Ledger, prefix: str, kind: type[T], newest: int) -> list[T]:
@@ -45,12 +37,12 @@ async def find_version(ledger: Ledger, version: int | None, released: bool = Fal
     snapshot = await ledger.read(records.ROUND, records.RELEASE, key)
     latest = current_round(snapshot).base
     if released:
-        if release := record(snapshot, records.RELEASE, Release):
+        if release := snapshot.decoded(records.RELEASE, Release):
             return release.target
         raise LayerfoldError("no version has been released yet")
     if version is None:
         return latest
-    entry = record(snapshot, key, records.VersionEntry)
+    entry = snapshot.decoded(key, records.VersionEntry)
     if entry is None or not entry.has_weights:
         why = "has not been published" if version > latest.version else "is not kept"
         raise LayerfoldError(f"version {version} {why}: the latest is {latest.version}")

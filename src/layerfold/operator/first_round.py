@@ -77,7 +77,7 @@ class FirstRound:
 
 def refuse_if_it_has_a_model(snapshot: Snapshot) -> None:
     if entry := snapshot.entries.get(records.ROUND):
-        version = json.decode(entry.value, type=records.Round).base.version
+        version = records.decode_round(entry.value).base.version
         raise LayerfoldError(f"this cluster already has a model, at version {version}. Nothing was changed")
 
 
@@ -90,5 +90,5 @@ def _storage(snapshot: Snapshot) -> records.StorageMap:
 async def _is_published(ledger: Ledger, ref: VersionRef) -> bool:
     """Whether a write of ours landed, although we were told that it failed or heard nothing."""
     key = records.version_key(ref.version)
-    entry = (await ledger.read(key)).entries.get(key)
-    return entry is not None and json.decode(entry.value, type=records.VersionEntry).ref == ref
+    entry = (await ledger.read(key)).decoded(key, records.VersionEntry)
+    return entry is not None and entry.ref == ref

@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct, field
 
+from layerfold.protocol import formats
 from layerfold.protocol.messages import LayerFiles, VersionRef
 from layerfold.protocol.settings import Retention, RoundSettings
 
@@ -55,6 +56,11 @@ class Round(Struct, frozen=True, kw_only=True):
     @property
     def number(self) -> int:
         return self.base.version + 1
+
+
+def decode_round(data: bytes) -> Round:
+    """Read this before any other key: its format is that of the whole ledger."""
+    return formats.decode(data, Round, LEDGER_FORMAT, "the ledger")
 
 
 class Config(Struct, frozen=True, kw_only=True):

@@ -8,17 +8,12 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from numpy.typing import NDArray
 
-from layerfold.errors import LayerfoldError
-from layerfold.protocol import names, tensors
+from layerfold.protocol import formats, names, tensors
 from layerfold.protocol.layout import Layer
 from layerfold.protocol.messages import MANIFEST_FORMAT, LayerFiles, Manifest, VersionRef
 from layerfold.protocol.records import Secrets
 
 Floats = NDArray[np.float32]
-
-
-class _Format(msgspec.Struct):
-    format: int
 
 
 def split(layer: Layer, flat: Floats) -> dict[str, Floats]:
@@ -60,13 +55,5 @@ def sign_manifest(manifest: Manifest, secrets: Secrets) -> tuple[VersionRef, byt
     return VersionRef(manifest.version, name, signing_key(secrets).sign(data).hex()), data
 
 
-def require_format(data: names.Bytes, known: int, what: str) -> None:
-    """Look at a record's format before its other fields, which another format may have changed."""
-    found = msgspec.json.decode(data, type=_Format).format
-    if found != known:
-        raise LayerfoldError(f"{what} has format {found}, and this release reads only format {known}")
-
-
 def decode_manifest(data: names.Bytes) -> Manifest:
-    require_format(data, MANIFEST_FORMAT, "the manifest")
-    return msgspec.json.decode(data, type=Manifest)
+    return formats.decode(data, Manifest, MANIFEST_FORMAT, "the manifest")

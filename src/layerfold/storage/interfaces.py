@@ -2,11 +2,15 @@
 
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, TypeVar
+
+import msgspec
 
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.operator import NodeHealth
 from layerfold.protocol.records import StorageMap
+
+T = TypeVar("T")
 
 
 class Entry(NamedTuple):
@@ -35,6 +39,18 @@ class Snapshot(NamedTuple):
         """The guard that says "as it was in this snapshot". 0 means absent."""
         entry = self.entries.get(key)
         return entry.revision if entry else 0
+
+    def decoded(self, key: str, kind: type[T]) -> T | None:
+        entry = self.entries.get(key)
+        return msgspec.json.decode(entry.value, type=kind) if entry else None
+
+    def decoded_under(self, prefix: str, kind: type[T]) -> dict[str, T]:
+        """By the rest of each key."""
+        return {
+            key.removeprefix(prefix): msgspec.json.decode(entry.value, type=kind)
+            for key, entry in self.entries.items()
+            if key.startswith(prefix)
+        }
 
 
 @dataclass(frozen=True)

@@ -1,7 +1,6 @@
 """Load processes. Each reads a job, says that it is ready, waits for the word, and ends with a result."""
 
 import asyncio
-import resource
 import signal
 import sys
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
@@ -10,17 +9,11 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from layerfold import descriptors
 from layerfold.errors import LayerfoldError
 
 T = TypeVar("T")
 _LONGEST_LINE_BYTES = 1 << 30
-
-
-def allow_many_sockets() -> None:
-    """Raise this process's soft limit, which its children inherit."""
-    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
-    with suppress(ValueError):
-        resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
 
 
 class Child:
@@ -53,7 +46,7 @@ class Child:
 @asynccontextmanager
 async def spawn(module: str, jobs: Iterable[msgspec.Struct]) -> AsyncIterator[list[Child]]:
     """Entering waits until every process could send at once."""
-    allow_many_sockets()
+    descriptors.raise_limit()
     pipe, children = asyncio.subprocess.PIPE, []
     async with AsyncExitStack() as stack:
         for job in jobs:

@@ -12,14 +12,13 @@ from typing import Any, Literal
 
 import msgspec
 
-from layerfold import config
+from layerfold import config, descriptors
 from layerfold.errors import LayerfoldError
 from layerfold.local import LocalCluster, Node
 from layerfold.operator import settings as operator_settings
 from layerfold.protocol.settings import RoundSettings
 from layerfold.sim import shapes
 from layerfold.sim.bench import figures
-from layerfold.sim.bench.children import allow_many_sockets
 from layerfold.sim.bench.load import Load, RunningLoad, prepare
 from layerfold.sim.bench.meter import Meter
 from layerfold.sim.bench.slices import verify
@@ -77,7 +76,7 @@ async def run(bench: Bench, say: Callable[[str], object]) -> figures.Figures:
     settings = round_settings(bench.phones, bench.load.fleet.speed, bench.round_settings)
     if bench.kill == "aggregator" and bench.aggregators < 2:
         raise LayerfoldError("the only aggregator is the leader: use --kill leader, or more aggregators")
-    allow_many_sockets()
+    descriptors.raise_limit()
     with tempfile.TemporaryDirectory(prefix="layerfold-bench-", dir=bench.directory) as scratch:
         pool = Path(scratch, "pool")
         say(f"Starting {bench.storage_nodes} storage nodes and {bench.aggregators} aggregators in {scratch}")

@@ -11,8 +11,8 @@ import msgspec
 from layerfold.client import Client
 from layerfold.errors import LayerfoldError
 from layerfold.operator.settings import OperatorSettings
+from layerfold.protocol import formats
 from layerfold.protocol.layout import Layout
-from layerfold.protocol.weights import require_format
 from layerfold.sim.bench import figures
 from layerfold.sim.bench.load import RECORD_FORMAT, Load, Record, merge, prepare
 from layerfold.sim.outcomes import check_round, receipts_of
@@ -56,7 +56,6 @@ async def verify_files(paths: Sequence[Path], killed_at: float | None) -> figure
 def _read(path: Path) -> Record:
     try:
         data = path.read_bytes()
-        require_format(data, RECORD_FORMAT, str(path))
-        return msgspec.json.decode(data, type=Record)
+        return formats.decode(data, Record, RECORD_FORMAT, str(path))
     except (OSError, msgspec.DecodeError) as error:
         raise LayerfoldError(f"cannot read the slice {path}: {error}") from None

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 
 import aiohttp
 
+from layerfold import descriptors
 from layerfold.client import Client, open_session
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.local import LocalCluster
@@ -135,7 +136,7 @@ def _round_settings(storm: Storm) -> RoundSettings:
 async def local_cluster(
     storm: Storm, shape: shapes.Shape, aggregators: int, aggregator_settings: Mapping[str, Any], tls: bool
 ) -> AsyncIterator[LocalCluster]:
-    children.allow_many_sockets()
+    descriptors.raise_limit()
     with tempfile.TemporaryDirectory(prefix="layerfold-storm-") as scratch:
         async with LocalCluster(
             scratch, aggregators=aggregators, aggregator_settings=aggregator_settings, tls=tls

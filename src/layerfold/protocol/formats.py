@@ -1,0 +1,22 @@
+"""Every stored record that stands alone begins with the number of its format."""
+
+from typing import TypeVar
+
+import msgspec
+
+from layerfold.errors import LayerfoldError
+from layerfold.protocol.names import Bytes
+
+T = TypeVar("T")
+
+
+class _Format(msgspec.Struct):
+    format: int
+
+
+def decode(data: Bytes, kind: type[T], known: int, what: str) -> T:
+    """Look at the record's format before its other fields, which another format may have changed."""
+    found = msgspec.json.decode(data, type=_Format).format
+    if found != known:
+        raise LayerfoldError(f"{what} has format {found}, and this release reads only format {known}")
+    return msgspec.json.decode(data, type=kind)
