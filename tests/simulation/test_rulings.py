@@ -146,12 +146,13 @@ async def test_past_retention_a_receipt_is_no_longer_known(world):
     update, uncounted = world.update("a"), world.update("b")
     receipt = await counted(server, update)
     await asyncio.sleep(50)
+    assert await server.deliver(update) == receipt
     assert [await world.new_server(1).deliver(each) for each in (update, uncounted)] == [receipt, "stale"]
     await asyncio.sleep(30)
     assert [await world.new_server(2).deliver(each) for each in (update, uncounted)] == [
         "no_longer_known"
     ] * 2
-    assert await server.deliver(update) in (receipt, "no_longer_known")
+    assert await server.deliver(update) == "no_longer_known"
     assert not [name for node in world.storage.nodes for name in node.disk if "-receipts." in name]
 
 

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 import msgspec
 
 from layerfold.aggregator.shared import Memo
+from layerfold.aggregator.view import View
 from layerfold.errors import Unavailable
 from layerfold.protocol import names, records
 from layerfold.protocol.messages import FileRef, Receipt
@@ -34,7 +35,9 @@ class Archive:
 
     def __init__(self, ledger: Ledger, blobs: Blobs) -> None:
         self._ledger, self._blobs = ledger, blobs
-        self._shards_of = Memo(self._load_shard_list, 64)
+        self._shards_of = Memo[tuple[int, int], tuple[FileRef, ...]](
+            lambda key: self._load_shard_list(key[0]), 64
+        )
         self._shard = Memo(self._load_shard, 128)
 
     async def _entry(self, version: int) -> tuple[records.VersionEntry | None, dict[str, int]]:
@@ -56,9 +59,9 @@ class Archive:
             raise Refusal(Reason.NOT_FOUND, f"version {version} is not published, or is past retention")
         return guard
 
-    async def receipt(self, round_number: int, phone: str) -> Receipt | None:
+    async def receipt(self, view: View, round_number: int, phone: str) -> Receipt | None:
         """None is certain: the round was published without this phone."""
-        shards = await self._shards_of(round_number)
+        shards = await self._shards_of((round_number, view.revision_of(records.PRUNED)))
         [shard] = await self._read(round_number, [shards[shard_of(phone, len(shards))]])
         return shard.get(phone)
 

@@ -60,7 +60,9 @@ class Pruner:
                 for v in gone
                 for prefix in (records.VERSION, records.EVALUATION)
             ]
-            revision = await self._ledger.write(Transaction("prune", guards, puts, deletes))
+            revision = await self._ledger.write(
+                Transaction("prune", guards, puts | {records.PRUNED: b""}, deletes)
+            )
             if revision is None:
                 self._entries, self._revisions = {}, {}
                 return

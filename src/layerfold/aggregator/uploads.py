@@ -93,7 +93,7 @@ class Uploads:
         if ticket.round > state.book.number:
             return None
         if ticket.round < state.book.number:
-            receipt = await self._archive.receipt(ticket.round, phone)
+            receipt = await self._archive.receipt(state.view, ticket.round, phone)
         else:
             receipt = state.book.receipts.get(phone)
             if receipt is None and state.view.round.phase != "sealed":

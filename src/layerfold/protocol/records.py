@@ -18,6 +18,7 @@ SECRETS = "live/secrets"  # Secrets
 STORAGE = "live/storage"  # StorageMap
 LEADER = "live/leader"  # the incarnation that leads, as a JSON string
 RELEASE = "live/release"  # messages.Release
+PRUNED = "live/pruned"  # empty. Retention rewrites it with each change, so that caches notice.
 MEMBER = "live/member/"  # + incarnation: Member. Deleting it fences the incarnation for good.
 BEAT = "live/beat/"  # + incarnation: Beat
 SEQUENCE = "live/sequence/"  # + incarnation: the number of its last commit in this round
