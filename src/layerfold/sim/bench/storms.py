@@ -35,6 +35,8 @@ _DISTINCT_TOKENS = 20_000
 _STALE_TICKETS = 2000
 _STALE_GOAL = 20
 _SET_UP_S = 300.0
+_INVITED_AT_ONCE = 256
+"""Each invitation waits for a shared read of the ledger, of which there are only a few a second."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -84,7 +86,8 @@ class _Crowd:
                     await asyncio.sleep(0.02)
             return taken
 
-        return list(itertools.chain(*await asyncio.gather(*(take(range(i, count, 16)) for i in range(16)))))
+        shares = (range(first, count, _INVITED_AT_ONCE) for first in range(_INVITED_AT_ONCE))
+        return list(itertools.chain(*await asyncio.gather(*map(take, shares))))
 
     async def upload(self, invited: _Invited, after_s: float = 0) -> tuple[float, float] | None:
         """Return the seconds to the last byte and to the receipt, or None if there was no receipt."""

@@ -1,0 +1,146 @@
+"""One verified round through servers that each have a rate-limited link, beside those links' TCP ceiling.
+
+The hosts are network namespaces on this machine. The model is a tenth of Tallow's, so 100 Mbit/s here takes
+as long over an upload or a commit as 1 Gbit/s does there. It needs Linux, etcd and iproute2.
+"""
+
+import argparse
+import asyncio
+import json
+import os
+import random
+import socket
+import sys
+import tempfile
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+from prometheus_client.parser import text_string_to_metric_families
+
+from layerfold import config, descriptors
+from layerfold.local import LocalCluster, Placement
+from layerfold.operator import settings
+from layerfold.sim import shapes
+from layerfold.sim.bench import figures, slices
+from layerfold.sim.bench.load import Load, prepare
+from layerfold.sim.bench.local import round_settings
+from layerfold.sim.chaos import network
+from layerfold.sim.fleet import FleetSettings
+from layerfold.sim.payloads import write_pool
+
+STORAGE_NODES, COPIES = 5, 3
+SINK_PORT = 5001
+SINK = f"""
+import socket, time
+server = socket.create_server(("", {SINK_PORT}))
+print(flush=True)
+link, buffer, count = server.accept()[0], bytearray(1 << 20), 0
+started = time.monotonic()
+while (seconds := time.monotonic() - started) < 4:
+    count += link.recv_into(buffer)
+print(count / seconds / 1e6)
+"""
+
+
+def place(hosts: network.Network, name: str, mbit_s: int) -> Placement:
+    address, prefix = hosts.add_host(name)
+    link = json.loads(network.run("ip", "-json", "route", "get", address))[0]["dev"]
+    limit = f"root tbf rate {mbit_s}mbit burst 256k latency 20ms".split()
+    for on, device in (((), link), (prefix, "eth0")):
+        network.run(*on, "ip", "link", "set", device, "mtu", "9000")
+        network.run(*on, "tc", "qdisc", "add", "dev", device, *limit)
+    return Placement(address, prefix, {"OMP_NUM_THREADS": "1"})
+
+
+async def ceiling_mb_s(hosts: list[Placement]) -> float:
+    """What these hosts take in together over plain TCP."""
+
+    def flood(address: str) -> None:
+        with socket.create_connection((address, SINK_PORT)) as link, suppress(ConnectionError):
+            while True:
+                link.sendall(bytes(1 << 20))
+
+    sinks = [
+        await asyncio.create_subprocess_exec(
+            *host.prefix, sys.executable, "-c", SINK, stdout=asyncio.subprocess.PIPE
+        )
+        for host in hosts
+    ]
+    for sink in sinks:
+        await sink.stdout.readline()
+    with ThreadPoolExecutor(len(hosts)) as threads:
+        threads.map(flood, [host.host for host in hosts])
+        return sum([float((await sink.communicate())[0]) for sink in sinks])
+
+
+def total(urls: list[str], metric: str) -> float:
+    pages = (urllib.request.urlopen(f"{url}/metrics", timeout=30).read().decode() for url in urls)
+    families = (family for page in pages for family in text_string_to_metric_families(page))
+    return sum(family.samples[0].value for family in families if family.name == f"layerfold_{metric}")
+
+
+def steady_mb_s(outcomes) -> float:
+    """Over the middle three fifths of the counted uploads, which leaves out the start and the close."""
+    sent = sorted((one.last_byte_at, one.size_bytes) for one in outcomes if one.receipt and one.last_byte_at)
+    middle = sent[len(sent) // 5 : -(len(sent) // 5)]
+    return sum(size for _, size in middle) / 1e6 / (middle[-1][0] - middle[0][0])
+
+
+async def measure(options: argparse.Namespace, scratch: Path) -> figures.Figures:
+    hosts, count = network.Network(scratch / "hosts"), options.aggregators
+    storage = {f"storage-{i}": options.storage_mbit for i in range(STORAGE_NODES)}
+    aggregators = {f"aggregator-{i}": options.aggregator_mbit for i in range(count)}
+    placements = {name: place(hosts, name, mbit_s) for name, mbit_s in (storage | aggregators).items()}
+    ceilings = {
+        f"{role}_ceiling_mb_per_second": await ceiling_mb_s([placements[name] for name in names])
+        for role, names in (("aggregators", aggregators), ("storage", storage))
+    }
+    phones, senders, seed = options.phones_each * count, 16 * count, random.randrange(1 << 31)
+    fleet = FleetSettings(workers=senders, most_open=128 * senders, quota=phones)
+    load = Load(seed=seed, population=20_000_000, wire="float32", choice="skewed", fleet=fleet)
+    write_pool(scratch / "pool", shapes.layout("tenth"), load.wire, seed)
+    async with LocalCluster(
+        scratch / "cluster",
+        storage_nodes=STORAGE_NODES,
+        aggregators=count,
+        ledger="etcd",
+        aggregator_settings=config.assignments(options.set),
+        placements=placements,
+    ) as cluster:
+        await cluster.init(shapes.checkpoint("tenth", seed), round_settings(phones, None, {}))
+        async with prepare(settings.load(cluster.config_path), scratch / "pool", load, 4) as running:
+            record = await running.run()
+        commit_bytes = COPIES * total(cluster.urls, "commit_bytes")
+        result = figures.of_round(record) | {
+            "steady_mb_per_second": steady_mb_s(record.outcomes),
+            "commit_share": commit_bytes / (commit_bytes + total(cluster.urls, "upload_bytes")),
+            "close_seconds": max(one.close_s for one in (await cluster.status()).history),
+            "restarts": total(cluster.urls, "incarnations") - count,
+        }
+    return ceilings | result | await slices.verify(record, scratch / "pool")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("aggregators", type=int)
+    parser.add_argument("--aggregator-mbit", type=int, default=100)
+    parser.add_argument("--storage-mbit", type=int, default=100)
+    parser.add_argument("--phones-each", type=int, default=150, help="updates for each aggregator")
+    parser.add_argument("--set", action="append", default=[], help="an aggregator's NAME=VALUE")
+    options = parser.parse_args()
+    if os.getpid() != 1:
+        if why := network.why_unavailable():
+            sys.exit(f"no private namespaces: {why}")
+        os.execvp(network.ENTER[0], [*network.ENTER, sys.executable, *sys.argv])
+    descriptors.raise_limit()
+    with tempfile.TemporaryDirectory(prefix="layerfold-scaling-", ignore_cleanup_errors=True) as scratch:
+        result = asyncio.run(measure(options, Path(scratch)))
+        network.run("umount", *map(str, Path(scratch, "hosts").iterdir()))
+    print(json.dumps(figures.rounded(result)))
+    sys.exit(0 if result["verified"] else 1)
+
+
+if __name__ == "__main__":
+    main()
