@@ -1,0 +1,243 @@
+"""Judges a record. Each check's name is explained in PROMISES.md.
+
+Nothing here allows for time: an answer binds every request that started after it ended, and no other.
+"""
+
+import bisect
+import itertools
+import math
+from collections import Counter, defaultdict
+
+from tests.audit.recompute import check_versions
+
+FINAL = {"bad_request": 400, "bad_token": 401, "bad_ticket": 401, "forbidden": 403, "not_found": 404}
+FINAL |= {"stale": 409, "conflict": 409, "too_large": 413, "bad_range": 416}
+FINAL |= dict.fromkeys(["bad_format", "bad_layout", "too_many_layers", "bad_examples", "not_finite"], 422)
+AGAIN = {"short_body": 400, "digest_mismatch": 400, "key_revoked": 403, "not_received": 404}
+AGAIN |= {"idle_timeout": 408, "offset_mismatch": 409, "rate_limited": 429, "maker_full": 429}
+AGAIN |= dict.fromkeys(
+    ["in_progress", "round_closing", "behind", "overloaded", "draining", "unavailable"], 503
+)
+STATUS = FINAL | AGAIN | {"no_longer_known": 410}
+COME_BACK = {"not_sampled", "already_counted", "maker_full", "round_closing", "paused"}
+
+
+def reason(event):
+    return event.get("Layerfold-Reason")
+
+
+def phone_of(item):
+    return item["round"], item["maker"], item["phone"]
+
+
+def update_of(item):
+    return *phone_of(item), item["digest"]
+
+
+def highest_before(sightings):
+    """From (time, number) pairs, a function that gives the highest number seen before a time."""
+    sightings = sorted(sightings)
+    times = [time for time, _ in sightings]
+    highest = [-1, *itertools.accumulate((number for _, number in sightings), max)]
+    return lambda time: highest[bisect.bisect_left(times, time)]
+
+
+class Report:
+    def __init__(self):
+        self.violations = []
+        self.seen = Counter()
+
+    def require(self, holds, name, *evidence):
+        if not holds:
+            self.violations.append((name, " ".join(map(str, evidence))[:1500]))
+        return holds
+
+
+class History:
+    """The record, indexed."""
+
+    def __init__(self, events, report):
+        self.events = events
+        self.ops = defaultdict(list)
+        for event in events:
+            self.ops[event["op"]].append(event)
+        self.retention_at = self.time_of("retention")
+        self.last = max((event["version"] for event in self.ops["last_version"]), default=0)
+        self.references = [
+            *((event, event["reply"]) for event in self.answered("latest") + self.answered("version")),
+            *((event, event["reply"]["target"]) for event in self.answered("release")),
+            *((e, e["reply"]["base"]) for e in self.answered("check_in") if "base" in e["reply"]),
+        ]
+        self.version_before = highest_before((e["end"], ref["version"]) for e, ref in self.references)
+        self.attempts = defaultdict(list)
+        for event in self.ops["update"]:
+            self.attempts[update_of(event)].append(event)
+        self.lists = {}
+        for event in self.answered("receipts"):
+            first = self.lists.setdefault((event["version"], event["maker"]), event["reply"])
+            report.require(event["reply"] == first, "immutable", "a list of receipts changed:", event)
+        self.counted = defaultdict(list)
+        for (number, maker), receipts in self.lists.items():
+            for receipt in receipts:
+                report.require(
+                    phone_of(receipt)[:2] == (number, maker), "exactly_once", number, maker, receipt
+                )
+                self.counted[number].append(receipt)
+
+    def answered(self, op):
+        return [event for event in self.ops[op] if event["status"] == 200]
+
+    def time_of(self, op):
+        return min((event["end"] for event in self.ops[op]), default=math.inf)
+
+
+def check_answers(history, report):
+    for event in history.events:
+        if event.get("status") in (None, 200):
+            continue
+        code = reason(event)
+        report.seen[f"refused {code}"] += 1
+        report.require(STATUS.get(code) == event["status"], "clear_answers", event)
+        report.require((code in AGAIN) == ("Retry-After" in event), "clear_answers", event)
+        if event["method"] != "HEAD":
+            reply = event.get("reply", {})
+            shape = reply.get("reason"), reply.get("final"), reply.get("retry_after_s") is not None
+            report.require(shape == (code, code in FINAL, code in AGAIN), "clear_answers", event)
+        # Every token and request here is sound, so only these can be refused for good.
+        allowed = {"update": {"stale", "conflict", event.get("flaw")}}
+        allowed |= {op: {"not_found"} for op in ("version", "release", "receipts")}
+        report.require(code not in FINAL or code in allowed.get(event["op"], ()), "clear_answers", event)
+        report.require(code != "no_longer_known" or event["end"] > history.retention_at, "kept", event)
+    for event in history.answered("check_in"):
+        reply = event["reply"]
+        report.require(reply["status"] == "invited" or reply["reason"] in COME_BACK, "clear_answers", event)
+
+
+def check_order(history, report):
+    references = {}
+    for event, reference in history.references:
+        first = references.setdefault(reference["version"], reference)
+        report.require(reference == first, "immutable", first, "became", event)
+        report.require(reference["version"] >= event.get("seen", 0), "never_backward", event)
+        report.require(reference["version"] == event.get("version", reference["version"]), "immutable", event)
+        if event["op"] == "check_in":
+            report.require(event["reply"]["round"] == reference["version"] + 1, "quorum", event)
+    for event in history.answered("latest"):
+        known = history.version_before(event["start"])
+        report.require(event["reply"]["version"] >= known, "never_backward", known, "was seen before", event)
+    for event in history.ops["version"] + history.ops["receipts"]:
+        if reason(event) == "not_found" and event["end"] < history.retention_at:
+            report.require(event["version"] > history.version_before(event["start"]), "kept", event)
+    releases, targets = history.answered("release"), {}
+    release_before = highest_before((event["end"], event["reply"]["number"]) for event in releases)
+    for event in releases:
+        number, target = event["reply"]["number"], event["reply"]["target"]
+        report.require(number >= release_before(event["start"]), "release", event)
+        report.require(targets.setdefault(number, target) == target, "release", event)
+    report.seen["releases"] = len(targets)
+    for event in history.ops["release"]:
+        report.require(reason(event) != "not_found" or release_before(event["start"]) < 0, "release", event)
+    for event in history.ops["retention"]:
+        after = [e["version"] for e in history.answered("version") if e["start"] > event["end"]]
+        report.require({event["released"], history.last} <= set(after), "kept", "after retention:", after)
+        report.require(
+            releases[-1]["reply"]["target"]["version"] == event["released"], "release", releases[-1]
+        )
+
+
+def check_updates(history, report):
+    counted = {}
+    for receipt in itertools.chain(*history.counted.values()):
+        report.require(phone_of(receipt) not in counted, "exactly_once", "listed twice:", receipt)
+        counted[phone_of(receipt)] = receipt
+        sent = [event for event in history.attempts.get(update_of(receipt), []) if event["method"] == "PUT"]
+        report.require(sent and not sent[0]["flaw"], "exactly_once", "no sound upload behind", receipt)
+    for event in history.answered("update"):
+        if "reply" in event and event["round"] > history.last:  # the open round has no list yet
+            counted.setdefault(phone_of(event), event["reply"])
+    sealed_before = highest_before(
+        (e["end"], e["round"]) for e in history.ops["update"] if reason(e) == "stale"
+    )
+    for key, attempts in history.attempts.items():
+        receipt = counted.get(key[:3])
+        is_counted = receipt is not None and update_of(receipt) == key
+        first_sent = min((event["start"] for event in attempts if event["method"] == "PUT"), default=math.inf)
+        if key[0] <= max(history.version_before(first_sent), sealed_before(first_sent)):
+            report.seen["sent after the seal"] += 1
+            report.require(not is_counted, "stale_refused", "counted, though first sent after the seal:", key)
+        acknowledged_at = min(
+            (event["end"] for event in attempts if event["status"] == 200), default=math.inf
+        )
+        report.seen["acknowledged"] += acknowledged_at < math.inf
+        for event in attempts:
+            check_attempt(event, receipt, is_counted, acknowledged_at, history, report)
+        last = [
+            event for event in attempts if history.time_of("reading") < event["start"] < history.retention_at
+        ]
+        if is_counted and history.last and key[0] <= history.last:
+            report.require(
+                any(event["status"] == 200 for event in last), "durable", "no receipt at the end:", key
+            )
+    for event in history.answered("check_in"):
+        if event["reply"].get("reason") == "already_counted":
+            mine = [key for key in history.attempts if key[1:3] == (event["maker"], event["phone"])]
+            known = any(key[:3] in counted or key[0] > history.last for key in mine)
+            report.require(known, "no_contradiction", event)
+
+
+def check_attempt(event, receipt, is_counted, acknowledged_at, history, report):
+    code = reason(event)
+    if event["status"] == 200:
+        report.seen["resumed"] += event["method"] == "PATCH"
+        if report.require(is_counted, "exactly_once", "acknowledged, and not in its round:", event):
+            report.require(
+                event.get("reply", receipt) == receipt, "same_receipt", receipt, "differs from", event
+            )
+    elif code in FINAL:
+        report.require(not is_counted, "no_contradiction", "counted, and refused for good:", event)
+        if code == "stale":
+            report.require(not receipt, "no_contradiction", "stale, though the phone is in the round:", event)
+            is_open = history.last and event["round"] > history.last + 1  # last + 1 may be sealed
+            report.require(not is_open, "stale_refused", "its round is open:", event)
+        if code == "conflict":
+            report.require(receipt, "no_contradiction", "a conflict with nothing:", event)
+    elif code == "not_received":
+        report.require(event["start"] < acknowledged_at, "no_contradiction", "after its receipt:", event)
+        published = history.version_before(event["start"])
+        report.require(event["round"] > published, "stale_refused", published, "was published before", event)
+
+
+def check_settings(history, manifests, report):
+    """Round N has settings that were in force at some time when version N-1 may have been published."""
+    first = {"start": -1, "end": -1, "done": True, "settings": history.ops["model"][0]["settings"]}
+    changes = [first, *history.ops["settings"]]
+    for number, manifest in manifests.items():
+        if not number:
+            continue
+        before = [e["start"] for e in history.answered("latest") if e["reply"]["version"] < number - 1]
+        opened_after = max(before, default=0)
+        opened_by = min(event["end"] for event, ref in history.references if ref["version"] >= number - 1)
+        replaced = max(c["start"] for c in changes if c["done"] and c["end"] < opened_after)
+        possible = [
+            c["settings"]
+            for c in changes
+            if c["start"] < opened_by and (c["start"] >= replaced or not c["done"])
+        ]
+        used = {"quorum": manifest["round"]["quorum"], "learning.optimiser": manifest["round"]["optimiser"]}
+        report.require(used in possible, "settings_fixed", "round", number, "used", used, "not", possible)
+
+
+def check(events, data):
+    report = Report()
+    history = History(events, report)
+    report.seen.update(f"fault {event['name']}" for event in history.ops["healed"])
+    for event in history.ops["stall"]:
+        report.require(False, "progress", event)
+    for event in history.ops["starved"]:
+        report.require(event["version"] == 0 and "quorum" in event["says"], "stays_open", event)
+    check_answers(history, report)
+    check_order(history, report)
+    check_updates(history, report)
+    if report.require(history.last, "progress", "the run did not reach its final reading"):
+        check_settings(history, check_versions(history, data, report), report)
+    return report

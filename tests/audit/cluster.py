@@ -1,0 +1,176 @@
+"""A cluster set up as docs/operations.md says, with nothing but the `layerfold` command."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import signal
+import ssl
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+import aiohttp
+import psutil
+
+LAYERFOLD = str(Path(sys.executable).with_name("layerfold"))
+# The process namespace ends every server with the run, however the run ends.
+UNSHARE = ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+FORWARDING = "echo 1 > /proc/sys/net/ipv4/ip_forward"
+
+
+def shell(script):
+    subprocess.run(["sh", "-ec", script], check=True, capture_output=True, timeout=120)
+
+
+def why_no_partitions():
+    probe = f"{FORWARDING}; ip link add name one type veth peer name two; ip rule add to 10.0.0.1 blackhole"
+    try:
+        shell(f"{' '.join(UNSHARE)} sh -ec '{probe}; nsenter --version'")
+    except subprocess.CalledProcessError as error:
+        return f"no private network namespaces: {error.stderr.decode().strip()}"
+    return None
+
+
+class Node:
+    def __init__(self, role, host, folder):
+        self.role, self.host, self.folder = role, host, folder
+        self.url = f"https://{host}:{7400 if role == 'storage' else 8443}"
+        self.config = folder / "certs" / "hosts" / host / f"{role}.toml"
+        self.old_disk = folder / f"old-{host}"
+        self.enter = []
+        self.process = None
+
+    @property
+    def disk(self):
+        settings = tomllib.loads(self.config.read_text())
+        return Path(settings["data_dir" if self.role == "storage" else "scratch_dir"])
+
+    @property
+    def running(self):
+        return self.process is not None and self.process.poll() is None
+
+    def start(self):
+        if not self.running:
+            with (self.folder / f"{self.role}-{self.host}.log").open("a") as log:
+                command = [*self.enter, LAYERFOLD, self.role, "--config", self.config]
+                self.process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+
+    def signal(self, number, children_only=False):
+        """Signals the whole host, etcd included, and returns the processes."""
+        if not self.running:
+            return []
+        parent = psutil.Process(self.process.pid)
+        family = ([] if children_only else [parent]) + parent.children(recursive=True)
+        for process in family:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(number)
+        return family
+
+    async def kill(self):
+        for process in self.signal(signal.SIGKILL):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                while process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
+                    await asyncio.sleep(0.02)
+
+    def copy_disk(self):
+        """What a snapshot of the machine would hold."""
+        self.signal(signal.SIGSTOP)
+        shutil.rmtree(self.old_disk, ignore_errors=True)
+        # A write that was under way may still rename its file.
+        with contextlib.suppress(shutil.Error):
+            shutil.copytree(self.disk, self.old_disk)
+        self.signal(signal.SIGCONT)
+
+    def swap_disk(self, kind):
+        shutil.rmtree(self.disk, ignore_errors=self.role == "aggregator")
+        if kind == "old":
+            shutil.copytree(self.old_disk, self.disk)
+
+
+class Cluster:
+    """With `namespaces`, this process is the router between hosts. Without, hosts are loopback addresses."""
+
+    def __init__(self, folder, storage_count, aggregator_count, namespaces):
+        self.folder, self.namespaces = folder, namespaces
+        pid = os.getpid()
+        pattern = "10.9.{}.2" if namespaces else f"127.{pid // 250 % 250 + 1}.{pid % 250}.{{}}"
+        self.storage = [Node("storage", pattern.format(11 + i), folder) for i in range(storage_count)]
+        self.aggregators = [
+            Node("aggregator", pattern.format(21 + i), folder) for i in range(aggregator_count)
+        ]
+        self.nodes = self.storage + self.aggregators
+        self.ca = folder / "certs" / "authority" / "ca.crt"
+
+    async def command(self, *arguments, check=True):
+        config = {"LAYERFOLD_CONFIG": str(self.folder / "certs" / "operator" / "operator.toml")}
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        process = await asyncio.create_subprocess_exec(
+            LAYERFOLD, *arguments, cwd=self.folder, env=os.environ | config, **pipes
+        )
+        output, errors = await process.communicate()
+        if check and process.returncode:
+            raise RuntimeError(f"layerfold {' '.join(arguments)}: {errors.decode()}")
+        return None if process.returncode else output.decode()
+
+    async def __aenter__(self):
+        storage, aggregators = (",".join(n.host for n in nodes) for nodes in (self.storage, self.aggregators))
+        data = str(self.folder / "data")
+        await self.command(
+            "certs", "certs", "--storage", storage, "--aggregator", aggregators, "--data-dir", data
+        )
+        if self.namespaces:
+            shell(f"ip link set lo up; {FORWARDING}")
+            for index, node in enumerate(self.nodes):
+                self._give_host(node, f"host{index}")
+        operator = self.folder / "certs" / "operator"
+        context = ssl.create_default_context(cafile=self.ca)
+        context.load_cert_chain(operator / "cluster.crt", operator / "cluster.key")
+        connector = aiohttp.TCPConnector(ssl=context)
+        self._session = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(total=3))
+        for node in self.nodes:
+            node.start()
+        return self
+
+    async def __aexit__(self, *_):
+        await asyncio.gather(*(node.kill() for node in self.nodes))
+        await self._session.close()
+
+    def _give_host(self, node, link):
+        holder = subprocess.Popen(
+            ["unshare", "--net", "sh", "-c", "echo; exec sleep 1d"], stdout=subprocess.PIPE
+        )
+        holder.stdout.readline()
+        node.enter = ["nsenter", "--target", str(holder.pid), "--net"]
+        router, inside = node.host[:-1] + "1", " ".join(node.enter)
+        shell(f"""ip link add name {link} type veth peer name eth0 netns {holder.pid}
+            ip address add {router}/24 dev {link}; ip link set {link} up
+            {inside} sh -ec 'ip link set lo up; ip address add {node.host}/24 dev eth0; ip link set eth0 up
+                ip route add default via {router}'""")
+
+    @contextlib.contextmanager
+    def cut(self, senders, receivers, both_ways=True):
+        """Drops packets silently. Phones still reach every host."""
+        pairs = {(a.host, b.host) for a in senders for b in receivers if a is not b}
+        pairs |= {(b, a) for a, b in pairs if both_ways}
+
+        def rules(verb):
+            lines = "".join(f"rule {verb} from {a} to {b} blackhole\n" for a, b in pairs)
+            subprocess.run(["ip", "-batch", "-"], input=lines.encode(), check=True)
+
+        rules("add")
+        try:
+            yield
+        finally:
+            rules("del")
+
+    async def ready(self, nodes):
+        for node in nodes:
+            try:
+                async with self._session.get(node.url + "/readyz") as response:
+                    if response.status != 200:
+                        return False
+            except (aiohttp.ClientError, TimeoutError):
+                return False
+        return True

@@ -1,0 +1,130 @@
+"""Tokens, safetensors files and the arithmetic, written from docs/protocol.md and docs/learning.md alone."""
+
+import base64
+import json
+import math
+import time
+
+import numpy as np
+import xxhash
+from blake3 import blake3
+
+F32 = np.float32
+DIGESTS = {"blake3": lambda data: blake3(data).hexdigest(), "xxh3": xxhash.xxh3_128_hexdigest}
+file_hash = DIGESTS["blake3"]
+
+
+def token(key, role, maker, phone=None):
+    def part(data):
+        return base64.urlsafe_b64encode(data).rstrip(b"=")
+
+    header = {"alg": "EdDSA", "kid": file_hash(key.public_key().public_bytes_raw())[:16]}
+    claims = {"aud": f"layerfold:{role}", "iss": maker, "exp": int(time.time()) + 86400}
+    if phone:
+        claims["sub"] = phone
+    signed = b".".join(part(json.dumps(piece).encode()) for piece in (header, claims))
+    return (signed + b"." + part(key.sign(signed))).decode()
+
+
+def bfloat16_bits(values):
+    bits = np.ascontiguousarray(values, F32).view("<u4").astype(np.uint64)
+    return ((bits + 0x7FFF + ((bits >> 16) & 1)) >> 16).astype("<u2")
+
+
+def pack(tensors, metadata):
+    """A safetensors file with no padding. A uint16 array stands for bfloat16."""
+    header, data = {"__metadata__": metadata}, b""
+    for name, array in tensors.items():
+        dtype = {"float32": "F32", "uint16": "BF16", "int8": "I8"}[array.dtype.name]
+        span = [len(data), len(data) + array.nbytes]
+        header[name] = {"dtype": dtype, "shape": list(array.shape), "data_offsets": span}
+        data += array.tobytes()
+    text = json.dumps(header).encode()
+    return len(text).to_bytes(8, "little") + text + data
+
+
+def unpack(data):
+    start = 8 + int.from_bytes(data[:8], "little")
+    header = json.loads(data[8:start])
+    metadata, tensors = header.pop("__metadata__", {}), {}
+    for name, entry in header.items():
+        low, high = entry["data_offsets"]
+        dtype = {"F32": "<f4", "BF16": "<u2", "I8": "i1"}[entry["dtype"]]
+        tensors[name] = np.frombuffer(data[start + low : start + high], dtype).reshape(entry["shape"])
+    return tensors, metadata
+
+
+def widen(array, scale=None):
+    if array.dtype == np.uint16:
+        return (array.astype("<u4") << 16).view(F32)
+    if array.dtype == np.int8:
+        return array.astype(F32) * F32(float(scale))
+    return array
+
+
+def flat(arrays):
+    return np.concatenate([array.ravel() for array in arrays])
+
+
+def norm(arrays):
+    result = 0.0
+    for array in arrays:
+        squares = np.pad(array.ravel().astype(np.float64) ** 2, (0, -array.size % 32))
+        result += (
+            squares.reshape(-1, 32).cumsum(axis=0)[-1].cumsum()[-1]
+        )  # cumsum adds in order; sum does not
+    return math.sqrt(result)
+
+
+def exponent(x):
+    return math.frexp(x)[1]
+
+
+def scaling(length, count, weight, clip):
+    """The factor, multiplier and shift for a layer of `count` values whose norm is `length`."""
+    if length == 0:
+        return 0.0, 0.0, 0
+    unit = exponent(clip) - 40
+    factor = weight * min(1.0, clip / length)
+    e = max(unit, exponent(factor * length / math.sqrt(count)) - 15)
+    return factor, float(F32(factor * 2.0**-e)), e - unit
+
+
+def term(values, multiplier, shift):
+    return np.rint(values * F32(multiplier)).astype(np.int64) << shift
+
+
+def orthogonalise(tensor):
+    x = tensor.reshape(next((size for size in tensor.shape if size > 1), 1), -1)
+    tall = x.shape[0] > x.shape[1]
+    x = x.T if tall else x
+    strips = []
+    for strip in np.array_split(x, math.ceil(len(x) / 512)):
+        if strip.any():
+            strip = strip / F32(np.linalg.norm(strip.astype(np.float64)))
+            if len(strip) == 1:
+                strip = strip * F32(0.25)
+            else:
+                for _ in range(5):
+                    a = strip @ strip.T
+                    strip = 3.4445 * strip + (-4.7750 * a + 2.0315 * a @ a) @ strip
+        strips.append(strip)
+    x = np.concatenate(strips)
+    return x.T if tall else x
+
+
+def direction(optimiser, layer, mean, state, steps):
+    """The optimiser's D, and its next state."""
+    if optimiser == "mean":
+        return mean, {}
+    m = 0.9 * state.get("m", 0) + 0.1 * mean
+    if optimiser == "adam" or (optimiser == "muon" and layer["kind"] == "head"):
+        v = 0.99 * state.get("v", 0) + 0.01 * mean * mean
+        ratio = (m / (1 - 0.9**steps)) / (np.sqrt(v / (1 - 0.99**steps)) + 1e-8)
+        return np.clip(ratio, -3, 3), {"m": m, "v": v}
+    u = 0.9 * m + 0.1 * mean
+    if optimiser == "muon":
+        shapes = [tensor["shape"] for tensor in layer["tensors"]]
+        pieces = np.split(u, np.cumsum([math.prod(shape) for shape in shapes])[:-1])
+        u = flat(orthogonalise(piece.reshape(shape)) for piece, shape in zip(pieces, shapes, strict=True))
+    return u, {"m": m}

@@ -1,0 +1,61 @@
+"""One short run from the outside, and proof that its checker can fail. PROMISES.md has the long runs."""
+
+import copy
+import json
+import os
+import shutil
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from tests.audit import formats
+from tests.audit.checker import check
+from tests.audit.cluster import why_no_partitions
+from tests.audit.corruptions import CORRUPTIONS
+from tests.audit.record import load
+from tests.audit.run import run
+
+
+def test_the_audits_arithmetic_gives_the_protocols_test_vectors():
+    page = (Path(__file__).parents[2] / "docs" / "protocol.md").read_text()
+    vectors = json.loads(page.split("## Test vectors")[1].split("```json")[1].split("```")[0])
+    total = np.zeros(3, np.int64)
+    for update in vectors["updates"]:
+        body = len(update["header"]).to_bytes(8, "little") + update["header"].encode()
+        body += bytes.fromhex(update["data"])
+        tensors, metadata = formats.unpack(body)
+        values = formats.widen(tensors["w"], metadata.get("scale.0"))
+        norm = formats.norm([values])
+        _, multiplier, shift = formats.scaling(norm, 3, update["weight"], vectors["clip"])
+        mine = {"digest": formats.file_hash(body), "norm": norm, "multiplier": multiplier, "shift": shift}
+        assert update | mine == update
+        total += formats.term(values, multiplier, shift)
+    assert total.tolist() == vectors["total"]
+    assert formats.file_hash(total.tobytes()) == vectors["total_hash"]
+
+
+def test_the_promises_hold_under_faults_and_a_corrupted_record_fails(tmp_path, subtests):
+    if not shutil.which("etcd", path=f"{Path(sys.executable).parent}:{os.environ['PATH']}"):
+        pytest.skip("needs etcd")
+    if sys.platform != "linux":
+        pytest.skip("needs more loopback addresses than 127.0.0.1")
+    no_partitions = why_no_partitions()
+    report = run(tmp_path, seed=0, seconds=0, namespaces=not no_partitions)
+    assert report.violations == [], f"the record and logs are in {tmp_path}"
+    exercised = ["counted xxh3", "counted blake3", "counted float32", "counted uint16", "counted int8"]
+    exercised += ["refused stale", "refused conflict", "refused no_longer_known", "sent after the seal"]
+    exercised += ["layers carried with contributions", "clipped layers", "fault restart_all"]
+    assert [name for name in exercised if not report.seen[name]] == []
+
+    with subtests.test("partitions"):
+        if no_partitions:
+            pytest.skip(no_partitions)
+        assert report.seen["fault cut_minority"] and report.seen["fault cut_aggregator"]
+
+    events, data = load(tmp_path / "record")
+    for expected, corrupt in CORRUPTIONS:
+        changed = copy.deepcopy(events), dict(data)
+        corrupt(*changed)
+        assert expected in {name for name, _ in check(*changed).violations}, corrupt.__name__
