@@ -23,7 +23,7 @@ _KEPT_FOR_FAST_BYTES = 512 << 20
 """Unless this much memory is spare without it: a file costs four times as much."""
 _SMALL_BYTES = 64 << 10
 _CHUNK_BYTES = 1 << 20
-_CHUNKS_BUDGET_BYTES = 256 << 20
+_CHUNKS_BUDGET_BYTES = 320 << 20
 _MAPPED_AT_ONCE = 8
 
 
@@ -84,13 +84,9 @@ class Bodies:
 
         if size_bytes <= _SMALL_BYTES:
             yield memoryview(bytearray(size_bytes))
-        elif (buffer := await self._pool.take(size_bytes, is_worth_waiting)) is None:
-            yield memoryview(b"")
         else:
-            try:
-                yield memoryview(buffer)[:size_bytes]
-            finally:
-                self._pool.give_back(buffer)
+            async with self._pool.lend(size_bytes, is_worth_waiting) as buffer:
+                yield buffer
 
     @staticmethod
     async def _while_fast(reader: BodyReader, body: memoryview) -> int:
@@ -105,7 +101,8 @@ class Bodies:
         return held_bytes
 
     async def _to_file(self, reader: BodyReader, spool: Spool) -> None:
-        chunk_bytes = _CHUNK_BYTES if self._chunks_bytes < _CHUNKS_BUDGET_BYTES else _SMALL_BYTES
+        # Small chunks cost more a byte, so they shrink only gradually as uploads crowd in.
+        chunk_bytes = max(_SMALL_BYTES, min(_CHUNK_BYTES, (_CHUNKS_BUDGET_BYTES - self._chunks_bytes) // 256))
         self._chunks_bytes += chunk_bytes
         try:
             chunk = memoryview(bytearray(min(chunk_bytes, spool.total_bytes)))

@@ -1,66 +1,67 @@
-"""Memory for upload bodies: reused, because touching fresh pages costs more than receiving into them."""
+"""Memory for upload bodies. It is mapped once, because fresh pages cost as much as receiving into them."""
 
 import asyncio
+import bisect
 import contextlib
 import mmap
 from collections import deque
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 
-_GRAIN_BYTES = 4 << 20
+_ALIGNMENT_BYTES = 4096
 _RECONSIDER_S = 0.5
+
+Extent = tuple[int, int]
 
 
 class BufferPool:
-    """Never maps more than `budget_bytes`. Waiters are served in order."""
+    """Lends the lowest gap that fits, so a quiet server touches little of it. Waiters are served in order."""
 
     def __init__(self, budget_bytes: int) -> None:
-        self._budget_bytes = self._unused_bytes = budget_bytes
-        self._free: list[mmap.mmap] = []
-        self._waiters: deque[tuple[int, asyncio.Future[mmap.mmap]]] = deque()
+        arena = mmap.mmap(-1, budget_bytes, flags=mmap.MAP_PRIVATE)
+        with contextlib.suppress(AttributeError, OSError):  # only Linux has huge pages, and not every Linux
+            arena.madvise(mmap.MADV_HUGEPAGE)
+        self._arena = memoryview(arena)
+        self._lent: list[Extent] = []
+        self._waiters: deque[tuple[int, asyncio.Future[Extent]]] = deque()
 
     @property
     def spare_bytes(self) -> int:
-        return self._unused_bytes + sum(map(len, self._free))
+        return len(self._arena) - sum(end - start for start, end in self._lent)
 
-    async def take(self, size_bytes: int, is_worth_waiting: Callable[[], bool]) -> mmap.mmap | None:
-        size_bytes += -size_bytes % _GRAIN_BYTES
-        if size_bytes > self._budget_bytes:
-            return None
-        granted: asyncio.Future[mmap.mmap] = asyncio.get_running_loop().create_future()
-        self._waiters.append((size_bytes, granted))
-        self._serve()
-        while not granted.done() and is_worth_waiting():
-            await asyncio.wait([granted], timeout=_RECONSIDER_S)
-        if granted.cancel():
+    @contextlib.asynccontextmanager
+    async def lend(self, size_bytes: int, is_worth_waiting: Callable[[], bool]) -> AsyncIterator[memoryview]:
+        """The buffer is empty if there is none to be had."""
+        granted: asyncio.Future[Extent] = asyncio.get_running_loop().create_future()
+        try:
+            if size_bytes <= len(self._arena):
+                self._waiters.append((size_bytes + -size_bytes % _ALIGNMENT_BYTES, granted))
+                self._serve()
+                while not granted.done() and is_worth_waiting():
+                    await asyncio.wait([granted], timeout=_RECONSIDER_S)
+            if granted.cancel():
+                self._serve()
+            yield self._arena[:0] if granted.cancelled() else self._arena[granted.result()[0] :][:size_bytes]
+        finally:
+            granted.cancel()
+            if not granted.cancelled():
+                self._lent.remove(granted.result())
             self._serve()
-            return None
-        return granted.result()
-
-    def give_back(self, buffer: mmap.mmap) -> None:
-        self._free.append(buffer)
-        self._serve()
 
     def _serve(self) -> None:
         while self._waiters:
             size_bytes, granted = self._waiters[0]
             if not granted.cancelled():
-                buffer = self._find(size_bytes)
-                if buffer is None:
+                extent = self._lowest_gap(size_bytes)
+                if extent is None:
                     return
-                granted.set_result(buffer)
+                bisect.insort(self._lent, extent)
+                granted.set_result(extent)
             self._waiters.popleft()
 
-    def _find(self, size_bytes: int) -> mmap.mmap | None:
-        self._free.sort(key=len)
-        for index, buffer in enumerate(self._free):
-            if len(buffer) >= size_bytes:
-                return self._free.pop(index)
-        if self.spare_bytes < size_bytes:
-            return None
-        while self._unused_bytes < size_bytes:
-            self._unused_bytes += len(self._free.pop(0))
-        self._unused_bytes -= size_bytes
-        buffer = mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE)
-        with contextlib.suppress(AttributeError, OSError):  # only Linux has huge pages, and not every Linux
-            buffer.madvise(mmap.MADV_HUGEPAGE)
-        return buffer
+    def _lowest_gap(self, size_bytes: int) -> Extent | None:
+        start = 0
+        for next_start, next_end in [*self._lent, (len(self._arena), 0)]:
+            if next_start - start >= size_bytes:
+                return start, start + size_bytes
+            start = next_end
+        return None

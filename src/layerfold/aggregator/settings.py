@@ -27,9 +27,9 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     private_network: bool = False
     proxy_ends_tls: bool = False
 
-    commit_interval_s: Interval = 1.5
+    commit_interval_s: Interval = 1.2
     """The least time between commits. Longer costs less, and makes phones wait longer for receipts."""
-    busy_commit_interval_s: Interval = 3.5
+    busy_commit_interval_s: Interval = 3.0
     """The same once `busy_updates` are waiting. Never less than `commit_interval_s`."""
     busy_updates: Positive = 24
     poll_s: Period = 0.5

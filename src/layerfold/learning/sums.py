@@ -1,5 +1,6 @@
 """Exact sums of a layer's updates. Nothing here can overflow: each addition first checks a bound."""
 
+from collections.abc import Iterator
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -14,7 +15,11 @@ _NARROW_LIMIT = 1 << 31
 _WIDE_LIMIT = 1 << 63
 _LOW_BITS = (1 << 32) - 1
 _BLOCK = 1 << 15
-"""Values at a time, so that temporaries stay in the processor's cache."""
+
+
+def _blocks(size: int) -> Iterator[slice]:
+    """Small enough for temporaries to stay in the processor's cache."""
+    return (slice(start, start + _BLOCK) for start in range(0, size, _BLOCK))
 
 
 class SumPart(NamedTuple):
@@ -64,7 +69,8 @@ class RunningSum:
             self._wide = np.zeros(len(self._narrow), np.int64)
             self._wide_number += 1
             self._wide_bound = 0
-        self._wide += self._narrow.astype(np.int64) << self._shift
+        for block in _blocks(len(self._narrow)):
+            self._wide[block] += self._narrow[block].astype(np.int64) << self._shift
         self._wide_bound += bound
         self._unsaved_wide[self._wide_number] = self._wide
         self._narrow[:] = 0
@@ -88,8 +94,7 @@ class Total:
 
     def add(self, part: SumPart) -> None:
         values = np.frombuffer(part.data, part.dtype)
-        for start in range(0, len(values), _BLOCK):
-            block = slice(start, start + _BLOCK)
+        for block in _blocks(len(values)):
             shifted = values[block].astype(np.int64) << part.shift
             low = self._low[block] + (shifted & _LOW_BITS)
             self._high[block] += (shifted >> 32) + (low >> 32)
