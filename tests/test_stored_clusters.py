@@ -1,0 +1,170 @@
+"""Every release opens the clusters that earlier ones stored, and refuses a format that it does not know."""
+
+import base64
+import contextlib
+import json
+import sqlite3
+import subprocess
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from layerfold.errors import LayerfoldError
+from layerfold.local import LocalCluster
+from layerfold.local.ports import Ports
+from layerfold.operator.backup import Backup, back_up
+from layerfold.operator.keys import load_key
+from layerfold.operator.restore import restore
+from layerfold.protocol import names, records
+from layerfold.protocol.weights import decode_layer, decode_manifest, join
+from layerfold.storage import connect
+from tests.aggregator import twin
+from tests.aggregator.phones import Phones, Upload, until
+from tests.fixtures.store_cluster import LAYOUT, MAKERS
+
+ARCHIVES = sorted((Path(__file__).parent / "fixtures").glob("cluster-*.tar.xz"))
+FIRST_SQLITE = Path(__file__).parent / "fixtures/cluster-0.1.0-sqlite.tar.xz"
+
+
+class Update(NamedTuple):
+    round: int
+    upload: Upload
+    receipt: dict | None
+
+
+def unpack(archive, folder):
+    """Return the versions' references, and the updates."""
+    subprocess.run(["tar", "-xf", archive, "-C", folder], check=True)
+    stored, updates = json.loads((folder / "phones.json").read_text()), []
+    for update in stored["updates"]:
+        body = base64.b64decode(update["body"])
+        tensors = safetensors.numpy.load(body)
+        deltas = {
+            i: join(layer, tensors)
+            for i, layer in enumerate(LAYOUT.layers)
+            if layer.tensors[0].name in tensors
+        }
+        updates.append(Update(update["round"], Upload(update["ticket"], body, deltas), update["receipt"]))
+    return stored["versions"], updates
+
+
+@contextlib.asynccontextmanager
+async def opened(folder):
+    async def ports_are_free():
+        """Another run of the tests may have the same archive open."""
+        with contextlib.suppress(LayerfoldError), contextlib.ExitStack() as stack:
+            stack.callback((ports := Ports()).release)
+            return all(map(ports.reserve, plan["ports"].values()))
+
+    plan = json.loads((folder / "cluster/cluster.json").read_text())
+    await until(ports_are_free)
+    settings = {"commit_interval_s": 0.05, "poll_s": 0.1}
+    async with LocalCluster(folder / "cluster", 1, 1, MAKERS, plan["ledger"], settings) as cluster:
+        await cluster.ready()
+        yield cluster
+
+
+async def check_the_past(phones, versions, updates):
+    for ref in versions:
+        assert await phones.published(ref["version"]) == ref
+        manifest = await phones.manifest(ref["version"])
+        files = [file for layer in manifest.layers for file in (layer.float32, layer.bfloat16)]
+        for file in [*files, manifest.frozen, *manifest.assets.values()]:
+            await phones.file(file.name)
+    for update in updates:
+        assert (await phones.insist("GET", update.upload.path, update.upload.ticket)).json == update.receipt
+    status = await phones.cluster.status()
+    assert (status.release.target.version, status.history[1].evaluation.overall.loss) == (1, 2.5)
+
+
+async def check_every_step(phones, counted_by_round):
+    """Momentum from the first round on, so the last step is right only if the stored state was read."""
+    momentum = {}
+    for number, counted in counted_by_round.items():
+        before, after = await phones.manifest(number - 1), await phones.check_version(number, counted)
+        for i, outcome in enumerate(after.round.layers):
+            if outcome.applied:
+                total, weight, _ = twin.total(i, counted)
+                mean = total.astype(np.float64) * 2.0**outcome.unit_exponent / weight
+                momentum[i] = 0.9 * momentum.get(i, 0.0) + 0.1 * mean
+                old, new = [
+                    decode_layer(LAYOUT.layers[i], await phones.file(of.layers[i].float32.name))
+                    for of in (before, after)
+                ]
+                step = outcome.rate * (0.9 * momentum[i] + 0.1 * mean)
+                assert np.linalg.norm(new - old - step) < 0.01 * np.linalg.norm(step)
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+async def test_a_stored_cluster_keeps_its_past_and_finishes_its_open_round(archive, tmp_path):
+    versions, updates = unpack(archive, tmp_path)
+    async with opened(tmp_path) as cluster:
+        phones = Phones(cluster, LAYOUT)
+        await check_the_past(phones, versions, [update for update in updates if update.receipt])
+        assert (await cluster.status()).round.counted == 2
+        counted_by_round = {}
+        for update in updates:
+            counted_by_round.setdefault(update.round, []).extend(await phones.count([update.upload]))
+        await cluster.operator.resume()
+        await check_every_step(phones, counted_by_round)
+        async with connect(cluster.storage_urls) as storage:
+            assert (await back_up(storage.ledger, storage.blobs, tmp_path / "backup")).version == 3
+
+
+async def test_a_stored_backup_is_restored(start_cluster, tmp_path):
+    versions, updates = unpack(FIRST_SQLITE, tmp_path)
+    cluster = await start_cluster(checkpoint=None)
+    async with connect(cluster.storage_urls) as storage:
+        ref = await restore(
+            storage.ledger, storage.blobs, Backup(tmp_path / "backup"), cluster.operator_key, above=0
+        )
+    cluster.maker_keys = {"maker-0": load_key(tmp_path / "cluster/keys/makers/maker-0.pem")}
+    phones = Phones(cluster, LAYOUT)
+    await cluster.ready()
+    await check_the_past(phones, versions, [update for update in updates if update.round < 3])
+    assert (await phones.manifest(ref.version)).layers == (await phones.manifest(2)).layers
+
+
+def test_a_backup_or_manifest_of_another_format_is_refused_whatever_its_fields(tmp_path):
+    data = b'{"format": 2}'
+    (tmp_path / f"backup-20300101T000000.000000Z.{names.digest(data)}").write_bytes(data)
+    for read in (lambda: Backup(tmp_path), lambda: decode_manifest(data)):
+        with pytest.raises(LayerfoldError, match="has format 2, and this release reads only format 1"):
+            read()
+
+
+@pytest.mark.parametrize("what", ["the ledger", "the learning state"])
+async def test_an_aggregator_refuses_another_format_and_nothing_is_deleted(what, tmp_path):
+    unpack(FIRST_SQLITE, tmp_path)
+    data = tmp_path / "cluster/storage-0/data"
+
+    def add(kind, record):
+        name = names.version_file(2, kind, content := msgspec.json.encode(record)).name
+        (data / "blobs/v2" / name).write_bytes(content)
+        return name
+
+    with contextlib.closing(sqlite3.connect(data / "ledger.sqlite")) as database, database:
+        keys = [key.encode() for key in (records.ROUND, records.version_key(2))]
+        query = "SELECT value FROM entries WHERE key = ?"
+        current, entry = [json.loads(database.execute(query, [key]).fetchone()[0]) for key in keys]
+        if what == "the ledger":
+            # Another format may list its sums elsewhere.
+            database.execute("DELETE FROM entries WHERE key >= ? AND key < ?", [b"work/sums/", b"work/sums0"])
+            current["format"] = 2
+        else:
+            manifest = json.loads((data / "blobs/v2" / entry["ref"]["manifest"]).read_bytes())
+            manifest["learning"]["name"] = add("learning", {"format": 2})
+            current["base"]["manifest"] = entry["ref"]["manifest"] = add("manifest", manifest)
+        for key, record in zip(keys, (current, entry), strict=True):
+            database.execute("UPDATE entries SET value = ? WHERE key = ?", [msgspec.json.encode(record), key])
+
+    sums = set((data / "blobs/sums").iterdir())
+    cluster = LocalCluster(tmp_path / "cluster", 1, 1, MAKERS, "sqlite")
+    with pytest.raises(LayerfoldError, match=f"{what} has format 2, and this release reads only format 1"):
+        async with cluster:
+            await cluster.ready()
+    assert sums and set((data / "blobs/sums").iterdir()) == sums
