@@ -16,7 +16,6 @@ from layerfold.aggregator.admission import Admission
 from layerfold.aggregator.archive import Archive
 from layerfold.aggregator.closing import Closer
 from layerfold.aggregator.incarnation import Incarnation, Silences, join, keys_of
-from layerfold.aggregator.monotonic import GONE_BACK, MonotonicLedger
 from layerfold.aggregator.retention import Pruner
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.shared import wait_for_event
@@ -26,6 +25,7 @@ from layerfold.aggregator.uploads import Uploads
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import records
 from layerfold.storage.interfaces import Blobs, Ledger, Transaction
+from layerfold.storage.monotonic import GONE_BACK, MonotonicLedger
 
 logger = logging.getLogger(__name__)
 
@@ -72,7 +72,7 @@ class Aggregator:
             except Unavailable as error:
                 self._report(str(error))
             await asyncio.sleep(self.settings.poll_s / 2)
-        raise LayerfoldError(GONE_BACK)
+        raise LayerfoldError(f"{GONE_BACK}: start this aggregator again")
 
     def drain(self) -> None:
         self.draining = True

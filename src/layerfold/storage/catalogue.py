@@ -4,9 +4,8 @@ import sqlite3
 from collections.abc import Mapping
 from pathlib import Path
 
-from layerfold.errors import LayerfoldError
 from layerfold.protocol import records
-from layerfold.protocol.messages import MANIFEST_FORMAT, Manifest
+from layerfold.protocol.messages import Manifest
 from layerfold.storage.garbage import number_in, version_files
 
 
@@ -49,8 +48,6 @@ class Catalogue:
         self.latest = max([self.latest, *entries])
 
     def read(self, version: int, manifest: Manifest) -> None:
-        if manifest.format != MANIFEST_FORMAT:
-            raise LayerfoldError(f"version {version} has a manifest of the unknown format {manifest.format}")
         self._set_files(version, set(version_files(self.entries[version], manifest)))
         self.unread.discard(version)
 

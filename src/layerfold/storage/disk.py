@@ -17,6 +17,8 @@ CHUNK_BYTES = 4 << 20
 BLOCK_BYTES = 4096
 RESERVE_BYTES = 256 << 20
 """Left free for the ledger, which would die on a full disk."""
+_DAMAGE = (errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
+"""ext4 and XFS report a bad checksum as EBADMSG, and a bad structure as EUCLEAN."""
 
 
 class BadBlob(LayerfoldError):
@@ -96,7 +98,7 @@ class Disk:
             for chunk in self.read(name):
                 hasher.update(chunk)
         except OSError as error:
-            if error.errno != errno.EIO:
+            if error.errno not in _DAMAGE:
                 return False
         if damaged := not name.endswith(hasher.hexdigest()):
             self.delete([name])

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 
 import msgspec
 
-from layerfold.protocol import names, records
+from layerfold.protocol import formats, names, records
 from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.storage.interfaces import Snapshot, under
 
@@ -12,12 +12,8 @@ SUM_KEYS = (records.ROUND, under(records.MEMBER), under(records.SEQUENCE), under
 
 
 def live_sums(snapshot: Snapshot) -> set[str]:
-    return {
-        part.name
-        for key, entry in snapshot.entries.items()
-        if key.startswith(records.SUMS)
-        for part in msgspec.json.decode(entry.value, type=list[records.Part])
-    }
+    listed = snapshot.decoded_under(records.SUMS, list[records.Part])
+    return {part.name for parts in listed.values() for part in parts}
 
 
 class _RoundNumber(msgspec.Struct):
@@ -31,7 +27,8 @@ def garbage_sums(held: Iterable[str], snapshot: Snapshot) -> list[str]:
     entries = snapshot.entries
     if records.ROUND not in entries:
         return []
-    published = msgspec.json.decode(entries[records.ROUND].value, type=_RoundNumber).base.version
+    current = formats.decode(entries[records.ROUND].value, _RoundNumber, records.LEDGER_FORMAT, "the ledger")
+    published = current.base.version
     live = live_sums(snapshot)
 
     def is_garbage(name: str) -> bool:

@@ -10,13 +10,14 @@ import msgspec
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import records
-from layerfold.protocol.messages import Manifest
+from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import garbage
 from layerfold.storage.blobs import BlobClient
 from layerfold.storage.catalogue import Catalogue
 from layerfold.storage.disk import BadBlob
 from layerfold.storage.interfaces import Snapshot, Span, Transaction, under
 from layerfold.storage.ledger import LedgerClient
+from layerfold.storage.monotonic import MonotonicLedger
 from layerfold.storage.peers import Peers
 from layerfold.storage.refill import Refill
 from layerfold.storage.state import NodeState
@@ -45,7 +46,7 @@ async def keep(state: NodeState, peers: Peers) -> None:
 class Keeper:
     def __init__(self, state: NodeState, peers: Peers) -> None:
         self._state, self._disk, self._peers = state, state.disk, peers
-        self._ledger = LedgerClient(peers, only=state.settings.url, deadline_s=LEDGER_DEADLINE_S)
+        self._ledger = MonotonicLedger(LedgerClient(peers, state.settings.url, LEDGER_DEADLINE_S))
         self._refill = Refill(state, BlobClient(peers, without=state.settings.url))
         self._catalogue = Catalogue(state.data.path / "catalogue.sqlite")
         self._catalogue.changed.update(self._disk.versions())
@@ -60,8 +61,9 @@ class Keeper:
         self._latest_at_epoch = -1
 
     async def run(self) -> None:
+        """Return if the ledger goes back, since the catalogue would then be ahead of it."""
         state = self._state
-        while True:
+        while not self._ledger.has_gone_back:
             pause_s = 0.1
             try:
                 if state.serving and not state.takes_writes:
@@ -115,6 +117,8 @@ class Keeper:
             self._news, self._busy_until = news, time.monotonic() + BUSY_S
         self._follow_nodes(snapshot)
         if dead := garbage.garbage_sums(sums, snapshot):
+            # A stale read could lack an incarnation that has just joined, so a second one must agree.
+            dead = garbage.garbage_sums(dead, await self._ledger.read(*garbage.SUM_KEYS))
             await asyncio.to_thread(self._sweep, dead)
         if records.ROUND in snapshot.entries:
             await self._read_entries(snapshot.revision_of(records.ROUND))
@@ -177,7 +181,7 @@ class Keeper:
             name = self._catalogue.entries[version].ref.manifest
             try:
                 if only is None or name in only:
-                    self._catalogue.read(version, msgspec.json.decode(self._disk.load(name), type=Manifest))
+                    self._catalogue.read(version, decode_manifest(self._disk.load(name)))
             except (OSError, BadBlob):
                 absent.append(name)
         return absent

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 
+from layerfold import descriptors
 from layerfold.errors import LayerfoldError
 from layerfold.storage import etcd, server
 from layerfold.storage.datadir import DataDir
@@ -19,6 +20,7 @@ from layerfold.storage.state import NodeState
 async def serve(settings: StorageSettings) -> None:
     """Run until cancelled."""
     settings.check()
+    descriptors.raise_limit()
     if settings.ledger == "etcd" and not etcd.find_etcd():
         raise LayerfoldError(
             'etcd is not on PATH. Install 3.4 or later, or on one node set ledger = "sqlite"'

@@ -1,14 +1,15 @@
-"""Keeps a ledger that answers from its past away from the rest of the aggregator.
+"""Keeps a ledger that answers from its past away from a process that remembers its present.
 
-The books and sums in memory only go forward, and mixing them with an older state would lose updates or count
-them twice. That state can come in two ways. An etcd member that was paused may answer one linearizable read
-from before the pause. And a ledger that is restored, or has lost a majority of its disks, goes back for good.
+An aggregator's sums and a storage node's catalogue only go forward. Mixed with an older state, they would
+lose updates, count them twice or sweep live files. That state can come in two ways. An etcd member that was
+paused may answer one linearizable read from before the pause. And a ledger that is restored, or has lost a
+majority of its disks, goes back for good.
 """
 
 from layerfold.errors import Unavailable
 from layerfold.storage.interfaces import Ledger, Snapshot, Span, Transaction
 
-GONE_BACK = "the ledger has gone back to an earlier state, so this aggregator must be started again"
+GONE_BACK = "the ledger has gone back to an earlier state"
 _READS = 3
 
 
