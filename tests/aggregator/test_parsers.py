@@ -4,6 +4,7 @@
 """
 
 import base64
+import contextlib
 import json
 import os
 import random
@@ -136,10 +137,19 @@ def accepted(parse, mutants):
 
 
 def without_unread_parts(body):
-    """We skip unknown fields, and all but the last of repeated keys. The library looks inside them."""
+    """Unlike the library, we skip unknown fields and all but the last of repeated keys, and allow -0."""
     end = 8 + int.from_bytes(body[:8], "little")
-    entries = json.loads(body[8:end].decode(errors="replace"))
-    for name in entries.keys() - {"__metadata__"}:
+    repeats = []
+
+    def table(pairs):
+        repeats.append(len(pairs) - len(dict(pairs)))
+        return dict(pairs)
+
+    entries = json.loads(body[8:end].decode(errors="replace"), object_pairs_hook=table)
+    tensor_names = entries.keys() - {"__metadata__"}
+    has_unknown_field = any(len(entries[name]) > 3 for name in tensor_names)
+    assert any(repeats) or has_unknown_field or b"-0" in body[8:end], f"no excuse for {body!r}"
+    for name in tensor_names:
         entries[name] = {field: entries[name][field] for field in ("dtype", "shape", "data_offsets")}
     header = json.dumps(entries).encode()
     return len(header).to_bytes(8, "little") + header + body[end:]
@@ -160,9 +170,16 @@ def test_fuzzed_updates_are_refused_or_read_as_the_safetensors_library_reads_the
         return len(header).to_bytes(8, "little") + header + body[end:]
 
     def check(body):
+        try:
+            ours = tensors.view(body).tensors
+        except Refusal:
+            with contextlib.suppress(safetensors.SafetensorError):
+                dtypes = {tensor["dtype"] for _, tensor in safetensors.deserialize(body)}
+                assert dtypes - tensors.DTYPES.keys(), "we refuse a file that the library reads"
+            raise
         for layer, layer_values in FORMAT.parse(body).layers.items():
             fixed_point.scale(layer, layer_values, weight=3, clip=1.0)
-        return tensors.view(body).tensors
+        return ours
 
     for body, ours in accepted(check, (mutant() for _ in range(3 * CASES))):
         try:
