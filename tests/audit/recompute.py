@@ -107,7 +107,7 @@ def check_total(where, stated, parts, count, report):
         total += formats.term(values, multiplier, shift)
         exact += values.astype(np.float64) * factor
     weight = sum(entry["weight"] for entry, _ in parts)
-    mine = {"phones": len(parts), "weight": weight}
+    mine = {"phones": len(parts), "weight": weight, "total_hash": None}
     if parts:
         mine["total_hash"] = formats.file_hash(total.astype("<i8").tobytes())
     report.require(stated | mine == stated, "totals", where, stated, "not", mine)
