@@ -34,7 +34,8 @@ from layerfold.sim.text import World
 class Recipe:
     """What every phone does with its invitation."""
 
-    rate: float = 0.02
+    rate: float = 0.005
+    """Small, so that a phone does not adapt to its own maker. The server sets the size of the step."""
     steps: int = 4
     sequences: int = 4
     """In each step's batch."""
