@@ -65,6 +65,17 @@ def test_a_round_that_falls_short_invites_more():
     simulate(main)
 
 
+@pytest.mark.parametrize("idle_s", [0, 120])
+def test_a_small_round_does_not_wait_out_vanished_phones_however_long_it_stood_idle(idle_s):
+    async def main(world):
+        await world.start(goal=50, return_rate=0.85, phone_s=180)
+        await asyncio.sleep(idle_s)
+        Crowd(world, [1, 1], returning=0.5)
+        await world.published(1, within_s=170)
+
+    simulate(main)
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 def test_the_invitations_of_a_dead_server_are_not_made_again(restarts):
     async def main(world):

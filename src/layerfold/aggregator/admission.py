@@ -48,7 +48,9 @@ class Admission:
         self._window_ends_s = 0.0
         self._quota = self._left = 0
         self._late_since_s: float | None = None
-        self._counted, self._counted_after_s = 0, 0.0
+        self._idle_s = 0.0
+        """How long the round is known to have stood with nobody invited."""
+        self._counted, self._earned_patience_s = 0, math.inf
 
     def invitations(self, view: View) -> Invitations:
         if view.round.number > self._invitations.round:
@@ -58,11 +60,19 @@ class Admission:
 
     def _patience_s(self, book: Book, now_s: float) -> float:
         """How long to wait for an invited phone. Less than `phone_s` if most came back much sooner."""
-        if len(book.receipts) > self._counted:
-            self._counted, self._counted_after_s = len(book.receipts), book.elapsed_s(now_s)
-        if 2 * self._counted < book.settings.goal:
-            return book.settings.phone_s
-        return min(book.settings.phone_s, _PATIENCE_OVER_EXPERIENCE * self._counted_after_s)
+        counted, elapsed_s = len(book.receipts), book.elapsed_s(now_s)
+        if not (counted or self._invitations.total()):
+            self._idle_s = elapsed_s
+        # Phones that come after the patience ran out are replacements, and must not stretch it.
+        taken_s = elapsed_s - self._idle_s
+        if (
+            counted > self._counted
+            and 2 * counted >= book.settings.goal
+            and taken_s <= self._earned_patience_s
+        ):
+            self._earned_patience_s = _PATIENCE_OVER_EXPERIENCE * taken_s
+        self._counted = counted
+        return min(book.settings.phone_s, self._earned_patience_s)
 
     def _wanted(self, view: View, book: Book, now_s: float) -> int:
         invitations = self.invitations(view)
