@@ -160,7 +160,6 @@ class _Copier:
         copies = [*(self._folder / "files" / name for name in wanted), self._folder / "files"]
         await each(copies, lambda copy: asyncio.to_thread(sync_path, copy), at_once=16)
         files.write(path, data, secret=True)
-        sync_path(self._folder)
         return _summary(path, index, sum(self._sizes[name] for name in wanted))
 
     async def _fetch(self, name: str) -> bytes:

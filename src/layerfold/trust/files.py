@@ -4,6 +4,8 @@ import os
 import tempfile
 from pathlib import Path
 
+from layerfold.storage.disk import sync_directory
+
 
 def write(path: Path, data: bytes, *, secret: bool = False) -> None:
     """A secret is for its owner alone, and raises `FileExistsError` rather than replace another."""
@@ -19,3 +21,4 @@ def write(path: Path, data: bytes, *, secret: bool = False) -> None:
             path.hardlink_to(draft)
         else:
             draft.replace(path)
+    sync_directory(path.parent)
