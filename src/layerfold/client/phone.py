@@ -114,7 +114,7 @@ class Client:
         release: Release = await self._servers.call(
             "/v1/release", Release, self.token, is_behind=lambda got: got.number < self.seen_release
         )
-        self.seen_release = release.number
+        self.seen_release = max(self.seen_release, release.number)
         self._saw(release.target)
         return release
 
