@@ -6,7 +6,7 @@ core-seconds. The aim was 0.5 core-s per stored GB, sender included. An off-the-
 ## The receiver
 
 `experiments/blob_transport.py` receives, hashes, writes and syncs such blobs in one thread. The figures are core-s per
-GB, from two sessions on a machine with a load average of 66 and 126 on 32 cores (medians of 3 and 5 alternating runs).
+GB, from two sets of runs on a machine with a load average of 66 and 126 on 32 cores (medians of 3 and 5 alternating runs).
 A quiet machine had received at 0.2, under half the floor here, so read the ratios. The sender's `sendall` cost 0.5 to 0.9 throughout.
 
 | Receiver | First | Second |
