@@ -18,12 +18,16 @@ We had believed that safety came only from comparisons inside transactions. Four
 | the versions, from before the last one | A storage node took it for pruned, and deleted its files. | `test_stale_reads.py` |
 | the sums, from before an incarnation joined | A storage node deleted live sums. | the same |
 
-The options, of which only the last was built:
+The options, of which the last was built first:
 
 - **Demand a fixed etcd.** It would shut out the packages that Debian and conda-forge ship here, and would do nothing for a ledger that really goes back.
 - **Make every read a write.** On five nodes a write costs about twice a read ([ledger-cost](ledger-cost.md)), and every poll would sync a disk.
 - **Add a comparison to each decision.** That mends the four, and leaves the fifth for someone else to find. A sweep has no transaction to put it in.
 - **Refuse any read older than an answer already had** (`storage/monotonic.py`). It costs nothing until it happens. The last row needs more, because its other fact comes from the disk and not from the ledger, so sums are swept only when two reads agree.
+
+That left promise 2 open: a server that was itself behind could take the stale answer, and show a phone an older `latest`
+than another server had. So one read, of the live keys, does now go through the log, with a delete of a key that never
+exists. It is made at most six times a second by an aggregator in an open round.
 
 Three old answers in a row mean that the ledger has really gone back, as after a majority is declared lost. An
 aggregator used to carry on with receipts that the ledger no longer had. It now exits, which is simpler and surer than

@@ -48,9 +48,11 @@ class Incarnation:
 
     async def attempts(self, what: str) -> AsyncIterator[int]:
         """Pace the tries at something that must not be left undecided: giving up on it means retiring."""
-        deadline_s, attempt = now_s() + self.give_up_s, 0
+        deadline_s, attempt = None, 0
         while not self.retired.is_set():
             yield attempt
+            # From the first failure: over a crowded link, one sound try can take longer than this.
+            deadline_s = deadline_s or now_s() + self.give_up_s
             if now_s() > deadline_s:
                 self.retire(f"could not finish a {what} in {self.give_up_s} s")
             await asyncio.sleep(min(0.25, 0.02 * attempt))

@@ -6,8 +6,9 @@ import random
 import time
 
 from layerfold.errors import Unavailable
+from layerfold.protocol import records
 from layerfold.storage import gateway
-from layerfold.storage.interfaces import Snapshot, Span, Transaction
+from layerfold.storage.interfaces import Snapshot, Span, Transaction, under
 from layerfold.storage.peers import Peers, Rejected
 
 DEADLINE_S = 5.0
@@ -16,6 +17,7 @@ PATIENCE_S = 0.6
 PAUSE_S = 0.1
 VOUCHED_S = 2.0
 """A node that has not answered for this long may have restarted, and is asked again whether it serves."""
+NEVER_WRITTEN = b"none"
 FAIL_WITHOUT_LEADER = {"Grpc-Metadata-hasleader": "true"}
 
 
@@ -28,7 +30,12 @@ class LedgerClient:
         self._vouched: dict[str, tuple[str, float]] = {}
 
     async def read(self, *keys: str | Span) -> Snapshot:
-        return (await self._send(gateway.read_request(*keys))).snapshot()
+        request = gateway.read_request(*keys)
+        # A member that was paused can answer a plain read from the past. The live keys tell phones which
+        # version is the latest, so their read goes through the log, as a write that changes nothing.
+        if under(records.LIVE) in keys:
+            request.success.append(gateway.Operation(request_delete_range=gateway.Range(NEVER_WRITTEN)))
+        return (await self._send(request)).snapshot()
 
     async def write(self, transaction: Transaction) -> int | None:
         reply = await self._send(gateway.write_request(transaction))
