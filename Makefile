@@ -1,4 +1,6 @@
 PYTHON ?= python3
+# Most tests wait for servers, so there are more workers than cores.
+TEST_WORKERS ?= $(shell echo $$(($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 2)))
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 
 .PHONY: setup demo test lint
@@ -15,7 +17,7 @@ demo: setup
 	.venv/bin/layerfold demo
 
 test: setup
-	.venv/bin/pytest -q --numprocesses auto --maxprocesses 10 --dist worksteal
+	.venv/bin/pytest -q --numprocesses $(TEST_WORKERS) --maxprocesses 10 --dist worksteal
 
 lint: setup
 	.venv/bin/ruff check .
