@@ -137,10 +137,8 @@ def test_a_backup_or_manifest_of_another_format_is_refused_whatever_its_fields(t
             read()
 
 
-@pytest.mark.parametrize("what", ["the ledger", "the learning state"])
-async def test_an_aggregator_refuses_another_format_and_nothing_is_deleted(what, tmp_path):
-    unpack(FIRST_SQLITE, tmp_path)
-    data = tmp_path / "cluster/storage-0/data"
+def raise_format(what, data):
+    """Rewrite a stopped node's disk, as a later release might have left it."""
 
     def add(kind, record):
         name = names.version_file(2, kind, content := msgspec.json.encode(record)).name
@@ -162,9 +160,24 @@ async def test_an_aggregator_refuses_another_format_and_nothing_is_deleted(what,
         for key, record in zip(keys, (current, entry), strict=True):
             database.execute("UPDATE entries SET value = ? WHERE key = ?", [msgspec.json.encode(record), key])
 
-    sums = set((data / "blobs/sums").iterdir())
-    cluster = LocalCluster(tmp_path / "cluster", 1, 1, MAKERS, "sqlite")
-    with pytest.raises(LayerfoldError, match=f"{what} has format 2, and this release reads only format 1"):
-        async with cluster:
-            await cluster.ready()
-    assert sums and set((data / "blobs/sums").iterdir()) == sums
+
+@pytest.mark.parametrize("what", ["the ledger", "the learning state"])
+async def test_servers_refuse_another_format_and_delete_no_sum(what, tmp_path):
+    unpack(FIRST_SQLITE, tmp_path)
+    refusal = f"{what} has format 2, and this release reads only format 1"
+    async with opened(tmp_path) as cluster:
+        aggregator, storage = *cluster.aggregators, *cluster.storage
+        await aggregator.kill()
+        await storage.kill()
+        raise_format(what, storage.data_dir)
+        sums = set(storage.data_dir.glob("blobs/sums/*"))
+        await storage.start()
+        with pytest.raises(LayerfoldError, match=refusal):
+            await aggregator.start()
+            await aggregator.ready()
+
+        async def has_looked():
+            return what != "the ledger" or refusal in storage.log_path.read_text()
+
+        await until(has_looked)
+        assert sums and set(storage.data_dir.glob("blobs/sums/*")) == sums
