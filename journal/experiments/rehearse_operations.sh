@@ -24,11 +24,11 @@ ip -n "$net-switch" link add switch up type bridge
 echo "127.0.0.1 localhost" > hosts
 for i in "${!hosts[@]}"; do
     host=${hosts[i]}
-    echo "10.77.0.$((i + 1)) $host" >> hosts
+    echo "10.88.0.$((i + 1)) $host" >> hosts
     ip netns add "$net-$host"
     ip -n "$net-$host" link add eth0 type veth peer "port$i" netns "$net-switch"
     ip -n "$net-switch" link set "port$i" master switch up
-    ip -n "$net-$host" address add "10.77.0.$((i + 1))/24" dev eth0
+    ip -n "$net-$host" address add "10.88.0.$((i + 1))/24" dev eth0
     for link in lo eth0; do ip -n "$net-$host" link set "$link" up; done
     install -d -o 10001 -m 700 "$host/etc" "$host/data"
 done

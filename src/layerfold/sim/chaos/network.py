@@ -18,7 +18,7 @@ import psutil
 
 from layerfold.errors import LayerfoldError
 
-CLIENTS = "10.77.0.1"
+CLIENTS = "10.88.0.1"
 """The address of the router that joins the nodes, which is also where the load runs."""
 ENTER = ("unshare", "--map-root-user", "--net", "--mount-proc", "--pid", "--fork", "--kill-child")
 
