@@ -30,9 +30,10 @@ QUICK = ("Full model, our optimiser", "Full model, FedAdam", "Layerfold", "Rando
 
 def tuned(stored: Results, candidates: Mapping[str, Mapping[str, Run]]) -> dict[str, Run]:
     """Each method's candidate with the lowest final loss on the tuning worlds."""
-    stored.of({repr(run): run for grid in candidates.values() for run in grid.values()}, plan.TUNING_WORLDS)
-    best = {}
-    for method, grid in candidates.items():
+    best = {method: next(iter(grid.values())) for method, grid in candidates.items()}
+    open_choices = {method: grid for method, grid in candidates.items() if len(grid) > 1}
+    stored.of({repr(run): run for grid in open_choices.values() for run in grid.values()}, plan.TUNING_WORLDS)
+    for method, grid in open_choices.items():
         losses = {name: figures.overall(c)[-1] for name, c in stored.of(grid, plan.TUNING_WORLDS).items()}
         choice = min(losses, key=losses.get)
         print(f"{method}: {choice} (of {len(grid)})", file=sys.stderr)
@@ -61,6 +62,8 @@ def summary(named: plots.Named) -> dict[str, float | None]:
     }
     found["loss_start"] = figures.overall(ours)[0]
     found["worst_maker_gain"] = figures.least_gain(ours)
+    if recomputing := named.get("Layerfold, phones recompute"):
+        found["bytes_ratio_recomputing"] = figures.bytes_ratio(recomputing, fedadam)
     found["bytes_ratio_to_fedadam"] = figures.bytes_ratio(ours, fedadam)
     return {key: value and round(float(value), 4) for key, value in found.items()}
 
@@ -91,15 +94,19 @@ def coverage_table(traces: Mapping[str, Sequence[steering.Trace]]) -> None:
 
 
 def everything(stored: Results, methods: Mapping[str, Run], workers: int) -> plots.Named:
-    def report(title: str, runs: Mapping[str, Run]) -> plots.Named:
-        return table(title, stored.of(runs, plan.REPORT_WORLDS))
+    def report(
+        title: str, runs: Mapping[str, Run], worlds: Sequence[int] = plan.REPORT_WORLDS
+    ) -> plots.Named:
+        return table(title, stored.of(runs, worlds))
 
     compared = report("256 phones", methods)
     plots.baselines(compared)
-    print(summary(report("1,024 phones", tuned(stored, plan.LARGER_CANDIDATES))))
-    report("Ablation", {"Layerfold": plan.OURS} | tuned(stored, plan.OPTIMISER_CANDIDATES) | plan.ABLATIONS)
-    plots.drift(report("500 rounds", plan.DRIFT))
-    plots.causes(report("Remedy", plan.REMEDIES), report("Upturn", plan.UPTURN))
+    print(summary(report("1,024 phones", plan.LARGER, plan.REPORT_WORLDS[:1])))
+    report("Ablation", {"Layerfold": plan.OURS} | plan.ABLATIONS)
+    optimisers = {"Layerfold": plan.OURS} | tuned(stored, plan.OPTIMISER_CANDIDATES)
+    report("On the tuning world", optimisers, plan.TUNING_WORLDS)
+    plots.drift(report("500 rounds", plan.DRIFT, plan.DRIFT_WORLDS))
+    plots.causes(report("Remedy", plan.REMEDIES), report("Upturn", plan.UPTURN, plan.SWINGING_WORLDS))
     traces = coverage(workers)
     coverage_table(traces)
     plots.coverage(traces)

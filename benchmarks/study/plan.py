@@ -38,7 +38,8 @@ _PLAIN = vary(
 _FEDADAM = vary(_PLAIN, choice="all")
 
 CANDIDATES = {
-    "Layerfold": grid(OURS, rate=(1,)),
+    "Layerfold": {"defaults": OURS},
+    "Layerfold, phones recompute": {"defaults": vary(OURS, recompute=True)},
     "Full model, our optimiser": grid(vary(OURS, choice="all"), phone_rate=(0.05,), rate=(0.7, 1, 1.4))
     | grid(vary(OURS, choice="all"), rate=(1,)),
     "Full model, FedAdam": grid(_FEDADAM, rate=(2, 2.8, 4, 5.6, 8))
@@ -102,5 +103,6 @@ LARGER = {
     "Full model, our optimiser": vary(OURS, choice="all", **_LARGER),
     "Full model, FedAdam": vary(_FEDADAM, decay_after_rounds=0, rate=2.8, **_LARGER),
     "Layerfold": vary(OURS, **_LARGER),
+    "Layerfold, phones recompute": vary(OURS, recompute=True, **_LARGER),
 }
 """With the rates that won at 256 phones."""

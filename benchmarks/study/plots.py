@@ -38,7 +38,7 @@ def _losses(axes: Axes, named: Named, title: str, span: float) -> None:
 
 def _style(name: str) -> dict:
     if name.startswith(("Layerfold", "Defaults")):
-        return {"color": "black", "linewidth": 2.2}
+        return {"color": "black", "linewidth": 2.2, "linestyle": ":" if "recompute" in name else "-"}
     return {"linestyle": "--" if name.startswith("Full") else "-"}
 
 
@@ -59,15 +59,19 @@ def drift(named: Named) -> None:
                 losses = figures.smoothed(curve)
                 rounds = curve.rounds[figures.SMOOTHING - 1 :]
                 axes.plot(rounds, losses - losses.min(axis=0), color=f"C{world}", linewidth=0.8)
-            axes.axhline(0.01, color="black", linestyle=":")
-            axes.set(title=f"{name}: nine makers in three worlds", xlabel="Round", ylim=(0, 0.1))
+            axes.set(title=name, xlabel="Round", ylim=(0, 0.1))
             axes.set(ylabel="Smoothed loss above that maker's best")
 
 
 def causes(remedies: Named, upturn: Named) -> None:
     with _panels("causes") as (left, right):
         _losses(left, remedies, "Remedies, with 60% of labels shuffled", 0.15)
-        _losses(right, upturn, "At a constant rate", 0.15)
+        for name, curves in upturn.items():
+            losses = figures.smoothed(curves[0])
+            rise = (losses - np.minimum.accumulate(losses)).max(axis=1)
+            right.plot(curves[0].rounds[figures.SMOOTHING - 1 :], rise, label=name, **_style(name))
+        right.axhline(0.01, color="black", linestyle=":")
+        right.set(title="The late swing", xlabel="Round", ylabel="Worst maker's smoothed rise above its best")
         for axes in (left, right):
             axes.legend(fontsize=8, frameon=False)
 

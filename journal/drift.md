@@ -1,0 +1,66 @@
+# Two kinds of drift
+
+Losses are in nats a word above the floor, on the width-32 stand-in with 256 phones a round.
+
+## Who can reach a layer
+
+Cheap phones hold different text and reach only the upper blocks. Weights by maker correct for that only while the
+maker explains the hardware. With 60% of maker labels shuffled, we tried three remedies for 100 rounds on three worlds.
+
+| Remedy | Loss | Worst rise of a maker |
+|---|---|---|
+| None | 0.316 | 0.020 |
+| Weights by maker and device class | 0.311 | 0.015 |
+| Rate × (share of phones that reach the layer)⁴ | 0.266 | 0.004 |
+| Every phone recomputes, and reaches every block | 0.262 | 0.004 |
+| The second and third together | 0.263 | 0.006 |
+
+Weights cannot work here: no weight helps a group that has no trainers on a layer. We kept device classes because they
+cost nothing, but their gain is within the noise.
+
+Recomputing is the real cure, but it costs the smallest phones 2.1 times the arithmetic (`probe-memory.md`), and a server
+cannot make a phone do it. Shrinking needs nothing from phones and ties with it. It also switches itself off as phones
+begin to recompute, so the product has both. We expected it to waste the deep blocks' capacity, but at width 16 even a power
+of 16 cost only 0.01. Over 500 rounds there, powers 0, 2 and 4 ended at 0.358, 0.325 and 0.316.
+
+## The late swing
+
+An earlier prototype's loss turned upward after 200 rounds at a constant rate. Our first 500-round runs, with the rate
+falling as one over the root of the round, looked fine in two worlds. In the third, world 101, the overall loss stalled and
+single makers rose by 0.116: the model lurched between cheap and dear makers, sometimes within two rounds, and stayed
+there for dozens. Width 16 had never shown it.
+
+We guessed at growing weights, or at Muon overshooting along one sharp direction, and ran 400 rounds of each cure on that world.
+
+| Change | Worst rise | Loss |
+|---|---|---|
+| None (320 rounds, smoothed over 10 rounds and not 50) | 0.055 | 0.218 |
+| Weight decay 0.03, and 0.1 | 0.048, 0.023 | 0.224, 0.248 |
+| Gains and biases frozen | 0.088 | 0.223 |
+| The top singular direction damped once, and three times (`experiments/muon_variants.py`) | 0.040, 0.022 | 0.223, 0.215 |
+| Whitening | 0.017 | 0.218 |
+| Momentum 0.8 | 0.030 | 0.213 |
+| Weights by examples only | 0.038 | 0.235 |
+| Every block in reach | 0.016 | 0.207 |
+| After round 100, the rate falls as 1/r, and as 1/r^1.5 | 0.021, 0.006 | 0.222, 0.220 |
+
+Weight decay 0.1 held the weights at their first size and the swing stayed, so growth is not the cause. And a sharp direction
+should snap back, where this one lingered. That pointed at the phones. Four local steps let a phone adapt to its own maker, so
+the mean delta favours a model that is good *after* adapting, and cares little which maker it favours before.
+
+| 500 rounds, world 101 | Phones' SGD rate 0.2 | 0.05 | 0.005 |
+|---|---|---|---|
+| Constant rate | | rise 0.070, loss 0.224 at round 400 and 0.235 at 500 | rise 0.029, loss 0.217 and then 0.212 |
+| Root decay | 0.102 | 0.116 | 0.021 |
+| Root decay, then 1/r^1.5 | | 0.018 | 0.004 |
+
+A small phone rate removes the upturn and most of the swing, and costs nothing under Muon. That fits the explanation, though
+we did not measure the adaptation itself. What remains follows the luck of the cohort: it is nearly the same curve with and
+without shuffled labels, which draw the same phones. It was 0.012 to 0.021 in two worlds of four. The faster decay
+after round 100 removes it, for about 0.01 of final loss. That schedule alone would stop a service from learning, so it has a floor,
+which no run was long enough to reach.
+
+World 101 was a reporting world, and we designed on it. World 104 was added for that reason. It failed without the faster
+decay (0.020) and passes with it (0.004).
+
+A round of 5,000 phones is far less noisy, and may not need the faster decay. We could not afford to check.
