@@ -52,6 +52,12 @@ def test_a_small_round_takes_a_shorter_step():
     assert top_rates == pytest.approx([0.05, 0.2, 0.2])
 
 
+def test_a_wide_block_takes_a_shorter_step_however_large_the_round():
+    wide = Layout((Layer("block", (TensorSpec("w", (1024, 4096)),)),))
+    rates = [policy(layout=wide).rates([receipt([0])] * phones)[0] for phones in (4, 256, 5000)]
+    assert rates == pytest.approx([0.025, 0.05, 0.05])
+
+
 def test_a_layer_that_half_the_phones_cannot_reach_takes_a_much_shorter_step():
     everyone = policy().rates([receipt([0]), receipt([5])])
     half = policy().rates([receipt([0]), receipt([5], profile=Profile(2, 3))])

@@ -24,6 +24,8 @@ MUON_HEAD_RATE = 0.4
 """These two are divided by the layer's width: Adam moves every weight about equally, and a row adds up."""
 FULL_RATE_PHONES = 256
 """Adam and Muon step as far on noise as on signal, so smaller rounds get the root of their share of this."""
+FULL_RATE_WIDTH = 256
+"""Muon moves every direction of a matrix at once, and a wider one overshoots however large the round."""
 MIN_DECAY = 0.02
 """A service runs for years, and its phones' text keeps changing."""
 LATE_DISCOUNT = 30.0
@@ -50,6 +52,11 @@ class LearningState(Struct, frozen=True, kw_only=True):
 
 def initial_state(layout: Layout) -> LearningState:
     return LearningState(median_norms=[0.0] * len(layout.layers))
+
+
+def _width(layer: Layer) -> int:
+    largest = max(layer.tensors, key=lambda tensor: tensor.size)
+    return min((length for length in largest.shape if length > 1), default=1)
 
 
 class Policy:
@@ -114,7 +121,8 @@ class Policy:
             reaching = cohort.by_maker_and_reach().sum(axis=0).cumsum() / max(1, len(receipts))
             rates *= [self._base_rate(layer) for layer in self._layers]
             rates *= learning.depth_factor**-depths * reaching**learning.reach_power
-            rates *= min(1, math.sqrt(len(receipts) / FULL_RATE_PHONES))
+            limits = [self._width_limit(layer) for layer in self._layers]
+            rates *= np.minimum(limits, math.sqrt(len(receipts) / FULL_RATE_PHONES))
             rates *= self._decay()
         return [float(rate) for rate in rates]
 
@@ -166,6 +174,8 @@ class Policy:
         muon = self._learning.optimiser == "muon"
         if not uses_adam(self._learning, layer):
             return factor * (MUON_RATE if muon else MOMENTUM_RATE)
-        largest = max(layer.tensors, key=lambda tensor: tensor.size)
-        width = min((length for length in largest.shape if length > 1), default=1)
-        return factor * (MUON_HEAD_RATE if muon else ADAM_RATE) / width
+        return factor * (MUON_HEAD_RATE if muon else ADAM_RATE) / _width(layer)
+
+    def _width_limit(self, layer: Layer) -> float:
+        orthogonalised = self._learning.optimiser == "muon" and not uses_adam(self._learning, layer)
+        return min(1.0, FULL_RATE_WIDTH / _width(layer)) if orthogonalised else 1.0
