@@ -49,8 +49,9 @@ keep flowing at 90% of linear. The cost is the wait: p99 of 24, 57 and 122 s at 
 - Storage links ten times as fast gave p50 11 s and a close of 3.7 s. Hardware is the advice for now. Erasure-coded or merged sums
   were not tried here.
 - An aggregator retires when a commit that has outlasted `give_up_s` needs a second try, even if it was making progress. One of 16
-  and two of 32 rejoined. It is safe, and costs their open uploads. The one run with only `give_up_s=60` ended with a
-  failed load process, whose message was not kept, so nothing shows that a longer limit alone helps.
+  and two of 32 rejoined. It is safe, and costs their open uploads. The one run with only `give_up_s=60` had not finished
+  after 330 s, twice the default's time, and was stopped. It may be a stall, in the servers or the load. A repeat was cut off at
+  135 s, too early to tell.
 - With memory scaled down too, and half the senders, uploads fell to 116 MB/s of 384. A body keeps its buffer until its claim is
   written, and ledger reads took 0.3 s over the full links, so that is the likely cause. It was not isolated.
 
