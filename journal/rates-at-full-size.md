@@ -43,9 +43,26 @@ rate was quartered. At 24 phones that gives 0.31, beside the best trial's 0.25. 
 of 40 phones to 0.436, against 0.446 for tuned full-model FedAdam and 0.578 for random layers
 ([docs/standin.md](../docs/standin.md)).
 
+## It was the width too
+
+The cohort factor hid a second cause. Those trials changed the model and the cohort together, and a round of 5,000 would still
+get the full rate. `experiments/rate_on_distilgpt2.py` gives distilgpt2 (width 768) that rate, with one gradient over 128
+sequences in place of the cohort's mean. Held-out loss from 4.09, one run each:
+
+| Multiple of the full rate | Round 1 | 2 | 4 | 6 |
+|---|---|---|---|---|
+| 1 | 4.32 | 4.43 | 4.10 | 3.81 |
+| 0.5 | 3.89 | 3.91 | 3.69 | 3.56 |
+| a third | 3.87 | 3.78 | 3.63 | 3.49 |
+| 0.25 | 3.89 | 3.77 | 3.64 | 3.51 |
+
+The default would have shipped four versions worse than the untrained one. So Muon's rate on a block is now at most
+`256 / width` of the full rate, a third here. It is a limit and not a further factor, because noise and overshoot are separate
+reasons for a short step and the stricter one is enough. No run above changes under it.
+
 ## What this does not show
 
-- The trials changed the model's size and the cohort together, so they cannot say which of the two asked for the lower rate. No pre-trained model of this size has run with 256 phones or more, where the full rate applies. Watch `layerfold evaluate` in the first rounds.
+- No pre-trained model wider than the small one has had real rounds of 256 phones or more. The width limit rests on one model and a stand-in for the cohort. Watch `layerfold evaluate` in the first rounds.
 - Twelve rounds favour high rates, and the trials used the same world as the long runs.
 - We aimed to reach FedAdam's final loss on a tenth of its bytes, and needed 0.13. An update is a sixth of the model, so a tenth means getting there by round 62. We got there at the scoring of round 80.
 - Full-model training with our own optimiser was not run at this size.
