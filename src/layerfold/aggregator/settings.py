@@ -45,7 +45,7 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     idle_s: Period = 30.0
     max_open_uploads: Positive = 12_000
-    memory_mb: Positive = 1536
+    memory_mb: Positive = 1024
     """For the bodies of uploads. Slow ones get only what is beyond 512, and otherwise go to files."""
     spool_mb: Positive = 32_768
     """Scratch disk for the bodies of slow and cut uploads."""

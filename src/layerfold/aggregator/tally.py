@@ -31,6 +31,8 @@ logger = logging.getLogger(__name__)
 # A folded batch cannot be split, so these keep a commit inside the ledger's 1.5 MiB before folding.
 MAX_PENDING_BYTES = 600_000
 MAX_PARTS = 3000
+_ROOM_PATIENCE_S = 3.0
+"""A sound commit makes room sooner. After this, storage is in trouble and the phone should go elsewhere."""
 
 
 def _listed_bytes(receipt: Receipt) -> int:
@@ -49,6 +51,7 @@ class Tally:
         self._committer = Committer(tracker, me, book.number)
         self._pending: dict[str, tuple[Receipt, asyncio.Event]] = {}
         self._pending_bytes = 0
+        self._settled_one = asyncio.Event()
 
         self._sums_lock = asyncio.Lock()
         self._sums: dict[int, RunningSum] = {}
@@ -74,6 +77,11 @@ class Tally:
     async def add(self, receipt: Receipt, layers: Sequence[Scaled]) -> None:
         """Fold the update, unless the phone is taken. The book says later whether it was counted."""
         phone = phone_key(receipt.maker, receipt.phone)
+        # The body is here, and a refusal would make the phone send it again. Waiting slows new ones instead.
+        deadline_s = now_s() + _ROOM_PATIENCE_S
+        while self._pending_bytes >= MAX_PENDING_BYTES and now_s() < deadline_s:
+            self._settled_one.clear()
+            await wait_for_event(self._settled_one, max(0.001, deadline_s - now_s()))
         if phone in self._pending or phone in self.book.receipts or self.task.done():
             return
         if self._pending_bytes >= MAX_PENDING_BYTES or len(self._committer.parts) >= MAX_PARTS:
@@ -120,6 +128,7 @@ class Tally:
             receipt, settled = self._pending.pop(phone)
             self._pending_bytes -= _listed_bytes(receipt)
             settled.set()
+            self._settled_one.set()
 
     def _interval_s(self) -> float:
         """The least time between the starts of two commits, given what is waiting."""
