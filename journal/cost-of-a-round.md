@@ -12,7 +12,7 @@ we had put at 75. Figures here are 5,000 phones flat out on an idle machine. Sha
 | 2 | BLAKE3 was 27% of an aggregator, at 3.5 GB/s against XXH3's 19.5 | An update may be named by XXH3-128 | |
 | 3 | When memory was all lent, fast uploads timed out into scratch files, which cost more and made the queue longer | Wait behind fast uploads, and spool only behind slow ones | 229 to 252 with 4 aggregators, 186 to 199 with 2 |
 | 4 | 13% was in timers and wake-ups under `recv` | [No pacing on loopback](send-path.md), XXH3 for sums, longer spacing | 181 with 2, 198 with 3 (one run each) |
-| 5 | 21% was the kernel zeroing pages | One mapping for all bodies | see [performance](../docs/performance.md) |
+| 5 | 21% was the kernel zeroing pages | One mapping for all bodies | 159 to 170 with 2, against 264 to 288 for the baseline in alternation |
 
 ## Wrong guesses
 
@@ -21,6 +21,10 @@ we had put at 75. Figures here are 5,000 phones flat out on an idle machine. Sha
 - **The buffer pool reused nothing when it mattered.** It kept whole buffers, and bodies range from 15 to 45 MB. Once it was
   full it unmapped small free buffers to map a large one, for ever. Step 4 gained less than it should have because the same
   commit enlarged the pool. A first-fit allocator over one mapping is no longer than the pool was.
+- **The bound on a commit's list was thought out of reach.** int8 updates are a quarter of the size, so they came fast enough to
+  fill it, and each refusal came after the body: 27 GB was sent to count 15. A received body now waits a moment for room.
+- **Flower was faster than we first measured.** Its third round costs about 1.5 core-s a GB and its second 2.1 or more. We had
+  set the goal against 2.5.
 - **Step 1 alone barely moved the total**, which stayed within the noise of the baseline's best run.
 
 ## Is XXH3 safe here?
