@@ -39,3 +39,8 @@ stays allowed. That also lets a small client ship one hash.
 Copying from the socket is about a fifth of an aggregator's time, folding and measuring a sixth, Python a fifth, and
 first touches of memory an eighth. The optimiser is about 10 core-seconds a round whatever the cohort. No single item is
 large now. The next step would be to move the receive loop out of Python, and we did not try it.
+
+The ten-minute round is much further from its goal, at 886 to 992 core-seconds against 500, and we have not profiled it. By the
+costs of its parts, the largest should be slow uploads in scratch files, commits that each hold only a few updates, and downloads.
+Its receipt p99 was 13.8 s with scratch files on the storage nodes' disk and 1.6 s with them in memory. Our reading is that
+writing them back delays the commits' `fsync`, but the machine and `memory_mb` differed between those runs too.
