@@ -9,12 +9,12 @@ import numpy as np
 import pytest
 from aiohttp.test_utils import TestServer as Server
 from msgspec.structs import replace
+from xxhash import xxh3_128_hexdigest
 
 from layerfold import tls
 from layerfold.client import Body, Client, Timeouts, open_session
 from layerfold.client.body import Piece
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.protocol import update
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.trust.authority import Authority
 from tests.client.fake_aggregator import MANIFEST_KEY, FakeAggregator
@@ -161,7 +161,7 @@ async def test_no_byte_that_arrived_is_sent_again(serve, in_order, fault):
         receipt = await client.upload("ticket", BODY)
         assert await client.receipt("ticket", receipt.digest) == receipt
         assert await client.receipt("ticket", "0" * 64) is None
-    assert receipt.digest == update.digest(BODY)
+    assert receipt.digest == xxh3_128_hexdigest(BODY)
     assert (fake.body_bytes, other.requests) == (len(BODY), [])
 
 
@@ -198,7 +198,7 @@ async def test_tls_trusts_the_given_ca_and_no_other(serve, tmp_path):
     authority = Authority.open_or_create(tmp_path)
     fake = await serve(tls.server_context(authority.issue("fake", ["127.0.0.1"], for_phones=True)))
     async with Client(fake.url, "token", ca=authority.ca) as client:
-        assert (await client.upload("ticket", BODY)).digest == update.digest(BODY)
+        assert (await client.upload("ticket", BODY)).digest == xxh3_128_hexdigest(BODY)
     async with Client(fake.url, "token") as client:
         with pytest.raises(Unavailable, match="CERTIFICATE_VERIFY_FAILED"):
             await client.latest()

@@ -3,12 +3,10 @@
 from collections.abc import Mapping
 
 import numpy as np
-from numpy.typing import NDArray
 
 from layerfold.learning.settings import LearningSettings
 from layerfold.protocol.layout import Layer
-
-Floats = NDArray[np.float32]
+from layerfold.protocol.weights import Floats
 
 MOMENTUM = 0.9
 VARIANCE_DECAY = 0.99

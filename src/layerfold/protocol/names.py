@@ -1,7 +1,8 @@
 """Blob names. Each ends in the hash of its bytes, so a blob verifies itself.
 
 Phones trust a version's files by their names, so those take BLAKE3. Sums never leave the cluster, and are
-hashed four times a commit only to catch damage, so they take XXH3-128.
+hashed four times a commit only to catch damage, so they take XXH3-128. An update's digest may be either:
+it is never compared between phones, so one that crafts a collision misleads only itself.
 """
 
 import re

@@ -6,7 +6,6 @@ from typing import Literal, NamedTuple
 
 import ml_dtypes
 import numpy as np
-import xxhash
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import tensors
@@ -33,15 +32,6 @@ class Values(NamedTuple):
 class Update(NamedTuple):
     examples: int
     layers: dict[int, list[Values]]
-
-
-def digest(body: Bytes) -> str:
-    """An update is named by XXH3-128 or, at five times the cost, BLAKE3. `names.matches` takes either.
-
-    The digest only catches damage, and tells a phone's retry from its other bytes. It is never compared
-    between phones, so a phone that crafts a collision misleads only itself.
-    """
-    return xxhash.xxh3_128_hexdigest(body)
 
 
 def encode_update(
