@@ -15,7 +15,8 @@ import xxhash
 from blake3 import blake3
 
 from layerfold.learning import _kernel, fixed_point
-from layerfold.learning.sums import RunningSum, Total
+from layerfold.learning.sums import RunningSum
+from layerfold.learning.total import Total
 from layerfold.protocol.update import Values
 from layerfold.sim.population import Population, skewed_layers
 

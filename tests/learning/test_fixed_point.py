@@ -11,7 +11,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from layerfold.learning import fixed_point
-from layerfold.learning.sums import RunningSum, SumPart, Total
+from layerfold.learning.sums import RunningSum, SumPart
+from layerfold.learning.total import Total
 from layerfold.protocol import names, tensors
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.reasons import Reason, Refusal

@@ -13,7 +13,8 @@ import msgspec
 from layerfold.aggregator.book import Book
 from layerfold.aggregator.tracker import State, Tracker
 from layerfold.learning import fixed_point, optimiser
-from layerfold.learning.sums import SumPart, Total
+from layerfold.learning.sums import SumPart
+from layerfold.learning.total import Total
 from layerfold.protocol import names, records, tensors, weights
 from layerfold.protocol.messages import LayerFiles
 from layerfold.storage.interfaces import Transaction, under

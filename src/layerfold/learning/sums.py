@@ -8,16 +8,13 @@ from numpy.typing import NDArray
 
 from layerfold.learning import _kernel
 from layerfold.learning.fixed_point import Scaled
-from layerfold.protocol import names
-from layerfold.protocol.weights import Floats
 
 _NARROW_LIMIT = 1 << 31
 _WIDE_LIMIT = 1 << 63
-_LOW_BITS = (1 << 32) - 1
 _BLOCK = 1 << 15
 
 
-def _blocks(size: int) -> Iterator[slice]:
+def blocks(size: int) -> Iterator[slice]:
     """Small enough for temporaries to stay in the processor's cache."""
     return (slice(start, start + _BLOCK) for start in range(0, size, _BLOCK))
 
@@ -69,7 +66,7 @@ class RunningSum:
             self._wide = np.zeros(len(self._narrow), np.int64)
             self._wide_number += 1
             self._wide_bound = 0
-        for block in _blocks(len(self._narrow)):
+        for block in blocks(len(self._narrow)):
             self._wide[block] += self._narrow[block].astype(np.int64) << self._shift
         self._wide_bound += bound
         self._unsaved_wide[self._wide_number] = self._wide
@@ -83,27 +80,3 @@ class RunningSum:
             parts[number] = SumPart(wide.copy().data.cast("B"), "<i8", 0)
         self._unsaved_wide = {}
         return parts
-
-
-class Total:
-    """The sum of any number of parts, as `high * 2^32 + low`."""
-
-    def __init__(self, size: int) -> None:
-        self._high = np.zeros(size, np.int64)
-        self._low = np.zeros(size, np.int64)
-
-    def add(self, part: SumPart) -> None:
-        values = np.frombuffer(part.data, part.dtype)
-        for block in _blocks(len(values)):
-            shifted = values[block].astype(np.int64) << part.shift
-            low = self._low[block] + (shifted & _LOW_BITS)
-            self._high[block] += (shifted >> 32) + (low >> 32)
-            self._low[block] = low & _LOW_BITS
-
-    def digest(self) -> str:
-        return names.digest((self._high << 32 | self._low).data.cast("B"))
-
-    def mean(self, unit_exponent: int, weight: int) -> Floats:
-        total = self._high * 2.0**32 + self._low
-        total *= 2.0**unit_exponent / weight
-        return total.astype(np.float32)
