@@ -53,6 +53,34 @@ def test_muon_keeps_the_singular_vectors_and_evens_out_the_values(shape, scale):
     np.testing.assert_allclose(inner, np.diag(np.diag(inner)), atol=1e-3)
 
 
+def iterated(matrix):
+    """The five steps as docs/learning.md states them, in float64."""
+    x = matrix.astype(np.float64)
+    x /= np.linalg.norm(x)
+    for _ in range(5):
+        gram = x @ x.T
+        x = 3.4445 * x + (-4.7750 * gram + 2.0315 * gram @ gram) @ x
+    return x
+
+
+def hard_matrices(rows, columns):
+    left, right = (np.linalg.qr(normal((side, rows), side))[0] for side in (rows, columns))
+    ranks = np.arange(1, rows + 1)
+    spectra = [1 / ranks, 1 / ranks**2, np.geomspace(1, 1e-8, rows)]
+    spectra += [np.where(ranks <= rank, 1, floor) for rank in (1, 40) for floor in (0, 1e-4, 1e-3, 1e-2)]
+    yield from (left * values @ right.T for values in spectra)
+    yield from (1 + noise * normal((rows, columns)) for noise in (0, 1e-3, 0.01, 0.1))
+    yield normal((rows, columns)) * (ranks % 2)[:, None]
+
+
+@pytest.mark.parametrize("shape", [(2, 3), (32, 128), (100, 100), (200, 1500)])
+def test_muon_equals_the_iteration_on_low_rank_and_ill_conditioned_matrices(shape):
+    for matrix in hard_matrices(*shape):
+        for stored in matrix.astype(np.float32), matrix.astype(np.float32).T:
+            moved, wanted = first_move("muon", layer_of(stored.shape), stored.ravel()), iterated(stored)
+            assert np.linalg.norm(moved - wanted.ravel()) < 3e-4 * np.linalg.norm(wanted)
+
+
 def test_muon_takes_a_large_matrix_in_strips():
     mean = normal(514 * 600)
     strips = first_move("muon", layer_of((257, 600), (257, 600)), mean)

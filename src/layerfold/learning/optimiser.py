@@ -1,10 +1,13 @@
 """The server's step on one layer. `docs/learning.md` states the arithmetic."""
 
+import contextlib
 from collections.abc import Mapping
 
 import numpy as np
+from numpy.typing import NDArray
 
 from layerfold.learning.settings import LearningSettings
+from layerfold.learning.sums import blocks
 from layerfold.protocol.layout import Layer
 from layerfold.protocol.weights import Floats
 
@@ -17,6 +20,10 @@ VECTOR_NORM = 0.25
 """Gains and biases learn best with shorter steps than matrices."""
 MAX_STRIP_ROWS = 512
 """Taller matrices are orthogonalised in strips, which keeps the cost linear in the model's size."""
+_FLOAT32_RANK = 32
+"""float32 errs by about the same length on any strip, which is too much of a step with fewer directions."""
+_FLOAT32_RANGE = 1e40
+"""Beyond this squared norm, or its inverse, the gains come near the ends of float32."""
 
 
 def step(
@@ -34,12 +41,12 @@ def step(
     is missing starts from zero, so the optimiser may change between rounds. A step that would not be
     finite keeps the weights and drops the state.
     """
-    with np.errstate(all="ignore"):
-        direction, kept = _direction(settings, layer, mean, state, steps)
-        moved = direction * np.float32(rate)
+    with np.errstate(all="ignore"), contextlib.suppress(np.linalg.LinAlgError):
+        moved, kept = _direction(settings, layer, mean, state, steps)
+        moved *= np.float32(rate)
         moved += weights
-    if all(np.isfinite(values).all() for values in (moved, *kept.values())):
-        return moved, kept
+        if all(np.isfinite(values).all() for values in (moved, *kept.values())):
+            return moved, kept
     return weights.copy(), {}
 
 
@@ -52,7 +59,7 @@ def _direction(
     settings: LearningSettings, layer: Layer, mean: Floats, state: Mapping[str, Floats], steps: int
 ) -> tuple[Floats, dict[str, Floats]]:
     if settings.optimiser == "mean":
-        return mean, {}
+        return mean.copy(), {}
     momentum = _blend(state.get("momentum"), mean, MOMENTUM)
     if uses_adam(settings, layer):
         variance = _blend(state.get("variance"), mean * mean, VARIANCE_DECAY)
@@ -74,24 +81,40 @@ def _direction(
 def _blend(old: Floats | None, new: Floats, keep: float) -> Floats:
     blended = new * np.float32(1 - keep)
     if old is not None:
-        blended += old * np.float32(keep)
+        for block in blocks(len(old)):
+            blended[block] += old[block] * np.float32(keep)
     return blended
 
 
 def _orthogonalise(matrix: Floats) -> None:
     """Bring every singular value near 1, in place. A vector is only rescaled."""
     wide = matrix if matrix.shape[0] <= matrix.shape[1] else matrix.T
-    a, b, c = NEWTON_SCHULZ
     for strip in np.array_split(wide, -(-len(wide) // MAX_STRIP_ROWS)):
-        largest = max(strip.max(), -strip.min())
-        if largest == 0:
+        # float32 would lose the small singular values when it squares them.
+        x: NDArray[np.floating] = strip.astype(np.float64)
+        gram = x @ x.T
+        if not 0 < gram.trace() < np.inf:
             continue
-        x = strip / largest  # Squares of tiny deltas would underflow.
-        x /= np.linalg.norm(x)
         if len(x) == 1:
-            x *= VECTOR_NORM
-        else:
-            for _ in range(NEWTON_SCHULZ_STEPS):
-                gram = x @ x.T
-                x = a * x + (b * gram + c * (gram @ gram.T)) @ x
-        strip[:] = x
+            strip[:] = x * (VECTOR_NORM / np.sqrt(gram))
+            continue
+        squares, vectors = np.linalg.eigh(gram)
+        gains = _newton_schulz_gains(squares)
+        root = vectors * np.sqrt(gains)
+        if squares @ gains**2 >= _FLOAT32_RANK and 1 / _FLOAT32_RANGE < gram.trace() < _FLOAT32_RANGE:
+            x, root = strip, root.astype(np.float32)
+        strip[:] = root @ root.T @ x
+
+
+def _newton_schulz_gains(squares: NDArray[np.float64]) -> NDArray[np.float64]:
+    """What the iteration multiplies each singular value by, given their squares.
+
+    That is all it does to a matrix. Applying the gains takes two products of the matrix's size, where
+    iterating on it takes ten.
+    """
+    a, b, c = NEWTON_SCHULZ
+    gains = np.full_like(squares, squares.sum() ** -0.5)
+    for _ in range(NEWTON_SCHULZ_STEPS):
+        now = squares * gains**2
+        gains *= a + b * now + c * now**2
+    return gains

@@ -1,33 +1,45 @@
 """A layer's total over every aggregator's sums."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from layerfold.learning.sums import SumPart, blocks
 from layerfold.protocol import names
 from layerfold.protocol.weights import Floats
 
 _LOW_BITS = (1 << 32) - 1
+_PLAIN_LIMIT = 1 << 62
+"""Leaves `low` room for the low bits of 2^30 more parts."""
 
 
 class Total:
-    """The sum of any number of parts, as `high * 2^32 + low`."""
+    """The sum of any number of parts, as `high * 2^32 + low`. Only the heaviest rounds need `high`."""
 
     def __init__(self, size: int) -> None:
-        self._high = np.zeros(size, np.int64)
         self._low = np.zeros(size, np.int64)
+        self._high: NDArray[np.int64] | None = None
+        self._plain_bound = 0
 
     def add(self, part: SumPart) -> None:
         values = np.frombuffer(part.data, part.dtype)
+        self._plain_bound += max(int(values.max()), -int(values.min())) << part.shift
+        if self._high is None and self._plain_bound > _PLAIN_LIMIT:
+            self._high = np.zeros_like(self._low)
         for block in blocks(len(values)):
-            shifted = values[block].astype(np.int64) << part.shift
-            low = self._low[block] + (shifted & _LOW_BITS)
-            self._high[block] += (shifted >> 32) + (low >> 32)
-            self._low[block] = low & _LOW_BITS
+            shifted = np.left_shift(values[block], part.shift, dtype=np.int64)
+            if self._high is not None:
+                self._high[block] += shifted >> 32
+                shifted &= _LOW_BITS
+            self._low[block] += shifted
 
     def digest(self) -> str:
-        return names.digest((self._high << 32 | self._low).data.cast("B"))
+        wrapped = self._low if self._high is None else (self._high << 32) + self._low
+        return names.digest(wrapped.data.cast("B"))
 
     def mean(self, unit_exponent: int, weight: int) -> Floats:
-        total = self._high * 2.0**32 + self._low
-        total *= 2.0**unit_exponent / weight
-        return total.astype(np.float32)
+        """Either way, each total is rounded to float64 once."""
+        low, high = self._low, self._high
+        total = low if high is None else (high + (low >> 32)) * 2.0**32 + (low & _LOW_BITS)
+        mean = np.empty(len(low), np.float32)
+        np.multiply(total, 2.0**unit_exponent / weight, out=mean, dtype=np.float64)
+        return mean
