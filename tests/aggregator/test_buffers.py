@@ -25,7 +25,7 @@ async def test_buffers_never_overlap_and_all_come_back_whoever_gives_up():
     await asyncio.wait(tasks)
     assert all(task.cancelled() or task.exception() is None for task in tasks)
     assert sum(served) > 10 * BUDGET_BYTES
-    assert pool.spare_bytes == BUDGET_BYTES
+    assert pool.spare_share == 1
 
 
 async def test_a_body_larger_than_the_budget_gets_no_buffer_and_does_not_wait():

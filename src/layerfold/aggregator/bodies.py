@@ -13,18 +13,44 @@ from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.spool import Spool, Spools, UploadKey
 from layerfold.aggregator.tracker import now_s
 from layerfold.aggregator.wire import BodyReader
+from layerfold.protocol import names
 from layerfold.protocol.reasons import Reason, Refusal
 
 _BUFFER_PATIENCE_S = 15.0
-_JUDGE_EVERY_S = 1.0
-_SLOW_S = 8.0
-"""An upload that will take longer than this at its pace so far goes to a file."""
-_KEPT_FOR_FAST_BYTES = 512 << 20
-"""Unless this much memory is spare without it: a file costs four times as much."""
+_JUDGE_AFTER_S = 1.0
 _SMALL_BYTES = 64 << 10
+_PIECE_BYTES = 4 << 20
+"""Each piece is hashed as it arrives, while it is still in the processor's cache."""
 _CHUNK_BYTES = 1 << 20
 _CHUNKS_BUDGET_BYTES = 320 << 20
-_MAPPED_AT_ONCE = 8
+_MAPPED_AT_ONCE = 16
+
+
+def longest_in_memory_s(spare_share: float) -> float:
+    """How long an upload may be expected to take and still keep its buffer.
+
+    A file costs the same for any upload of a size, and a buffer is held for as long as the upload takes.
+    So memory goes to the quickest, and the more of it is spare, the slower they may be.
+    """
+    return 8.0 + 150.0 * max(0.0, spare_share - 0.1)
+
+
+class _InMemory:
+    def __init__(self, buffer: memoryview, digest: str, total_bytes: int) -> None:
+        self.buffer, self.total_bytes, self.held_bytes = buffer, total_bytes, 0
+        self.hasher = names.hasher_for(digest)
+
+    def space(self) -> memoryview:
+        return self.buffer[self.held_bytes :][:_PIECE_BYTES]
+
+    def took(self, piece: memoryview) -> None:
+        self.hasher.update(piece)
+        self.held_bytes += len(piece)
+
+
+def _require_digest(body: _InMemory | Spool, digest: str) -> None:
+    if body.hasher.hexdigest() != digest:
+        raise Refusal(Reason.DIGEST_MISMATCH, "the body's hash is not the digest in the address")
 
 
 class Bodies:
@@ -40,27 +66,28 @@ class Bodies:
     async def receive(
         self, reader: BodyReader, key: UploadKey, offset_bytes: int, total_bytes: int
     ) -> AsyncIterator[memoryview]:
-        """The whole body, for the length of the block. What came of a cut one is kept for resuming."""
+        """The whole body, with the key's digest, until the block ends. The start of a cut one is kept."""
         spool: Spool | None = None
+        digest = key[2]
         try:
             if offset_bytes:
                 spool = self.spools.resume(key, offset_bytes, total_bytes)
             else:
                 self.spools.forget(key)
-                async with self._memory(total_bytes) as body:
-                    held_bytes = await self._while_fast(reader, body)
-                    if len(body) > _SMALL_BYTES:
-                        self._slow_share += ((held_bytes < total_bytes) - self._slow_share) / 8
-                    if self._pool.spare_bytes >= _KEPT_FOR_FAST_BYTES:
+                async with self._memory(total_bytes) as buffer:
+                    body = _InMemory(buffer, digest, total_bytes)
+                    if buffer:
+                        # A cut ends this too. The reader says so again once the bytes are in a file.
                         with contextlib.suppress(Refusal):
-                            while held_bytes < len(body):
-                                held_bytes += await reader.fill(body[held_bytes:], float("inf"))
-                    if held_bytes == total_bytes:
-                        yield body
+                            await self._while_prompt(reader, body)
+                    if body.held_bytes == total_bytes:
+                        _require_digest(body, digest)
+                        yield buffer
                         return
-                    spool = self.spools.open(total_bytes)
-                    await spool.append(body[:held_bytes])
+                    spool = self.spools.open(digest, total_bytes)
+                    await asyncio.to_thread(spool.took, buffer[: body.held_bytes])
             await self._to_file(reader, spool)
+            _require_digest(spool, digest)
             async with self._mapping:
                 yield spool.mapped()
         except OSError as error:
@@ -88,25 +115,22 @@ class Bodies:
             async with self._pool.lend(size_bytes, is_worth_waiting) as buffer:
                 yield buffer
 
-    @staticmethod
-    async def _while_fast(reader: BodyReader, body: memoryview) -> int:
-        started_s, held_bytes = now_s(), 0
-        # A cut ends this too. The reader says so again once the bytes are in a file.
-        with contextlib.suppress(Refusal):
-            while held_bytes < len(body):
-                taken_s = now_s() - started_s
-                if taken_s >= _JUDGE_EVERY_S and taken_s * len(body) > _SLOW_S * held_bytes:
-                    break
-                held_bytes += await reader.fill(body[held_bytes:], _JUDGE_EVERY_S)
-        return held_bytes
+    async def _while_prompt(self, reader: BodyReader, body: _InMemory) -> None:
+        started_s = now_s()
+        await reader.pour(body, _JUDGE_AFTER_S)
+        expected_s = (now_s() - started_s) * body.total_bytes / max(1, body.held_bytes)
+        if body.total_bytes > _SMALL_BYTES:
+            self._slow_share += ((expected_s > longest_in_memory_s(0)) - self._slow_share) / 8
+        if expected_s <= longest_in_memory_s(self._pool.spare_share):
+            await reader.pour(body, 1.5 * max(expected_s, longest_in_memory_s(0)))
 
     async def _to_file(self, reader: BodyReader, spool: Spool) -> None:
         # Small chunks cost more a byte, so they shrink only gradually as uploads crowd in.
         chunk_bytes = max(_SMALL_BYTES, min(_CHUNK_BYTES, (_CHUNKS_BUDGET_BYTES - self._chunks_bytes) // 256))
         self._chunks_bytes += chunk_bytes
         try:
-            chunk = memoryview(bytearray(min(chunk_bytes, spool.total_bytes)))
-            while left_bytes := spool.total_bytes - spool.held_bytes:
-                await spool.append(chunk[: await reader.fill(chunk[:left_bytes], float("inf"))])
+            spool.chunk = memoryview(bytearray(min(chunk_bytes, spool.total_bytes)))
+            await reader.pour(spool)
         finally:
+            spool.chunk = memoryview(b"")
             self._chunks_bytes -= chunk_bytes

@@ -8,7 +8,6 @@ from layerfold.learning import fixed_point
 from layerfold.learning.policy import LearningState, Policy
 from layerfold.protocol import names
 from layerfold.protocol.messages import Manifest, Receipt
-from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.records import Round
 from layerfold.protocol.tickets import Ticket, phone_key
 from layerfold.protocol.update import UpdateFormat
@@ -69,9 +68,7 @@ class Book:
     def check(
         self, ticket: Ticket, digest: str, body: names.Bytes
     ) -> tuple[Receipt, list[fixed_point.Scaled]]:
-        """Make every check of a body, and the receipt that it gets if it is committed."""
-        if not names.matches(digest, body):
-            raise Refusal(Reason.DIGEST_MISMATCH, "the body's hash is not the digest in the address")
+        """Check a body that has this digest, and make the receipt that it gets if it is committed."""
         update = self.format.parse(body)
         layers = [
             fixed_point.scale(

@@ -25,8 +25,8 @@ class BufferPool:
         self._waiters: deque[tuple[int, asyncio.Future[Extent]]] = deque()
 
     @property
-    def spare_bytes(self) -> int:
-        return len(self._arena) - sum(end - start for start, end in self._lent)
+    def spare_share(self) -> float:
+        return 1 - sum(end - start for start, end in self._lent) / len(self._arena)
 
     @contextlib.asynccontextmanager
     async def lend(self, size_bytes: int, is_worth_waiting: Callable[[], bool]) -> AsyncIterator[memoryview]:

@@ -5,12 +5,13 @@ import os
 
 from aiohttp import web
 
+from layerfold import descriptors
 from layerfold.aggregator.answers import problem_answer
 from layerfold.aggregator.files import CachedFile
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.sockets import unpace_loopback
 
-_TLS_CHUNK_BYTES = 256 << 10
+_CHUNK_BYTES = 256 << 10
 _SLOWEST_BYTES_S = 4096
 """A download that is slower than this, and silent for longer than the idle limit, is cut off."""
 
@@ -61,9 +62,33 @@ async def _copy(
 ) -> None:
     unpace_loopback(transport.get_extra_info("socket"), request.remote or "")
     if not request.secure:
-        await asyncio.get_running_loop().sendfile(
-            transport, cached.file, span.start, len(span), fallback=False
-        )
-        return
-    for start in span[::_TLS_CHUNK_BYTES]:
-        await response.write(os.pread(cached.file.fileno(), min(_TLS_CHUNK_BYTES, span.stop - start), start))
+        with descriptors.duplicate(transport.get_extra_info("socket").fileno()) as descriptor:
+            if descriptor is not None:
+                return await _sendfile(transport, descriptor, cached, span)
+    for start in span[::_CHUNK_BYTES]:
+        await response.write(os.pread(cached.file.fileno(), min(_CHUNK_BYTES, span.stop - start), start))
+
+
+async def _sendfile(transport: asyncio.Transport, descriptor: int, cached: CachedFile, span: range) -> None:
+    """`loop.sendfile` sets itself up again at every wake-up, and a phone's link causes many."""
+    loop, position = asyncio.get_running_loop(), span.start
+    sent: asyncio.Future[None] = loop.create_future()
+
+    def send_more() -> None:
+        nonlocal position
+        if sent.done() or transport.get_write_buffer_size():  # the headers go first
+            return
+        try:
+            position += os.sendfile(descriptor, cached.file.fileno(), position, span.stop - position)
+        except BlockingIOError:
+            return
+        except OSError as error:
+            return sent.set_exception(error)
+        if position == span.stop:
+            sent.set_result(None)
+
+    loop.add_writer(descriptor, send_more)
+    try:
+        await sent
+    finally:
+        loop.remove_writer(descriptor)

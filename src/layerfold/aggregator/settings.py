@@ -27,7 +27,7 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     private_network: bool = False
     proxy_ends_tls: bool = False
 
-    commit_interval_s: Interval = 1.2
+    commit_interval_s: Interval = 1.5
     """The least time between commits. Longer costs less, and makes phones wait longer for receipts."""
     busy_commit_interval_s: Interval = 3.0
     """The same once `busy_updates` are waiting. Never less than `commit_interval_s`."""
@@ -45,8 +45,8 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     idle_s: Period = 30.0
     max_open_uploads: Positive = 12_000
-    memory_mb: Positive = 1024
-    """For the bodies of uploads. Slow ones get only what is beyond 512, and otherwise go to files."""
+    memory_mb: Positive = 1792
+    """For the bodies of uploads. The slowest go to files when it runs short."""
     spool_mb: Positive = 32_768
     """Scratch disk for the bodies of slow and cut uploads."""
     resume_s: Interval = 120.0

@@ -2,33 +2,38 @@
 
 aiohttp would make a `bytes` of every read, and we would copy it again. So for the length of a body this takes
 the connection from aiohttp, whose parser then has the wrong count: the connection cannot be used again.
+A thread reads a plain socket if one is free. Otherwise, and under TLS, the event loop does.
 """
 
 import asyncio
 import contextlib
+import math
 import socket
 from collections.abc import Callable
 
 from aiohttp import web
 
+from layerfold import descriptors
+from layerfold.aggregator.drain import WAKE_BYTES, Drains, Sink
 from layerfold.aggregator.tracker import now_s
 from layerfold.protocol.reasons import Reason, Refusal
 
-_WAKE_BYTES = 2 << 20
-"""A slow link delivers a few packets at a time. The kernel gathers this much before it wakes us."""
-
 
 class BodyReader(asyncio.BufferedProtocol):
-    def __init__(self, request: web.BaseRequest, idle_s: float, is_wanted: Callable[[], bool]) -> None:
-        self._is_wanted = is_wanted
+    def __init__(
+        self, request: web.BaseRequest, drains: Drains, idle_s: float, is_wanted: Callable[[], bool]
+    ) -> None:
+        self._drains, self._is_wanted = drains, is_wanted
         self._awaits_continue = request.headers.get("Expect", "").lower() == "100-continue"
         self._content, self._idle_s = request.content, idle_s
         self._heard_s = self._wanted_s = now_s()
         self._target = memoryview(b"")
         self._filled = 0
         self._done: asyncio.Future[None] | None = None
+        self._was_silent = False
         self._wake_bytes = 1
         self._transport = request.transport
+        self._is_plain = not request.secure
         self._ended = self._transport is None or self._transport.is_closing()
         self._early = memoryview(b"" if self._ended else b"".join(iter(self._content.read_nowait, b"")))
         self._unread_bytes = (request.content_length or 0) - len(self._early)
@@ -38,32 +43,60 @@ class BodyReader(asyncio.BufferedProtocol):
             self._flow(False)
             self._transport.set_protocol(self)
 
-    async def fill(self, target: memoryview, patience_s: float) -> int:
-        """Read until `target` is full or `patience_s` is over. It must not reach past the body's end."""
+    async def pour(self, sink: Sink, patience_s: float = math.inf) -> None:
+        """Read until the sink has the whole body or `patience_s` is over."""
+        deadline_s = now_s() + patience_s
         if self._awaits_continue and self._transport:
             self._awaits_continue = False
             self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
             self._heard_s = now_s()
+        while sink.held_bytes < sink.total_bytes and (left_s := deadline_s - now_s()) > 0:
+            self._require_alive()
+            held_bytes, wait_s = sink.held_bytes, min(left_s, self._idle_s / 3)
+            if self._early or not await self._in_a_thread(sink, wait_s):
+                space = sink.space()
+                if count := await self._fill(space, wait_s):
+                    await asyncio.to_thread(sink.took, space[:count])
+            self._was_silent = sink.held_bytes == held_bytes
+            if not self._was_silent:
+                self._heard_s = now_s()
+
+    def _require_alive(self) -> None:
         if self._is_wanted():
             self._wanted_s = now_s()
         # A phone that is about to finish may do so, and can then read its answer. A trickle ends here.
         if now_s() - self._wanted_s > self._idle_s:
             raise Refusal(Reason.ROUND_CLOSING, "the round closed while the body was arriving", 0)
+        if self._ended and not self._early:
+            raise Refusal(Reason.SHORT_BODY, "the body ended before its Content-Length")
+        if self._was_silent and now_s() - self._heard_s > self._idle_s:
+            raise Refusal(Reason.IDLE_TIMEOUT, f"no byte of the body came for {self._idle_s} s")
+
+    async def _in_a_thread(self, sink: Sink, wait_s: float) -> bool:
+        """False if that cannot be done now."""
+        if not (self._is_plain and self._drains.free and self._transport) or self._transport.is_closing():
+            return False
+        with descriptors.duplicate(self._transport.get_extra_info("socket").fileno()) as descriptor:
+            if descriptor is None:
+                return False
+            self._wake_bytes = 0  # the thread will change it
+            if not await self._drains.drain(descriptor, sink, wait_s):
+                self._ended = True
+        self._unread_bytes = sink.total_bytes - sink.held_bytes
+        return True
+
+    async def _fill(self, target: memoryview, wait_s: float) -> int:
         if self._early:
             count = min(len(target), len(self._early))
             target[:count], self._early = self._early[:count], self._early[count:] or memoryview(b"")
             return count
-        if self._ended or self._transport is None:
-            raise Refusal(Reason.SHORT_BODY, "the body ended before its Content-Length")
-        if now_s() - self._heard_s > self._idle_s and self._done is not None and not self._filled:
-            raise Refusal(Reason.IDLE_TIMEOUT, f"no byte of the body came for {self._idle_s} s")
         # After a silent wait, take whatever the kernel holds: a trickle is not silence.
-        self._wake_at(1 if self._done and not self._filled else min(_WAKE_BYTES, len(target)))
+        self._wake_at(1 if self._was_silent else min(WAKE_BYTES, len(target)))
         self._target, self._filled = target, 0
         self._done = asyncio.get_running_loop().create_future()
         self._flow(True)
         try:
-            await asyncio.wait([self._done], timeout=min(patience_s, self._idle_s / 3))
+            await asyncio.wait([self._done], timeout=wait_s)
         finally:
             self._flow(False)
             self._target = memoryview(b"")
@@ -84,11 +117,7 @@ class BodyReader(asyncio.BufferedProtocol):
     def _wake_at(self, size_bytes: int) -> None:
         size_bytes = max(1, min(size_bytes, self._unread_bytes))
         # Under TLS, bytes that are already decrypted would make the count too high.
-        if (
-            size_bytes != self._wake_bytes
-            and self._transport
-            and not self._transport.get_extra_info("sslcontext")
-        ):
+        if size_bytes != self._wake_bytes and self._transport and self._is_plain:
             self._wake_bytes = size_bytes
             with contextlib.suppress(OSError):
                 self._transport.get_extra_info("socket").setsockopt(
@@ -105,7 +134,6 @@ class BodyReader(asyncio.BufferedProtocol):
     def buffer_updated(self, nbytes: int) -> None:
         self._filled += nbytes
         self._unread_bytes -= nbytes
-        self._heard_s = now_s()
         if self._filled == len(self._target):
             self._flow(False)
             self._finish()
@@ -116,7 +144,7 @@ class BodyReader(asyncio.BufferedProtocol):
         self._ended = True
         self._finish()
         # A plain connection stays half open, so that the phone can be told.
-        return bool(self._transport and not self._transport.get_extra_info("sslcontext"))
+        return self._is_plain
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._ended = True
