@@ -47,13 +47,12 @@ def naive(body, weight, clip):
 
 
 def total_of(updates, size=SIZE, commit_every=3):
-    """Fold as an aggregator does: only what `freeze` hands over is kept."""
-    running, stored = RunningSum(size), {}
-    for count, update in enumerate(updates, 1):
-        running.add(update)
-        if count % commit_every == 0 or count == len(updates):
-            for number, part in running.freeze().items():
-                stored[number] = SumPart(memoryview(bytes(part.data)), part.dtype, part.shift)
+    """Fold as an aggregator does: only what `freeze` hands over is kept, and it is read after more folds."""
+    running, stored, frozen = RunningSum(size), {}, {}
+    for start in range(0, len(updates) + commit_every, commit_every):
+        running.add(*updates[start : start + commit_every])
+        stored |= {n: SumPart(memoryview(bytes(p.data)), p.dtype, p.shift) for n, p in frozen.items()}
+        frozen = running.freeze()
     total = Total(size)
     for part in stored.values():
         total.add(part)
@@ -84,6 +83,32 @@ def test_totals_follow_the_protocol_in_any_order(uploads, clip):
     expected = digest_of(map(sum, zip(*rounded, strict=True)))
     assert total_of(updates)[0].digest() == expected
     assert total_of(updates[::-1], commit_every=1)[0].digest() == expected
+    assert total_of(updates, commit_every=25)[0].digest() == expected
+
+
+def test_many_updates_of_mixed_types_fold_together_across_blocks():
+    layout = Layout(
+        (Layer("l", (TensorSpec("w", (7, 61)), TensorSpec("none", (0,)), TensorSpec("b", (128,)))),)
+    )
+    rng, size = np.random.default_rng(0), layout.layers[0].size
+    wires = ["float32", "bfloat16", "int8"] * 7
+    updates = [
+        scaled(encode_update(layout, {0: rng.standard_normal(size)}, 1, wire), 3, 1.0, layout)
+        for wire in wires
+    ]
+    expected = np.zeros(size, np.int64)
+    for update in updates:
+        types = {4: np.float32, 2: tensors.DTYPES["BF16"], 1: np.int8}
+        values = np.concatenate(
+            [
+                np.frombuffer(data, types[width]).astype(np.float32) * np.float32(scale)
+                for data, width, scale in update.values
+            ]
+        )
+        expected += (
+            np.rint(values * np.float32(update.counted.multiplier)).astype(np.int64) << update.counted.shift
+        )
+    assert total_of(updates, size, commit_every=21)[0].digest() == digest_of(expected.tolist())
 
 
 def test_the_heaviest_updates_start_fresh_parts_instead_of_overflowing():

@@ -1,10 +1,15 @@
 import numpy as np
 from numpy.typing import NDArray
 
-def measure(data: memoryview, width: int, scale: float, /) -> tuple[float, float]:
+from layerfold.protocol.update import Values
+
+def measure(tensors: list[Values], /) -> tuple[float, float]:
     """Return the sum of squares and the largest magnitude."""
 
 def fold(
-    into: NDArray[np.int32], data: memoryview, width: int, scale: float, multiplier: float, shift: int, /
+    into: NDArray[np.int32], start: NDArray[np.int32], updates: list[tuple[list[Values], float, int]], /
 ) -> None:
-    """Add `rint(value * multiplier) << shift`. The caller rules out overflow."""
+    """Set `into` to `start` plus `rint(value * multiplier) << shift` for each of 1 to 8 updates.
+
+    The two arrays may be the same. The caller rules out overflow.
+    """

@@ -5,7 +5,6 @@ precision does not depend on guessing the size of updates in advance, and it sti
 """
 
 import math
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -24,7 +23,7 @@ class Scaled(NamedTuple):
     """A layer that is ready to fold."""
 
     counted: CountedLayer
-    values: Sequence[Values]
+    values: list[Values]
     peak: int
     """No rounded value is larger than this in magnitude, before the shift."""
 
@@ -33,13 +32,9 @@ def unit_exponent(clip: float) -> int:
     return math.frexp(clip)[1] - GRID_BITS
 
 
-def scale(layer: int, values: Sequence[Values], weight: int, clip: float) -> Scaled:
-    squares, largest, count = 0.0, 0.0, 0
-    for tensor in values:
-        tensor_squares, tensor_largest = _kernel.measure(*tensor)
-        squares += tensor_squares
-        largest = max(largest, tensor_largest)
-        count += len(tensor.data) // tensor.width_bytes
+def scale(layer: int, values: list[Values], weight: int, clip: float) -> Scaled:
+    squares, largest = _kernel.measure(values)
+    count = sum(len(data) // width_bytes for data, width_bytes, _ in values)
     if not math.isfinite(squares):
         raise Refusal(Reason.NOT_FINITE, f"layer {layer} has a value that is NaN or infinite")
     norm = math.sqrt(squares)

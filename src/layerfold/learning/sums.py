@@ -8,10 +8,12 @@ from numpy.typing import NDArray
 
 from layerfold.learning import _kernel
 from layerfold.learning.fixed_point import Scaled
+from layerfold.protocol.update import Values
 
 _NARROW_LIMIT = 1 << 31
 _WIDE_LIMIT = 1 << 63
 _BLOCK = 1 << 15
+_UPDATES_A_PASS = 8
 
 
 def blocks(size: int) -> Iterator[slice]:
@@ -34,7 +36,8 @@ class RunningSum:
 
     def __init__(self, size: int) -> None:
         self._narrow = np.zeros(size, np.int32)
-        self._frozen = np.empty(size, np.int32)
+        self._spare = np.empty(size, np.int32)
+        self._is_frozen = False
         self._shift = 0
         self._narrow_bound = 0
         self._wide = np.zeros(0, np.int64)
@@ -42,40 +45,58 @@ class RunningSum:
         self._wide_bound = _WIDE_LIMIT
         self._unsaved_wide: dict[int, NDArray[np.int64]] = {}
 
-    def add(self, update: Scaled) -> None:
-        if update.peak == 0:
-            return
-        counted = update.counted
-        shift = min(self._shift, counted.shift) if self._narrow_bound else counted.shift
-        held = self._narrow_bound << max(0, self._shift - shift)
-        if held + (update.peak << counted.shift - shift) >= min(_NARROW_LIMIT, _WIDE_LIMIT >> shift):
-            self._empty_narrow()
-            shift, held = counted.shift, 0
-        elif held and shift < self._shift:
-            self._narrow <<= self._shift - shift
-        self._shift, self._narrow_bound = shift, held + (update.peak << counted.shift - shift)
-        start = 0
-        for tensor in update.values:
-            end = start + len(tensor.data) // tensor.width_bytes
-            _kernel.fold(self._narrow[start:end], *tensor, counted.multiplier, counted.shift - shift)
-            start = end
+    def add(self, *updates: Scaled) -> None:
+        """Several at once cost less than each alone."""
+        group: list[tuple[list[Values], float, int]] = []
+        for update in updates:
+            if update.peak == 0:
+                continue
+            counted = update.counted
+            shift = min(self._shift, counted.shift) if self._narrow_bound else counted.shift
+            held = self._narrow_bound << max(0, self._shift - shift)
+            if held + (update.peak << counted.shift - shift) >= min(_NARROW_LIMIT, _WIDE_LIMIT >> shift):
+                self._fold(group)
+                self._empty_narrow()
+                shift, held = counted.shift, 0
+            elif held and shift < self._shift:
+                self._fold(group)
+                start = self._thaw()
+                np.left_shift(start, self._shift - shift, out=self._narrow)
+            self._shift, self._narrow_bound = shift, held + (update.peak << counted.shift - shift)
+            group.append((update.values, counted.multiplier, counted.shift - shift))
+            if len(group) == _UPDATES_A_PASS:
+                self._fold(group)
+        self._fold(group)
+
+    def _fold(self, group: list[tuple[list[Values], float, int]]) -> None:
+        if group:
+            start = self._thaw()
+            _kernel.fold(self._narrow, start, group)
+            group.clear()
+
+    def _thaw(self) -> NDArray[np.int32]:
+        """Return the 32-bit part as it is. The caller must then write all of `_narrow`."""
+        current = self._narrow
+        if self._is_frozen:
+            self._narrow, self._spare, self._is_frozen = self._spare, current, False
+        return current
 
     def _empty_narrow(self) -> None:
-        bound = self._narrow_bound << self._shift
+        bound, narrow = self._narrow_bound << self._shift, self._thaw()
         if self._wide_bound + bound >= _WIDE_LIMIT:
-            self._wide = np.zeros(len(self._narrow), np.int64)
+            self._wide = np.zeros(len(narrow), np.int64)
             self._wide_number += 1
             self._wide_bound = 0
-        for block in blocks(len(self._narrow)):
-            self._wide[block] += self._narrow[block].astype(np.int64) << self._shift
+        for block in blocks(len(narrow)):
+            self._wide[block] += narrow[block].astype(np.int64) << self._shift
         self._wide_bound += bound
         self._unsaved_wide[self._wide_number] = self._wide
         self._narrow[:] = 0
 
     def freeze(self) -> dict[int, SumPart]:
-        """Copies of the parts that may have changed, by number. They hold until the next call."""
-        self._frozen[:] = self._narrow
-        parts = {0: SumPart(self._frozen.data.cast("B"), "<i4", self._shift)}
+        """The parts that may have changed, by number. Their bytes stay as they are until the next call."""
+        self._is_frozen = True
+        parts = {0: SumPart(self._narrow.data.cast("B"), "<i4", self._shift)}
         for number, wide in self._unsaved_wide.items():
             parts[number] = SumPart(wide.copy().data.cast("B"), "<i8", 0)
         self._unsaved_wide = {}
