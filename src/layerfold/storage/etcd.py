@@ -20,6 +20,9 @@ from layerfold.storage.settings import StorageSettings, address, origin
 log = logging.getLogger(__name__)
 
 _PR_SET_PDEATHSIG = 1
+_PR_SET_TIMERSLACK = 29
+_TIMER_SLACK_NS = 2_000_000
+"""Whenever etcd is awake, Go's monitor thread naps 20 µs at a time. Longer naps halve the idle cost."""
 STOP_TIMEOUT_S = 1.0
 
 
@@ -116,9 +119,10 @@ async def running(arguments: list[str]) -> AsyncIterator[Etcd]:
     prctl = ctypes.CDLL(None).prctl if sys.platform == "linux" else None
     parent = os.getpid()
 
-    def die_with_parent() -> None:
+    def prepare() -> None:
         if prctl:
             prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+            prctl(_PR_SET_TIMERSLACK, ctypes.c_ulong(_TIMER_SLACK_NS))
         if os.getppid() != parent:
             os._exit(1)
 
@@ -130,7 +134,7 @@ async def running(arguments: list[str]) -> AsyncIterator[Etcd]:
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.STDOUT,
         env=environment,
-        preexec_fn=die_with_parent,
+        preexec_fn=prepare,
         limit=16 << 20,
     )
     logs.event(log, "etcd_started", pid=process.pid)
