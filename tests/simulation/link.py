@@ -57,6 +57,7 @@ class Link:
     def __init__(self, storage, weather):
         self._storage, self._weather, self._rng = storage, weather, storage.rng
         self._traps = []
+        self.calls = Counter()
         self.refuses = lambda label: False
         """Which calls fail at once: a partition, whole or partial."""
 
@@ -93,6 +94,7 @@ class Link:
         return self._rng.uniform(0, self._rng.choice([0.5, 3.0, 20.0]))
 
     async def _call(self, label, subject, effect, writes=True):
+        self.calls[label] += 1
         for trap in self._traps:
             if trap.label == label and trap.matches(subject):
                 self._traps.remove(trap)
@@ -118,8 +120,13 @@ class Link:
         await asyncio.sleep(0.01 + self._delay_s())
         raise Unavailable(f"no answer to the {label}")
 
-    async def read(self, *keys):
-        return await self._call("read", keys, lambda: self._storage.ledger.read(*keys), writes=False)
+    async def read(self, *keys, after=None):
+        def effect():
+            if after and not self.refuses(after.label):
+                self._storage.ledger.write(after)
+            return self._storage.ledger.read(*keys)
+
+        return await self._call("read", keys, effect, writes=bool(after))
 
     async def write(self, transaction):
         label, prefix = self._weather.ignored_guard or (None, "")

@@ -20,9 +20,9 @@ def answer_once_from(past, server, is_wanted=lambda key: isinstance(key, Span) a
     """Return an event that is set when the stale answer has been given."""
     honest, given = server.link.read, asyncio.Event()
 
-    async def read(*keys):
+    async def read(*keys, after=None):
         if not is_wanted(keys[0]):
-            return await honest(*keys)
+            return await honest(*keys, after=after)
         server.link.read = honest
         given.set()
         return past.read(*keys)

@@ -34,8 +34,8 @@ async def test_one_stale_read_deletes_nothing(stale, tmp_path, monkeypatch):
     held = {path for path in data.glob("blobs/*/*") if path.parent.name in ("sums", "v2")}
     honest, chances, done = LedgerClient.read, [], asyncio.Event()
 
-    async def read(self, *keys):
-        snapshot = await honest(self, *keys)
+    async def read(self, *keys, after=None):
+        snapshot = await honest(self, *keys, after=after)
         chances.extend(filter(None, [past := stale(keys, snapshot)]))
         if len(chances) > 3:
             done.set()

@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import msgspec
 
 from layerfold.aggregator.incarnation import Incarnation
-from layerfold.aggregator.shared import spawn
+from layerfold.aggregator.shared import Gathering, spawn
 from layerfold.aggregator.tracker import Tracker, now_s
 from layerfold.aggregator.view import View
 from layerfold.errors import Unavailable
@@ -15,52 +16,75 @@ from layerfold.protocol import records
 from layerfold.storage.interfaces import Transaction
 
 _MAX_BATCH = 100
+_CROWD_PATIENCE_S = 0.06
+"""Each waiting phone's body holds memory, so a crowd of them cannot wait long."""
+
+
+class _Batch(NamedTuple):
+    phones: list[str]
+    gathering: Gathering
+    claimed: asyncio.Task[set[str]]
 
 
 class Claims:
     """The claims of one incarnation in one round."""
 
-    def __init__(self, tracker: Tracker, me: Incarnation, round_number: int, spacing_s: float) -> None:
-        self._tracker, self._me, self._round, self._spacing_s = tracker, me, round_number, spacing_s
-        self._batch: tuple[list[str], asyncio.Task[bool]] | None = None
-        self._sent_s = -spacing_s
+    def __init__(self, tracker: Tracker, me: Incarnation, round_number: int, patience_s: float) -> None:
+        """A claim waits up to `patience_s` for others to share its transaction."""
+        self._tracker, self._me, self._round, self._patience_s = tracker, me, round_number, patience_s
+        self._batch: _Batch | None = None
 
-    async def claim(self, phone: str) -> bool:
+    @property
+    def waiting(self) -> int:
+        return len(self._batch.phones) if self._batch else 0
+
+    def send_now(self) -> None:
+        if self._batch:
+            self._batch.gathering.shorten(0.0)
+
+    async def claim(self, phone: str, now: bool = False) -> bool:
         """Whether this incarnation may fold the phone's update. Only one call for a phone may run.
 
         This never returns while a write of its own could still land in an open round, so it leaves no claim
         without an owner. If it cannot find out, the incarnation retires, which frees all of its claims.
         """
-        if self._batch is None or len(self._batch[0]) >= _MAX_BATCH:
-            phones: list[str] = []
-            self._batch = phones, spawn(self._claim_together(phones))
-        self._batch[0].append(phone)
-        return await asyncio.shield(self._batch[1]) or await self._claim_alone(phone)
+        if self._batch is None or self.waiting >= _MAX_BATCH:
+            phones, gathering = list[str](), Gathering(_CROWD_PATIENCE_S)
+            self._batch = _Batch(phones, gathering, spawn(self._claim_together(phones, gathering)))
+        self._batch.phones.append(phone)
+        self._batch.gathering.join(0.0 if now else self._patience_s)
+        return phone in await asyncio.shield(self._batch.claimed)
 
-    async def _claim_together(self, phones: list[str]) -> bool:
+    async def _claim_together(self, phones: list[str], gathering: Gathering) -> set[str]:
         """Nearly every phone is unclaimed, so many share one transaction."""
-        await asyncio.sleep(self._sent_s + self._spacing_s - now_s())
-        if self._batch and self._batch[0] is phones:
-            self._batch, self._sent_s = None, now_s()
-        return await self._write((await self._tracker.recent()).view, dict.fromkeys(phones, 0))
+        await gathering.wait(now_s())
+        if self._batch and self._batch.phones is phones:
+            self._batch = None
+        if await self._write((await self._tracker.recent()).view, dict.fromkeys(phones, 0)):
+            return set(phones)
+        return await self._claim_what_is_free(phones)
 
-    async def _claim_alone(self, phone: str) -> bool:
-        key, me = records.CLAIM + phone, self._me
+    async def _claim_what_is_free(self, phones: Sequence[str]) -> set[str]:
+        me = self._me
         async for _ in me.attempts("claim"):
             with contextlib.suppress(Unavailable):
                 # In this order: a holder that is fenced in the later view has all its commits in the book.
-                held = await self._tracker.ledger.read(key)
+                held = await self._tracker.ledger.read(*(records.CLAIM + phone for phone in phones))
                 view, book = await self._tracker.fresh()
-                holder = held.decoded(key, str)
                 if me.is_fenced(view):
                     me.retire("fenced")
-                if not self._is_open(view) or phone in book.receipts:
+                if not self._is_open(view):
                     break
-                if holder in view.members:
-                    return holder == me.id
-                if await self._write(view, {phone: held.revision_of(key)}):
-                    return True
-        return False
+                holders = held.decoded_under(records.CLAIM, str)
+                uncounted = [phone for phone in phones if phone not in book.receipts]
+                free = {
+                    phone: held.revision_of(records.CLAIM + phone)
+                    for phone in uncounted
+                    if holders.get(phone) not in view.members
+                }
+                if not free or await self._write(view, free):
+                    return {phone for phone in uncounted if phone in free or holders[phone] == me.id}
+        return set()
 
     def _is_open(self, view: View) -> bool:
         return view.round.number == self._round and view.round.phase == "open"

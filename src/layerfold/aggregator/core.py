@@ -14,7 +14,7 @@ from layerfold import logs
 from layerfold.aggregator import metrics
 from layerfold.aggregator.admission import Admission
 from layerfold.aggregator.archive import Archive
-from layerfold.aggregator.closing import Closer
+from layerfold.aggregator.closing import Closer, hold
 from layerfold.aggregator.incarnation import Incarnation, Silences, join, keys_of
 from layerfold.aggregator.retention import Pruner
 from layerfold.aggregator.settings import AggregatorSettings
@@ -30,9 +30,18 @@ from layerfold.storage.monotonic import GONE_BACK, MonotonicLedger
 logger = logging.getLogger(__name__)
 
 _BEATS_BEFORE_FENCING = 5
+_EARLIEST_BEAT, _LATEST_BEAT = 0.5, 1.5
+"""In usual times between beats. A poll that falls between the two carries the beat."""
 _CLOSING_SPEED_UP = 8
 _POLLS_BEFORE_LEADING_AGAIN = 3
 _PRUNE_EVERY_POLLS = 10
+
+
+def _is_ending(state: State) -> bool:
+    """Whether the round is closing, or only the leader's word is missing."""
+    view, book = state
+    due_for_s = 0.0 if book.is_due(now_s()) else None
+    return view.round.phase != "open" or hold(book, view.config.paused, due_for_s) is None
 
 
 class Aggregator:
@@ -46,7 +55,7 @@ class Aggregator:
         self.settings, self._new_id = settings, new_id
         self._beat_s = settings.fence_after_s / _BEATS_BEFORE_FENCING
         self._ledger = MonotonicLedger(ledger)
-        self.tracker = Tracker(self._ledger, blobs, settings.poll_s / 2)
+        self.tracker = Tracker(self._ledger, blobs, settings.poll_s, self._take_beat)
         self.archive = Archive(self._ledger, blobs)
         self.uploads = Uploads(self.tracker, self.archive, self._tally_for)
         self.admission = Admission(secrets.token_hex(4), self._beat_s + 2 * settings.poll_s)
@@ -61,6 +70,7 @@ class Aggregator:
         self._tally: Tally | None = None
         self._former_ids: list[str] = []
         self._leads_after_s = 0.0
+        self._beaten_s = 0.0
         self._beat_now = asyncio.Event()
         self._news = asyncio.Event()
 
@@ -135,17 +145,17 @@ class Aggregator:
 
     async def _poll(self, me: Incarnation) -> None:
         silences = Silences(longest_step_s=2 * self.settings.poll_s)
+        spacing_s = 0.0
         while not self._ledger.has_gone_back:
-            pause_s = self.settings.poll_s
             try:
-                state = await self.tracker.fresh()
+                # A read that another caller asks for sooner serves as the poll.
+                state = await self.tracker.fresh(spacing_s)
                 self._react(me, state)
                 await self._police(me, state, silences.observe(state.view, now_s()))
-                if state.view.round.phase != "open":
-                    pause_s /= _CLOSING_SPEED_UP
+                spacing_s = self.settings.poll_s / (_CLOSING_SPEED_UP if _is_ending(state) else 1)
             except Unavailable as error:
                 self._report(str(error))
-            await asyncio.sleep(pause_s)
+                spacing_s = self.settings.poll_s
         me.retire(GONE_BACK)
 
     def _react(self, me: Incarnation, state: State) -> None:
@@ -179,26 +189,37 @@ class Aggregator:
             if await ledger.write(Transaction("lead", guards, {records.LEADER: msgspec.json.encode(me.id)})):
                 logs.event(logger, "leading", incarnation=me.id)
 
+    def _take_beat(self) -> Transaction | None:
+        """A beat to send at once, if one is nearly due."""
+        me, state = self.me, self.tracker.state
+        is_due = self._beat_now.is_set() or now_s() - self._beaten_s >= self._beat_s * _EARLIEST_BEAT
+        if not (is_due and state and me) or me.retired.is_set():
+            return None
+        self._beat_now.clear()
+        self._beaten_s = now_s()
+        # One that cannot follow the round falls silent, or it would keep the lead and its claims.
+        if now_s() - self.tracker.read_at_s >= self.settings.poll_s + self.settings.give_up_s:
+            return None
+        tally = self._tally_for(state)
+        beat = records.Beat(
+            round=state.book.number,
+            flushed=state.view.round.phase != "open" and bool(tally and tally.is_flushed),
+            process=self.admission.process,
+            invited=self.admission.invitations(state.view).to_tell(),
+            open_uploads=self.open_uploads,
+            refusals=self.refusals,
+        )
+        return Transaction("beat", me.guard, {records.BEAT + me.id: msgspec.json.encode(beat)})
+
     async def _beat(self, me: Incarnation) -> None:
-        while True:
-            self._beat_now.clear()
-            state = await self.tracker.recent()
-            tally = self._tally_for(state)
-            beat = records.Beat(
-                round=state.book.number,
-                flushed=state.view.round.phase != "open" and bool(tally and tally.is_flushed),
-                process=self.admission.process,
-                invited=self.admission.invitations(state.view).to_tell(),
-                open_uploads=self.open_uploads,
-                refusals=self.refusals,
-            )
-            # One that cannot follow the round falls silent, or it would keep the lead and its claims.
-            if now_s() - self.tracker.read_at_s < self.settings.poll_s + self.settings.give_up_s:
+        """Beats ride on reads. This sends one alone if it is urgent, or if reads are slow or far apart."""
+        latest_s = self._beat_s * _LATEST_BEAT
+        while not me.retired.is_set():
+            await wait_for_event(self._beat_now, max(0.001, self._beaten_s + latest_s - now_s()))
+            is_late = now_s() >= self._beaten_s + latest_s
+            if (is_late or self._beat_now.is_set()) and (beat := self._take_beat()):
                 with contextlib.suppress(Unavailable):
-                    await self.tracker.ledger.write(
-                        Transaction("beat", me.guard, {records.BEAT + me.id: msgspec.json.encode(beat)})
-                    )
-            await wait_for_event(self._beat_now, self._beat_s)
+                    await self.tracker.ledger.write(beat)
 
     async def _close(self, me: Incarnation) -> None:
         closer = Closer(self.tracker, me, self.settings)

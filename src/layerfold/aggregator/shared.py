@@ -1,13 +1,16 @@
-"""Two ways for many callers to share one piece of I/O, and a bounded wait."""
+"""Ways for many callers to share one piece of I/O, and a bounded wait."""
 
 import asyncio
 import contextlib
+import math
 from collections import OrderedDict
 from collections.abc import Callable, Coroutine
 from typing import Any, Generic, TypeVar
 
 K = TypeVar("K")
 T = TypeVar("T")
+
+_CROWD = 12
 
 
 def spawn(work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
@@ -23,33 +26,61 @@ async def wait_for_event(event: asyncio.Event, timeout_s: float) -> None:
             await event.wait()
 
 
+class Gathering:
+    """Callers who wait to share one call. The least patient of them sets its time, and a crowd hastens it."""
+
+    def __init__(self, crowd_patience_s: float) -> None:
+        self._crowd_patience_s = crowd_patience_s
+        self._callers, self._patience_s = 0, math.inf
+        self._shortened = asyncio.Event()
+
+    def join(self, patience_s: float) -> None:
+        self._callers += 1
+        self.shorten(min(patience_s, self._crowd_patience_s) if self._callers >= _CROWD else patience_s)
+
+    def shorten(self, patience_s: float) -> None:
+        if patience_s < self._patience_s:
+            self._patience_s = patience_s
+            self._shortened.set()
+
+    async def wait(self, since_s: float) -> None:
+        while (left_s := since_s + self._patience_s - asyncio.get_running_loop().time()) > 0:
+            self._shortened.clear()
+            await wait_for_event(self._shortened, left_s)
+            if not self._shortened.is_set():
+                return
+
+
 class SharedRead(Generic[T]):
     """Each caller gets the result of a read that began after its call. One read runs at a time."""
 
-    def __init__(self, read: Callable[[], Coroutine[Any, Any, T]], spacing_s: float) -> None:
-        self._read, self._spacing_s = read, spacing_s
+    def __init__(self, read: Callable[[], Coroutine[Any, Any, T]], crowd_spacing_s: float) -> None:
+        self._read, self._crowd_spacing_s = read, crowd_spacing_s
         self._turn = asyncio.Lock()
-        self._next: asyncio.Task[T] | None = None
-        self._urgent = asyncio.Event()
-        self._began_s = -spacing_s
+        self._next: tuple[Gathering, asyncio.Task[T]] | None = None
+        self._ended_s = -math.inf
 
-    async def now(self) -> T:
-        self._urgent.set()
-        return await self.soon()
-
-    async def soon(self) -> T:
+    async def __call__(self, spacing_s: float = 0.0) -> T:
         """Let up to `spacing_s` pass since the last read, so that more callers share this one."""
         if self._next is None:
-            self._next = spawn(self._run())
-        return await asyncio.shield(self._next)
+            gathering = Gathering(self._crowd_spacing_s)
+            self._next = gathering, spawn(self._run(gathering))
+        self._next[0].join(spacing_s)
+        return await asyncio.shield(self._next[1])
 
-    async def _run(self) -> T:
-        loop = asyncio.get_running_loop()
+    def hasten(self) -> None:
+        """Begin the read that callers are waiting for, if there is one."""
+        if self._next:
+            self._next[0].shorten(0.0)
+
+    async def _run(self, gathering: Gathering) -> T:
         async with self._turn:
-            await wait_for_event(self._urgent, self._began_s + self._spacing_s - loop.time())
-            self._next, self._began_s = None, loop.time()
-            self._urgent.clear()
-            return await self._read()
+            await gathering.wait(self._ended_s)
+            self._next = None
+            try:
+                return await self._read()
+            finally:
+                self._ended_s = asyncio.get_running_loop().time()
 
 
 class Memo(Generic[K, T]):

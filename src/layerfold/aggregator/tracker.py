@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -14,7 +15,7 @@ from layerfold.learning.policy import LEARNING_FORMAT, LearningState
 from layerfold.protocol import formats, records
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.weights import decode_manifest
-from layerfold.storage.interfaces import Blobs, Ledger, under
+from layerfold.storage.interfaces import Blobs, Entry, Ledger, Transaction, under
 
 _COMMITS_A_READ = 32
 _ATTEMPTS = 5
@@ -36,15 +37,20 @@ def now_s() -> float:
 
 
 class Tracker:
-    def __init__(self, ledger: Ledger, blobs: Blobs, spacing_s: float) -> None:
+    def __init__(
+        self, ledger: Ledger, blobs: Blobs, poll_s: float, take_beat: Callable[[], Transaction | None]
+    ) -> None:
+        """A read goes through the ledger's log anyway, so it carries a beat if `take_beat` has one."""
         self.ledger, self.blobs = ledger, blobs
+        self._poll_s, self._take_beat = poll_s, take_beat
         self.state: State | None = None
         self.read_at_s = 0.0
-        reads = SharedRead(self._refresh, spacing_s)
-        self.fresh = reads.now
+        self.fresh = SharedRead(self._refresh, poll_s / 4)
         """A linearizable read."""
-        self.fresh_soon = reads.soon
-        """The same for a phone, which can wait a moment. Its cost does not grow with the number of phones."""
+
+    async def fresh_soon(self) -> State:
+        """The same for a phone, which can wait for the next poll. Only a crowd causes a read of its own."""
+        return await self.fresh(self._poll_s)
 
     async def recent(self) -> State:
         """The last state read. Good for what the ledger will check again, and for what cannot be undone."""
@@ -52,14 +58,24 @@ class Tracker:
 
     async def _refresh(self) -> State:
         for _ in range(_ATTEMPTS):
-            view = View(await self.ledger.read(under(records.LIVE)))
+            ahead = self._next_commits()
+            snapshot = await self.ledger.read(under(records.LIVE), *ahead, after=self._take_beat())
+            view = View(snapshot)
             self.blobs.use(view.storage)
             same_round = self.state and self.state.book.number == view.round.number
             book = self.state.book if self.state and same_round else await self._open(view.round)
-            if await self._catch_up(book, view):
+            if await self._catch_up(book, view, snapshot.entries):
                 self.state, self.read_at_s = State(view, book), now_s()
                 return self.state
         raise Unavailable("rounds are being published faster than this server can read them")
+
+    def _next_commits(self) -> list[str]:
+        """Asking for these before they are known to exist spares most polls a second read."""
+        if self.state is None:
+            return []
+        view, book = self.state
+        busy = [incarnation for incarnation in view.sequences if incarnation in view.members]
+        return [commit_key(book.number, one, book.sequences[one] + 1) for one in busy[:_COMMITS_A_READ]]
 
     async def _open(self, opened: records.Round) -> Book:
         base = decode_manifest(await self.blobs.get(opened.base.manifest))
@@ -67,7 +83,7 @@ class Tracker:
         learning = formats.decode(stored, LearningState, LEARNING_FORMAT, "the learning state")
         return Book(opened, base, learning, now_s(), time.time())
 
-    async def _catch_up(self, book: Book, view: View) -> bool:
+    async def _catch_up(self, book: Book, view: View, at_hand: Mapping[str, Entry]) -> bool:
         """False if the round was published meanwhile, which deletes its commits."""
         unread = [
             (incarnation, sequence)
@@ -78,7 +94,9 @@ class Tracker:
             commits = {
                 commit_key(book.number, *commit): commit for commit in unread[start:][:_COMMITS_A_READ]
             }
-            entries = (await self.ledger.read(*commits)).entries
+            entries = {key: at_hand[key] for key in commits if key in at_hand}
+            if missing := [key for key in commits if key not in entries]:
+                entries |= (await self.ledger.read(*missing)).entries
             if len(entries) < len(commits):
                 return False
             for key, commit in commits.items():

@@ -81,8 +81,11 @@ class Uploads:
             await tally.add(receipt, layers)
 
     async def outcome(self, ticket: Ticket, digest: str) -> Receipt:
-        if settled := self._settling(await self._tracker.recent(), ticket):
+        state = await self._tracker.recent()
+        if settled := self._settling(state, ticket):
             await wait_for_event(settled, RECEIPT_WAIT_S)
+            if state.book.is_due(now_s()):  # perhaps by this very commit, and then the close can begin
+                self._tracker.fresh.hasten()
         if receipt := await self.look_up(ticket, digest):
             return receipt
         raise Refusal(Reason.IN_PROGRESS, "an attempt by this phone is not decided yet")

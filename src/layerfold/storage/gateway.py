@@ -33,9 +33,10 @@ class Compare(Struct):
     target: str = "MOD"
 
 
-class Request(Struct):
+class Request(Struct, omit_defaults=True):
     compare: list[Compare]
     success: list[Operation]
+    failure: list[Operation] = []
 
 
 class KeyValue(Struct):
@@ -72,8 +73,12 @@ def _range(key: str | Span) -> Range:
     return Range(key.start.encode(), key.end.encode(), key.limit)
 
 
-def read_request(*keys: str | Span) -> Request:
-    return Request([], [Operation(request_range=_range(key)) for key in keys])
+def read_request(*keys: str | Span, after: Transaction | None = None) -> Request:
+    reads = [Operation(request_range=_range(key)) for key in keys]
+    if after is None:
+        return Request([], reads)
+    write = write_request(after)
+    return Request(write.compare, write.success + reads, reads)
 
 
 def write_request(transaction: Transaction) -> Request:

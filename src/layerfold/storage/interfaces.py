@@ -66,8 +66,11 @@ class Transaction:
 class Ledger(Protocol):
     """At most 128 keys or spans a call, and 1.5 MiB a write. Failures raise `Unavailable`."""
 
-    async def read(self, *keys: str | Span) -> Snapshot:
-        """Read all of these at one linearizable point."""
+    async def read(self, *keys: str | Span, after: Transaction | None = None) -> Snapshot:
+        """Read all of these at one linearizable point.
+
+        `after` is applied at that point too, just before, if its guards hold. That saves a second call.
+        """
 
     async def write(self, transaction: Transaction) -> int | None:
         """Apply all of it and return the new revision, or return None if a guard failed.

@@ -29,11 +29,11 @@ class LedgerClient:
         self._preferred: str | None = None
         self._vouched: dict[str, tuple[str, float]] = {}
 
-    async def read(self, *keys: str | Span) -> Snapshot:
-        request = gateway.read_request(*keys)
+    async def read(self, *keys: str | Span, after: Transaction | None = None) -> Snapshot:
+        request = gateway.read_request(*keys, after=after)
         # A member that was paused can answer a plain read from the past. The live keys tell phones which
-        # version is the latest, so their read goes through the log, as a write that changes nothing.
-        if under(records.LIVE) in keys:
+        # version is the latest, so their read goes through the log, as part of a write that may be empty.
+        if under(records.LIVE) in keys and not (after and after.puts):
             request.success.append(gateway.Operation(request_delete_range=gateway.Range(NEVER_WRITTEN)))
         return (await self._send(request)).snapshot()
 

@@ -21,10 +21,10 @@ class MonotonicLedger:
         self._revision = 0
         self.has_gone_back = False
 
-    async def read(self, *keys: str | Span) -> Snapshot:
+    async def read(self, *keys: str | Span, after: Transaction | None = None) -> Snapshot:
         seen = self._revision
         for _ in range(_READS):
-            snapshot = await self._usable().read(*keys)
+            snapshot = await self._usable().read(*keys, after=after)
             if snapshot.revision >= seen:
                 self._revision = max(self._revision, snapshot.revision)
                 return snapshot

@@ -26,20 +26,22 @@ class SqliteLedger:
         _check_limits(request)
         with self._lock, self._database as database:
             (revision,) = database.execute("SELECT revision FROM clock").fetchone()
-            for guard in request.compare:
-                row = database.execute("SELECT revision FROM entries WHERE key = ?", [guard.key]).fetchone()
-                if (row[0] if row else 0) != guard.mod_revision:
-                    return gateway.Reply(gateway.Header(revision))
+            holds = all(self._revision_of(guard.key) == guard.mod_revision for guard in request.compare)
             changes = database.total_changes
-            results = [self._apply(operation, revision + 1) for operation in request.success]
+            operations = request.success if holds else request.failure
+            results = [self._apply(operation, revision + 1) for operation in operations]
             if database.total_changes > changes:
                 revision += 1
                 database.execute("UPDATE clock SET revision = ?", [revision])
-        return gateway.Reply(gateway.Header(revision), True, results)
+        return gateway.Reply(gateway.Header(revision), holds, results)
 
     def close(self) -> None:
         with self._lock:
             self._database.close()
+
+    def _revision_of(self, key: bytes) -> int:
+        row = self._database.execute("SELECT revision FROM entries WHERE key = ?", [key]).fetchone()
+        return row[0] if row else 0
 
     def _apply(self, operation: gateway.Operation, revision: int) -> gateway.Result:
         execute = self._database.execute

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.sums import RunningSum
 from layerfold.protocol import records, tickets
-from layerfold.storage.interfaces import Ledger, Snapshot, Span
+from layerfold.storage.interfaces import Ledger, Snapshot, Span, Transaction
 
 Switch = Callable[[str], str | None]
 
@@ -35,11 +35,12 @@ def _miscount_one_layer(once: Switch) -> None:
     """Receipts and counts stay right. Only one layer of one update is wrong in one total."""
     real_add = RunningSum.add
 
-    def add(self: RunningSum, update: Scaled) -> None:
-        if update.peak and once("double_count"):
-            real_add(self, update)
-        if not (update.peak and once("dropped_update")):
-            real_add(self, update)
+    def add(self: RunningSum, *updates: Scaled) -> None:
+        for update in updates:
+            if update.peak and once("double_count"):
+                real_add(self, update)
+            if not (update.peak and once("dropped_update")):
+                real_add(self, update)
 
     patch.object(RunningSum, "add", add).start()
 
@@ -47,9 +48,9 @@ def _miscount_one_layer(once: Switch) -> None:
 def _misread_the_round(ledger: Ledger, is_on: Switch) -> None:
     real_read, real_verify, open_round = ledger.read, tickets.verify, 0
 
-    async def read(*keys: str | Span) -> Snapshot:
+    async def read(*keys: str | Span, after: Transaction | None = None) -> Snapshot:
         nonlocal open_round
-        snapshot = await real_read(*keys)
+        snapshot = await real_read(*keys, after=after)
         if entry := snapshot.entries.get(records.ROUND):
             found = msgspec.json.decode(entry.value, type=records.Round)
             # The switch is felt only as a round begins, which is when its settings are taken.

@@ -1,0 +1,84 @@
+"""Calls to the ledger are shared, and sharing them costs no right answer."""
+
+import asyncio
+
+from layerfold.aggregator.claims import Claims
+from layerfold.aggregator.tracker import now_s
+from layerfold.protocol import records
+from layerfold.protocol.messages import Invitation
+from layerfold.storage.interfaces import under
+from tests.simulation.loop import watched
+from tests.simulation.world import counted, simulated
+
+
+def claims_of(server, patience_s):
+    return Claims(server.core.tracker, server.core.me, 1, patience_s)
+
+
+@simulated
+async def test_beats_check_ins_and_the_commits_of_others_all_share_the_poll(world):
+    busy, server = await world.start(goal=1000)
+    await counted(busy, world.update("first"))
+    await asyncio.sleep(1)
+    server.link.calls.clear()
+    began_s, incarnation = now_s(), server.core.me
+    for number in range(20):
+        await counted(busy, world.update(f"p{number}"))
+        answers = await asyncio.gather(*(server.check_in(f"q{number}-{other}") for other in range(5)))
+        assert all(isinstance(answer, Invitation) for answer in answers)
+    assert server.link.calls.keys() == {"read"}
+    assert server.link.calls["read"] <= (now_s() - began_s) / server.core.settings.poll_s + 1
+    assert (len(server.core.tracker.state.book.receipts), server.core.me) == (21, incarnation)
+
+
+@simulated
+async def test_a_check_in_does_not_share_a_poll_that_began_before_it(world):
+    leader, server = await world.start(goal=1, aggregator={"flush_s": 0.1})
+    poll = server.link.trap("read", "after", lambda keys: under(records.LIVE) in keys)
+    await poll.sprung.wait()
+    await counted(leader, world.update("a"))
+    await world.published(1)
+    asking = watched(server.check_in("b"))
+    await asyncio.sleep(0.1)
+    await poll.release()
+    assert (await asking).base.version == 1
+
+
+@simulated
+async def test_an_aggregator_whose_read_is_slow_still_beats(world):
+    _, server = await world.start()
+    incarnation, poll = server.core.me, server.link.trap("read")
+    await asyncio.sleep(10)
+    await poll.release()
+    assert records.MEMBER + incarnation.id in world.ledger.entries
+
+
+@simulated
+async def test_a_few_claims_wait_for_each_other_until_they_are_sent(world):
+    [server] = await world.start(servers=1)
+    claims, waits = claims_of(server, patience_s=3600), []
+    for phone in "abc":
+        waits.append(watched(claims.claim(f"acme/{phone}")))
+        await asyncio.sleep(1)
+    assert world.history.landed["claim"] == 0
+    claims.send_now()
+    assert await asyncio.wait_for(asyncio.gather(*waits), 0.1) == [True] * 3
+    assert world.history.landed["claim"] == 1
+
+
+@simulated
+async def test_a_crowd_of_claims_does_not_wait(world):
+    [server] = await world.start(servers=1)
+    claims = claims_of(server, patience_s=3600)
+    waits = asyncio.gather(*(claims.claim(f"acme/{phone}") for phone in range(150)))
+    assert all(await asyncio.wait_for(waits, 0.1))
+    assert world.history.landed["claim"] == 2
+
+
+@simulated
+async def test_a_phone_that_is_taken_costs_its_batch_one_more_write(world):
+    other, server = await world.start()
+    assert await claims_of(other, patience_s=0).claim("acme/b")
+    claims = claims_of(server, patience_s=1)
+    assert await asyncio.gather(*(claims.claim(f"acme/{phone}") for phone in "abc")) == [True, False, True]
+    assert server.link.calls["claim"] == 2
