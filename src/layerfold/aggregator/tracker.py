@@ -18,6 +18,7 @@ from layerfold.protocol.weights import decode_manifest
 from layerfold.storage.interfaces import Blobs, Entry, Ledger, Transaction, under
 
 _COMMITS_A_READ = 32
+_CLAIMS_A_READ = 90
 _ATTEMPTS = 5
 
 
@@ -45,11 +46,17 @@ class Tracker:
         self._poll_s, self._take_beat = poll_s, take_beat
         self.state: State | None = None
         self.read_at_s = 0.0
+        self._claims_asked: list[str] = []
         self.fresh = SharedRead(self._refresh, poll_s / 4)
         """A linearizable read."""
 
-    async def fresh_soon(self) -> State:
-        """The same for a phone, which can wait for the next poll. Only a crowd causes a read of its own."""
+    async def fresh_soon(self, phone: str | None = None) -> State:
+        """The same for a phone, which can wait for the next poll. Only a crowd causes a read of its own.
+
+        The view then also says who has claimed `phone`, unless too many asked at once.
+        """
+        if phone and len(self._claims_asked) < _CLAIMS_A_READ:
+            self._claims_asked.append(records.CLAIM + phone)
         return await self.fresh(self._poll_s)
 
     async def recent(self) -> State:
@@ -57,9 +64,10 @@ class Tracker:
         return self.state or await self.fresh()
 
     async def _refresh(self) -> State:
+        claims, self._claims_asked = self._claims_asked, []
         for _ in range(_ATTEMPTS):
-            ahead = self._next_commits()
-            snapshot = await self.ledger.read(under(records.LIVE), *ahead, after=self._take_beat())
+            extras = claims + self._next_commits()
+            snapshot = await self.ledger.read(under(records.LIVE), *extras, after=self._take_beat())
             view = View(snapshot)
             self.blobs.use(view.storage)
             same_round = self.state and self.state.book.number == view.round.number

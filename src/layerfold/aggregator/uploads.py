@@ -12,7 +12,7 @@ from layerfold.aggregator.seats import maker_full
 from layerfold.aggregator.shared import wait_for_event
 from layerfold.aggregator.tally import Tally
 from layerfold.aggregator.tracker import State, Tracker, now_s
-from layerfold.protocol import names, records
+from layerfold.protocol import names
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.tickets import Ticket, phone_key
@@ -51,19 +51,18 @@ class Uploads:
         """Return the receipt, or None if the round is open to this phone."""
         if receipt := await self._decided(await self._tracker.recent(), ticket, digest):
             return receipt
-        state = await self._tracker.fresh_soon()
+        state = await self._tracker.fresh_soon(phone_key(ticket.maker, ticket.phone))
         if receipt := await self._decided(state, ticket, digest):
             return receipt
         if obstacle := self._obstacle(state, ticket):
             raise obstacle
-        if await self._is_claimed_elsewhere(state, ticket):
+        if self._is_claimed_elsewhere(state, ticket):
             raise Refusal(Reason.IN_PROGRESS, "another server is saving an attempt by this phone")
         return None
 
-    async def _is_claimed_elsewhere(self, state: State, ticket: Ticket) -> bool:
+    def _is_claimed_elsewhere(self, state: State, ticket: Ticket) -> bool:
         """If so a second body would be thrown away, and when commits are slow every phone would send one."""
-        key = records.CLAIM + phone_key(ticket.maker, ticket.phone)
-        holder, tally = (await self._tracker.ledger.read(key)).decoded(key, str), self._tally_for(state)
+        holder, tally = state.view.holders.get(phone_key(ticket.maker, ticket.phone)), self._tally_for(state)
         return holder in state.view.members and tally is not None and holder != tally.me.id
 
     def is_open(self, round_number: int) -> bool:

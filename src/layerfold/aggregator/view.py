@@ -24,6 +24,8 @@ class View:
         self.members = snapshot.decoded_under(records.MEMBER, records.Member)
         self.beats = snapshot.decoded_under(records.BEAT, records.Beat)
         self.sequences = snapshot.decoded_under(records.SEQUENCE, int)
+        self.holders = snapshot.decoded_under(records.CLAIM, str)
+        """Of the few claims that were read along with the live keys."""
         leader = snapshot.decoded(records.LEADER, str)
         self.leader = leader if leader in self.members else None
 
