@@ -8,7 +8,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH)
 setup: .venv/.installed
 	@scripts/install-etcd.sh .venv
 
-.venv/.installed: pyproject.toml constraints.txt src/layerfold/learning/_kernel.c
+.venv/.installed: pyproject.toml constraints.txt $(wildcard src/layerfold/*/*.c)
 	test -d .venv || $(PYTHON) -m venv .venv
 	.venv/bin/pip install --quiet --constraint constraints.txt --editable '.[dev]'
 	touch $@

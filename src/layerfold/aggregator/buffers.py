@@ -3,9 +3,10 @@
 import asyncio
 import bisect
 import contextlib
-import mmap
 from collections import deque
 from collections.abc import AsyncIterator, Callable
+
+from layerfold.pages import huge_buffer
 
 _ALIGNMENT_BYTES = 4096
 _RECONSIDER_S = 0.5
@@ -17,10 +18,7 @@ class BufferPool:
     """Lends the lowest gap that fits, so a quiet server touches little of it. Waiters are served in order."""
 
     def __init__(self, budget_bytes: int) -> None:
-        arena = mmap.mmap(-1, budget_bytes, flags=mmap.MAP_PRIVATE)
-        with contextlib.suppress(AttributeError, OSError):  # only Linux has huge pages, and not every Linux
-            arena.madvise(mmap.MADV_HUGEPAGE)
-        self._arena = memoryview(arena)
+        self._arena = huge_buffer(budget_bytes)
         self._lent: list[Extent] = []
         self._waiters: deque[tuple[int, asyncio.Future[Extent]]] = deque()
 

@@ -3,11 +3,12 @@
 import asyncio
 import concurrent.futures
 import contextlib
-import select
+import os
 import socket
 import time
-from collections.abc import Iterator
 from typing import Protocol
+
+from layerfold.aggregator import _receive
 
 WAKE_BYTES = 2 << 20
 """A slow link delivers a few packets at a time. The kernel gathers this much before it wakes us."""
@@ -42,37 +43,14 @@ class Drains:
             self.free += 1
             if not (work.cancel() or work.done()):
                 # The sink's memory is about to be lent to another upload, so the thread must stop first.
-                with _socket(descriptor) as connection, contextlib.suppress(OSError):
+                with contextlib.suppress(OSError), socket.socket(fileno=os.dup(descriptor)) as connection:
                     connection.shutdown(socket.SHUT_RDWR)
                 concurrent.futures.wait([work])
 
 
-@contextlib.contextmanager
-def _socket(descriptor: int) -> Iterator[socket.socket]:
-    connection = socket.socket(socket.AF_INET, socket.SOCK_STREAM, 0, descriptor)
-    try:
-        yield connection
-    finally:
-        connection.detach()
-
-
 def _drain(descriptor: int, sink: Sink, patience_s: float) -> bool:
-    deadline_s, readable, wake_bytes = time.monotonic() + patience_s, select.poll(), 0
-    readable.register(descriptor, select.POLLIN)
-    with _socket(descriptor) as connection:
-        while (space := sink.space()) and (left_s := deadline_s - time.monotonic()) > 0:
-            try:
-                if wake_bytes != min(WAKE_BYTES, len(space)):
-                    wake_bytes = min(WAKE_BYTES, len(space))
-                    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, wake_bytes)
-                # After a wait that runs out, take whatever the kernel holds: a trickle is not silence.
-                readable.poll(1000 * left_s)
-                count = connection.recv_into(space, 0, socket.MSG_DONTWAIT)
-            except BlockingIOError:
-                continue
-            except OSError:
-                return False
-            if not count:
-                return False
-            sink.took(space[:count])
-    return True
+    deadline_s, is_open = time.monotonic() + patience_s, True
+    while is_open and (space := sink.space()) and (left_s := deadline_s - time.monotonic()) > 0:
+        count, is_open = _receive.receive(descriptor, space, WAKE_BYTES, left_s)
+        sink.took(space[:count])
+    return is_open

@@ -7,6 +7,7 @@ the updates that were folded into it, and an incarnation that loses track of eit
 
 import asyncio
 import logging
+from collections import defaultdict
 from collections.abc import Sequence
 
 from layerfold import logs
@@ -29,10 +30,12 @@ from layerfold.protocol.tickets import phone_key
 logger = logging.getLogger(__name__)
 
 # A folded batch cannot be split, so these keep a commit inside the ledger's 1.5 MiB before folding.
-MAX_PENDING_BYTES = 600_000
+MAX_PENDING_BYTES = 900_000
 MAX_PARTS = 3000
 _ROOM_PATIENCE_S = 3.0
 """A sound commit makes room sooner. After this, storage is in trouble and the phone should go elsewhere."""
+_ARRIVAL_PATIENCE_S = 0.25
+"""How long a commit waits for the updates that are being claimed and folded."""
 
 
 def _listed_bytes(receipt: Receipt) -> int:
@@ -46,13 +49,16 @@ class Tally:
     def __init__(self, tracker: Tracker, me: Incarnation, book: Book, settings: AggregatorSettings) -> None:
         self.me, self.book = me, book
         self._tracker, self._settings = tracker, settings
-        self._claims = Claims(tracker, me, book.number, settings.poll_s / 4)
+        self._claims = Claims(tracker, me, book.number, settings.commit_interval_s)
         self._seats = Seats(tracker, me, book)
         self._committer = Committer(tracker, me, book.number)
         self._pending: dict[str, tuple[Receipt, asyncio.Event]] = {}
         self._pending_bytes = 0
         self._settled_one = asyncio.Event()
 
+        self._arriving: dict[asyncio.Future[None], int] = {}
+        """The updates that are being claimed and folded, with the bytes that their bodies hold."""
+        self._unfolded: list[tuple[Receipt, Sequence[Scaled]]] = []
         self._sums_lock = asyncio.Lock()
         self._sums: dict[int, RunningSum] = {}
         self._folded: list[Receipt] = []
@@ -93,29 +99,49 @@ class Tally:
         except BaseException:
             self._settle(phone)
             raise
+        arrived = asyncio.get_running_loop().create_future()
+        self._arriving[arrived] = sum(len(data) for scaled in layers for data, _, _ in scaled.values)
+        self._nudge.set()
         try:
-            if not await self._claims.claim(phone):
+            if await self._claims.claim(phone, now=self._is_urgent()):
+                await self._fold_with_others(receipt, layers)
+            else:
                 self._seats.give_back(receipt.maker)
-                return self._settle(phone)
-            async with self._sums_lock:
-                try:
-                    await asyncio.to_thread(self._fold, layers)
-                except BaseException:
-                    self.task.cancel()  # before it can take the lock and store half an update
-                    raise
-                self._folded.append(receipt)
+                self._settle(phone)
         except BaseException:
+            self.task.cancel()  # before it can take the lock and store half an update
             self.me.retire("a claim or a fold was interrupted")
             raise
-        self._nudge.set()
+        finally:
+            del self._arriving[arrived]
+            arrived.set_result(None)
+
+    def _is_urgent(self) -> bool:
+        """Claims wait for the next commit, to share a transaction, unless time or memory is short."""
+        settings = self._settings
+        return (
+            self._hurry
+            or self.book.is_due(now_s() + settings.commit_interval_s)
+            or sum(self._arriving.values()) > (settings.memory_mb << 20) // 4
+        )
+
+    async def _fold_with_others(self, receipt: Receipt, layers: Sequence[Scaled]) -> None:
+        self._unfolded.append((receipt, layers))
+        await asyncio.sleep(0)  # for those that were claimed in the same transaction
+        async with self._sums_lock:
+            batch, self._unfolded = self._unfolded, []
+            if batch:
+                await asyncio.to_thread(self._fold, [scaled for _, update in batch for scaled in update])
+                self._folded += [folded for folded, _ in batch]
 
     def _fold(self, layers: Sequence[Scaled]) -> None:
-        sums = self._sums
+        sums, by_layer = self._sums, defaultdict(list)
         for scaled in layers:
-            layer = scaled.counted.layer
+            by_layer[scaled.counted.layer].append(scaled)
+        for layer, updates in by_layer.items():
             if layer not in sums:
                 sums[layer] = RunningSum(self.book.base.layout.layers[layer].size)
-            sums[layer].add(scaled)
+            sums[layer].add(*updates)
 
     def _freeze(self, receipts: Sequence[Receipt]) -> dict[PartKey, SumPart]:
         touched = sorted({counted.layer for receipt in receipts for counted in receipt.layers})
@@ -132,25 +158,33 @@ class Tally:
 
     def _interval_s(self) -> float:
         """The least time between the starts of two commits, given what is waiting."""
-        settings, counted, waiting = self._settings, len(self.book.receipts), len(self._folded)
+        settings, counted, waiting = self._settings, len(self.book.receipts), len(self._pending)
         reaches_goal = counted < self.book.settings.goal <= counted + waiting
-        if self._hurry or reaches_goal or self._pending_bytes > MAX_PENDING_BYTES / 2:
+        if self._hurry or reaches_goal or self._pending_bytes > MAX_PENDING_BYTES * 2 / 3:
             return 0.0
         if waiting >= settings.busy_updates and settings.commit_interval_s:
             return max(settings.commit_interval_s, settings.busy_commit_interval_s)
         return settings.commit_interval_s
 
+    def _wait_s(self, last_started_s: float) -> float:
+        return last_started_s + self._interval_s() - now_s() if self._folded or self._arriving else 60.0
+
     async def _commit_forever(self) -> None:
         try:
             started_s = now_s()
             while True:
-                while (wait_s := started_s + self._interval_s() - now_s() if self._folded else 60.0) > 0:
+                while (wait_s := self._wait_s(started_s)) > 0:
                     self._nudge.clear()
                     await wait_for_event(self._nudge, max(wait_s, 0.001))
-                started_s = now_s()
-                if not await self._commit():
-                    return
-                metrics.commit_seconds.observe(now_s() - started_s)
+                due_s = now_s()
+                self._claims.send_now()
+                if self._arriving:
+                    await asyncio.wait(self._arriving, timeout=_ARRIVAL_PATIENCE_S)
+                if self._folded:
+                    started_s = due_s
+                    if not await self._commit():
+                        return
+                    metrics.commit_seconds.observe(now_s() - started_s)
         except Exception as error:
             self.me.retire(f"a commit failed: {error!r}")
             if not isinstance(error, Unavailable):
@@ -163,7 +197,7 @@ class Tally:
     async def _commit(self) -> bool:
         async with self._sums_lock:
             receipts, self._folded = self._folded, []
-            changed = await asyncio.to_thread(self._freeze, receipts)
+            changed = self._freeze(receipts)
         replaced = await self._committer.commit(changed, receipts)
         if replaced is None:
             return False

@@ -106,6 +106,9 @@ def local(
     ] = None,
     aggregators: Annotated[int, typer.Option(min=1)] = 2,
     storage_nodes: Annotated[int, typer.Option(min=1)] = 5,
+    warm_up: Annotated[
+        bool, typer.Option("--warm-up", help="Play two rounds. The first is reported as first_round.")
+    ] = False,
     tls: Tls = False,
     round_settings: Annotated[
         list[str] | None, typer.Option("--set", metavar="NAME=VALUE", help="Change a round setting.")
@@ -136,6 +139,7 @@ def local(
         aggregators=aggregators,
         storage_nodes=storage_nodes,
         tls=tls,
+        warm_up=warm_up,
         kill=kill or ("aggregator" if paced else "none"),
         round_settings=assignments(round_settings or []),
         aggregator_settings=assignments(aggregator_settings or []),

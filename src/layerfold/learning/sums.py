@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from layerfold.learning import _kernel
 from layerfold.learning.fixed_point import Scaled
+from layerfold.pages import huge_buffer
 from layerfold.protocol.update import Values
 
 _NARROW_LIMIT = 1 << 31
@@ -35,8 +36,8 @@ class RunningSum:
     """
 
     def __init__(self, size: int) -> None:
-        self._narrow = np.zeros(size, np.int32)
-        self._spare = np.empty(size, np.int32)
+        self._narrow = np.frombuffer(huge_buffer(4 * size), np.int32)
+        self._spare = np.frombuffer(huge_buffer(4 * size), np.int32)
         self._is_frozen = False
         self._shift = 0
         self._narrow_bound = 0

@@ -21,12 +21,8 @@ _WHOLE = re.compile(r"[0-9]{1,10}")
 _DECIMAL = re.compile(r"[0-9]{1,64}(\.[0-9]{0,64})?([eE][-+]?[0-9]{1,3})?")
 
 
-class Values(NamedTuple):
-    """One tensor, still in the body's buffer."""
-
-    data: memoryview
-    width_bytes: int
-    scale: float
+Values = tuple[memoryview, int, float]
+"""One tensor, still in the body's buffer: its bytes, the bytes in each value, and its scale."""
 
 
 class Update(NamedTuple):
@@ -87,10 +83,13 @@ class UpdateFormat:
                 raise Refusal(Reason.BAD_LAYOUT, f"layer {index} lacks its tensor {spec.name!r}")
             if tensor.shape != spec.shape:
                 raise Refusal(Reason.BAD_LAYOUT, f"{spec.name!r} has shape {tensor.shape}, not {spec.shape}")
-            scale = file.metadata.get(f"scale.{index}", "") if tensor.dtype == "I8" else "1"
-            if not _DECIMAL.fullmatch(scale):
-                raise Refusal(
-                    Reason.BAD_FORMAT, f'"scale.{index}" is {scale!r:.30}, not a decimal of 0 or more'
-                )
-            values.append(Values(tensor.data, tensors.DTYPES[tensor.dtype].itemsize, float(scale)))
+            scale = _scale(file, index) if tensor.dtype == "I8" else 1.0
+            values.append((tensor.data, tensors.DTYPES[tensor.dtype].itemsize, scale))
         return values
+
+
+def _scale(file: tensors.TensorFile, index: int) -> float:
+    text = file.metadata.get(f"scale.{index}", "")
+    if not _DECIMAL.fullmatch(text):
+        raise Refusal(Reason.BAD_FORMAT, f'"scale.{index}" is {text!r:.30}, not a decimal of 0 or more')
+    return float(text)

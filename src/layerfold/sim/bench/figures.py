@@ -10,6 +10,7 @@ from layerfold.sim.bench.load import Generator, Record
 from layerfold.sim.outcomes import Outcome
 
 Figures = dict[str, Any]
+_KILL_FELT_S = 60.0
 
 
 def percentile(values: Iterable[float], share: float) -> float | None:
@@ -78,11 +79,13 @@ def of_kill(outcomes: Sequence[Outcome], killed_at: float) -> Figures:
     """`recovery_seconds` runs until every upload that was open at the kill has its receipt."""
     after = [one for one in outcomes if one.receipt and one.ended_at > killed_at]
     times = sorted([killed_at, *(one.ended_at for one in after)])
+    # Later gaps are the round's sparse end, and not the kill's doing.
+    gaps = [b - a for a, b in itertools.pairwise(times) if a < killed_at + _KILL_FELT_S]
     caught = [one for one in after if one.first_byte_at and one.first_byte_at <= killed_at]
     # A duplicate sends twice whether or not a server dies.
     resent = [one.sent_bytes - one.size_bytes for one in after if one.fate != "duplicate"]
     return {
-        "receipt_gap_seconds": max((b - a for a, b in itertools.pairwise(times)), default=None),
+        "receipt_gap_seconds": max(gaps, default=None),
         "recovery_seconds": max((one.ended_at - killed_at for one in caught), default=None),
         "open_uploads": len(caught),
         "their_receipt_p99_seconds": percentile(_waits(caught), 0.99),

@@ -38,6 +38,7 @@ class Bench:
     storage_nodes: int
     tls: bool
     kill: Victim
+    warm_up: bool
     round_settings: Mapping[str, Any]
     aggregator_settings: Mapping[str, Any]
     directory: Path | None
@@ -95,17 +96,23 @@ async def run(bench: Bench, say: Callable[[str], object]) -> figures.Figures:
             await asyncio.to_thread(
                 write_pool, pool, shapes.layout(bench.shape), bench.load.wire, bench.load.seed
             )
-            if bench.kill == "none" or bench.load.fleet.speed:
-                return await _round(bench, cluster, pool, bench.kill, say)
-            say("An undisturbed round first, to compare with")
-            calm = await _round(bench, cluster, pool, "none", say)
-            result = await _round(bench, cluster, pool, bench.kill, say)
-            # Second halves are compared, because the first round's first half pays for a cold start.
-            result["kill"]["round_delay_seconds"] = (
-                result["second_half_seconds"] - calm["second_half_seconds"]
-            )
-            result["problems"] += calm["problems"]
-            return result | {"verified": result["verified"] and calm["verified"]}
+            return await _rounds(bench, cluster, pool, say)
+
+
+async def _rounds(
+    bench: Bench, cluster: LocalCluster, pool: Path, say: Callable[[str], object]
+) -> figures.Figures:
+    compares = bench.kill != "none" and not bench.load.fleet.speed
+    if not (compares or bench.warm_up):
+        return await _round(bench, cluster, pool, bench.kill, say)
+    say("An undisturbed round first")
+    first = await _round(bench, cluster, pool, "none", say)
+    result = await _round(bench, cluster, pool, bench.kill, say)
+    if compares:
+        # Second halves are compared, because the first round's first half pays for a cold start.
+        result["kill"]["round_delay_seconds"] = result["second_half_seconds"] - first["second_half_seconds"]
+    result["problems"] += first["problems"]
+    return result | {"verified": result["verified"] and first["verified"], "first_round": first}
 
 
 async def _round(
