@@ -25,6 +25,7 @@ Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 AGGREGATOR = web.AppKey("aggregator", Aggregator)
 MAX_JSON_BYTES = 64 << 10
 
+_LINGER_S = 10.0
 _WHOLE = re.compile(r"[0-9]{1,18}")
 
 
@@ -45,19 +46,38 @@ def problem_answer(request: web.Request, refusal: Refusal) -> web.Response:
     return response
 
 
-def answering(handler: Handler) -> Handler:
+def answering(handler: Handler, then_close: bool = False) -> Handler:
     async def handle(request: web.Request) -> web.StreamResponse:
         try:
-            return await handler(request)
+            response = await handler(request)
         except Refusal as refusal:
-            return problem_answer(request, refusal)
+            response = problem_answer(request, refusal)
         except Unavailable as error:
-            return problem_answer(request, Refusal(Reason.UNAVAILABLE, str(error)))
+            response = problem_answer(request, Refusal(Reason.UNAVAILABLE, str(error)))
         except Exception:
             logger.exception("request_failed")
-            return problem_answer(request, Refusal(Reason.UNAVAILABLE, "this server failed; see its log"))
+            response = problem_answer(request, Refusal(Reason.UNAVAILABLE, "this server failed; see its log"))
+        if then_close:
+            response.force_close()
+        if not request.content.is_eof():
+            await _answer_and_linger(request, response)
+        return response
 
     return handle
+
+
+async def _answer_and_linger(request: web.Request, response: web.StreamResponse) -> None:
+    """Discard the rest of the body: closing with bytes unread sends a reset, which can destroy the answer.
+
+    aiohttp would do this itself, but it keeps each request for the whole time, even after the phone has gone.
+    """
+    try:
+        await response.prepare(request)
+        await response.write_eof()
+        async with asyncio.timeout(_LINGER_S):
+            await request.release()
+    except (OSError, web.RequestPayloadError) as error:
+        error.__traceback__ = None  # the request holds the error, so this would be a cycle to collect
 
 
 def bearer(request: web.Request) -> str:

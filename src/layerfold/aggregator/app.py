@@ -74,15 +74,6 @@ async def _answer_expect_later(request: web.Request) -> None:
     """The upload route sends "100 Continue" itself, once it wants the body."""
 
 
-def _then_close(handler: Handler) -> Handler:
-    async def handle(request: web.Request) -> web.StreamResponse:
-        response = await handler(request)
-        response.force_close()
-        return response
-
-    return handle
-
-
 def make_app(aggregator: Aggregator, scratch: Path) -> web.Application:
     phones = PhoneRoutes(aggregator, FileCache(aggregator.tracker.blobs, scratch))
     uploads = UploadRoutes(aggregator, Bodies(aggregator.settings, scratch))
@@ -115,7 +106,7 @@ def make_app(aggregator: Aggregator, scratch: Path) -> web.Application:
     app[AGGREGATOR] = aggregator
     app.add_routes(web.route(method, path, answering(handler)) for method, path, handler in routes)
     for method in ("PUT", "PATCH"):
-        handler = _then_close(answering(uploads.put))
+        handler = answering(uploads.put, then_close=True)
         app.router.add_route(method, "/v1/updates/{digest}", handler, expect_handler=_answer_expect_later)
     app.router.add_route("*", "/{rest:.*}", answering(_no_route))
     return app

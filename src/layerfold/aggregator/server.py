@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import logging
 import signal
 import socket
@@ -103,6 +104,8 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
         access_log=None,
         shutdown_timeout=1.0,
         keepalive_timeout=settings.idle_s,
+        tcp_keepalive=False,
+        lingering_time=0,
         max_headers=_MAX_HEADERS,
         auto_decompress=False,
         read_bufsize=1 << 15,
@@ -111,6 +114,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     await runner.setup()
+    gc.freeze()  # or each full collection walks every imported module, and a crowd of phones causes many
     try:
         for listener in listeners(host, port, open_files):
             await web.SockSite(runner, listener, ssl_context=context, backlog=_BACKLOG).start()

@@ -114,10 +114,17 @@ class _Crowd:
         invited = await self.invite(_STALE_TICKETS)
         while len(invited) > _STALE_GOAL:
             if not all(await asyncio.gather(*(self.upload(invited.pop()) for _ in range(_STALE_GOAL)))):
+                await self._published(invited[0])
                 return [one.invitation.ticket for one in invited]
         raise LayerfoldError(
             f"the round did not close: a stale storm needs a goal well under {_STALE_TICKETS}"
         )
+
+    async def _published(self, invited: _Invited) -> None:
+        """Wait out the close, whose cost is not the storm's."""
+        async with Client(self._urls, self._token(invited.phone), session=self._session) as client:
+            while (await client.latest()).version < invited.invitation.round:
+                await asyncio.sleep(0.1)
 
 
 def _round_settings(storm: Storm) -> RoundSettings:
