@@ -280,7 +280,7 @@ def test_an_encoded_update_reads_back_within_its_types_precision(deltas, example
     update = FORMAT.parse(encode_update(LAYOUT, deltas, examples, wire))
     assert (update.examples, list(update.layers)) == (examples, sorted(deltas))
     for layer, values in update.layers.items():
-        read = np.concatenate([np.frombuffer(v.data, dtype).astype(np.float64) * v.scale for v in values])
+        read = np.concatenate([np.frombuffer(data, dtype) * np.float64(scale) for data, _, scale in values])
         subnormal = 1e-38 if precision else 0
         assert np.abs(read - deltas[layer]).max() <= precision * np.abs(deltas[layer]).max() + subnormal
 
