@@ -17,13 +17,13 @@ import numpy as np
 
 from layerfold.client import Client
 from layerfold.local import LocalCluster
-from layerfold.operator.tasks import each
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.update import encode_update
 from layerfold.sim import shapes
 from layerfold.sim.bench.local import round_settings
 from layerfold.sim.bench.meter import Meter
+from layerfold.tasks import each
 
 LAYERS_A_PHONE = 6
 

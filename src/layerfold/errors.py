@@ -1,4 +1,6 @@
-"""The two failures that every part of Layerfold shares."""
+"""The two failures that every part of Layerfold shares, and the wording of a library's."""
+
+import re
 
 
 class LayerfoldError(Exception):
@@ -11,3 +13,8 @@ class Unavailable(LayerfoldError):
 
 class Missing(Unavailable):
     """No node gave a blob, and a majority of them, all caught up, said that they do not have it."""
+
+
+def describe(error: Exception) -> str:
+    """aiohttp puts the repr of its TLS setting into a failure to connect."""
+    return re.sub(r" ssl:(<[^>]*>|\w+)", "", str(error))

@@ -93,6 +93,15 @@ async def test_a_change_too_small_for_bfloat16_survives_export_and_loading(tmp_p
     assert reopen("llama", tmp_path / "small").dtype == torch.bfloat16
 
 
+async def test_every_export_of_a_version_has_the_same_bytes(tmp_path):
+    manifest, files = await load("gpt2", tmp_path / "in")
+    exports = set()
+    for attempt in range(12):
+        await export(manifest, files.fetch, folder := tmp_path / str(attempt))
+        exports.add(tuple((path.name, path.read_bytes()) for path in sorted(folder.iterdir())))
+    assert len(exports) == 1
+
+
 async def test_a_failed_export_leaves_nothing(tmp_path):
     manifest, files = await load("bert", tmp_path / "in")
     with pytest.raises(LayerfoldError, match="outgrown F16"):

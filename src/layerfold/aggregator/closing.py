@@ -25,6 +25,7 @@ logger = logging.getLogger(__name__)
 Hold = Literal["paused", "phones", "any_quorum", "quorum"]
 
 _REDUCERS_A_FLUSH = 4
+_VALUES_A_FLUSH = 4_000_000
 
 
 def hold(book: Book, paused: bool, due_for_s: float | None) -> Hold | None:
@@ -55,15 +56,16 @@ class Closer:
             self._stage, self._stage_began_s = (round_number, stage), now_s()
         return now_s() - self._stage_began_s
 
-    def _is_stuck(self, sealed: records.Round, reduced: int) -> bool:
+    def _is_stuck(self, sealed: records.Round, reduced: int, largest_values: int) -> bool:
         """Redoing the layers of reducers that are only slow would slow them further.
 
         Each of them stored a sum of the whole model, so the bytes to fetch grow with their number.
+        And nothing is heard from a reducer until it has finished a whole layer.
         """
         if self._progress != (sealed.number, reduced):
             self._progress, self._progressed_s = (sealed.number, reduced), now_s()
         patience_s = self._settings.flush_s * max(1.0, len(sealed.reducers) / _REDUCERS_A_FLUSH)
-        return now_s() - self._progressed_s >= patience_s
+        return now_s() - self._progressed_s >= patience_s * max(1.0, largest_values / _VALUES_A_FLUSH)
 
     async def step(self, state: State) -> bool:
         """Do what the round needs of this aggregator now. Return whether that was anything."""
@@ -104,7 +106,8 @@ class Closer:
         }
         mine = [layer for layer, owner in left.items() if owner == self._me.id]
         if leads and not mine:
-            stuck = self._is_stuck(view.round, len(results))
+            largest_values = max((book.base.layout.layers[layer].size for layer in left), default=0)
+            stuck = self._is_stuck(view.round, len(results), largest_values)
             mine = [layer for layer, owner in reversed(left.items()) if stuck or owner not in view.members]
         if mine:
             await self._reducer.reduce(state, mine)

@@ -6,22 +6,32 @@ ledger. Anyone may redo a layer. The first result to be recorded in the current 
 
 import asyncio
 import os
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from typing import TypeVar, TypeVarTuple
 
 import msgspec
 
 from layerfold.aggregator.book import Book
 from layerfold.aggregator.tracker import State, Tracker
+from layerfold.errors import Unavailable
 from layerfold.learning import fixed_point, optimiser
 from layerfold.learning.sums import SumPart
 from layerfold.learning.total import Total
-from layerfold.protocol import names, records, tensors, weights
+from layerfold.protocol import names, records, weights
 from layerfold.protocol.messages import LayerFiles
+from layerfold.protocol.weights import Floats
 from layerfold.storage.interfaces import Transaction, under
+from layerfold.tasks import each
 
-_LAYERS_AT_ONCE = min(6, os.cpu_count() or 1)
-_VALUES_AT_ONCE = 40_000_000
-"""A layer being reduced takes about 50 bytes a value."""
+T = TypeVar("T")
+Ts = TypeVarTuple("Ts")
+
+_CORES = min(6, os.cpu_count() or 1)
+_LAYERS_AT_ONCE = 12
+"""More than the cores, because a layer spends much of its time waiting for storage."""
+_VALUES_AT_ONCE = 80_000_000
+"""A layer being reduced takes about 24 bytes a value."""
+_PARTS_AT_ONCE = 2
 
 
 def assignments(book: Book, reducers: Sequence[str]) -> dict[int, str]:
@@ -54,6 +64,7 @@ class Reducer:
         self._rates = book.policy.rates(list(book.receipts.values()))
         largest = max(layer.size for layer in book.base.layout.layers)
         self._slots = asyncio.Semaphore(max(1, min(_LAYERS_AT_ONCE, _VALUES_AT_ONCE // largest)))
+        self._cores = asyncio.Semaphore(_CORES)
 
     async def results(self, epoch: int) -> dict[int, records.Reduced]:
         snapshot = await self._ledger.read(under(records.REDUCED))
@@ -61,6 +72,7 @@ class Reducer:
         return {int(layer): result for layer, result in found.items() if result.epoch == epoch}
 
     async def reduce(self, state: State, layers: Iterable[int]) -> None:
+        """Storage's failures count only if no layer got done: a long close that moves must not give up."""
         snapshot = await self._ledger.read(records.ROUND, under(records.SUMS))
         if snapshot.revision_of(records.ROUND) != state.view.revision_of(records.ROUND):
             return
@@ -72,8 +84,9 @@ class Reducer:
         work = (
             self._reduce(state, layer, [part for part in parts if part.layer == layer]) for layer in layers
         )
-        for failure in await asyncio.gather(*work, return_exceptions=True):
-            if failure:
+        outcomes = await asyncio.gather(*work, return_exceptions=True)
+        for failure in outcomes:
+            if failure and not (isinstance(failure, Unavailable) and None in outcomes):
                 raise failure
 
     async def _reduce(self, state: State, layer: int, parts: Sequence[records.Part]) -> None:
@@ -82,42 +95,58 @@ class Reducer:
             before = await self._ledger.read(key)
             if (done := before.decoded(key, records.Reduced)) and done.epoch >= view.epoch:
                 return
-            total = Total(self.book.base.layout.layers[layer].size)
-            for part in parts:
-                await asyncio.to_thread(
-                    total.add, SumPart(memoryview(await self._blobs.get(part.name)), part.dtype, part.shift)
-                )
+            total_hash, mean = await self._add_up(layer, parts)
             files, rate = self.book.base.layers[layer], 0.0
             if self.book.by_layer[layer] >= self.book.settings.quorum:
-                old_weights = await self._blobs.get(files.float32.name)
-                old_state = await self._blobs.get(files.state.name) if files.state else None
-                files, blobs = await asyncio.to_thread(self._step, layer, total, old_weights, old_state)
-                rate = self._rates[layer]
+                # Each stage's input is dropped before the next begins, which bounds the memory.
+                stepped = await self._step(layer, mean)
+                del mean
+                files, blobs = await self._compute(self._encode, layer, *stepped)
+                del stepped
                 await self._blobs.put(blobs, view.storage)
-            result = records.Reduced(view.epoch, await asyncio.to_thread(total.digest), files, rate)
+                rate = self._rates[layer]
+                del blobs
+            result = records.Reduced(view.epoch, total_hash, files, rate)
         guards = view.unchanged(records.ROUND, records.STORAGE) | {key: before.revision_of(key)}
         await self._ledger.write(Transaction("reduce", guards, {key: msgspec.json.encode(result)}))
 
-    def _step(
-        self, index: int, total: Total, old_weights: names.Bytes, old_state: names.Bytes | None
-    ) -> tuple[LayerFiles, dict[str, bytes]]:
+    async def _compute(self, work: Callable[[*Ts], T], *arguments: *Ts) -> T:
+        async with self._cores:
+            return await asyncio.to_thread(work, *arguments)
+
+    async def _add_up(self, index: int, parts: Sequence[records.Part]) -> tuple[str, Floats]:
+        total, turn = Total(self.book.base.layout.layers[index].size), asyncio.Lock()
+
+        async def add(part: records.Part) -> None:
+            data = await self._blobs.get(part.name)
+            async with turn:
+                await self._compute(total.add, SumPart(memoryview(data), part.dtype, part.shift))
+
+        await each(parts, add, _PARTS_AT_ONCE)
+        unit = fixed_point.unit_exponent(self.book.policy.clip(index))
+        return await self._compute(lambda: (total.digest(), total.mean(unit, self._weights[index])))
+
+    async def _step(self, index: int, mean: Floats) -> tuple[Floats, dict[str, Floats]]:
+        layer, files = self.book.base.layout.layers[index], self.book.base.layers[index]
+        old = await each([file.name for file in (files.float32, files.state) if file], self._blobs.get)
+
+        def step() -> tuple[Floats, dict[str, Floats]]:
+            state = weights.decode_state(old.pop()) if files.state else {}
+            flat, settings = weights.decode_layer(layer, old.pop()), self.book.settings.learning
+            return optimiser.step(settings, layer, flat, mean, state, files.steps, self._rates[index])
+
+        return await self._compute(step)
+
+    def _encode(
+        self, index: int, flat: Floats, state: dict[str, Floats]
+    ) -> tuple[LayerFiles, dict[str, memoryview]]:
         book = self.book
-        layer, steps = book.base.layout.layers[index], book.base.layers[index].steps
-        mean = total.mean(fixed_point.unit_exponent(book.policy.clip(index)), self._weights[index])
-        state = weights.decode_state(old_state) if old_state else {}
-        stepped, new_state = optimiser.step(
-            book.settings.learning,
-            layer,
-            weights.decode_layer(layer, old_weights),
-            mean,
-            state,
-            steps,
-            self._rates[index],
-        )
-        files, blobs = weights.encode_layer(book.number, layer, stepped)
+        files, blobs = weights.encode_layer(book.number, book.base.layout.layers[index], flat)
         state_file = None
-        if new_state:
-            data = tensors.encode(new_state)
+        if state:
+            data = weights.encode_file(state)
             state_file = names.version_file(book.number, "state", data)
             blobs[state_file.name] = data
-        return msgspec.structs.replace(files, state=state_file, steps=steps + 1), blobs
+        return msgspec.structs.replace(
+            files, state=state_file, steps=book.base.layers[index].steps + 1
+        ), blobs

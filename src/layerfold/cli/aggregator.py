@@ -1,12 +1,23 @@
 """`layerfold aggregator`."""
 
 import asyncio
+import contextlib
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from layerfold import config, logs
+
+_M_ARENA_MAX = -8
+
+
+def _share_one_heap() -> None:
+    """glibc gives each thread a heap, and each would keep the buffers of the last layer that it reduced."""
+    import ctypes
+
+    with contextlib.suppress(AttributeError):  # macOS has no mallopt
+        ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
 
 
 def aggregator(
@@ -27,6 +38,7 @@ def aggregator(
     loaded = config.load(AggregatorSettings, config_path, flags)
     require_safe(loaded)
     logs.configure()
+    _share_one_heap()
 
     async def run() -> None:
         async with connect(loaded.storage, loaded.cluster_tls) as cluster:

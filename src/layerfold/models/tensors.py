@@ -8,12 +8,12 @@ import ml_dtypes
 import msgspec
 import numpy as np
 import safetensors
-import safetensors.numpy
 from numpy.typing import NDArray
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.layout import TensorSpec
 from layerfold.protocol.names import Bytes
+from layerfold.protocol.tensors import pieces
 
 Tensor = NDArray[Any]
 
@@ -48,8 +48,20 @@ class Stored(NamedTuple):
 
 
 def encode(tensors: Mapping[str, Tensor]) -> bytes:
-    # safetensors copies from the first element's address, whatever the strides are.
-    return safetensors.numpy.save({name: np.require(t, requirements="C") for name, t in tensors.items()})
+    return b"".join(_pieces(tensors))
+
+
+def save(path: Path, tensors: Mapping[str, Tensor], metadata: Mapping[str, str]) -> None:
+    """The library would write the metadata in a different order each time."""
+    with path.open("wb") as file:
+        file.writelines(_pieces(tensors, metadata))
+
+
+def _pieces(tensors: Mapping[str, Tensor], metadata: Mapping[str, str] | None = None) -> list[memoryview]:
+    """The widest types go first, so that every tensor is aligned."""
+    return pieces(
+        dict(sorted(tensors.items(), key=lambda item: (-item[1].itemsize, item[0]))), metadata, DTYPES
+    )
 
 
 def decode(data: Bytes) -> dict[str, Tensor]:

@@ -16,13 +16,13 @@ from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Missing
 from layerfold.operator import catalogue
-from layerfold.operator.tasks import each
 from layerfold.protocol import formats, names, records, weights
 from layerfold.protocol.messages import Release
 from layerfold.protocol.operator import Evaluation
 from layerfold.storage import garbage
 from layerfold.storage.disk import sync_directory as sync_path
 from layerfold.storage.interfaces import Blobs, Ledger
+from layerfold.tasks import each
 from layerfold.trust import files
 
 BACKUP_FORMAT = 1

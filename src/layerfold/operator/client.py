@@ -10,7 +10,7 @@ from urllib.parse import quote
 import aiohttp
 import msgspec
 
-from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.errors import LayerfoldError, Unavailable, describe
 from layerfold.protocol.messages import Receipt, Release, VersionRef
 from layerfold.protocol.operator import Evaluation, Status
 from layerfold.protocol.reasons import Problem, Reason, Refusal
@@ -104,7 +104,7 @@ class OperatorClient:
                             return answer
                         failures[url] = _why_try_again(response.status, answer)
                     except (aiohttp.ClientError, TimeoutError) as error:
-                        failures[url] = str(error) or "no answer in time"
+                        failures[url] = describe(error) or "no answer in time"
                     self._urls.sort(key=url.__eq__)
                 if time.monotonic() >= deadline:
                     causes = "; ".join(f"{url} did not serve: {why}" for url, why in failures.items())

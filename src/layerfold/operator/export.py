@@ -9,16 +9,15 @@ from typing import Any, Literal, NamedTuple
 
 import msgspec
 import numpy as np
-import safetensors.numpy
 
 from layerfold.errors import LayerfoldError
 from layerfold.models import tensors
 from layerfold.models.sources import INDEX, WEIGHTS
 from layerfold.models.tensors import Tensor
-from layerfold.operator.tasks import each
 from layerfold.protocol.layout import Layer
 from layerfold.protocol.messages import FileRef, Manifest
 from layerfold.protocol.names import Bytes
+from layerfold.tasks import each
 
 Fetch = Callable[[str], Awaitable[Bytes]]
 """Gives a file's bytes, checked against its name."""
@@ -68,7 +67,7 @@ async def export(
                 (draft / name).write_bytes(_as_float32(data) if widen and name == "config.json" else data)
             size_bytes = sum(path.stat().st_size for path in draft.iterdir())
             draft.replace(directory.resolve())
-    except (OSError, safetensors.SafetensorError) as error:
+    except OSError as error:
         raise LayerfoldError(f"cannot write {directory}: {error}") from None
     return Exported(manifest.version, str(directory), size_bytes, widen, outgrown and not widen)
 
@@ -89,9 +88,7 @@ async def _write_weights(manifest: Manifest, fetch: Fetch, folder: Path, widen: 
     async def write(index: int) -> int:
         file = f"model-{index + 1:05}-of-{len(shards):05}.safetensors" if shards[1:] else WEIGHTS
         arrays = {name: array for group in await each(shards[index], read) for name, array in group.items()}
-        await asyncio.to_thread(safetensors.numpy.save_file, arrays, folder / file, metadata)
-        # The library makes its files private, whatever the umask.
-        (folder / file).chmod(folder.stat().st_mode & 0o666)
+        await asyncio.to_thread(tensors.save, folder / file, arrays, metadata)
         weight_map.update(dict.fromkeys(arrays, file))
         return sum(array.nbytes for array in arrays.values())
 

@@ -11,12 +11,12 @@ from layerfold.learning.policy import initial_state
 from layerfold.models import Checkpoint, tensors
 from layerfold.operator.first_round import FirstRound
 from layerfold.operator.keys import check_name, trusted
-from layerfold.operator.tasks import each
 from layerfold.protocol import names, records, weights
 from layerfold.protocol.layout import Layer
 from layerfold.protocol.messages import FileRef, LayerFiles, Manifest, VersionRef
 from layerfold.protocol.settings import RoundSettings
 from layerfold.storage.interfaces import Blobs, Ledger
+from layerfold.tasks import each
 
 
 def first_config(

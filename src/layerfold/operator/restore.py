@@ -12,10 +12,10 @@ from layerfold.errors import LayerfoldError
 from layerfold.operator.backup import Backup, Index
 from layerfold.operator.first_round import RESTORE, FirstRound, refuse_if_it_has_a_model
 from layerfold.operator.keys import trusted
-from layerfold.operator.tasks import each
 from layerfold.protocol import records, weights
 from layerfold.protocol.messages import VersionRef
 from layerfold.storage.interfaces import Blobs, Ledger, Transaction, under
+from layerfold.tasks import each
 
 _BATCH = 100
 

@@ -26,13 +26,13 @@ DTYPES: dict[str, np.dtype[np.generic]] = {
 _Size = Annotated[int, msgspec.Meta(ge=0, le=1 << 48)]
 
 
-class _Entry(msgspec.Struct):
+class _Entry(msgspec.Struct, gc=False):
     dtype: str
     shape: Annotated[tuple[_Size, ...], msgspec.Meta(max_length=32)]
     data_offsets: tuple[_Size, _Size]
 
 
-class Tensor(NamedTuple):
+class Tensor(msgspec.Struct, gc=False):
     dtype: str
     shape: tuple[int, ...]
     data: memoryview
@@ -52,7 +52,16 @@ _metadata = msgspec.json.Decoder(dict[str, str] | None)
 
 
 def encode(arrays: Mapping[str, NDArray[np.generic]], metadata: Mapping[str, str] | None = None) -> bytes:
-    dtype_names = {dtype: name for name, dtype in DTYPES.items()}
+    return b"".join(pieces(arrays, metadata))
+
+
+def pieces(
+    arrays: Mapping[str, NDArray[np.generic]],
+    metadata: Mapping[str, str] | None = None,
+    dtypes: Mapping[str, np.dtype[np.generic]] = DTYPES,
+) -> list[memoryview]:
+    """The file's header, and then each tensor where it lies. The same arguments give the same bytes."""
+    dtype_names = {dtype: name for name, dtype in dtypes.items()}
     header: dict[str, object] = {"__metadata__": metadata} if metadata else {}
     position = 0
     for name, array in arrays.items():
@@ -61,7 +70,7 @@ def encode(arrays: Mapping[str, NDArray[np.generic]], metadata: Mapping[str, str
     text = msgspec.json.encode(header)
     text += b" " * (-len(text) % 8)
     values = (np.ravel(array).view(np.uint8).data for array in arrays.values())
-    return b"".join([len(text).to_bytes(8, "little"), text, *values])
+    return [memoryview(len(text).to_bytes(8, "little") + text), *values]
 
 
 def view(data: Bytes) -> TensorFile:

@@ -27,9 +27,14 @@ def join(layer: Layer, arrays: Mapping[str, NDArray[np.generic]]) -> Floats:
     return np.concatenate(pieces, dtype=np.float32, casting="unsafe")
 
 
-def encode_layer(version: int, layer: Layer, flat: Floats) -> tuple[LayerFiles, dict[str, bytes]]:
-    full = tensors.encode(split(layer, flat))
-    half = tensors.encode(split(layer, flat.astype(ml_dtypes.bfloat16)))
+def encode_file(arrays: Mapping[str, NDArray[np.generic]]) -> memoryview:
+    """Joining `bytes` would fault small pages in with the GIL held. NumPy uses huge ones, without it."""
+    return np.concatenate(tensors.pieces(arrays)).data
+
+
+def encode_layer(version: int, layer: Layer, flat: Floats) -> tuple[LayerFiles, dict[str, memoryview]]:
+    full = encode_file(split(layer, flat))
+    half = encode_file(split(layer, flat.astype(ml_dtypes.bfloat16)))
     files = LayerFiles(
         names.version_file(version, "weights", full), names.version_file(version, "weights", half)
     )
@@ -42,7 +47,10 @@ def decode_layer(layer: Layer, data: names.Bytes) -> Floats:
 
 
 def decode_state(data: names.Bytes) -> dict[str, Floats]:
-    return {name: tensor.array().astype(np.float32) for name, tensor in tensors.view(data).tensors.items()}
+    return {
+        name: tensor.array().astype(np.float32, copy=False)
+        for name, tensor in tensors.view(data).tensors.items()
+    }
 
 
 def signing_key(secrets: Secrets) -> Ed25519PrivateKey:
