@@ -1,9 +1,10 @@
-"""Times storage nodes alone: `python -m benchmarks.storage [blobs|failover|idle|refill|versions]`."""
+"""Times storage nodes alone: `python -m benchmarks.storage [blobs|tls|failover|idle|refill|versions]`."""
 
 import asyncio
-import itertools
 import os
+import random
 import signal
+import statistics
 import sys
 import tempfile
 import time
@@ -11,6 +12,7 @@ from pathlib import Path
 
 import psutil
 
+from layerfold.pages import huge_buffer
 from layerfold.storage.interfaces import Transaction
 from layerfold.storage.wire import majority
 from layerfold.trust.authority import Authority
@@ -27,25 +29,45 @@ def core_seconds(nodes, etcd=False):
     return sum(sum(process.cpu_times()[:2]) for process in processes)
 
 
-async def blobs(directory, commits=20):
-    """Commits of 20 sums, each deleted once the next has landed."""
-    data = [os.urandom(LAYER_BYTES) for _ in range(20)]
-    batches = [{a_sum(part, n, layer): part for layer, part in enumerate(data)} for n in range(commits + 1)]
-    for identity in (None, Authority.open_or_create(directory / "tls").issue("node", ["127.0.0.1"])):
-        (folder := directory / ("mutual" if identity else "plain")).mkdir()
-        async with Rig(folder, 5, identity) as rig:
-            storage = await rig.storage()
-            await rig.blobs.put(batches[0], storage)
-            began, sender, nodes = time.monotonic(), time.process_time(), core_seconds(rig.nodes)
-            for old, new in itertools.pairwise(batches):
-                await rig.blobs.put(new, storage)
-                await rig.blobs.delete(old)
-            gb = commits * len(data) * LAYER_BYTES * majority(5) / 1e9
-            print(
-                f"{folder.name}: {gb / (time.monotonic() - began):.2f} stored GB/s, core-s per stored GB: "
-                f"sender {(time.process_time() - sender) / gb:.2f}, "
-                f"nodes {(core_seconds(rig.nodes) - nodes) / gb:.2f}"
-            )
+async def blobs(directory, identity=None, commits=25, warm_up=5, sums=9, every_s=0.6):
+    """The commits of a ten-minute round: some of 24 layers' sums, each deleted once it is replaced."""
+    layers = [huge_buffer(LAYER_BYTES) for _ in range(24)]
+    for layer in layers:
+        layer[:] = os.urandom(LAYER_BYTES)
+    batches = [
+        {n: a_sum(layers[n], sequence, n) for n in random.sample(range(len(layers)), sums)}
+        for sequence in range(warm_up + commits)
+    ]
+    async with Rig(directory, 5, identity) as rig:
+        storage, live, waits_s = await rig.storage(), {}, []
+        for sequence, batch in enumerate(batches):
+            if sequence == warm_up:
+                waits_s, sender, nodes = [], time.process_time(), core_seconds(rig.nodes)
+            began = time.monotonic()
+            await rig.blobs.put({name: layers[n] for n, name in batch.items()}, storage)
+            waits_s.append(time.monotonic() - began)
+            await rig.blobs.delete([live[n] for n in batch if n in live])
+            live |= batch
+            await asyncio.sleep(began + every_s - time.monotonic())
+        gb = commits * sums * LAYER_BYTES * majority(5) / 1e9
+        print(
+            f"a commit takes {statistics.median(waits_s):.3f} s (at worst {max(waits_s):.3f}), "
+            f"core-s per stored GB: sender {(time.process_time() - sender) / gb:.2f}, "
+            f"nodes {(core_seconds(rig.nodes) - nodes) / gb:.2f}"
+        )
+        began, sender, nodes = time.monotonic(), time.process_time(), core_seconds(rig.nodes)
+        for name in [*live.values()] * 5:
+            await rig.blobs.get(name)
+        gb = 5 * len(live) * LAYER_BYTES / 1e9
+        print(
+            f"one read at a time: {gb / (time.monotonic() - began):.2f} GB/s, core-s per GB: "
+            f"reader {(time.process_time() - sender) / gb:.2f}, "
+            f"nodes {(core_seconds(rig.nodes) - nodes) / gb:.2f}"
+        )
+
+
+async def tls(directory):
+    await blobs(directory, Authority.open_or_create(directory / "tls").issue("node", ["127.0.0.1"]))
 
 
 async def failover(directory):
@@ -105,7 +127,7 @@ async def versions(directory):
 
 
 if __name__ == "__main__":
-    known = {run.__name__: run for run in (blobs, failover, idle, refill, versions)}
+    known = {run.__name__: run for run in (blobs, tls, failover, idle, refill, versions)}
     for name in sys.argv[1:] or known:
         with tempfile.TemporaryDirectory() as directory:
             asyncio.run(known[name](Path(directory)))

@@ -16,6 +16,8 @@ from layerfold.storage.transfer import Absent, Damaged, SurelyAbsent
 SLOW_BYTES_PER_S = 20e6
 NAMES_PER_DELETE = 2000
 
+_Fetch = asyncio.Task[names.Bytes]
+
 
 class Lost(Missing):
     """Every node answered, and none has a sound copy."""
@@ -33,11 +35,11 @@ class BlobClient:
     async def put(self, blobs: Mapping[str, names.Bytes], storage: StorageMap) -> None:
         await Spread(blobs, [self._peers.at(url) for url in storage.nodes.values()], self._pace).run()
 
-    async def get(self, name: str) -> bytes:
+    async def get(self, name: str) -> names.Bytes:
         if names.parse(name) is None:
             raise Missing(f"not a blob's name: {name[:200]!r}")
         untried = self._sources()
-        asked: dict[asyncio.Task[bytes], Peer] = {}
+        asked: dict[_Fetch, Peer] = {}
         failures: dict[str, Unavailable] = {}
         sizes: list[int] = []
         try:
@@ -106,7 +108,7 @@ class BlobClient:
         sure = sum(isinstance(failure, SurelyAbsent) for failure in failures)
         return Missing if sure >= wire.majority(len(self._peers.urls)) else Unavailable
 
-    async def _get_from(self, peer: Peer, name: str, sizes: list[int]) -> bytes:
+    async def _get_from(self, peer: Peer, name: str, sizes: list[int]) -> names.Bytes:
         peer.transfers += 1
         try:
             return await peer.link.get(name, sizes.append)
@@ -126,5 +128,5 @@ class BlobClient:
             await self._peers.call(peer.url + path, listed, bool, PATIENCE_S)
 
 
-async def _first(tasks: Collection[asyncio.Task[bytes]], timeout_s: float) -> set[asyncio.Task[bytes]]:
+async def _first(tasks: Collection[_Fetch], timeout_s: float) -> set[_Fetch]:
     return (await asyncio.wait(tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED))[0]

@@ -2,21 +2,27 @@
 
 import contextlib
 import errno
-import mmap
 import os
 import secrets
 import shutil
 import threading
+import time
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from layerfold.errors import LayerfoldError
+from layerfold.pages import huge_buffer
 from layerfold.protocol import names
 
-CHUNK_BYTES = 4 << 20
+CHUNK_BYTES = 8 << 20
 BLOCK_BYTES = 4096
 RESERVE_BYTES = 256 << 20
 """Left free for the ledger, which would die on a full disk."""
+IDLE_BUFFERS = 8
+MAX_SPARES = 32
+SPARE_S = 5.0
 _DAMAGE = (errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
 """ext4 and XFS report a bad checksum as EBADMSG, and a bad structure as EUCLEAN."""
 
@@ -33,18 +39,29 @@ def sync_directory(path: Path) -> None:
         os.close(descriptor)
 
 
+class _Spare(NamedTuple):
+    """A deleted sum's file. Writing the next sum over it frees no blocks and allocates none."""
+
+    path: Path
+    size_bytes: int
+    since_s: float
+
+
 class Disk:
     """Sums lie in `sums/` and the files of version N in `vN/`, so either can be listed cheaply."""
 
     def __init__(self, root: Path) -> None:
         self.root = root
         self._incoming = root / "incoming"
-        self._local = threading.local()
+        self._sums = root / "sums"
+        self._buffers: deque[memoryview] = deque(maxlen=IDLE_BUFFERS)
+        self._spares: list[_Spare] = []
+        self._spares_lock = threading.Lock()
 
     def prepare(self) -> None:
         shutil.rmtree(self._incoming, ignore_errors=True)
         self._incoming.mkdir(parents=True)
-        (self.root / "sums").mkdir(exist_ok=True)
+        self._sums.mkdir(exist_ok=True)
         sync_directory(self.root)
         sync_directory(self.root.parent)
 
@@ -54,30 +71,29 @@ class Disk:
         if self.free_bytes() < sum(size for _, size in sizes) + RESERVE_BYTES:
             raise OSError(errno.ENOSPC, "the disk is full")
         with contextlib.ExitStack() as stack:
-            written = []
+            written, buffer = [], stack.enter_context(self._buffer())
             for name, size in sizes:
-                temporary = self._incoming / secrets.token_hex(8)
+                temporary = self._take_spare(size) or self._incoming / secrets.token_hex(8)
                 stack.callback(temporary.unlink, missing_ok=True)
                 descriptor = stack.enter_context(_direct(temporary, os.O_WRONLY | os.O_CREAT))
-                self._receive(descriptor, name, size, fill)
+                _receive(descriptor, name, size, fill, buffer)
                 written.append((temporary, descriptor))
             # Syncing after the last write lets one journal commit serve the whole batch.
             for _, descriptor in written:
                 os.fsync(descriptor)
             folders = {target.parent for target in targets}
-            for folder in folders:
+            for folder in folders - {self._sums}:
                 folder.mkdir(exist_ok=True)
             for (temporary, _), target in zip(written, targets, strict=True):
                 temporary.rename(target)
         for folder in folders:
             sync_directory(folder)
-        if folders != {self.root / "sums"}:
+        if folders != {self._sums}:
             sync_directory(self.root)
 
     def read(self, name: str) -> Iterator[memoryview]:
-        """Unchecked chunks. Each is valid until this thread next uses the disk."""
-        buffer = self._buffer()
-        with _direct(self._path(name), os.O_RDONLY) as descriptor:
+        """Unchecked chunks. Each is valid until the next is asked for."""
+        with self._buffer() as buffer, _direct(self._path(name), os.O_RDONLY) as descriptor:
             left = os.fstat(descriptor).st_size
             while left > 0 and (count := os.readv(descriptor, [buffer[: _whole_blocks(left)]])):
                 left -= count
@@ -100,13 +116,33 @@ class Disk:
         except OSError as error:
             if error.errno not in _DAMAGE:
                 return False
-        if damaged := not name.endswith(hasher.hexdigest()):
-            self.delete([name])
-        return damaged
+        if name.endswith(hasher.hexdigest()):
+            return False
+        try:
+            self._path(name).unlink()
+        except FileNotFoundError:
+            return False  # It was deleted, and written over, while it was being read.
+        return True
 
     def delete(self, blobs: Iterable[str]) -> None:
-        for name in blobs:
-            self._path(name).unlink(missing_ok=True)
+        """One who is still reading a sum may get other bytes, which the hash in its name gives away."""
+        for path in map(self._path, blobs):
+            with contextlib.suppress(FileNotFoundError):
+                status = path.stat()
+                # A second link is somebody's snapshot.
+                if path.parent == self._sums and status.st_nlink == 1:
+                    self._keep_spare(path, status.st_size)
+                else:
+                    path.unlink()
+        self.drop_old_spares()
+
+    def drop_old_spares(self) -> None:
+        with self._spares_lock:
+            oldest_s = time.monotonic() - SPARE_S
+            count = max(len(self._spares) - MAX_SPARES, sum(s.since_s < oldest_s for s in self._spares))
+            dropped, self._spares = self._spares[:count], self._spares[count:]
+        for spare in dropped:
+            spare.path.unlink(missing_ok=True)
 
     def names(self, version: int | None) -> set[str]:
         """The files that carry this version's number, or with None the sums."""
@@ -131,34 +167,58 @@ class Disk:
     def free_bytes(self) -> int:
         return shutil.disk_usage(self.root).free
 
-    def _receive(self, descriptor: int, name: str, size: int, fill: Callable[[memoryview], None]) -> None:
-        buffer, hasher = self._buffer(), names.hasher_for(name)
-        for offset in range(0, size, CHUNK_BYTES):
-            chunk = buffer[: size - offset]
-            fill(chunk)
-            hasher.update(chunk)
-            padded = buffer[: _whole_blocks(len(chunk))]
-            if os.write(descriptor, padded) < len(padded):
-                raise OSError(errno.ENOSPC, "the disk is full")
-        if not name.endswith(hasher.hexdigest()):
-            raise BadBlob(f"the bytes sent for {name} have another hash")
-        os.ftruncate(descriptor, size)
+    def _keep_spare(self, path: Path, size_bytes: int) -> None:
+        try:
+            moved = path.rename(self._incoming / secrets.token_hex(8))
+        except OSError:
+            return path.unlink()  # A full disk may have no room even for a name.
+        with self._spares_lock:
+            self._spares.append(_Spare(moved, size_bytes, time.monotonic()))
 
-    def _buffer(self) -> memoryview:
-        """One for each thread: page-aligned for O_DIRECT, and reused because fresh pages are slow."""
-        if not hasattr(self._local, "buffer"):
-            self._local.buffer = memoryview(mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE))
-        buffer: memoryview = self._local.buffer
-        return buffer
+    def _take_spare(self, size_bytes: int) -> Path | None:
+        with self._spares_lock:
+            for spare in self._spares:
+                if spare.size_bytes == size_bytes:
+                    self._spares.remove(spare)
+                    return spare.path
+        return None
+
+    @contextlib.contextmanager
+    def _buffer(self) -> Iterator[memoryview]:
+        """Page-aligned for O_DIRECT, and reused because fresh pages are slow."""
+        try:
+            buffer = self._buffers.pop()
+        except IndexError:
+            buffer = huge_buffer(CHUNK_BYTES)
+        try:
+            yield buffer
+        finally:
+            self._buffers.append(buffer)
 
     def _folder(self, version: int | None) -> Path:
-        return self.root / ("sums" if version is None else f"v{version}")
+        return self._sums if version is None else self.root / f"v{version}"
 
     def _path(self, name: str) -> Path:
         parsed = names.parse(name)
         if parsed is None:
             raise BadBlob(f"not a blob's name: {name[:200]!r}")
         return self._folder(parsed.version if isinstance(parsed, names.VersionFileName) else None) / name
+
+
+def _receive(
+    descriptor: int, name: str, size: int, fill: Callable[[memoryview], None], buffer: memoryview
+) -> None:
+    hasher = names.hasher_for(name)
+    for offset in range(0, size, len(buffer)):
+        chunk = buffer[: size - offset]
+        fill(chunk)
+        hasher.update(chunk)
+        padded = buffer[: _whole_blocks(len(chunk))]
+        if os.write(descriptor, padded) < len(padded):
+            raise OSError(errno.ENOSPC, "the disk is full")
+    if not name.endswith(hasher.hexdigest()):
+        raise BadBlob(f"the bytes sent for {name} have another hash")
+    os.ftruncate(descriptor, size)
 
 
 def _whole_blocks(size: int) -> int:

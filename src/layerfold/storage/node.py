@@ -7,7 +7,7 @@ from layerfold import descriptors
 from layerfold.errors import LayerfoldError
 from layerfold.storage import etcd, server
 from layerfold.storage.datadir import DataDir
-from layerfold.storage.disk import Disk
+from layerfold.storage.disk import SPARE_S, Disk
 from layerfold.storage.keeper import keep
 from layerfold.storage.member import Member
 from layerfold.storage.peers import Peers
@@ -36,7 +36,7 @@ async def serve(settings: StorageSettings) -> None:
         if settings.ledger == "sqlite":
             embedded = stack.enter_context(contextlib.closing(SqliteLedger(data.sqlite)))
         stack.enter_context(server.listening(state, embedded))
-        loops = [keep(state, peers), scrub(state)]
+        loops = [keep(state, peers), scrub(state), _drop_spares(disk)]
         if embedded:
             state.serving = True
             state.say("member", "")
@@ -48,3 +48,11 @@ async def serve(settings: StorageSettings) -> None:
                     group.create_task(loop)
         except ExceptionGroup as failure:
             raise failure.exceptions[0] from None
+
+
+async def _drop_spares(disk: Disk) -> None:
+    """After a round's last commit, nothing else would."""
+    while True:
+        await asyncio.sleep(SPARE_S)
+        with contextlib.suppress(OSError):
+            await asyncio.to_thread(disk.drop_old_spares)

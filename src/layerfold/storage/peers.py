@@ -11,7 +11,7 @@ import aiohttp
 import msgspec
 
 from layerfold import tls
-from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.errors import LayerfoldError, Unavailable, describe
 from layerfold.storage import wire
 from layerfold.storage.settings import checked_url
 from layerfold.storage.transfer import Link
@@ -106,7 +106,7 @@ class Peers:
             return msgspec.json.decode(answer, type=reply, strict=False)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             refused = isinstance(error, OSError) and error.errno == errno.ECONNREFUSED
-            raise (Down if refused else Unavailable)(str(error) or "no answer") from None
+            raise (Down if refused else Unavailable)(describe(error) or "no answer") from None
 
     async def info(self, url: str, timeout_s: float = 2.0) -> wire.NodeInfo:
         return await self.call(url + wire.NODE, None, wire.NodeInfo, timeout_s)

@@ -1,12 +1,12 @@
 """Copies blobs from the other nodes onto this node's disk."""
 
 import asyncio
-import io
 import time
 from collections.abc import Iterable, Mapping
 from itertools import islice
 
 from layerfold.errors import Unavailable
+from layerfold.protocol.names import Bytes
 from layerfold.storage import wire
 from layerfold.storage.blobs import BlobClient, Lost
 from layerfold.storage.spread import BATCH_BYTES
@@ -35,14 +35,14 @@ class Refill:
         began, stored = time.monotonic(), set[str]()
         queue = (name for name in wanted if self._retry_at.get(name, 0.0) <= began)
 
-        async def store(batch: dict[str, bytes]) -> None:
+        async def store(batch: dict[str, Bytes]) -> None:
             if batch:
                 stored.update(await asyncio.to_thread(self._store, batch))
                 batch.clear()
 
         async def work() -> None:
             while time.monotonic() - began < TURN_S and (group := list(islice(queue, wire.MAX_BATCH_BLOBS))):
-                batch = {name: known[name] for name in group if name in known}
+                batch: dict[str, Bytes] = {name: known[name] for name in group if name in known}
                 if unknown := [name for name in group if name not in known]:
                     batch |= await self._blobs.get_small(unknown)
                 for name in [name for name in group if name not in batch]:
@@ -58,7 +58,7 @@ class Refill:
         self.lost -= stored
         return stored
 
-    async def _fetch(self, name: str) -> bytes | None:
+    async def _fetch(self, name: str) -> Bytes | None:
         try:
             return await self._blobs.get(name)
         except Lost:
@@ -69,13 +69,14 @@ class Refill:
             self._retry_at[name] = time.monotonic() + RETRY_S
         return None
 
-    def _store(self, batch: Mapping[str, bytes]) -> Iterable[str]:
-        sources = [io.BytesIO(data) for data in batch.values() if data][::-1]
+    def _store(self, batch: Mapping[str, Bytes]) -> Iterable[str]:
+        sources = [memoryview(data) for data in batch.values() if data][::-1]
 
         def fill(view: memoryview) -> None:
-            if not sources[-1].readinto(view):
-                sources.pop()
-                fill(view)
+            source = sources.pop()
+            view[:] = source[: len(view)]
+            if rest := source[len(view) :]:
+                sources.append(rest)
 
         try:
             self._state.disk.write([(name, len(data)) for name, data in batch.items()], fill)

@@ -1,6 +1,7 @@
 """A storage node's HTTP routes, with a thread and a blocking socket for each connection."""
 
 import contextlib
+import io
 import logging
 import socket
 import socketserver
@@ -16,7 +17,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from layerfold import logs, tls
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.storage import gateway, wire
+from layerfold.storage import bulk, gateway, wire
 from layerfold.storage.disk import BadBlob
 from layerfold.storage.sqlite import SqliteLedger
 from layerfold.storage.state import NodeState
@@ -31,9 +32,11 @@ IDLE_TIMEOUT_S = 60
 
 class _Handler(BaseHTTPRequestHandler):
     server: "_Server"
+    rfile: io.BufferedReader
     protocol_version = "HTTP/1.1"
     timeout = IDLE_TIMEOUT_S
     disable_nagle_algorithm = True
+    wbufsize = io.DEFAULT_BUFFER_SIZE  # so that a short answer is one packet
 
     def do_GET(self) -> None:
         self._answer(self._get)
@@ -106,13 +109,9 @@ class _Handler(BaseHTTPRequestHandler):
         if len(sizes) > wire.MAX_BATCH_BLOBS or total != self._length() or any(s < 0 for _, s in sizes):
             raise LayerfoldError(f"{wire.BATCH_HEADER} does not describe the body")
         with state.metrics.write_seconds.time():
-            state.disk.write(sizes, self._fill)
+            state.disk.write(sizes, lambda view: bulk.receive(self.connection, self.rfile, view))
         state.metrics.stored_bytes.inc(total)
         state.stored(name for name, _ in sizes)
-
-    def _fill(self, view: memoryview) -> None:
-        if self.rfile.readinto(view) < len(view):
-            raise ConnectionResetError
 
     def _send_blob(self, state: NodeState, name: str) -> None:
         try:
@@ -120,10 +119,11 @@ class _Handler(BaseHTTPRequestHandler):
         except FileNotFoundError:
             return self._reply(wire.SURELY_ABSENT if state.synced_epoch else wire.ABSENT, b"it has no copy")
         self._begin(200, size, "application/octet-stream")
+        self.wfile.flush()
         sent = 0
         with contextlib.suppress(OSError):  # Too late for a status: the client sees a short body.
             for chunk in state.disk.read(name):
-                self.connection.sendall(chunk)
+                bulk.send_copy(self.connection, chunk)
                 sent += len(chunk)
         self.close_connection |= sent != size
         state.metrics.served_bytes.inc(sent)

@@ -11,17 +11,16 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnec
 from typing import TypeVar
 
 from layerfold.errors import Unavailable
+from layerfold.pages import huge_buffer
 from layerfold.protocol import names
 from layerfold.sockets import unpace_loopback
-from layerfold.storage import wire
+from layerfold.storage import bulk, wire
 from layerfold.storage.settings import address
 
 T = TypeVar("T")
 
 CONNECT_TIMEOUT_S = 3.0
 SILENCE_TIMEOUT_S = 15.0
-SLICE_BYTES = 8 << 20
-"""The timeout covers one whole `sendall`, so a large blob goes in slices."""
 MAX_TRANSFERS = 32
 
 
@@ -55,18 +54,22 @@ class Link:
             # A node that refuses hangs up at once. Its reason is still there to read.
             with contextlib.suppress(ConnectionError):
                 for data in blobs.values():
-                    for offset in range(0, len(data), SLICE_BYTES):
-                        connection.sock.sendall(data[offset : offset + SLICE_BYTES])
+                    bulk.send(connection.sock, data)
             _accepted(connection).read()
 
         await self._run(send)
 
-    async def get(self, name: str, on_size: Callable[[int], None]) -> bytes:
-        def fetch(connection: HTTPConnection) -> bytes:
+    async def get(self, name: str, on_size: Callable[[int], None]) -> names.Bytes:
+        def fetch(connection: HTTPConnection) -> names.Bytes:
             connection.request("GET", f"{wire.BLOBS}/{name}")
-            response = _accepted(connection)
-            on_size(response.length or 0)
-            data = response.read()
+            sock, response = connection.sock, _accepted(connection)
+            on_size(size := response.length or 0)
+            with response:
+                data: names.Bytes
+                if size < bulk.LARGE_BYTES:
+                    data = response.read()
+                else:
+                    bulk.receive(sock, response.fp, data := huge_buffer(size))
             if not names.matches(name, data):
                 raise Damaged("its copy is damaged")
             return data
