@@ -19,7 +19,8 @@ def claims_of(server, patience_s):
 async def test_beats_check_ins_and_the_commits_of_others_all_share_the_poll(world):
     busy, server = await world.start(goal=1000)
     await counted(busy, world.update("first"))
-    await asyncio.sleep(1)
+    for number in range(10):
+        await server.check_in(f"early-{number}")
     server.link.calls.clear()
     began_s, incarnation = now_s(), server.core.me
     for number in range(20):
@@ -27,8 +28,17 @@ async def test_beats_check_ins_and_the_commits_of_others_all_share_the_poll(worl
         answers = await asyncio.gather(*(server.check_in(f"q{number}-{other}") for other in range(5)))
         assert all(isinstance(answer, Invitation) for answer in answers)
     assert server.link.calls.keys() == {"read"}
-    assert server.link.calls["read"] <= (now_s() - began_s) / server.core.settings.poll_s + 1
+    assert server.link.calls["read"] <= (now_s() - began_s) / server.core.settings.poll_s + 2
     assert (len(server.core.tracker.state.book.receipts), server.core.me) == (21, incarnation)
+
+
+@simulated
+async def test_a_few_calls_to_a_quiet_server_do_not_wait_for_polls(world):
+    [server] = await world.start(servers=1, goal=1000)
+    began_s = now_s()
+    for number in range(8):
+        assert isinstance(await server.check_in(f"p{number}"), Invitation)
+    assert now_s() - began_s < 0.25
 
 
 @simulated

@@ -1,6 +1,7 @@
 """Follows the ledger: the newest view, and a book that holds every commit in that view."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
@@ -20,6 +21,8 @@ from layerfold.storage.interfaces import Blobs, Entry, Ledger, Transaction, unde
 _COMMITS_A_READ = 32
 _CLAIMS_A_READ = 90
 _ATTEMPTS = 5
+_PROMPT_READS, _POLLS_A_PROMPT_READ = 8, 20
+"""On a quiet server, a command that makes a few calls in a row should not wait a poll for each."""
 
 
 class State(NamedTuple):
@@ -46,18 +49,26 @@ class Tracker:
         self._poll_s, self._take_beat = poll_s, take_beat
         self.state: State | None = None
         self.read_at_s = 0.0
+        self._prompt_spent_s = -math.inf
         self._claims_asked: list[str] = []
         self.fresh = SharedRead(self._refresh, poll_s / 4)
         """A linearizable read."""
 
     async def fresh_soon(self, phone: str | None = None) -> State:
-        """The same for a phone, which can wait for the next poll. Only a crowd causes a read of its own.
+        """The same for a phone, which can wait for the next poll. Its cost does not grow with their number.
 
         The view then also says who has claimed `phone`, unless too many asked at once.
         """
         if phone and len(self._claims_asked) < _CLAIMS_A_READ:
             self._claims_asked.append(records.CLAIM + phone)
-        return await self.fresh(self._poll_s)
+        return await self.fresh(0.0 if self._take_prompt_read() else self._poll_s)
+
+    def _take_prompt_read(self) -> bool:
+        price_s = _POLLS_A_PROMPT_READ * self._poll_s
+        spent_s = max(self._prompt_spent_s + price_s, now_s() - (_PROMPT_READS - 1) * price_s)
+        if is_allowed := spent_s <= now_s():
+            self._prompt_spent_s = spent_s
+        return is_allowed
 
     async def recent(self) -> State:
         """The last state read. Good for what the ledger will check again, and for what cannot be undone."""
