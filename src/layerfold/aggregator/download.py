@@ -9,7 +9,6 @@ from layerfold import descriptors
 from layerfold.aggregator.answers import problem_answer
 from layerfold.aggregator.files import CachedFile
 from layerfold.protocol.reasons import Reason, Refusal
-from layerfold.sockets import unpace_loopback
 
 _CHUNK_BYTES = 256 << 10
 _SLOWEST_BYTES_S = 4096
@@ -60,7 +59,6 @@ async def _copy(
     cached: CachedFile,
     span: range,
 ) -> None:
-    unpace_loopback(transport.get_extra_info("socket"), request.remote or "")
     if not request.secure:
         with descriptors.duplicate(transport.get_extra_info("socket").fileno()) as descriptor:
             if descriptor is not None:

@@ -7,6 +7,8 @@ traceback for each place in the backlog, again and again, which leaves it no tim
 import socket
 from typing import Any
 
+from layerfold.sockets import unpace_loopback
+
 
 class Listener(socket.socket):
     ceiling = 0
@@ -26,4 +28,5 @@ def listeners(host: str, port: int, descriptors: int) -> list[Listener]:
     for family, *_, address in set(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)):
         found.append(Listener(fileno=socket.create_server(address, family=family).detach()))
         found[-1].ceiling = descriptors * 7 // 8
+        unpace_loopback(found[-1], str(address[0]))
     return found
