@@ -18,6 +18,8 @@ class Identity(Struct, frozen=True, forbid_unknown_fields=True):
 
 def server_context(identity: Identity) -> ssl.SSLContext:
     context = _context(ssl.Purpose.CLIENT_AUTH, identity)
+    # Of what the system allows, take the caller's first choice. A phone's is the cheapest for both ends.
+    context.options &= ~ssl.OP_CIPHER_SERVER_PREFERENCE
     if identity.ca:
         context.verify_mode = ssl.CERT_REQUIRED
     return context

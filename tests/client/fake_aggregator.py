@@ -87,7 +87,7 @@ class FakeAggregator:
         fault, start = self._fault("file") if "weights" in name else None, request.http_range.start or 0
         if fault == "ignore_range":
             start = 0
-        data = self.files[name][start:]
+        data = bytes(self.files[name][start:])
         response = web.StreamResponse(
             status=206 if start else 200, headers={"Content-Length": str(len(data))}
         )

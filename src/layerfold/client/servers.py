@@ -14,7 +14,7 @@ import aiohttp
 import msgspec
 
 from layerfold.client.retry import Backoff, Setback, Timeouts, judge
-from layerfold.errors import LayerfoldError
+from layerfold.errors import LayerfoldError, describe
 from layerfold.protocol.reasons import Problem
 from layerfold.sockets import unpace_loopback
 
@@ -56,9 +56,9 @@ def network_setbacks(stay: Callable[[], bool] = lambda: False) -> Iterator[None]
     try:
         yield
     except aiohttp.ClientSSLError as error:
-        raise Setback(str(error), hopeless=True) from None
+        raise Setback(describe(error), hopeless=True) from None
     except (aiohttp.ClientError, OSError) as error:
-        raise Setback(str(error) or type(error).__name__, stay=stay()) from None
+        raise Setback(describe(error) or type(error).__name__, stay=stay()) from None
 
 
 async def _read(response: aiohttp.ClientResponse) -> bytearray:

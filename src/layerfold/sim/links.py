@@ -1,6 +1,7 @@
 """A simulated phone's connection: its speed, its cuts and its lost answers."""
 
 import asyncio
+import ssl
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import suppress
@@ -9,6 +10,13 @@ from layerfold.client.body import Body, Piece
 
 PACED_PIECE_BYTES = 256 << 10
 _FLAT_OUT_PIECE_BYTES = 8 << 20
+
+
+def phone_tls(trust: ssl.SSLContext | None) -> ssl.SSLContext:
+    """The caller picks the key exchange. Phones pick a cheap one, and this system's OpenSSL may not."""
+    context = trust or ssl.create_default_context()
+    context.set_ecdh_curve("prime256v1")
+    return context
 
 
 async def pause(seconds: float, unless: asyncio.Event) -> None:

@@ -6,6 +6,7 @@ from pathlib import Path
 from layerfold.sim.bench import children
 from layerfold.sim.bench.load import COUNTED, PUBLISHED, Generator, Job, Record
 from layerfold.sim.fleet import Fleet
+from layerfold.sim.links import phone_tls
 from layerfold.sim.payloads import open_pool
 from layerfold.sim.population import Population
 
@@ -19,7 +20,7 @@ async def _play(job: Job) -> Record:
             Population(load.population, load.seed, len(source.layout.layers)),
             source,
             load.fleet,
-            cluster.ssl_context(),
+            phone_tls(cluster.ssl_context()),
             on_outcome=lambda outcome: children.say(COUNTED) if outcome.receipt else None,
         )
         children.wait_for_the_word()

@@ -4,7 +4,6 @@ import asyncio
 import itertools
 import random
 import re
-import ssl
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -17,6 +16,7 @@ from msgspec import Struct
 from layerfold.operator.settings import OperatorSettings
 from layerfold.protocol.messages import CheckIn, Profile
 from layerfold.sim.bench import children
+from layerfold.sim.links import phone_tls
 
 Kind = Literal["check-ins", "stale", "slow"]
 Link = tuple[asyncio.StreamReader, asyncio.StreamWriter]
@@ -70,7 +70,7 @@ async def _answer(reader: asyncio.StreamReader) -> str:
 class _Pelter:
     def __init__(self, job: Job) -> None:
         self._job, self._addresses = job, [urlsplit(url) for url in job.cluster.aggregators]
-        self._tls = job.cluster.ssl_context() or ssl.create_default_context()
+        self._tls = phone_tls(job.cluster.ssl_context())
         self._requests = itertools.cycle([_request(job, credential) for credential in job.credentials])
         self.answers: Counter[str] = Counter()
         self.waits_s: list[float] = []

@@ -27,7 +27,7 @@ from layerfold.sim import shapes
 from layerfold.sim.bench import children, figures, pelter
 from layerfold.sim.bench.meter import Meter
 from layerfold.sim.bench.slices import current_layout
-from layerfold.sim.links import Transmission
+from layerfold.sim.links import Transmission, phone_tls
 from layerfold.sim.payloads import PayloadSource, open_pool, write_pool
 from layerfold.sim.population import Phone, Population
 
@@ -161,7 +161,7 @@ async def run(storm: Storm, config: Path, start_meter: Callable[[], Meter] | Non
     async with AsyncExitStack() as stack:
         pool = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="layerfold-pool-")))
         write_pool(pool, layout, "float32", seed=0)
-        session = await stack.enter_async_context(open_session(cluster.ssl_context()))
+        session = await stack.enter_async_context(open_session(phone_tls(cluster.ssl_context())))
         crowd = _Crowd(cluster, session, stack.enter_context(open_pool(pool)))
         credentials, calm, fast = await _gather_phones(storm, crowd)
         if calm:
