@@ -6,6 +6,7 @@ the updates that were folded into it, and an incarnation that loses track of eit
 """
 
 import asyncio
+import itertools
 import logging
 from collections import defaultdict
 from collections.abc import Sequence
@@ -119,10 +120,11 @@ class Tally:
     def _is_urgent(self) -> bool:
         """Claims wait for the next commit, to share a transaction, unless time or memory is short."""
         settings = self._settings
+        unclaimed = itertools.islice(reversed(self._arriving.values()), self._claims.waiting + 1)
         return (
             self._hurry
             or self.book.is_due(now_s() + settings.commit_interval_s)
-            or sum(self._arriving.values()) > (settings.memory_mb << 20) // 4
+            or sum(unclaimed) > (settings.memory_mb << 20) // 4
         )
 
     async def _fold_with_others(self, receipt: Receipt, layers: Sequence[Scaled]) -> None:
