@@ -1,13 +1,11 @@
-"""Sends and receives megabytes on a socket that has a timeout, with few copies, packets and wakes."""
+"""Sends and receives megabytes on a socket that has a timeout, with few copies and few wakes."""
 
 import contextlib
 import io
 import select
 import socket
 import ssl
-import sys
 import threading
-from collections.abc import Iterator
 
 from layerfold.storage._lend import lend
 
@@ -18,24 +16,22 @@ _GATHER_MS = 500
 """On a slow link, take what has come by now."""
 _TLS_HELD_BYTES = 32 << 10
 """More than OpenSSL can have taken from the socket and not yet handed over."""
-_IS_LINUX = sys.platform == "linux"
 
 _decrypting = threading.Lock()
 """Each 16 KiB record frees the GIL. Two threads at once spend more on passing it than on the cipher."""
 
 
 def send(connection: socket.socket, data: memoryview) -> None:
-    """The kernel may read `data` until the peer has answered, and sends whatever is there by then."""
+    """Keep `data` alive and unchanged until the peer has answered: the kernel may read it that late."""
     if len(data) >= LARGE_BYTES and not isinstance(connection, ssl.SSLSocket):
         data = data[lend(connection.fileno(), data, int(1000 * (connection.gettimeout() or 0))) :]
     send_copy(connection, data)
 
 
 def send_copy(connection: socket.socket, data: memoryview) -> None:
-    with _full_packets(connection):
-        # The timeout covers one whole `sendall`.
-        for offset in range(0, len(data), SLICE_BYTES):
-            connection.sendall(data[offset : offset + SLICE_BYTES])
+    """The timeout covers one whole `sendall`, so a large buffer goes in slices."""
+    for offset in range(0, len(data), SLICE_BYTES):
+        connection.sendall(data[offset : offset + SLICE_BYTES])
 
 
 def receive(connection: socket.socket, reader: io.BufferedReader, view: memoryview) -> None:
@@ -52,16 +48,6 @@ def receive(connection: socket.socket, reader: io.BufferedReader, view: memoryvi
             view = view[count:]
     if reader.readinto(view) < len(view):
         raise ConnectionResetError("the connection ended early")
-
-
-@contextlib.contextmanager
-def _full_packets(connection: socket.socket) -> Iterator[None]:
-    """Otherwise each TLS record is a packet of its own."""
-    if corked := _IS_LINUX and isinstance(connection, ssl.SSLSocket):
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-    yield
-    if corked:
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
 
 
 def _gather(connection: socket.socket, size_bytes: int) -> None:

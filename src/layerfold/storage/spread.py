@@ -12,7 +12,7 @@ from layerfold.protocol.names import Bytes
 from layerfold.storage import wire
 from layerfold.storage.peers import Peer, best_first
 
-BATCH_BYTES = 16 << 20
+BATCH_BYTES = 24 << 20
 LANES = 3
 """Requests that one call keeps open to one node. A faster node frees its lanes sooner, and gets more."""
 PATIENCE_S = 1.0

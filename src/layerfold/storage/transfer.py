@@ -11,7 +11,6 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnec
 from typing import TypeVar
 
 from layerfold.errors import Unavailable
-from layerfold.pages import huge_buffer
 from layerfold.protocol import names
 from layerfold.sockets import unpace_loopback
 from layerfold.storage import bulk, wire
@@ -63,13 +62,8 @@ class Link:
         def fetch(connection: HTTPConnection) -> names.Bytes:
             connection.request("GET", f"{wire.BLOBS}/{name}")
             sock, response = connection.sock, _accepted(connection)
-            on_size(size := response.length or 0)
-            with response:
-                data: names.Bytes
-                if size < bulk.LARGE_BYTES:
-                    data = response.read()
-                else:
-                    bulk.receive(sock, response.fp, data := huge_buffer(size))
+            on_size(response.length or 0)
+            data = _body(sock, response)
             if not names.matches(name, data):
                 raise Damaged("its copy is damaged")
             return data
@@ -134,6 +128,17 @@ class Link:
 
 class _Broken(Unavailable):
     pass
+
+
+def _body(sock: socket.socket, response: HTTPResponse) -> names.Bytes:
+    if not response.length or response.length < bulk.LARGE_BYTES:
+        return response.read()
+    import numpy as np  # Slow to import. Its memory is reused, in huge pages, and never zeroed first.
+
+    with response:
+        data = np.empty(response.length, np.uint8).data
+        bulk.receive(sock, response.fp, data)
+    return data
 
 
 def _accepted(connection: HTTPConnection) -> HTTPResponse:
