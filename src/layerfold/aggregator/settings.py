@@ -45,7 +45,7 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     idle_s: Period = 30.0
     max_open_uploads: Positive = 12_000
-    memory_mb: Positive = 1792
+    memory_mb: Positive = 1536
     """For the bodies of uploads. The slowest go to files when it runs short."""
     spool_mb: Positive = 32_768
     """Scratch disk for the bodies of slow and cut uploads."""

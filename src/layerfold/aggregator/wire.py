@@ -18,6 +18,10 @@ from layerfold.aggregator.drain import WAKE_BYTES, Drains, Sink
 from layerfold.aggregator.tracker import now_s
 from layerfold.protocol.reasons import Reason, Refusal
 
+_TLS_READ_BYTES = 256 << 10
+"""asyncio decrypts no more than this at a wake-up."""
+_TLS_RECORD_BYTES = 16 << 10
+
 
 class BodyReader(asyncio.BufferedProtocol):
     def __init__(
@@ -115,9 +119,11 @@ class BodyReader(asyncio.BufferedProtocol):
             (self._transport.resume_reading if on else self._transport.pause_reading)()
 
     def _wake_at(self, size_bytes: int) -> None:
-        size_bytes = max(1, min(size_bytes, self._unread_bytes))
-        # Under TLS, bytes that are already decrypted would make the count too high.
-        if size_bytes != self._wake_bytes and self._transport and self._is_plain:
+        most_bytes = self._unread_bytes
+        if not self._is_plain:  # all but a byte of one record may have left the socket already
+            most_bytes = min(most_bytes - _TLS_RECORD_BYTES, _TLS_READ_BYTES)
+        size_bytes = max(1, min(size_bytes, most_bytes))
+        if size_bytes != self._wake_bytes and self._transport:
             self._wake_bytes = size_bytes
             with contextlib.suppress(OSError):
                 self._transport.get_extra_info("socket").setsockopt(
@@ -137,8 +143,7 @@ class BodyReader(asyncio.BufferedProtocol):
         if self._filled == len(self._target):
             self._flow(False)
             self._finish()
-        if self._unread_bytes < self._wake_bytes:
-            self._wake_at(self._unread_bytes)
+        self._wake_at(self._wake_bytes)
 
     def eof_received(self) -> bool:
         self._ended = True
