@@ -5,7 +5,7 @@ import asyncio
 from layerfold.aggregator.claims import Claims
 from layerfold.aggregator.tracker import now_s
 from layerfold.protocol import records
-from layerfold.protocol.messages import Invitation
+from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.storage.interfaces import under
 from tests.simulation.loop import watched
 from tests.simulation.world import counted, simulated
@@ -92,3 +92,13 @@ async def test_a_phone_that_is_taken_costs_its_batch_one_more_write(world):
     claims = claims_of(server, patience_s=1)
     assert await asyncio.gather(*(claims.claim(f"acme/{phone}") for phone in "abc")) == [True, False, True]
     assert server.link.calls["claim"] == 2
+
+
+@simulated
+async def test_a_phone_that_lost_its_connection_waits_for_its_receipt_while_its_claim_waits(world):
+    [server] = await world.start(servers=1, goal=1000, aggregator={"commit_interval_s": 2})
+    await counted(server, world.update("first"))
+    update = world.update("a")
+    assert await server.upload(update, patience_s=0.3) == "no_answer"
+    assert world.history.landed["claim"] == 1
+    assert isinstance(await server.look_up(update), Receipt)

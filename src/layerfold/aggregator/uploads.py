@@ -18,6 +18,8 @@ from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.tickets import Ticket, phone_key
 
 RECEIPT_WAIT_S = 30.0
+_RETRY_WAIT_S = 4.0
+"""A retry waits this long for the first attempt's commit, which comes sooner than its next try would."""
 
 
 class Uploads:
@@ -51,7 +53,12 @@ class Uploads:
         """Return the receipt, or None if the round is open to this phone."""
         if receipt := await self._decided(await self._tracker.recent(), ticket, digest):
             return receipt
-        state = await self._tracker.fresh_soon(phone_key(ticket.maker, ticket.phone))
+        phone = phone_key(ticket.maker, ticket.phone)
+        state = await self._tracker.fresh_soon(phone)
+        if settled := self._settling(state, ticket):
+            await wait_for_event(settled, _RETRY_WAIT_S)
+            if phone not in state.book.receipts:
+                state = await self._tracker.fresh_soon(phone)
         if receipt := await self._decided(state, ticket, digest):
             return receipt
         if obstacle := self._obstacle(state, ticket):
