@@ -7,7 +7,7 @@ Clocks only suggest when to do so.
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
 from dataclasses import dataclass, field
 
 import msgspec
@@ -46,13 +46,18 @@ class Incarnation:
             logs.event(logger, "retired", logging.WARNING, incarnation=self.id, why=why)
             self.retired.set()
 
-    async def attempts(self, what: str) -> AsyncIterator[int]:
-        """Pace the tries at something that must not be left undecided: giving up on it means retiring."""
-        deadline_s, attempt = None, 0
+    async def attempts(self, what: str, stage: Callable[[], object] = lambda: None) -> AsyncIterator[int]:
+        """Pace the tries at something that must not be left undecided: giving up on it means retiring.
+
+        A try that changes the value of `stage` has made progress, and the time to give up starts again.
+        """
+        deadline_s, attempt = 0.0, 0
         while not self.retired.is_set():
+            began_at = stage()
             yield attempt
-            # From the first failure: over a crowded link, one sound try can take longer than this.
-            deadline_s = deadline_s or now_s() + self.give_up_s
+            # From the failure: over a crowded link, one sound try can take longer than this.
+            if not attempt or stage() != began_at:
+                deadline_s = now_s() + self.give_up_s
             if now_s() > deadline_s:
                 self.retire(f"could not finish a {what} in {self.give_up_s} s")
             await asyncio.sleep(min(0.25, 0.02 * attempt))
