@@ -19,7 +19,13 @@ another at the end halved the processor time, from 33 to 15 core-s, and left the
 the first sync would carry the others to disk. It does not. For 3,000 files of 5 kB, one thread took 8.2 and 12.4 s to sync
 them, and 16 threads took 0.6 s both times, because concurrent syncs share a commit.
 
+## One writer for every file
+
+The safetensors library writes a file's metadata in a random order, so two exports of one version differed. Exports now use
+the writer that layers use, which sends each tensor to the file from where it lies. With that, layer files joined in huge
+pages and [a cheaper transport](blob-transport.md), at a load average of about 20 and one run each, `init` of 1.8 GB went from
+6.4 to 3.8 s and `export` from 4.5 to 3.1 s. Neither `export` nor `status` grows with the number of versions.
+
 ## What is left
 
-A backup still asks for each small file by itself: the blob servers have a batched put but no batched get. The largest part
-of `init` is `safetensors.numpy.save`, at 2.3 core-s a gigabyte where joining a header to the bytes costs 0.9.
+A backup of 1,000 versions takes 10.6 s, because it still asks for each small file by itself.

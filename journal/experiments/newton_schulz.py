@@ -7,6 +7,8 @@ import time
 
 import numpy as np
 
+from layerfold.learning import optimiser
+
 A, B, C = 3.4445, -4.7750, 2.0315
 
 
@@ -46,6 +48,11 @@ def by_eigenvalues(x, gram_type=np.float32):
     return half @ half.T @ x
 
 
+def shipped(x):
+    optimiser._orthogonalise(result := x.copy())
+    return result
+
+
 WAYS = {
     "direct": direct,
     "2+3": on_gram(2, 3),
@@ -54,6 +61,7 @@ WAYS = {
     "5": on_gram(5),
     "eigh": by_eigenvalues,
     "eigh64": lambda x: by_eigenvalues(x, np.float64),
+    "shipped": shipped,
 }
 
 
@@ -84,4 +92,4 @@ if __name__ == "__main__":
                 got = way(x)
                 seconds.append(time.thread_time() - began)
                 errors.append(np.linalg.norm(got - wanted) / np.linalg.norm(wanted))
-            print(shape, f"{name:10} {seconds[1] * 1e3:6.1f} ms, worst error {max(errors):.1e}")
+            print(shape, f"{name:10} {np.median(seconds) * 1e3:6.1f} ms, worst error {max(errors):.1e}")

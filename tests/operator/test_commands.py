@@ -132,6 +132,15 @@ async def test_status_and_export_while_the_cluster_falls_apart(cli, cluster, tra
         np.testing.assert_allclose(change, 0.01, rtol=1e-3)
 
 
+async def test_status_words_a_refused_tls_connection_plainly(cli, start_cluster):
+    cli.use(cluster := await start_cluster(tls=True))
+    for node in *cluster.aggregators, *cluster.storage:
+        await node.kill()
+    code, out = await cli.run("status")
+    assert code == 1 and out.count("Cannot connect") == len(cluster.aggregators) + len(cluster.storage)
+    assert "ssl" not in out.lower()
+
+
 async def wait_until(condition):
     async with asyncio.timeout(60):
         while not condition():

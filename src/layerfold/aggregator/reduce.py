@@ -30,7 +30,7 @@ _CORES = min(6, os.cpu_count() or 1)
 _LAYERS_AT_ONCE = 12
 """More than the cores, because a layer spends much of its time waiting for storage."""
 _VALUES_AT_ONCE = 80_000_000
-"""A layer being reduced takes about 24 bytes a value."""
+"""A layer being reduced takes up to about 30 bytes a value."""
 _PARTS_AT_ONCE = 2
 
 

@@ -162,12 +162,12 @@ class _Copier:
         files.write(path, data, secret=True)
         return _summary(path, index, sum(self._sizes[name] for name in wanted))
 
-    async def _fetch(self, name: str) -> bytes:
+    async def _fetch(self, name: str) -> names.Bytes:
         path = self._folder / "files" / name
         try:
-            data = await asyncio.to_thread(_read_checked, path)
+            data: names.Bytes = await asyncio.to_thread(_read_checked, path)
         except LayerfoldError:
-            data = bytes(await self._blobs.get(name))
+            data = await self._blobs.get(name)
             await asyncio.to_thread(_write_unsynced, path, data)
         self._sizes[name] = len(data)
         return data
@@ -187,7 +187,7 @@ def _read_checked(path: Path) -> bytes:
     return data
 
 
-def _write_unsynced(path: Path, data: bytes) -> None:
+def _write_unsynced(path: Path, data: names.Bytes) -> None:
     draft = path.with_name(f"{path.name}.part-{os.getpid()}")
     try:
         draft.write_bytes(data)
