@@ -6,6 +6,7 @@ as long over an upload or a commit as 1 Gbit/s does there. It needs Linux, etcd 
 
 import argparse
 import asyncio
+import itertools
 import json
 import os
 import random
@@ -24,7 +25,7 @@ from layerfold.local import LocalCluster, Placement
 from layerfold.operator import settings
 from layerfold.sim import shapes
 from layerfold.sim.bench import figures, slices
-from layerfold.sim.bench.load import Load, prepare
+from layerfold.sim.bench.load import Load, RunningLoad, prepare
 from layerfold.sim.bench.local import round_settings
 from layerfold.sim.chaos import network
 from layerfold.sim.fleet import FleetSettings
@@ -81,11 +82,12 @@ def total(urls: list[str], metric: str) -> float:
     return sum(family.samples[0].value for family in families if family.name == f"layerfold_{metric}")
 
 
-def steady_mb_s(outcomes) -> float:
-    """Over the middle three fifths of the counted uploads, which leaves out the start and the close."""
-    sent = sorted((one.last_byte_at, one.size_bytes) for one in outcomes if one.receipt and one.last_byte_at)
-    middle = sent[len(sent) // 5 : -(len(sent) // 5)]
-    return sum(size for _, size in middle) / 1e6 / (middle[-1][0] - middle[0][0])
+async def narrate(cluster: LocalCluster, running: RunningLoad) -> None:
+    """So that a round which is slow can be told from one which has stopped."""
+    for seconds in itertools.count(10, 10):
+        await asyncio.sleep(10)
+        warnings = sum(node.log_path.read_text().count('"warning"') for node in cluster.aggregators)
+        print(f"{seconds} s: {running.counted} acknowledged, {warnings} warnings", file=sys.stderr)
 
 
 async def measure(options: argparse.Namespace, scratch: Path) -> figures.Figures:
@@ -111,10 +113,12 @@ async def measure(options: argparse.Namespace, scratch: Path) -> figures.Figures
     ) as cluster:
         await cluster.init(shapes.checkpoint("tenth", seed), round_settings(phones, None, {}))
         async with prepare(settings.load(cluster.config_path), scratch / "pool", load, 4) as running:
+            narrator = asyncio.create_task(narrate(cluster, running))
             record = await running.run()
+            narrator.cancel()
         commit_bytes = COPIES * total(cluster.urls, "commit_bytes")
         result = figures.of_round(record) | {
-            "steady_mb_per_second": steady_mb_s(record.outcomes),
+            "steady_mb_per_second": slices.steady_mb_per_second(record.outcomes),
             "commit_share": commit_bytes / (commit_bytes + total(cluster.urls, "upload_bytes")),
             "close_seconds": max(one.close_s for one in (await cluster.status()).history),
             "restarts": total(cluster.urls, "incarnations") - count,

@@ -74,6 +74,7 @@ async def test_slices_verify_together_and_not_alone(start_cluster, tiny_settings
 
     status, (together,), _ = await layerfold("bench", "verify", *files, "--json")
     assert (status, together["acknowledged"], together["verified"]) == (0, 21, True)
+    assert together["steady_mb_per_second"] > 0
     status, (alone,), _ = await layerfold("bench", "verify", files[0], "--json")
     assert (status, alone["verified"]) == (1, False)
 

@@ -15,7 +15,7 @@ from layerfold.protocol import formats
 from layerfold.protocol.layout import Layout
 from layerfold.sim.bench import figures
 from layerfold.sim.bench.load import RECORD_FORMAT, Load, Record, merge, prepare
-from layerfold.sim.outcomes import check_round, receipts_of
+from layerfold.sim.outcomes import Outcome, check_round, receipts_of
 from layerfold.sim.payloads import open_pool, write_pool
 
 _PROBLEMS_SHOWN = 10
@@ -36,6 +36,14 @@ async def send(cluster: OperatorSettings, load: Load, processes: int, start_at: 
             return await running.run()
 
 
+def steady_mb_per_second(outcomes: Sequence[Outcome]) -> float | None:
+    """Over the middle three fifths of the counted uploads, which leaves out the start and the close."""
+    sent = sorted((one.last_byte_at, one.size_bytes) for one in outcomes if one.receipt and one.last_byte_at)
+    middle = sent[len(sent) // 5 : len(sent) - len(sent) // 5]
+    seconds = middle[-1][0] - middle[0][0] if middle else 0
+    return sum(size for _, size in middle[1:]) / 1e6 / seconds if seconds else None
+
+
 async def verify(record: Record, pool: Path) -> figures.Figures:
     with open_pool(pool) as source:
         hashes = await source.total_hashes(receipts_of(record.outcomes))
@@ -46,6 +54,7 @@ async def verify(record: Record, pool: Path) -> figures.Figures:
 async def verify_files(paths: Sequence[Path], killed_at: float | None) -> figures.Figures:
     record = merge([_read(path) for path in paths])
     result = figures.of_round(record) | figures.of_timeliness(record.outcomes)
+    result["steady_mb_per_second"] = steady_mb_per_second(record.outcomes)
     if killed_at:
         result["kill"] = figures.of_kill(record.outcomes, killed_at)
     with tempfile.TemporaryDirectory(prefix="layerfold-pool-") as pool:
