@@ -50,10 +50,9 @@ async def invite(cluster, phone):
 
 
 async def time_calls(cluster, shape, cache):
-    invited = [await invite(cluster, phone) for phone in range(REPEATS + 1)]
+    invited = await asyncio.gather(*(invite(cluster, phone) for phone in range(3 * (REPEATS + 1))))
     (token, invitation), layout, timed = invited[0], shapes.layout(shape), functools.partial(measure, shape)
     deltas = {i: shapes.generate(layout.layers[i], 1e-3, np.random.default_rng(i)) for i in range(20, 24)}
-    body = encode_update(layout, deltas, 1)
     async with Client(cluster.urls, token) as client, Client(cluster.urls, token, cache_dir=cache) as caching:
         await caching.download(invitation)
         await timed("check_in", lambda: client.check_in(Profile(4)))
@@ -64,7 +63,8 @@ async def time_calls(cluster, shape, cache):
             await timed(
                 f"encode {wire}", functools.partial(asyncio.to_thread, encode_update, layout, deltas, 1, wire)
             )
-        await timed("upload float32", lambda: client.upload(invited.pop()[1], body))
+            body = encode_update(layout, deltas, 1, wire)
+            await timed(f"upload {wire}", lambda body=body: client.upload(invited.pop()[1], body))
 
 
 async def main():

@@ -80,6 +80,12 @@ def _fitted(settings: AggregatorSettings, port: int, open_files: int) -> Aggrega
     )
 
 
+def _collect_less() -> None:
+    """By default a crowd of phones has the collector walk their live requests, and every module, often."""
+    gc.freeze()
+    gc.set_threshold(30_000, 1, 1)
+
+
 async def _drain(aggregator: Aggregator) -> None:
     """Take no new upload, and give those under way the time to get their receipts."""
     aggregator.drain()
@@ -114,7 +120,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     await runner.setup()
-    gc.freeze()  # or each full collection walks every imported module, and a crowd of phones causes many
+    _collect_less()
     try:
         for listener in listeners(host, port, open_files):
             await web.SockSite(runner, listener, ssl_context=context, backlog=_BACKLOG).start()
