@@ -44,3 +44,18 @@ async def test_the_leader_redoes_no_layer_while_results_keep_arriving(world, ser
         await asyncio.sleep(gap_s)
         assert await result.release() is not None
     await world.published(1)
+
+
+@simulated
+async def test_a_commit_that_has_stored_its_sums_gets_its_full_time_to_land(world):
+    (server,) = await world.start(1)
+    me = server.core.me
+    server.link.trap("put", "late")
+    slow = server.link.trap("put")
+    server.link.trap("commit", "late")
+    sending = watched(server.upload(world.update("a")))
+    await slow.sprung.wait()
+    await asyncio.sleep(me.give_up_s + 5)
+    await slow.release()
+    assert isinstance(await sending, Receipt)
+    assert not me.retired.is_set()

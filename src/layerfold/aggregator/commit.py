@@ -52,8 +52,8 @@ class Committer:
 
     async def _land(self, blobs: Mapping[str, names.Bytes], puts: Mapping[str, bytes]) -> int | None:
         """Every try carries the same updates and replaces the same revision, so at most one lands."""
-        tracker, stored_in_epoch = self._tracker, None
-        async for attempt in self._me.attempts("commit"):
+        tracker, stored_in_epochs = self._tracker, set[int]()
+        async for attempt in self._me.attempts("commit", stage=lambda: len(stored_in_epochs)):
             with contextlib.suppress(Unavailable):
                 view = (await (tracker.fresh() if attempt else tracker.recent())).view
                 if view.round.number != self._round:
@@ -63,9 +63,9 @@ class Committer:
                 if view.round.phase == "sealed" or self._me.is_fenced(view):
                     break
                 # A node that was wiped since the blobs were stored has bumped the epoch.
-                if stored_in_epoch != view.epoch:
+                if view.epoch not in stored_in_epochs:
                     await tracker.blobs.put(blobs, view.storage)
-                    stored_in_epoch = view.epoch
+                    stored_in_epochs.add(view.epoch)
                 guards = view.unchanged(records.ROUND, records.STORAGE) | self._me.guard
                 guards[self._sequence_key] = self._sequence_revision
                 if revision := await tracker.ledger.write(Transaction("commit", guards, puts)):
