@@ -236,6 +236,35 @@ async def test_downloads_that_share_a_file_or_are_cut_do_not_disturb_each_other(
     assert len(set(results[::2])) == 1
 
 
+async def test_a_bundle_is_the_layer_files_of_one_of_the_two_newest_versions(phones):
+    for phone in "abc":
+        newest = (await phones.deliver(await phones.prepare(phone, (1,)))).receipt.round
+    await phones.prepare("d", (1,))  # so the server has seen the last of them published
+    manifest, before = await phones.manifest(newest), await phones.manifest(newest - 1)
+    for precision in ("float32", "bfloat16"):
+        whole = b"".join([await phones.file(file.name) for file in before.layer_files(precision)])
+        path = f"/v1/files/{manifest.previous}.{precision}"
+        assert (await phones.ask("GET", path))[::2] == (200, whole)
+        assert (await phones.ask("GET", path, headers={"Range": "bytes=9-"}))[::2] == (206, whole[9:])
+    for name in (
+        f"{before.previous}.float32",
+        f"{manifest.previous}.int8",
+        f"{manifest.learning.name}.float32",
+    ):
+        assert (await phones.ask("GET", f"/v1/files/{name}")).reason == "not_found"
+
+
+async def test_requests_sent_ahead_of_a_download_are_answered_in_order(phones):
+    name = (await phones.manifest(0)).layers[0].float32.name
+    whole = await phones.file(name)
+    async with connect(phones) as connection:
+        for _ in range(12):
+            await connection.head("GET", f"/v1/files/{name}", "none", {})
+        await asyncio.sleep(0.2)
+        for _ in range(12):
+            assert (await connection.answer())[::2] == (200, whole)
+
+
 async def test_private_and_unknown_files_are_not_served(phones):
     upload = await phones.prepare("p", (1,))
     manifest = await phones.manifest((await phones.deliver(upload)).receipt.round)

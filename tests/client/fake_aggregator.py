@@ -29,7 +29,7 @@ class FakeAggregator:
 
     def __init__(self):
         self.files, self.layers, self.receipts = {}, {}, {}
-        self.faults = {"file": [], "headers": [], "body": []}
+        self.faults = {"bundle": [], "file": [], "headers": [], "body": []}
         self.requests, self.held, self.body_bytes = [], bytearray(), 0
         self.release_number = 1
         self.publish(1)
@@ -53,6 +53,9 @@ class FakeAggregator:
         )
         self.ref, data = weights.sign_manifest(manifest, SECRETS)
         self.files[self.ref.manifest] = data
+        for precision in ("float32", "bfloat16"):
+            parts = [self.files[file.name] for file in manifest.layer_files(precision)]
+            self.files[f"{self.ref.manifest}.{precision}"] = b"".join(parts)
 
     @property
     def tensors(self):
@@ -84,7 +87,11 @@ class FakeAggregator:
 
     async def _file(self, request):
         name = request.match_info["name"]
-        fault, start = self._fault("file") if "weights" in name else None, request.http_range.start or 0
+        is_bundle = name.endswith(("float32", "bfloat16"))
+        fault = self._fault("bundle") if is_bundle else self._fault("file") if "weights" in name else None
+        if fault == "absent":
+            return refuse(Reason.NOT_FOUND)
+        start = request.http_range.start or 0
         if fault == "ignore_range":
             start = 0
         data = bytes(self.files[name][start:])
@@ -92,8 +99,8 @@ class FakeAggregator:
             status=206 if start else 200, headers={"Content-Length": str(len(data))}
         )
         await response.prepare(request)
-        if fault == "cut":
-            await response.write(data[:1000])
+        if fault in ("cut", "cut_late"):
+            await response.write(data[:1000] if fault == "cut" else data[:-1000])
             await asyncio.sleep(0.2)
             request.transport.close()
         else:

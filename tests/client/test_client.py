@@ -67,12 +67,27 @@ def test_importing_the_client_does_not_import_torch():
 
 @pytest.mark.parametrize("faults", [[], ["cut"], ["corrupt"], ["cut", None, "ignore_range"], ["cut"] * 3])
 async def test_a_download_gives_the_published_tensors_whatever_goes_wrong(fake, faults):
-    fake.faults["file"] = list(faults)
+    fake.faults |= {"bundle": ["absent"], "file": list(faults)}
     async with Client(fake.url, "token", manifest_key=MANIFEST_KEY) as client:
         model = await client.download(await client.latest())
     np.testing.assert_equal(model.tensors, fake.tensors)
     assert not fake.faults["file"]
     assert ("bytes=1000-" in dict(map(reversed, weight_requests(fake)))) == ("cut" in faults)
+
+
+@pytest.mark.parametrize("fault", [None, "cut", "cut_late", "corrupt"])
+async def test_a_cold_download_takes_a_bundle_and_then_only_what_that_lacked(fake, fault):
+    fake.faults["bundle"] = [fault]
+    async with Client(fake.url, "token") as client:
+        np.testing.assert_equal((await client.download(fake.ref)).tensors, fake.tensors)
+    first, last = (refs.float32 for refs, _ in fake.layers.values())
+    expected = {
+        None: {},
+        "cut": {first.name: "bytes=1000-", last.name: None},
+        "cut_late": {last.name: f"bytes={last.size_bytes - 1000}-"},
+        "corrupt": {last.name: None},
+    }[fault]
+    assert sorted(weight_requests(fake)) == sorted((f"/v1/files/{n}", part) for n, part in expected.items())
 
 
 async def test_a_bfloat16_download_is_widened(fake):
@@ -84,7 +99,7 @@ async def test_a_bfloat16_download_is_widened(fake):
 
 
 async def test_a_file_that_is_always_wrong_is_named(fake):
-    fake.faults["file"] = ["corrupt"] * 100
+    fake.faults |= {"bundle": ["corrupt"], "file": ["corrupt"] * 100}
     async with Client(fake.url, "token") as client:
         with pytest.raises(Unavailable, match="do not match its hash"):
             await client.download(fake.ref)
@@ -109,7 +124,7 @@ async def test_the_cache_spares_unchanged_layers_and_drops_replaced_ones(fake, t
         fake.publish(2)
         model = await client.download(fake.ref)
     np.testing.assert_equal(model.tensors, fake.tensors)
-    assert len(weight_requests(fake)) == 3
+    assert weight_requests(fake) == [(f"/v1/files/{fake.layers[0][0].float32.name}", None)]
     current = {fake.ref.manifest, *(refs.float32.name for refs, _ in fake.layers.values())}
     assert {path.name for path in tmp_path.iterdir()} == current | {"notes.txt"}
 

@@ -64,14 +64,22 @@ async def test_files_are_served_and_resumed_from_the_proxy_and_nothing_else_is_c
         while (await client.latest()).version == 0:
             await asyncio.sleep(0.05)
 
-        await cluster.aggregators[0].kill()
-        for path in (tmp_path / "phone").iterdir():
-            os.truncate(path, 1)
-        again = await client.download(invitation)
+        async def resume():
+            for path in (tmp_path / "phone").iterdir():
+                os.truncate(path, 1)
+            return await client.download(invitation)
 
-    for one in model, again:
+        await resume()  # the first download took the bundle, so this one brings the layers to the proxy
+        await cluster.aggregators[0].kill()
+        again = await resume()
+        for file in model.manifest.layer_files("float32"):
+            (tmp_path / "phone" / file.name).unlink()
+        cold = await client.download(invitation)
+
+    for one in model, again, cold:
         np.testing.assert_equal(one.tensors, dict(tiny_checkpoint.tensors))
         assert one.assets == tiny_checkpoint.assets
     log = [line.split() for line in (tmp_path / "access.log").read_text().splitlines()]
     hits = [(status, path) for cache, status, path in log if cache == "HIT"]
+    assert hits.pop() == ("200", f"/v1/files/{invitation.base.manifest}.float32")
     assert hits and all(status == "206" and path.startswith("/v1/files/") for status, path in hits)

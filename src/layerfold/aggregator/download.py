@@ -5,12 +5,14 @@ import os
 
 from aiohttp import web
 
-from layerfold import descriptors
 from layerfold.aggregator.answers import problem_answer
 from layerfold.aggregator.files import CachedFile
+from layerfold.aggregator.socket_threads import SocketThreads
 from layerfold.protocol.reasons import Reason, Refusal
 
-_CHUNK_BYTES = 256 << 10
+_TLS_CHUNK_BYTES = 256 << 10
+_THREAD_BYTES = 512 << 10
+"""Anything smaller fits the socket's buffer within a few wake-ups."""
 _SLOWEST_BYTES_S = 4096
 """A download that is slower than this, and silent for longer than the idle limit, is cut off."""
 
@@ -25,7 +27,9 @@ def _wanted(request: web.Request, size_bytes: int, tag: str) -> range | None:
         return None
 
 
-async def send(request: web.Request, name: str, cached: CachedFile, idle_s: float) -> web.StreamResponse:
+async def send(
+    request: web.Request, name: str, cached: CachedFile, threads: SocketThreads, idle_s: float
+) -> web.StreamResponse:
     tag = f'"{name}"'
     headers = {"ETag": tag, "Cache-Control": "public, max-age=31536000, immutable", "Accept-Ranges": "bytes"}
     if any(known.value in (name, "*") for known in request.if_none_match or ()):
@@ -45,7 +49,7 @@ async def send(request: web.Request, name: str, cached: CachedFile, idle_s: floa
         await response.prepare(request)
         if request.method == "GET" and transport and span:
             async with asyncio.timeout(idle_s + len(span) / _SLOWEST_BYTES_S):
-                await _copy(request, response, transport, cached, span)
+                await _copy(response, transport, threads, cached, span)
     except (OSError, RuntimeError):  # the phone has gone or stalled, and the answer has begun
         if transport:
             transport.abort()
@@ -53,40 +57,42 @@ async def send(request: web.Request, name: str, cached: CachedFile, idle_s: floa
 
 
 async def _copy(
-    request: web.Request,
     response: web.StreamResponse,
     transport: asyncio.Transport,
+    threads: SocketThreads,
     cached: CachedFile,
     span: range,
 ) -> None:
-    if not request.secure:
-        with descriptors.duplicate(transport.get_extra_info("socket").fileno()) as descriptor:
-            if descriptor is not None:
-                return await _sendfile(transport, descriptor, cached, span)
-    for start in span[::_CHUNK_BYTES]:
-        await response.write(os.pread(cached.file.fileno(), min(_CHUNK_BYTES, span.stop - start), start))
+    if transport.get_extra_info("sslcontext"):
+        for start in span[::_TLS_CHUNK_BYTES]:
+            await response.write(
+                os.pread(cached.file.fileno(), min(_TLS_CHUNK_BYTES, span.stop - start), start)
+            )
+    elif not await _in_a_thread(transport, threads, cached, span):
+        await asyncio.get_running_loop().sendfile(
+            transport, cached.file, span.start, len(span), fallback=False
+        )
 
 
-async def _sendfile(transport: asyncio.Transport, descriptor: int, cached: CachedFile, span: range) -> None:
-    """`loop.sendfile` sets itself up again at every wake-up, and a phone's link causes many."""
-    loop, position = asyncio.get_running_loop(), span.start
-    sent: asyncio.Future[None] = loop.create_future()
+async def _in_a_thread(
+    transport: asyncio.Transport, threads: SocketThreads, cached: CachedFile, span: range
+) -> bool:
+    """False if that cannot be done now, or is not worth it."""
 
-    def send_more() -> None:
-        nonlocal position
-        if sent.done() or transport.get_write_buffer_size():  # the headers go first
-            return
+    def send_all(socket: int) -> bool:
+        os.set_blocking(socket, True)  # for the transport too, which therefore must not read meanwhile
         try:
-            position += os.sendfile(descriptor, cached.file.fileno(), position, span.stop - position)
-        except BlockingIOError:
-            return
-        except OSError as error:
-            return sent.set_exception(error)
-        if position == span.stop:
-            sent.set_result(None)
+            position = span.start
+            while position < span.stop:
+                position += os.sendfile(socket, cached.file.fileno(), position, span.stop - position)
+        finally:
+            os.set_blocking(socket, False)
+        return True
 
-    loop.add_writer(descriptor, send_more)
+    if len(span) < _THREAD_BYTES or transport.get_write_buffer_size() or not transport.is_reading():
+        return False
+    transport.pause_reading()
     try:
-        await sent
+        return bool(await threads.run(transport, send_all))
     finally:
-        loop.remove_writer(descriptor)
+        transport.resume_reading()

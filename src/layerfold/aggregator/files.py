@@ -1,14 +1,17 @@
 """Keeps the version files that phones ask for in scratch files, so that downloads go out with `sendfile`."""
 
 import asyncio
+import contextlib
 import tempfile
 from pathlib import Path
 from typing import IO, NamedTuple
 
 from layerfold.aggregator.shared import Memo
+from layerfold.aggregator.tracker import State
 from layerfold.errors import Missing
 from layerfold.protocol import names
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.weights import decode_manifest
 from layerfold.storage.interfaces import Blobs
 
 _FETCHES_AT_ONCE = 4
@@ -16,6 +19,8 @@ _MAX_FETCHING = 1024
 _SPARE_FILES = 32
 _FILES_A_LAYER = 3
 """Both types of the current version, and room for stragglers on the last."""
+_BUNDLES = 4
+"""Both types of those two versions. No other is served: each is as large as the model."""
 
 
 class CachedFile(NamedTuple):
@@ -29,14 +34,17 @@ class FileCache:
     def __init__(self, blobs: Blobs, folder: Path) -> None:
         self._blobs, self._folder = blobs, folder
         self._files = Memo(self._fetch, _SPARE_FILES)
+        self._bundles = Memo(self._fetch, _BUNDLES)
         self._turns = asyncio.Semaphore(_FETCHES_AT_ONCE)
         self._fetching = 0
 
-    async def get(self, name: str, layers: int) -> CachedFile:
-        parsed = names.parse(name)
+    async def get(self, name: str, state: State | None) -> CachedFile:
+        parsed, bundle = names.parse(name), names.parse_bundle(name)
+        if bundle and state and bundle.manifest in (state.view.round.base.manifest, state.book.base.previous):
+            return await self._bundles(name)
         if not (isinstance(parsed, names.VersionFileName) and parsed.kind in names.PUBLIC_KINDS):
             raise Refusal(Reason.NOT_FOUND, "no such file")
-        self._files.size = _SPARE_FILES + _FILES_A_LAYER * layers
+        self._files.size = _SPARE_FILES + _FILES_A_LAYER * (len(state.book.by_layer) if state else 0)
         return await self._files(name)
 
     async def _fetch(self, name: str) -> CachedFile:
@@ -45,7 +53,7 @@ class FileCache:
         self._fetching += 1
         try:
             async with self._turns:
-                return await asyncio.to_thread(self._write, await self._blobs.get(name))
+                return await self._join(await self._parts(name))
         except Missing:
             raise Refusal(Reason.NOT_FOUND, "no such file") from None
         except OSError as error:
@@ -55,8 +63,17 @@ class FileCache:
         finally:
             self._fetching -= 1
 
-    def _write(self, data: names.Bytes) -> CachedFile:
-        file = tempfile.TemporaryFile(dir=self._folder)  # noqa: SIM115
-        file.write(data)
-        file.flush()
-        return CachedFile(file, len(data))
+    async def _parts(self, name: str) -> list[str]:
+        if bundle := names.parse_bundle(name):
+            manifest = decode_manifest(await self._blobs.get(bundle.manifest))
+            return [file.name for file in manifest.layer_files(bundle.precision)]
+        return [name]
+
+    async def _join(self, parts: list[str]) -> CachedFile:
+        with contextlib.ExitStack() as unless_whole:
+            file = unless_whole.enter_context(tempfile.TemporaryFile(dir=self._folder))
+            for part in parts:
+                await asyncio.to_thread(file.write, await self._blobs.get(part))
+            await asyncio.to_thread(file.flush)
+            unless_whole.pop_all()
+        return CachedFile(file, file.tell())

@@ -6,6 +6,7 @@ from layerfold.aggregator import checkin, download, metrics
 from layerfold.aggregator.answers import bearer, caller, json_answer, json_body, whole_number
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.files import FileCache
+from layerfold.aggregator.socket_threads import SocketThreads
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import PROTOCOL_VERSION, CheckIn, ComeBack, ServerInfo
 from layerfold.protocol.reasons import Reason, Refusal
@@ -15,6 +16,7 @@ from layerfold.protocol.weights import signing_key
 class PhoneRoutes:
     def __init__(self, aggregator: Aggregator, files: FileCache) -> None:
         self._aggregator, self._files = aggregator, files
+        self._threads = SocketThreads("download")
 
     async def info(self, request: web.Request) -> web.Response:
         view = (await self._aggregator.tracker.recent()).view
@@ -51,6 +53,6 @@ class PhoneRoutes:
         return json_answer(await self._aggregator.archive.receipts_of(number, maker.maker))
 
     async def file(self, request: web.Request) -> web.StreamResponse:
-        name, state = request.match_info["name"], self._aggregator.tracker.state
-        cached = await self._files.get(name, len(state.book.by_layer) if state else 0)
-        return await download.send(request, name, cached, self._aggregator.settings.idle_s)
+        name, aggregator = request.match_info["name"], self._aggregator
+        cached = await self._files.get(name, aggregator.tracker.state)
+        return await download.send(request, name, cached, self._threads, aggregator.settings.idle_s)

@@ -11,7 +11,7 @@ from layerfold.aggregator import metrics
 from layerfold.aggregator.answers import bearer, json_answer, problem_answer, whole_number
 from layerfold.aggregator.bodies import Bodies
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.drain import Drains
+from layerfold.aggregator.socket_threads import SocketThreads
 from layerfold.aggregator.spool import UploadKey
 from layerfold.aggregator.tracker import now_s
 from layerfold.aggregator.wire import BodyReader
@@ -27,7 +27,7 @@ _BODIES_A_WINDOW = 10
 class UploadRoutes:
     def __init__(self, aggregator: Aggregator, bodies: Bodies) -> None:
         self._aggregator, self._uploads, self._bodies = aggregator, aggregator.uploads, bodies
-        self._drains = Drains()
+        self._threads = SocketThreads("upload")
         self._window_ends_s = 0.0
         self._bodies_by_phone: Counter[tuple[int, str]] = Counter()
 
@@ -93,7 +93,7 @@ class UploadRoutes:
         digest = key[2]
         with contextlib.ExitStack() as stack:
             is_wanted = functools.partial(self._uploads.is_open, ticket.round)
-            reader = BodyReader(request, self._drains, self._aggregator.settings.idle_s, is_wanted)
+            reader = BodyReader(request, self._threads, self._aggregator.settings.idle_s, is_wanted)
             stack.callback(reader.close)
             async with self._bodies.receive(reader, key, offset_bytes, total_bytes) as body:
                 received_s = now_s()

@@ -9,25 +9,51 @@ import asyncio
 import contextlib
 import math
 import socket
+import time
 from collections.abc import Callable
+from typing import Protocol
 
 from aiohttp import web
 
-from layerfold import descriptors
-from layerfold.aggregator.drain import WAKE_BYTES, Drains, Sink
+from layerfold.aggregator._receive import receive
+from layerfold.aggregator.socket_threads import SocketThreads
 from layerfold.aggregator.tracker import now_s
 from layerfold.protocol.reasons import Reason, Refusal
 
+_WAKE_BYTES = 2 << 20
+"""A slow link delivers a few packets at a time. The kernel gathers this much before it wakes us."""
 _TLS_READ_BYTES = 256 << 10
 """asyncio decrypts no more than this at a wake-up."""
 _TLS_RECORD_BYTES = 16 << 10
 
 
+class Sink(Protocol):
+    """Where a body goes. One thread at a time uses it."""
+
+    total_bytes: int
+    held_bytes: int
+
+    def space(self) -> memoryview:
+        """For the next bytes. It never reaches past the body's end."""
+
+    def took(self, piece: memoryview) -> None:
+        """The start of that space has been filled. This may block."""
+
+
+def _drain(descriptor: int, sink: Sink, patience_s: float) -> bool:
+    """False if the connection ended."""
+    deadline_s, is_open = time.monotonic() + patience_s, True
+    while is_open and (space := sink.space()) and (left_s := deadline_s - time.monotonic()) > 0:
+        count, is_open = receive(descriptor, space, _WAKE_BYTES, left_s)
+        sink.took(space[:count])
+    return is_open
+
+
 class BodyReader(asyncio.BufferedProtocol):
     def __init__(
-        self, request: web.BaseRequest, drains: Drains, idle_s: float, is_wanted: Callable[[], bool]
+        self, request: web.BaseRequest, threads: SocketThreads, idle_s: float, is_wanted: Callable[[], bool]
     ) -> None:
-        self._drains, self._is_wanted = drains, is_wanted
+        self._threads, self._is_wanted = threads, is_wanted
         self._awaits_continue = request.headers.get("Expect", "").lower() == "100-continue"
         self._content, self._idle_s = request.content, idle_s
         self._heard_s = self._wanted_s = now_s()
@@ -78,14 +104,13 @@ class BodyReader(asyncio.BufferedProtocol):
 
     async def _in_a_thread(self, sink: Sink, wait_s: float) -> bool:
         """False if that cannot be done now."""
-        if not (self._is_plain and self._drains.free and self._transport) or self._transport.is_closing():
+        if self._transport is None:
             return False
-        with descriptors.duplicate(self._transport.get_extra_info("socket").fileno()) as descriptor:
-            if descriptor is None:
-                return False
-            self._wake_bytes = 0  # the thread will change it
-            if not await self._drains.drain(descriptor, sink, wait_s):
-                self._ended = True
+        self._wake_bytes = 0  # the thread will change it
+        is_open = await self._threads.run(self._transport, lambda socket: _drain(socket, sink, wait_s))
+        if is_open is None:
+            return False
+        self._ended |= not is_open
         self._unread_bytes = sink.total_bytes - sink.held_bytes
         return True
 
@@ -95,7 +120,7 @@ class BodyReader(asyncio.BufferedProtocol):
             target[:count], self._early = self._early[:count], self._early[count:] or memoryview(b"")
             return count
         # After a silent wait, take whatever the kernel holds: a trickle is not silence.
-        self._wake_at(1 if self._was_silent else min(WAKE_BYTES, len(target)))
+        self._wake_at(1 if self._was_silent else min(_WAKE_BYTES, len(target)))
         self._target, self._filled = target, 0
         self._done = asyncio.get_running_loop().create_future()
         self._flow(True)

@@ -1,9 +1,11 @@
 """Downloads files that verify themselves, and keeps them in a cache folder if there is one."""
 
 import asyncio
+import contextlib
 import tempfile
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import urljoin
 
 import aiohttp
@@ -13,6 +15,7 @@ from layerfold.client.retry import Setback, judge
 from layerfold.client.servers import Servers, read_problem
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import names
+from layerfold.protocol.messages import FileRef
 
 
 class Cache:
@@ -20,6 +23,9 @@ class Cache:
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
+
+    def has_any(self, files: Sequence[FileRef]) -> bool:
+        return any((self._directory / file.name).exists() for file in files)
 
     def read_into(self, name: str, buffer: memoryview) -> int:
         try:
@@ -43,11 +49,26 @@ class Cache:
                 path.unlink(missing_ok=True)
 
 
+class Begun(NamedTuple):
+    """Room for a whole file, whose start is filled but not checked."""
+
+    buffer: memoryview
+    held_bytes: int
+
+
+def _buffer(size_bytes: int) -> memoryview:
+    """NumPy neither clears the memory nor takes it in small pages, which halves a download's cost."""
+    return np.empty(size_bytes, np.uint8).data
+
+
+def _timeout(servers: Servers) -> aiohttp.ClientTimeout:
+    return aiohttp.ClientTimeout(connect=servers.timeouts.answer_s, sock_read=servers.timeouts.idle_s)
+
+
 class _Download:
-    def __init__(self, servers: Servers, files_url: str, name: str, most_bytes: int) -> None:
+    def __init__(self, servers: Servers, files_url: str, name: str, begun: Begun) -> None:
         self._servers, self._path, self._name = servers, files_url + name, name
-        # NumPy neither clears the memory nor takes it in small pages, which halves a download's cost.
-        self.buffer, self.held_bytes = np.empty(most_bytes, np.uint8).data, 0
+        self.buffer, self.held_bytes = begun
 
     @property
     def held(self) -> memoryview:
@@ -65,11 +86,8 @@ class _Download:
             raise Setback(f"the bytes of {self._name} do not match its hash", hopeless=True)
 
     async def _get_the_rest(self, address: str) -> None:
-        headers, limits = (
-            {"Range": f"bytes={self.held_bytes}-"} if self.held_bytes else {},
-            self._servers.timeouts,
-        )
-        timeout = aiohttp.ClientTimeout(connect=limits.answer_s, sock_read=limits.idle_s)
+        headers = {"Range": f"bytes={self.held_bytes}-"} if self.held_bytes else {}
+        timeout = _timeout(self._servers)
         async with self._servers.session.get(address, headers=headers, timeout=timeout) as response:
             if response.status in (200, 416):
                 self.held_bytes = 0
@@ -86,18 +104,50 @@ class _Download:
 
 
 async def fetch(
-    servers: Servers, cache: Cache | None, files_url: str, name: str, most_bytes: int
+    servers: Servers,
+    cache: Cache | None,
+    files_url: str,
+    name: str,
+    most_bytes: int,
+    begun: Begun | None = None,
 ) -> memoryview:
     if not isinstance(names.parse(name), names.VersionFileName):
         raise LayerfoldError(f"{name!r} is not the name of a version's file")
-    download = _Download(servers, files_url, name, most_bytes)
-    if cache:
+    download = _Download(servers, files_url, name, begun or Begun(_buffer(most_bytes), 0))
+    if cache and not begun:
         download.held_bytes = await asyncio.to_thread(cache.read_into, name, download.buffer)
         if await download.is_whole():
             return download.held
     try:
-        await servers.persist(download.attempt, servers.timeouts.transfer_patience_s)
+        if not (begun and await download.is_whole()):
+            await servers.persist(download.attempt, servers.timeouts.transfer_patience_s)
     finally:
         if cache and download.held_bytes:
             await asyncio.to_thread(cache.write, name, download.held)
     return download.held
+
+
+async def begin_all(
+    servers: Servers, address: str, parts: Sequence[FileRef], on_begun: Callable[[FileRef, Begun], None]
+) -> None:
+    """Read a bundle for as long as all goes well. `fetch` checks each part, and gets whatever is missing."""
+
+    async def attempt(url: str) -> None:
+        async with servers.session.get(urljoin(url + "/", address), timeout=_timeout(servers)) as response:
+            if response.status != 200:
+                return
+            chunk = memoryview(b"")
+            for part in parts:
+                buffer, held_bytes = _buffer(part.size_bytes), 0
+                with contextlib.suppress(aiohttp.ClientError, OSError):
+                    while held_bytes < len(buffer) and (
+                        chunk := chunk or memoryview(await response.content.readany())
+                    ):
+                        count = min(len(chunk), len(buffer) - held_bytes)
+                        buffer[held_bytes : held_bytes + count], chunk = chunk[:count], chunk[count:]
+                        held_bytes += count
+                on_begun(part, Begun(buffer, held_bytes))
+                if held_bytes < len(buffer):
+                    return
+
+    await servers.persist(attempt, servers.timeouts.transfer_patience_s)

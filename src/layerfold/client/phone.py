@@ -4,7 +4,7 @@ import asyncio
 import functools
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any, Literal, NamedTuple, Self
+from typing import Any, NamedTuple, Self
 
 import aiohttp
 import numpy as np
@@ -18,7 +18,7 @@ from layerfold.client.retry import Timeouts
 from layerfold.client.servers import Servers, Trust, open_session
 from layerfold.errors import LayerfoldError
 from layerfold.models.tensors import decode as decode_tensors
-from layerfold.protocol import tensors
+from layerfold.protocol import names, tensors
 from layerfold.protocol.messages import (
     PROTOCOL_VERSION,
     CheckIn,
@@ -26,6 +26,7 @@ from layerfold.protocol.messages import (
     FileRef,
     Invitation,
     Manifest,
+    Precision,
     Profile,
     Receipt,
     Release,
@@ -33,8 +34,6 @@ from layerfold.protocol.messages import (
     VersionRef,
 )
 from layerfold.protocol.weights import decode_manifest
-
-Precision = Literal["float32", "bfloat16"]
 
 _LONGEST_MANIFEST_BYTES = 64 << 20
 _FILES_AT_ONCE = 4
@@ -137,24 +136,39 @@ class Client:
     async def download(self, source: Invitation | VersionRef, precision: Precision = "float32") -> Model:
         """Fetch and verify a whole version. bfloat16 is half the bytes."""
         (ref, files_url), manifest = _locate(source), await self.manifest(source)
-        layers = [layer.bfloat16 if precision == "bfloat16" else layer.float32 for layer in manifest.layers]
+        layers = manifest.layer_files(precision)
         model, slots, kept = Model(manifest, {}, {}), asyncio.Semaphore(_FILES_AT_ONCE), {ref.manifest}
+        left = dict.fromkeys(layers)
 
         # Each file is decoded as it arrives, so the whole model is never in memory twice.
-        async def take(file: FileRef, decode: Callable[[memoryview], Any], into: dict[str, Any]) -> None:
+        async def take(
+            file: FileRef,
+            decode: Callable[[memoryview], Any],
+            into: dict[str, Any],
+            begun: files.Begun | None = None,
+        ) -> None:
             async with slots:
-                data = await files.fetch(self._servers, self._cache, files_url, file.name, file.size_bytes)
+                data = await files.fetch(
+                    self._servers, self._cache, files_url, file.name, file.size_bytes, begun
+                )
                 into.update(await asyncio.to_thread(decode, data))
             kept.add(file.name)
+
+        def take_layer(file: FileRef, begun: files.Begun | None = None) -> None:
+            left.pop(file, None)
+            group.create_task(take(file, _decode_layer, model.tensors, begun))
 
         try:
             async with asyncio.TaskGroup() as group:
                 if manifest.frozen:
                     group.create_task(take(manifest.frozen, decode_tensors, model.tensors))
-                for file in layers:
-                    group.create_task(take(file, _decode_layer, model.tensors))
                 for name, file in manifest.assets.items():
                     group.create_task(take(file, functools.partial(_decode_asset, name), model.assets))
+                if self._cache is None or not await asyncio.to_thread(self._cache.has_any, layers):
+                    bundle = files_url + names.Bundle(ref.manifest, precision).name
+                    await files.begin_all(self._servers, bundle, layers, take_layer)
+                for file in list(left):
+                    take_layer(file)
         except ExceptionGroup as errors:
             raise errors.exceptions[0] from None
         model.tensors.update({alias: model.tensors[name] for alias, name in manifest.layout.tied.items()})

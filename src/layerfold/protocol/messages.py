@@ -74,6 +74,9 @@ class Receipt(Struct, frozen=True):
     layers: tuple[CountedLayer, ...]
 
 
+Precision = Literal["float32", "bfloat16"]
+
+
 class FileRef(Struct, frozen=True):
     name: str
     size_bytes: int
@@ -125,6 +128,9 @@ class Manifest(Struct, frozen=True, kw_only=True):
     """The learning state that the next round starts from. Never served to phones."""
     round: RoundRecord | None
     """None for a version that was loaded or restored, not trained."""
+
+    def layer_files(self, precision: Precision) -> list[FileRef]:
+        return [layer.bfloat16 if precision == "bfloat16" else layer.float32 for layer in self.layers]
 
 
 class Release(Struct, frozen=True):

@@ -6,12 +6,12 @@ it is never compared between phones, so one that crafts a collision misleads onl
 """
 
 import re
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, cast, get_args
 
 from blake3 import blake3
 from xxhash import xxh3_128
 
-from layerfold.protocol.messages import FileRef
+from layerfold.protocol.messages import FileRef, Precision
 
 Bytes = bytes | bytearray | memoryview
 Kind = Literal["weights", "asset", "manifest", "state", "learning", "receipts", "published"]
@@ -32,6 +32,22 @@ class SumName(NamedTuple):
     round: int
     incarnation: str
     sequence: int
+
+
+class Bundle(NamedTuple):
+    """All of a version's layer files, one after another. It is not stored, and its parts verify it."""
+
+    manifest: str
+    precision: Precision
+
+    @property
+    def name(self) -> str:
+        return f"{self.manifest}.{self.precision}"
+
+
+def parse_bundle(name: str) -> Bundle | None:
+    manifest, _, precision = name.rpartition(".")
+    return Bundle(manifest, cast(Precision, precision)) if precision in get_args(Precision) else None
 
 
 def digest(data: Bytes) -> str:

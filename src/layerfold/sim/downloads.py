@@ -1,14 +1,15 @@
 """Cold downloads that load the servers in full and the load generator hardly at all."""
 
 import asyncio
+import itertools
 import socket
 import sys
-from collections.abc import Sequence
 from urllib.parse import SplitResult, urljoin, urlsplit
 
 from layerfold.client.retry import Setback
 from layerfold.client.servers import Servers
-from layerfold.protocol.messages import FileRef
+from layerfold.protocol.messages import FileRef, Manifest, Precision, VersionRef
+from layerfold.protocol.names import Bundle
 from layerfold.sim.links import PACED_PIECE_BYTES, Throttle
 
 _SINK = memoryview(bytearray(8 << 20))
@@ -17,20 +18,37 @@ _DISCARD = socket.MSG_TRUNC if sys.platform == "linux" else 0
 
 
 class ColdDownload:
-    """Fetches files in turn over one connection, and throws their bytes away."""
+    """Fetches a version as a phone with no cache does, over one connection, and throws the bytes away."""
 
     def __init__(
-        self, servers: Servers, files: Sequence[FileRef], throttle: Throttle | None, stop: asyncio.Event
+        self,
+        servers: Servers,
+        ref: VersionRef,
+        manifest: Manifest,
+        precision: Precision,
+        throttle: Throttle | None,
+        stop: asyncio.Event,
     ) -> None:
-        self._servers, self._left, self._throttle, self._stop = servers, list(files), throttle, stop
-        self.size_bytes, self.received_bytes = sum(file.size_bytes for file in files), 0
+        self._servers, self._throttle, self._stop = servers, throttle, stop
+        self._layers = manifest.layer_files(precision)
+        self._bundle = FileRef(Bundle(ref.manifest, precision).name, sum(f.size_bytes for f in self._layers))
+        self._left = [*([manifest.frozen] if manifest.frozen else []), self._bundle]
+        self.size_bytes, self.received_bytes = sum(file.size_bytes for file in self._left), 0
 
     async def run(self, files_url: str) -> None:
         async def attempt(url: str) -> None:
+            self._give_up_on_a_begun_bundle()
             folder = urlsplit(urljoin(url + "/", files_url))
             await (self._over_tls(folder) if folder.scheme == "https" else self._plain(folder))
 
         await self._servers.persist(attempt, self._servers.timeouts.transfer_patience_s)
+
+    def _give_up_on_a_begun_bundle(self) -> None:
+        if self._bundle in self._left and self.received_bytes:
+            ends = itertools.accumulate(file.size_bytes for file in self._layers)
+            self._left[-1:] = [
+                f for f, end in zip(self._layers, ends, strict=True) if end > self.received_bytes
+            ]
 
     def _next(self) -> FileRef | None:
         return self._left[-1] if self._left and not self._stop.is_set() else None
@@ -48,6 +66,8 @@ class ColdDownload:
             ):
                 async for chunk, _ in response.content.iter_chunks():
                     await self._took(len(chunk))
+                    if self._stop.is_set():
+                        return
             self._left.pop()
 
     async def _plain(self, folder: SplitResult) -> None:
@@ -62,7 +82,7 @@ class ColdDownload:
                     early_bytes = await _read_head(link, file)
                     await self._took(early_bytes)
                     left_bytes = file.size_bytes - early_bytes
-                    while left_bytes:
+                    while left_bytes and not self._stop.is_set():
                         most = min(left_bytes, PACED_PIECE_BYTES if self._throttle else len(_SINK))
                         got = await _discard(link, most)
                         left_bytes -= got

@@ -13,11 +13,10 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import Struct, field
 
 from layerfold.client import Client, Timeouts, open_session
-from layerfold.client.phone import Precision
 from layerfold.client.servers import Servers, Trust
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import tokens
-from layerfold.protocol.messages import ComeBack, Invitation, Manifest, VersionRef
+from layerfold.protocol.messages import ComeBack, Invitation, Manifest, Precision, VersionRef
 from layerfold.sim.downloads import ColdDownload
 from layerfold.sim.links import pause
 from layerfold.sim.outcomes import Outcome, check_round, receipts_of
@@ -238,10 +237,13 @@ class Fleet:
         if visit.outcome.fate != "vanish":
             if precision := self._settings.downloads:
                 manifest = await self._manifest(invitation.base)
-                files = [getattr(layer, precision) for layer in manifest.layers]
-                files += [manifest.frozen] if manifest.frozen else []
-                servers = Servers(self._urls, self._session, _PATIENT)
-                download = ColdDownload(servers, files, visit.throttle(phone.downlink_bytes_s), log.published)
+                servers, throttle = (
+                    Servers(self._urls, self._session, _PATIENT),
+                    visit.throttle(phone.downlink_bytes_s),
+                )
+                download = ColdDownload(
+                    servers, invitation.base, manifest, precision, throttle, log.published
+                )
             async with Client(self._urls, client.token, session=self._session, timeouts=_PATIENT) as twin:
                 await visit.play(self._source, client, twin, download, free_worker)
         self.making_s += visit.making_s

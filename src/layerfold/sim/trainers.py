@@ -20,10 +20,9 @@ import torch
 from torch import Tensor
 
 from layerfold.client import Client
-from layerfold.client.phone import Precision
 from layerfold.client.training import Deltas, Trainer
 from layerfold.errors import LayerfoldError
-from layerfold.protocol.messages import Invitation
+from layerfold.protocol.messages import Invitation, Precision
 from layerfold.protocol.update import Wire, encode_update
 from layerfold.sim import standin
 from layerfold.sim.population import Phone, Population, battery_costs
