@@ -2,6 +2,7 @@
 
 import asyncio
 
+import pytest
 from aiohttp import web
 
 from layerfold.aggregator import answers
@@ -9,11 +10,12 @@ from tests.aggregator.connection import Connection, connect
 from tests.aggregator.phones import until
 
 
-async def test_a_phone_that_sends_everything_before_it_reads_gets_its_refusal(phones):
+@pytest.mark.parametrize("expect", ["", "Expect: 100-continue\r\n"])
+async def test_a_phone_that_sends_everything_before_it_reads_gets_its_refusal(phones, expect):
     body = bytes(64 << 20)  # more than the kernel holds
+    head = f"PUT /v1/updates/{'0' * 32} HTTP/1.1\r\nHost: a\r\nContent-Length: {len(body)}\r\n{expect}\r\n"
     async with connect(phones) as connection:
-        await connection.head("PUT", f"/v1/updates/{'0' * 32}", "no ticket", {"Content-Length": len(body)})
-        await connection.send(body)
+        await connection.send(head.encode() + body)
         assert (await connection.answer()).reason == "bad_ticket"
         assert await connection.is_closed_by_the_server()
 
