@@ -31,9 +31,9 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """The least time between commits. Longer costs less, and makes phones wait longer for receipts."""
     busy_commit_interval_s: Interval = 3.0
     """The same once `busy_updates` are waiting. Never less than `commit_interval_s`."""
-    busy_updates: Positive = 24
+    busy_updates: Positive = 48
     poll_s: Period = 0.5
-    """How often the ledger is read. Phones' reads are spaced by half of this, and claims by a quarter."""
+    """How often the ledger is read. Phones wait for that read, or for a quarter of this in a crowd."""
     fence_after_s: Period = 2.5
     """An aggregator that is silent this long is fenced, and its claims pass to others."""
     give_up_s: Period = 15.0
