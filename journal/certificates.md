@@ -35,7 +35,8 @@ ECDSA P-256 is as cheap as Ed25519 and far more widely accepted, so it was chose
 The first measurement gave 3 to 6 ms for every key, and we blamed the load, then session tickets. Turning tickets off did
 not move the least time. Timing each step showed that the client's first message alone took 1 ms, and its key share was
 P-384: the test system's OpenSSL settings prefer that curve. **The key exchange can matter nine times over, and the certificate
-only two.** Layerfold leaves the choice to the system's settings, since that is where an organisation states its policy.
+only two.** Layerfold leaves the choice to the system's settings, since that is where an organisation states its policy. It later turned out
+that [the phone makes the choice](cost-of-a-request.md#tls-whose-choice-is-the-key-exchange).
 
 ## What follows
 
