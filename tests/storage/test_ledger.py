@@ -1,5 +1,6 @@
 import asyncio
 import signal
+from unittest.mock import Mock
 
 import pytest
 
@@ -81,3 +82,23 @@ async def test_with_every_node_down_only_the_calls_fail():
         await cluster.blobs.delete(["anything"])
         assert [node.ready for node in await cluster.blobs.health()] == [False]
     ports.release()
+
+
+async def test_a_ledger_that_is_slow_everywhere_gets_no_extra_copies(monkeypatch):
+    monkeypatch.setattr(ledger, "PATIENCE_S", 0.02)
+    client, asked, delays_s = ledger.LedgerClient(Mock(urls=list("abcde")), deadline_s=60), [], {}
+
+    async def answer(url, _):
+        asked.append(url)
+        await asyncio.sleep(delays_s.get(url, 0.2))
+        return gateway.Reply(gateway.Header(1), succeeded=True)
+
+    async def copies():
+        asked.clear()
+        assert await client.write(Transaction("", {}))
+        return len(asked)
+
+    monkeypatch.setattr(client, "_ask", answer)
+    assert [await copies() for _ in range(6)][3:] == [1, 1, 1]
+    delays_s[asked[0]] = 600
+    assert await copies() == 2, "a node that falls silent is still left"

@@ -3,7 +3,9 @@
 import asyncio
 import itertools
 import random
+import statistics
 import time
+from collections import deque
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
@@ -28,6 +30,7 @@ class LedgerClient:
         self._only = only
         self._preferred: str | None = None
         self._vouched: dict[str, tuple[str, float]] = {}
+        self._recent_s: deque[float] = deque([0.0] * 5, maxlen=5)
 
     async def read(self, *keys: str | Span, after: Transaction | None = None) -> Snapshot:
         request = gateway.read_request(*keys, after=after)
@@ -45,27 +48,28 @@ class LedgerClient:
         urls = [self._only] if self._only else self._peers.urls
         urls = sorted(urls, key=lambda url: (url != self._preferred, random.random()))
         deadline = time.monotonic() + self._deadline_s
-        asked: dict[asyncio.Task[gateway.Reply], str] = {}
+        asked: dict[asyncio.Task[gateway.Reply], tuple[str, float]] = {}
         failures: dict[str, str] = {}
         try:
             for turn, url in enumerate(itertools.cycle(urls), 1):
                 left_s = deadline - time.monotonic()
                 if left_s <= 0:
                     break
-                asked[asyncio.create_task(self._ask(url, request))] = url
+                asked[asyncio.create_task(self._ask(url, request))] = url, time.monotonic()
                 failures.setdefault(url, "no answer")
                 done, _ = await asyncio.wait(
-                    asked, timeout=min(PATIENCE_S, left_s), return_when=asyncio.FIRST_COMPLETED
+                    asked, timeout=min(self._patience_s(), left_s), return_when=asyncio.FIRST_COMPLETED
                 )
                 # An earlier copy first: if it landed, a later one can only say that its guards failed.
                 for task in [task for task in asked if task in done]:
-                    url = asked.pop(task)
+                    url, asked_at = asked.pop(task)
                     try:
                         reply = task.result()
                     except Unavailable as error:
                         failures[url] = str(error)
                     else:
                         self._preferred = url
+                        self._recent_s.append(time.monotonic() - asked_at)
                         return reply
                 if done and turn % len(urls) == 0:
                     await asyncio.sleep(PAUSE_S)
@@ -73,8 +77,13 @@ class LedgerClient:
             for task in asked:
                 task.cancel()
             await asyncio.gather(*asked, return_exceptions=True)
+        self._recent_s.append(self._deadline_s)
         reasons = "; ".join(f"{url}: {why}" for url, why in failures.items())
         raise Unavailable(f"the ledger did not answer ({reasons})")
+
+    def _patience_s(self) -> float:
+        """When every node is slow, each copy is one more entry for the log that is already behind."""
+        return max(PATIENCE_S, min(3 * statistics.median(self._recent_s), self._deadline_s / 2))
 
     async def _ask(self, url: str, request: gateway.Request) -> gateway.Reply:
         endpoint, until = self._vouched.get(url, ("", 0.0))
