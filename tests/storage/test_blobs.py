@@ -98,6 +98,21 @@ async def test_a_write_goes_to_a_bare_majority_spread_evenly(monkeypatch):
     assert all(20 <= peer.link.asked <= 40 for peer in peers)
 
 
+@pytest.mark.parametrize(("batch_s", "lanes"), [(1, spread.LANES), (6000, 1)])
+async def test_slow_batches_go_to_a_node_one_at_a_time(monkeypatch, batch_s, lanes):
+    monkeypatch.setattr(spread, "PATIENCE_S", 600)
+    peer, pace, open_at_once = Peer("0", FakeLink()), spread.Pace(), []
+    for _ in range(15):
+        pace.record(1, batch_s)
+
+    async def put(_):
+        open_at_once.append(peer.transfers)
+
+    peer.link.put = put
+    await spread.Spread(sums(*[1] * 5 * wire.MAX_BATCH_BLOBS), [peer], pace).run()
+    assert (len(open_at_once), max(open_at_once)) == (5, lanes)
+
+
 @pytest.mark.parametrize("fault", ["silent", "full"])
 async def test_a_bad_node_is_left_and_remembered_but_used_when_needed(monkeypatch, fault):
     monkeypatch.setattr(spread, "PATIENCE_S", 0.2)

@@ -27,6 +27,11 @@ class Pace:
     def record(self, size_bytes: int, seconds: float) -> None:
         self._recent_s.append(seconds / _batches(size_bytes))
 
+    @property
+    def lanes(self) -> int:
+        """On a full link, more requests only mean more lost packets, the ledger's among them."""
+        return 1 if statistics.median_low(self._recent_s) > PATIENCE_S else LANES
+
     def patience_s(self, size_bytes: int) -> float:
         return max(PATIENCE_S, 3 * statistics.median_low(self._recent_s)) * _batches(size_bytes)
 
@@ -111,7 +116,7 @@ class Spread:
                 self._attempts[task] = _Attempt(batch, peer, time.monotonic())
 
     def _has_lane(self, peer: Peer) -> bool:
-        return sum(attempt.peer is peer for attempt in self._attempts.values()) < LANES
+        return sum(attempt.peer is peer for attempt in self._attempts.values()) < self._pace.lanes
 
     def _settle(self, task: asyncio.Task[None]) -> None:
         attempt = self._attempts.pop(task)
