@@ -47,3 +47,20 @@ to declare their norms, and an update that then failed its checks would have to 
   [most of the cost at the customer's pace](sums-or-copies.md).
 - **The C kernel.** NumPy would add about 0.45 core-s per GB at this load, or 68 core-s a round, and its norm would not follow the protocol's order of additions.
 - **Three passes**, with every check before the fold.
+
+## Several updates in a pass
+
+Claims come in batches, so several updates reach a popular layer together. `experiments/fold_passes.c`, one core, in core-s a GB of updates:
+
+| Way | |
+|---|---|
+| One update at a time | 0.057 |
+| The same with software prefetch | 0.061 to 0.068 |
+| Four updates, a block of 250 KB or 16 KB of each in turn | 0.057, 0.051 |
+| **Four updates, 512 bytes of each in turn, with the sum's block in registers** | **0.038** |
+
+We expected blocks that fit the cache to be enough. What helps is reading several streams at once. Eight at once were slower than six (0.051 against 0.038). In the aggregator the fold went from about 0.105 to between 0.065 and 0.085, on a busy machine.
+Prefetching did nothing for the norm either (0.030), which is hardly slower than from the cache (0.028).
+
+The kernel also writes to a second array, so freezing a sum for a commit is now a swap and not a copy. The price is unchanged: 8 bytes a value, which is 3.6 GB for a model ten times Tallow's.
+One array would do if folds waited while their layer was being stored, but then a slow storage node would stop uploads.

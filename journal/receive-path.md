@@ -29,3 +29,25 @@ An update's digest only catches damage, and tells a phone's retry from its other
 ## Choice
 
 `recv_into` on asyncio's own loop. XXH3-128 is the client's default, and BLAKE3 is still accepted. Version files keep BLAKE3, because phones trust them by name.
+
+## Off the event loop
+
+Flat out, each aggregator's event loop was 100% busy, and more than half of that was copying from sockets. So a process could take no more than about 2 GB/s, and the costs
+that run by the clock (commits, the ledger) ran for 45 s. These are single rounds of 5,000 phones on 2 aggregators, at a load average of 20 to 40. Shares are of the aggregators' time, from `perf`.
+
+| Reader | Round | Server core-s | In `futex`, which is the GIL |
+|---|---|---|---|
+| The event loop (3,000 phones, scaled) | 43 s | 146 | 6% |
+| A thread for each upload, `poll` and `recv_into` in Python (`experiments/socket_loops.py`) | 24 s | 137 | 14% |
+| **The same loop in C, which takes the GIL back twice a body** | 22 s | 132 | 6% |
+
+The second and third rows also have folds in batches and the first cuts to the ledger's cost, so only their difference is the reader's alone.
+
+- **A native event loop with its own threads** was the plan, and was not built. Bodies in memory are bounded by `memory_mb`, so a thread each is affordable, and a blocking loop is 20 lines.
+  The event loop remains for TLS and for uploads past the 384th.
+- **`MSG_WAITALL` in Python** would have needed no C. It was rejected on paper: with `SO_RCVLOWAT` it sleeps through a tail that is shorter than the mark, and without it a slow link wakes the thread for every packet.
+- **Hashing each piece while it is in the cache** was expected to save a pass over memory. On an idle machine with AVX2, 3,000 phones cost 88.6 core-s with pieces of 16 MB, 92.6 with 4 MB, 91.5 with 2 MB, and 96.5 with 4 MB and a
+  512 KB wake-up mark. We suppose that the GIL takes back what the cache gives. The hash stays with the reader because that also spares a slow upload's file one reading.
+- **Fewer threads do not make a byte cheaper.** On the same machine 18 senders cost 94.9 against 88.6 for 48, one aggregator 85.5 in 32 s against 19, and pinning everything to 12 cores 99.5.
+
+A thread writes into memory that is lent again when its upload ends. So a cancelled upload shuts its socket down and waits for the thread before it lets go.

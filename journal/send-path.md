@@ -54,3 +54,20 @@ link is better off with the system's choice.
 
 On loopback, the sending that an acknowledgement sets off runs in the reader's process. That is why slow readers look cheaper for the server (0.16, with 0.41 on their side)
 than fast ones. With a real network card that work is the server's. Neither a card nor TLS was measured here.
+
+## One request, and a thread
+
+A profile of the ten-minute round overturned "the bytes are the cost". While phones downloaded, `sendfile` was 23% of the aggregators' time and Python about half. At 250 requests a second every
+request and every wake-up meets cold caches, and a request costs 0.3 ms [whatever its handler does](cost-of-a-request.md). A phone made 25 requests, and woke the loop three or four times in each.
+
+| Way | 2,500 phones flat out with downloads, 2 aggregators | The ten-minute round, aggregators' core-s |
+|---|---|---|
+| Our own loop on the event loop (`experiments/socket_loops.py`), a request a layer | 139 core-s in 44 s | 377, at a load of 30 to 45 |
+| **A bundle of all layers, and a blocking `sendfile` in a thread** | 150 core-s in 18 s | PACED_AGG |
+
+Single runs. Flat out the threads cost a little more, as they did in the table above, but the event loop is no longer the limit. A thread without the bundle was rejected by arithmetic: handing over 125,000 files costs about what their wake-ups do.
+
+The bundle is a scratch file made from the layers' files, so nothing new is stored or signed, and each part still verifies itself. A client reads it once, as far as it goes, and fetches the rest by name.
+Only the two newest versions have one, since otherwise any request could make a server fetch and write a whole model.
+
+Reno is now chosen on the listening socket. The guess above was right after all: changing it on an open connection leaves BBR's pacing timer running.

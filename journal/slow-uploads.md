@@ -37,3 +37,14 @@ On the real cluster the gain is smaller than the table suggests. With `bench --p
 the aggregators spent 82, 82 and 87 core-s when every slow upload went to a file, and 74, 77 and 83 with 3 GB for them. That is 0.5 core-s for each uploaded GB, not 0.95, and 7% of the aggregators' whole cost.
 So short a round uses each buffer only a few times, and with cold buffers the last row of the table is 1.5 to 1.9. The peak memory rose from 1.7 GB to between 2.5 and 3.0.
 A full-size pair was not run.
+
+## Who gets the memory
+
+In a full-size round that choice still sent 88% of the bytes through files: 512 MB held the first 17 uploads to come, of 150 open on each aggregator. But a file costs the same for any upload
+of a size, while a buffer is held for as long as the upload lasts. So memory should go to the quickest. An upload is now judged after one second, and keeps its buffer if it will finish within
+a limit that grows with the share of memory that is spare. Nothing is reserved for fast phones, because the limit falls to 8 s as the pool fills. SPOOL_SHARE
+
+Two ways to hold more were rejected by arithmetic. Taking pages only as bytes arrive would halve what an upload holds, but zeroing them costs 0.12 core-s a GB, about what it saves.
+Keeping only each upload's tail in memory saves no more than choosing the quickest, and every check would have to read a body in pieces.
+
+`memory_mb=1792` reached 3.08 GB in the ten-minute round, so the default is 1,536.

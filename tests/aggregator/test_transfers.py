@@ -161,6 +161,15 @@ async def test_a_trickle_is_not_silence_and_goes_to_a_file(phones):
     assert await phones.metric(SPOOLED) - before == len(upload.body)
 
 
+async def test_an_upload_that_takes_a_few_seconds_stays_in_memory(phones):
+    upload, before = await phones.prepare("p", LARGE), await phones.metric(SPOOLED)
+    async with begun(phones, upload, len(upload.body) // 2) as connection:
+        await asyncio.sleep(1.5)
+        await connection.send(upload.body[len(upload.body) // 2 :])
+        await phones.check_alone_in_its_round(upload, await connection.answer())
+    assert await phones.metric(SPOOLED) == before
+
+
 async def test_silence_ends_every_kind_of_request(phones):
     upload = await phones.prepare("p", LARGE)
     async with contextlib.AsyncExitStack() as stack:

@@ -14,7 +14,8 @@ from layerfold.protocol.update import Values
 _NARROW_LIMIT = 1 << 31
 _WIDE_LIMIT = 1 << 63
 _BLOCK = 1 << 15
-_UPDATES_A_PASS = 8
+_UPDATES_A_PASS = 6
+"""More streams than this read no faster."""
 
 
 def blocks(size: int) -> Iterator[slice]:
