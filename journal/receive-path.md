@@ -47,7 +47,8 @@ The second and third rows also have folds in batches and the first cuts to the l
   The event loop remains for TLS and for uploads past the 384th.
 - **`MSG_WAITALL` in Python** would have needed no C. It was rejected on paper: with `SO_RCVLOWAT` it sleeps through a tail that is shorter than the mark, and without it a slow link wakes the thread for every packet.
 - **Hashing each piece while it is in the cache** was expected to save a pass over memory. On an idle machine with AVX2, 3,000 phones cost 88.6 core-s with pieces of 16 MB, 92.6 with 4 MB, 91.5 with 2 MB, and 96.5 with 4 MB and a
-  512 KB wake-up mark. We suppose that the GIL takes back what the cache gives. The hash stays with the reader because that also spares a slow upload's file one reading.
+  512 KB wake-up mark. We suppose that the GIL takes back what the cache gives. A body in a file was hashed on its way there too, until a review showed that a block lost by the scratch disk would then be folded unchecked.
 - **Fewer threads do not make a byte cheaper.** On the same machine 18 senders cost 94.9 against 88.6 for 48, one aggregator 85.5 in 32 s against 19, and pinning everything to 12 cores 99.5.
 
-A thread writes into memory that is lent again when its upload ends. So a cancelled upload shuts its socket down and waits for the thread before it lets go.
+A thread writes into memory that is lent again when its upload ends. So a cancelled upload shuts its socket down and waits for the thread before it lets go. A review found a second way for a thread to run late:
+when the system refuses a new thread, Python's pool raises an error but keeps the work queued. That work is now cancelled, and the event loop reads the body.

@@ -46,7 +46,7 @@ def problem_answer(request: web.Request, refusal: Refusal) -> web.Response:
     return response
 
 
-def answering(handler: Handler, is_upload: bool = False) -> Handler:
+def answering(handler: Handler, then_close: bool = False) -> Handler:
     async def handle(request: web.Request) -> web.StreamResponse:
         try:
             response = await handler(request)
@@ -57,10 +57,8 @@ def answering(handler: Handler, is_upload: bool = False) -> Handler:
         except Exception:
             logger.exception("request_failed")
             response = problem_answer(request, Refusal(Reason.UNAVAILABLE, "this server failed; see its log"))
-        if is_upload:
+        if then_close:
             response.force_close()
-            if "Expect" in request.headers and not request.content.total_bytes:
-                return response  # the phone is waiting for "100 Continue", so no body is on its way
         if not request.content.is_eof():
             await _answer_and_linger(request, response)
         return response

@@ -75,7 +75,7 @@ async def _answer_expect_later(request: web.Request) -> None:
 
 
 def make_app(aggregator: Aggregator, scratch: Path) -> web.Application:
-    phones = PhoneRoutes(aggregator, FileCache(aggregator.tracker.blobs, scratch))
+    phones = PhoneRoutes(aggregator, FileCache(aggregator.tracker, scratch))
     uploads = UploadRoutes(aggregator, Bodies(aggregator.settings, scratch))
     operators = OperatorRoutes(aggregator)
     routes: list[tuple[str, str, Handler]] = [
@@ -106,7 +106,7 @@ def make_app(aggregator: Aggregator, scratch: Path) -> web.Application:
     app[AGGREGATOR] = aggregator
     app.add_routes(web.route(method, path, answering(handler)) for method, path, handler in routes)
     for method in ("PUT", "PATCH"):
-        handler = answering(uploads.put, is_upload=True)
+        handler = answering(uploads.put, then_close=True)
         app.router.add_route(method, "/v1/updates/{digest}", handler, expect_handler=_answer_expect_later)
     app.router.add_route("*", "/{rest:.*}", answering(_no_route))
     return app

@@ -48,8 +48,8 @@ class _InMemory:
         self.held_bytes += len(piece)
 
 
-def _require_digest(body: _InMemory | Spool, digest: str) -> None:
-    if body.hasher.hexdigest() != digest:
+def _require_digest(matches: bool) -> None:
+    if not matches:
         raise Refusal(Reason.DIGEST_MISMATCH, "the body's hash is not the digest in the address")
 
 
@@ -81,15 +81,17 @@ class Bodies:
                         with contextlib.suppress(Refusal):
                             await self._while_prompt(reader, body)
                     if body.held_bytes == total_bytes:
-                        _require_digest(body, digest)
+                        _require_digest(body.hasher.hexdigest() == digest)
                         yield buffer
                         return
-                    spool = self.spools.open(digest, total_bytes)
+                    spool = self.spools.open(total_bytes)
                     await asyncio.to_thread(spool.took, buffer[: body.held_bytes])
             await self._to_file(reader, spool)
-            _require_digest(spool, digest)
             async with self._mapping:
-                yield spool.mapped()
+                # What is read back is hashed, and not what was written: the disk may have lost some.
+                mapped = spool.mapped()
+                _require_digest(await asyncio.to_thread(names.matches, digest, mapped))
+                yield mapped
         except OSError as error:
             raise Refusal(
                 Reason.OVERLOADED, f"this server's scratch disk failed: {error.strerror}", 5

@@ -1,7 +1,9 @@
 """Sends a cached file, or a range of it."""
 
 import asyncio
+import contextlib
 import os
+import socket
 
 from aiohttp import web
 
@@ -14,7 +16,7 @@ _TLS_CHUNK_BYTES = 256 << 10
 _THREAD_BYTES = 512 << 10
 """Anything smaller fits the socket's buffer within a few wake-ups."""
 _SLOWEST_BYTES_S = 4096
-"""A download that is slower than this, and silent for longer than the idle limit, is cut off."""
+"""A download that is slower than this on the whole is cut off."""
 
 
 def _wanted(request: web.Request, size_bytes: int, tag: str) -> range | None:
@@ -48,12 +50,20 @@ async def send(
     try:
         await response.prepare(request)
         if request.method == "GET" and transport and span:
+            _cut_off_when_stalled(transport, idle_s)
             async with asyncio.timeout(idle_s + len(span) / _SLOWEST_BYTES_S):
                 await _copy(response, transport, threads, cached, span)
     except (OSError, RuntimeError):  # the phone has gone or stalled, and the answer has begun
         if transport:
             transport.abort()
     return response
+
+
+def _cut_off_when_stalled(transport: asyncio.Transport, idle_s: float) -> None:
+    """A suspended app's kernel keeps the connection alive, which would hold a thread and a file for hours."""
+    with contextlib.suppress(AttributeError):  # only Linux has the option
+        connection = transport.get_extra_info("socket")
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * idle_s))
 
 
 async def _copy(
@@ -79,14 +89,14 @@ async def _in_a_thread(
 ) -> bool:
     """False if that cannot be done now, or is not worth it."""
 
-    def send_all(socket: int) -> bool:
-        os.set_blocking(socket, True)  # for the transport too, which therefore must not read meanwhile
+    def send_all(descriptor: int) -> bool:
+        os.set_blocking(descriptor, True)  # for the transport too, which therefore must not read meanwhile
         try:
             position = span.start
             while position < span.stop:
-                position += os.sendfile(socket, cached.file.fileno(), position, span.stop - position)
+                position += os.sendfile(descriptor, cached.file.fileno(), position, span.stop - position)
         finally:
-            os.set_blocking(socket, False)
+            os.set_blocking(descriptor, False)
         return True
 
     if len(span) < _THREAD_BYTES or transport.get_write_buffer_size() or not transport.is_reading():

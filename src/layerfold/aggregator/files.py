@@ -7,12 +7,11 @@ from pathlib import Path
 from typing import IO, NamedTuple
 
 from layerfold.aggregator.shared import Memo
-from layerfold.aggregator.tracker import State
+from layerfold.aggregator.tracker import Tracker
 from layerfold.errors import Missing
 from layerfold.protocol import names
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.weights import decode_manifest
-from layerfold.storage.interfaces import Blobs
 
 _FETCHES_AT_ONCE = 4
 _MAX_FETCHING = 1024
@@ -30,22 +29,32 @@ class CachedFile(NamedTuple):
     size_bytes: int
 
 
+def _not_found() -> Refusal:
+    return Refusal(Reason.NOT_FOUND, "no such file")
+
+
 class FileCache:
-    def __init__(self, blobs: Blobs, folder: Path) -> None:
-        self._blobs, self._folder = blobs, folder
+    def __init__(self, tracker: Tracker, folder: Path) -> None:
+        self._tracker, self._blobs, self._folder = tracker, tracker.blobs, folder
         self._files = Memo(self._fetch, _SPARE_FILES)
         self._bundles = Memo(self._fetch, _BUNDLES)
         self._turns = asyncio.Semaphore(_FETCHES_AT_ONCE)
         self._fetching = 0
 
-    async def get(self, name: str, state: State | None) -> CachedFile:
-        parsed, bundle = names.parse(name), names.parse_bundle(name)
-        if bundle and state and bundle.manifest in (state.view.round.base.manifest, state.book.base.previous):
-            return await self._bundles(name)
+    async def get(self, name: str) -> CachedFile:
+        bundle, state = names.parse_bundle(name), self._tracker.state
+        parsed = names.parse(bundle.manifest if bundle else name)
         if not (isinstance(parsed, names.VersionFileName) and parsed.kind in names.PUBLIC_KINDS):
-            raise Refusal(Reason.NOT_FOUND, "no such file")
-        self._files.size = _SPARE_FILES + _FILES_A_LAYER * (len(state.book.by_layer) if state else 0)
-        return await self._files(name)
+            raise _not_found()
+        if bundle is None:
+            self._files.size = _SPARE_FILES + _FILES_A_LAYER * (len(state.book.by_layer) if state else 0)
+            return await self._files(name)
+        # A refusal is final, and a CDN may keep it, so a server that may be behind asks the ledger first.
+        if state is None or parsed.version > state.book.base.version:
+            state = await self._tracker.fresh_soon()
+        if bundle.manifest not in (state.view.round.base.manifest, state.book.base.previous):
+            raise _not_found()
+        return await self._bundles(name)
 
     async def _fetch(self, name: str) -> CachedFile:
         if self._fetching >= _MAX_FETCHING:
@@ -55,7 +64,7 @@ class FileCache:
             async with self._turns:
                 return await self._join(await self._parts(name))
         except Missing:
-            raise Refusal(Reason.NOT_FOUND, "no such file") from None
+            raise _not_found() from None
         except OSError as error:
             raise Refusal(
                 Reason.OVERLOADED, f"this server's scratch disk failed: {error.strerror}", 5

@@ -54,5 +54,5 @@ class PhoneRoutes:
 
     async def file(self, request: web.Request) -> web.StreamResponse:
         name, aggregator = request.match_info["name"], self._aggregator
-        cached = await self._files.get(name, aggregator.tracker.state)
+        cached = await self._files.get(name)
         return await download.send(request, name, cached, self._threads, aggregator.settings.idle_s)

@@ -13,8 +13,17 @@ T = TypeVar("T")
 _THREADS = 384
 
 
+def _fulfil(running: concurrent.futures.Future[T], work: Callable[[int], T], descriptor: int) -> None:
+    if running.set_running_or_notify_cancel():
+        try:
+            running.set_result(work(descriptor))
+        except Exception as error:
+            running.set_exception(error)
+
+
 class SocketThreads:
     def __init__(self, name: str) -> None:
+        self._name = name
         self._threads = concurrent.futures.ThreadPoolExecutor(_THREADS, name)
         self._free = _THREADS
         # The last descriptors are for reaching storage.
@@ -31,7 +40,15 @@ class SocketThreads:
         with transport.get_extra_info("socket").dup() as connection:
             if connection.fileno() >= self._ceiling:
                 return None
-            running = self._threads.submit(work, connection.fileno())
+            running = concurrent.futures.Future[T]()
+            try:
+                self._threads.submit(_fulfil, running, work, connection.fileno())
+            except RuntimeError:
+                # The system refused a thread. The pool keeps the work queued, and miscounts its idle threads.
+                self._threads.shutdown(wait=False)
+                self._threads = concurrent.futures.ThreadPoolExecutor(_THREADS, self._name)
+                if running.cancel():
+                    return None
             self._free -= 1
             try:
                 return await asyncio.wrap_future(running)

@@ -7,7 +7,6 @@ from pathlib import Path
 
 from layerfold.aggregator import metrics
 from layerfold.aggregator.shared import spawn
-from layerfold.protocol import names
 from layerfold.protocol.reasons import Reason, Refusal
 
 UploadKey = tuple[int, str, str]
@@ -17,9 +16,8 @@ _MAX_PARKED = 2000
 
 
 class Spool:
-    def __init__(self, folder: Path, digest: str, total_bytes: int) -> None:
+    def __init__(self, folder: Path, total_bytes: int) -> None:
         self.total_bytes, self.held_bytes = total_bytes, 0
-        self.hasher = names.hasher_for(digest)
         self.chunk = memoryview(b"")
         """Memory on the way to the file, while the body is arriving."""
         self.file = tempfile.TemporaryFile(dir=folder, buffering=0)  # noqa: SIM115
@@ -30,7 +28,6 @@ class Spool:
     def took(self, piece: memoryview) -> None:
         while piece:
             written = self.file.write(piece)
-            self.hasher.update(piece[:written])
             piece = piece[written:]
             self.held_bytes += written
             metrics.spooled_bytes.inc(written)
@@ -47,12 +44,12 @@ class Spools:
         self._parked: dict[UploadKey, tuple[Spool, asyncio.TimerHandle]] = {}
         self._closing: set[asyncio.Task[None]] = set()
 
-    def open(self, digest: str, total_bytes: int) -> Spool:
+    def open(self, total_bytes: int) -> Spool:
         while self._free_bytes < total_bytes and self._parked:
             self.forget(next(iter(self._parked)))
         if self._free_bytes < total_bytes:
             raise Refusal(Reason.OVERLOADED, "this server has no room for another slow upload", 5)
-        spool = Spool(self._folder, digest, total_bytes)
+        spool = Spool(self._folder, total_bytes)
         self._free_bytes -= total_bytes
         return spool
 

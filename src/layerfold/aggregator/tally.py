@@ -199,7 +199,7 @@ class Tally:
     async def _commit(self) -> bool:
         async with self._sums_lock:
             receipts, self._folded = self._folded, []
-            changed = self._freeze(receipts)
+            changed = await asyncio.to_thread(self._freeze, receipts)  # 64-bit parts are copied
         replaced = await self._committer.commit(changed, receipts)
         if replaced is None:
             return False

@@ -1,0 +1,38 @@
+import msgspec
+import pytest
+
+from layerfold.aggregator import tally
+from layerfold.aggregator.tracker import commit_key
+from layerfold.learning.settings import MAX_WEIGHT
+from layerfold.models.checkpoint import MAX_LAYERS
+from layerfold.protocol import names, records
+from layerfold.protocol.messages import CountedLayer, Profile, Receipt
+from layerfold.protocol.update import MAX_EXAMPLES
+from layerfold.storage.interfaces import Transaction
+from tests.storage.rig import Rig
+
+COMMIT = names.SumName(10**7, "f" * 16, 10**6)
+PART = records.Part(MAX_LAYERS, names.sum_file(COMMIT, MAX_LAYERS, 9999, b""), "<i4", 60)
+
+
+def longest_receipt(layers):
+    counted = CountedLayer(MAX_LAYERS, 1.2345678901234567e-05, MAX_WEIGHT, 1.2345678901234567e-05, 60)
+    profile = Profile(65_535, 65_535, 7)
+    return Receipt(COMMIT.round, "m" * 64, "p" * 64, "d" * 64, MAX_EXAMPLES, profile, (counted,) * layers)
+
+
+@pytest.mark.parametrize("kind", ["etcd", "sqlite"])
+async def test_the_largest_commit_that_a_tally_admits_fits_the_ledger(tmp_path, kind):
+    async with Rig(tmp_path, 1, ledger=kind) as rig:
+        for layers in 1, 8, MAX_LAYERS:
+            receipt = longest_receipt(layers)
+            # The bound is checked before an update is added, so the last may be as large as any.
+            receipts = [receipt] * ((tally.MAX_PENDING_BYTES - 1) // tally._listed_bytes(receipt))
+            receipts.append(longest_receipt(MAX_LAYERS))
+            parts = [PART] * (tally.MAX_PARTS + sum(len(each.layers) for each in receipts))
+            puts = {
+                commit_key(*COMMIT): msgspec.json.encode(receipts),
+                records.SUMS + COMMIT.incarnation: msgspec.json.encode(parts),
+                records.SEQUENCE + COMMIT.incarnation: msgspec.json.encode(COMMIT.sequence),
+            }
+            assert await rig.ledger.write(Transaction("commit", {}, puts))
