@@ -4,19 +4,20 @@ import asyncio
 
 import pytest
 
-from layerfold.protocol import records
+from layerfold.aggregator.seats import Seats
 from layerfold.protocol.messages import Receipt
+from layerfold.storage.interfaces import Snapshot
+from tests.simulation.loop import watched
 from tests.simulation.storm import LINK_FAULTS, MAKERS
-from tests.simulation.world import simulate
+from tests.simulation.world import counted, simulate, simulated
 
 SHARE = 20
 
 
-def phones_counted(seed, ignored_guard=None):
+def phones_counted(seed):
     async def main(world):
         rng = world.rng
         servers = await world.start(servers=3, makers=MAKERS, goal=2 * SHARE, max_maker_share=0.5)
-        world.weather.ignored_guard = ignored_guard
         updates = [world.update(f"p{number}") for number in range(3 * SHARE)]
         for wave in range(6):
             for fault in LINK_FAULTS:
@@ -41,5 +42,44 @@ def test_a_maker_gets_exactly_its_share_through_faults_and_crashes(seed):
     assert phones_counted(seed) == (SHARE, 1)
 
 
-def test_a_missing_guard_on_the_seats_is_found():
-    assert any(phones_counted(seed, ("seats", records.SEATS))[0] > SHARE for seed in range(50))
+def test_ignoring_the_requests_of_others_is_found(monkeypatch):
+    others = Seats._others
+    monkeypatch.setattr(Seats, "_others", lambda self, _, *rest: others(self, Snapshot(0, {}), *rest))
+    assert any(phones_counted(seed)[0] > SHARE for seed in range(50))
+
+
+@simulated
+async def test_a_late_request_cannot_replace_a_newer_one(world):
+    (server,) = await world.start(servers=1, makers=MAKERS, goal=1000, max_maker_share=0.5)
+    late = server.link.trap("seats", "late")
+    assert await server.upload(world.update("a")) == "unavailable"
+    await counted(server, world.update("a"))
+    assert await late.release() is None
+
+
+@simulated
+async def test_servers_that_ask_for_seats_together_do_not_take_turns(world):
+    """With one key for all, a slow ledger granted one block in each round trip, and uploads stood still."""
+    servers = await world.start(servers=12, makers=MAKERS, goal=1000, max_maker_share=0.5)
+    asking = [server.link.trap("seats") for server in servers]
+    sending = [watched(server.upload(world.update(f"p{i}"))) for i, server in enumerate(servers)]
+    for request in asking:
+        await request.sprung.wait()
+    assert all([await request.release() for request in asking])
+    assert all(isinstance(answer, Receipt) for answer in await asyncio.gather(*sending))
+    assert [server.link.calls["seats"] for server in servers] == [1] * len(servers)
+
+
+@simulated
+async def test_requests_that_were_made_together_cannot_pass_the_share(world):
+    servers = await world.start(servers=4, makers=MAKERS, goal=4, max_maker_share=0.5)
+    asking = [server.link.trap("seats") for server in servers]
+    sending = [watched(server.upload(world.update(f"p{i}"))) for i, server in enumerate(servers)]
+    for request in asking:
+        await request.sprung.wait()
+    for request in asking:
+        await request.release()
+        await asyncio.sleep(0.1)
+    answers = await asyncio.gather(*sending)
+    assert [isinstance(answer, Receipt) for answer in answers] == [True, True, False, False]
+    assert answers[2:] == ["maker_full"] * 2

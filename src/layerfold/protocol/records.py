@@ -26,7 +26,7 @@ SEQUENCE = "live/sequence/"  # + incarnation: the number of its last commit in t
 # The open round's work. Publishing deletes all of it, and SEQUENCE too.
 WORK = "work/"
 CLAIM = "work/claim/"  # + maker/phone: the incarnation that holds it, as a JSON string
-SEATS = "work/seats/"  # + maker: incarnation -> how many of the maker's phones it may count
+SEATS = "work/seats/"  # + maker/incarnation: how many of the maker's phones it asks to count
 COMMIT = "work/commit/"  # + round/incarnation/sequence: list[messages.Receipt]
 SUMS = "work/sums/"  # + incarnation: list[Part]
 REDUCED = "work/reduced/"  # + layer: Reduced

@@ -12,7 +12,7 @@ from typing import TypeVar
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import names
-from layerfold.sockets import unpace_loopback
+from layerfold.sockets import yield_to_loss
 from layerfold.storage import bulk, wire
 from layerfold.storage.settings import address
 
@@ -97,7 +97,8 @@ class Link:
         def run() -> T:
             if not connection.sock:
                 connection.connect()
-                unpace_loopback(connection.sock, self._address[0])
+                # Hundreds of these meet on a node's link, and the ledger's packets have to get through.
+                yield_to_loss(connection.sock)
             connection.sock.settimeout(SILENCE_TIMEOUT_S)
             if abandoned:
                 raise ConnectionAbortedError
