@@ -20,6 +20,8 @@ AGAIN |= dict.fromkeys(
 )
 STATUS = FINAL | AGAIN | {"no_longer_known": 410}
 COME_BACK = {"not_sampled", "already_counted", "maker_full", "round_closing", "paused"}
+MAX_VERSION = 2**53
+ROUNDING_S = 0.1
 
 
 def reason(event):
@@ -61,14 +63,20 @@ class History:
         self.ops = defaultdict(list)
         for event in events:
             self.ops[event["op"]].append(event)
-        self.retention_at = self.time_of("retention")
+        self.reading_at, self.retention_at = self.time_of("reading"), self.time_of("retention")
         self.last = max((event["version"] for event in self.ops["last_version"]), default=0)
         self.references = [
             *((event, event["reply"]) for event in self.answered("latest") + self.answered("version")),
             *((event, event["reply"]["target"]) for event in self.answered("release")),
             *((e, e["reply"]["base"]) for e in self.answered("check_in") if "base" in e["reply"]),
         ]
-        self.version_before = highest_before((e["end"], ref["version"]) for e, ref in self.references)
+        self.version_before = highest_before(
+            [(event["end"], reference["version"]) for event, reference in self.references]
+            + [(event["end"], event["version"]) for event in self.answered("receipts")]
+        )
+        self._negated_after = highest_before(
+            (-event["start"], MAX_VERSION - event["reply"]["version"]) for event in self.answered("latest")
+        )
         self.attempts = defaultdict(list)
         for event in self.ops["update"]:
             self.attempts[update_of(event)].append(event)
@@ -87,13 +95,18 @@ class History:
     def answered(self, op):
         return [event for event in self.ops[op] if event["status"] == 200]
 
+    def version_after(self, time):
+        """The lowest `latest` asked for after a time: nothing newer can have been published by then."""
+        return MAX_VERSION - self._negated_after(-time)
+
     def time_of(self, op):
         return min((event["end"] for event in self.ops[op]), default=math.inf)
 
 
 def check_answers(history, report):
     for event in history.events:
-        if event.get("status") in (None, 200):
+        report.require("text" not in event, "clear_answers", "not JSON:", event)
+        if event.get("status") in (None, 200) or (event["op"], event["status"]) == ("download", 206):
             continue
         code = reason(event)
         report.seen[f"refused {code}"] += 1
@@ -104,10 +117,12 @@ def check_answers(history, report):
             shape = reply.get("reason"), reply.get("final"), reply.get("retry_after_s") is not None
             report.require(shape == (code, code in FINAL, code in AGAIN), "clear_answers", event)
         # Every token and request here is sound, so only these can be refused for good.
-        allowed = {"update": {"stale", "conflict", event.get("flaw")}}
-        allowed |= {op: {"not_found"} for op in ("version", "release", "receipts")}
+        allowed = {"update": {"stale", "conflict", event.get("flaw")}, "download": {"not_found", "bad_range"}}
+        allowed |= {op: {"not_found"} for op in ("version", "release", "receipts", "private")}
         report.require(code not in FINAL or code in allowed.get(event["op"], ()), "clear_answers", event)
         report.require(code != "no_longer_known" or event["end"] > history.retention_at, "kept", event)
+    for event in history.answered("private"):
+        report.require(False, "private", event)
     for event in history.answered("check_in"):
         reply = event["reply"]
         report.require(reply["status"] == "invited" or reply["reason"] in COME_BACK, "clear_answers", event)
@@ -122,9 +137,9 @@ def check_order(history, report):
         report.require(reference["version"] == event.get("version", reference["version"]), "immutable", event)
         if event["op"] == "check_in":
             report.require(event["reply"]["round"] == reference["version"] + 1, "quorum", event)
-    for event in history.answered("latest"):
-        known = history.version_before(event["start"])
-        report.require(event["reply"]["version"] >= known, "never_backward", known, "was seen before", event)
+        if event["op"] in ("latest", "check_in"):
+            known = history.version_before(event["start"])
+            report.require(reference["version"] >= known, "never_backward", known, "was seen before", event)
     for event in history.ops["version"] + history.ops["receipts"]:
         if reason(event) == "not_found" and event["end"] < history.retention_at:
             report.require(event["version"] > history.version_before(event["start"]), "kept", event)
@@ -171,10 +186,9 @@ def check_updates(history, report):
         report.seen["acknowledged"] += acknowledged_at < math.inf
         for event in attempts:
             check_attempt(event, receipt, is_counted, acknowledged_at, history, report)
-        last = [
-            event for event in attempts if history.time_of("reading") < event["start"] < history.retention_at
-        ]
-        if is_counted and history.last and key[0] <= history.last:
+        check_bodies(attempts, report)
+        last = [event for event in attempts if history.reading_at < event["start"] < history.retention_at]
+        if is_counted and history.last:
             report.require(
                 any(event["status"] == 200 for event in last), "durable", "no receipt at the end:", key
             )
@@ -183,6 +197,25 @@ def check_updates(history, report):
             mine = [key for key in history.attempts if key[1:3] == (event["maker"], event["phone"])]
             known = any(key[:3] in counted or key[0] > history.last for key in mine)
             report.require(known, "no_contradiction", event)
+
+
+def check_bodies(attempts, report):
+    """A phone's retry would hide a server that damages bodies, so "try again" is no excuse here."""
+    whole_at = min(
+        (e["start"] for e in attempts if e["method"] == "PUT" and "garbled" not in e), default=math.inf
+    )
+    garbled = [event for event in attempts if "garbled" in event]
+    for event in attempts:
+        if event["status"] == 200:
+            report.require(
+                event["end"] > whole_at, "bodies", "a receipt before a sound body was sent:", event
+            )
+        elif reason(event) in ("digest_mismatch", "short_body"):
+            # The start that a PATCH builds on may be from a garbled body that was cut.
+            tainted = event["method"] == "PATCH" and any(
+                e["server"] == event["server"] and reason(e) != "digest_mismatch" for e in garbled
+            )
+            report.require("garbled" in event or tainted, "bodies", "a sound body was called damaged:", event)
 
 
 def check_attempt(event, receipt, is_counted, acknowledged_at, history, report):
@@ -227,6 +260,25 @@ def check_settings(history, manifests, report):
         report.require(used in possible, "settings_fixed", "round", number, "used", used, "not", possible)
 
 
+def check_rounds(history, manifests, report):
+    """Before the deadline in its invitations, a round closes only at its goal, and caps every maker."""
+    goal, deadlines, early = history.ops["model"][0]["goal"], {}, defaultdict(set)
+    for event in history.answered("check_in"):
+        if (left_s := event["reply"].get("deadline_s", 0)) > 0:
+            number = event["reply"]["round"]
+            deadlines[number] = min(deadlines.get(number, math.inf), event["start"] + left_s - ROUNDING_S)
+    for number, deadline in deadlines.items():
+        if history.version_before(deadline) >= number and number in manifests:
+            phones = manifests[number]["round"]["phones"]
+            report.require(phones >= goal, "closes_when_due", "round", number, "closed early with", phones)
+    for event in history.answered("update"):
+        if event["end"] < deadlines.get(event["round"], 0):
+            early[event["round"], event["maker"]].add(event["phone"])
+    for place, phones in early.items():
+        report.seen["makers at their cap"] += len(phones) == goal // 2
+        report.require(len(phones) <= goal // 2, "maker_cap", place, "has", len(phones), "of", goal)
+
+
 def check(events, data):
     report = Report()
     history = History(events, report)
@@ -235,9 +287,15 @@ def check(events, data):
         report.require(False, "progress", event)
     for event in history.ops["starved"]:
         report.require(event["version"] == 0 and "quorum" in event["says"], "stays_open", event)
+    for op, name in (("drained", "drain"), ("resumed", "resume")):
+        for event in history.ops[op]:
+            report.require(event["answer"]["status"] == 200, name, event)
+    report.seen["sums damaged"] = sum(event["sums"] for event in history.ops["damaged"])
     check_answers(history, report)
     check_order(history, report)
     check_updates(history, report)
     if report.require(history.last, "progress", "the run did not reach its final reading"):
-        check_settings(history, check_versions(history, data, report), report)
+        manifests = check_versions(history, data, report)
+        check_settings(history, manifests, report)
+        check_rounds(history, manifests, report)
     return report

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import aiohttp
 import psutil
+import tomli_w
 
 LAYERFOLD = str(Path(sys.executable).with_name("layerfold"))
 # The process namespace ends every server with the run, however the run ends.
@@ -33,12 +34,27 @@ def why_no_partitions():
     return None
 
 
+def link_or_copy(source, target):
+    """A version's files never change, and may be gigabytes."""
+    (os.link if Path(source).parent.match("blobs/v*") else shutil.copy2)(source, target)
+
+
+def without_tls(path):
+    settings = tomllib.loads(path.read_text().replace("https://", "http://"))
+    settings = {name: value for name, value in settings.items() if name not in ("tls", "cluster_tls", "ca")}
+    if path.name != "operator.toml":
+        settings["private_network"] = True
+    path.write_text(tomli_w.dumps(settings))
+
+
 class Node:
-    def __init__(self, role, host, folder):
+    def __init__(self, role, host, folder, variant):
         self.role, self.host, self.folder = role, host, folder
-        self.url = f"https://{host}:{7400 if role == 'storage' else 8443}"
+        self.url = f"{'https' if variant.tls else 'http'}://{host}:{7400 if role == 'storage' else 8443}"
         self.config = folder / "certs" / "hosts" / host / f"{role}.toml"
         self.old_disk = folder / f"old-{host}"
+        settings = variant.aggregator if role == "aggregator" else {}
+        self.options = [f"--set={name}={value}" for name, value in settings.items()]
         self.enter = []
         self.process = None
 
@@ -54,7 +70,7 @@ class Node:
     def start(self):
         if not self.running:
             with (self.folder / f"{self.role}-{self.host}.log").open("a") as log:
-                command = [*self.enter, LAYERFOLD, self.role, "--config", self.config]
+                command = [*self.enter, LAYERFOLD, self.role, "--config", self.config, *self.options]
                 self.process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
 
     def signal(self, number, children_only=False):
@@ -80,25 +96,36 @@ class Node:
         shutil.rmtree(self.old_disk, ignore_errors=True)
         # A write that was under way may still rename its file.
         with contextlib.suppress(shutil.Error):
-            shutil.copytree(self.disk, self.old_disk)
+            shutil.copytree(self.disk, self.old_disk, copy_function=link_or_copy)
         self.signal(signal.SIGCONT)
 
     def swap_disk(self, kind):
         shutil.rmtree(self.disk, ignore_errors=self.role == "aggregator")
         if kind == "old":
-            shutil.copytree(self.old_disk, self.disk)
+            shutil.copytree(self.old_disk, self.disk, copy_function=link_or_copy)
+
+    def damage_sums(self, rng):
+        """Changes one byte of each sum on the disk, and returns how many there were."""
+        count = 0
+        for path in (self.disk / "blobs" / "sums").rglob("*"):
+            with contextlib.suppress(FileNotFoundError, IsADirectoryError), path.open("r+b") as file:
+                place = int(rng.random() * os.fstat(file.fileno()).st_size)
+                count += os.pwrite(file.fileno(), bytes([rng.integers(256)]), place)
+        return count
 
 
 class Cluster:
     """With `namespaces`, this process is the router between hosts. Without, hosts are loopback addresses."""
 
-    def __init__(self, folder, storage_count, aggregator_count, namespaces):
-        self.folder, self.namespaces = folder, namespaces
+    def __init__(self, folder, storage_count, aggregator_count, namespaces, variant):
+        self.folder, self.namespaces, self.tls = folder, namespaces, variant.tls
         pid = os.getpid()
         pattern = "10.9.{}.2" if namespaces else f"127.{pid // 250 % 250 + 1}.{pid % 250}.{{}}"
-        self.storage = [Node("storage", pattern.format(11 + i), folder) for i in range(storage_count)]
+        self.storage = [
+            Node("storage", pattern.format(11 + i), folder, variant) for i in range(storage_count)
+        ]
         self.aggregators = [
-            Node("aggregator", pattern.format(21 + i), folder) for i in range(aggregator_count)
+            Node("aggregator", pattern.format(21 + i), folder, variant) for i in range(aggregator_count)
         ]
         self.nodes = self.storage + self.aggregators
         self.ca = folder / "certs" / "authority" / "ca.crt"
@@ -120,6 +147,9 @@ class Cluster:
         await self.command(
             "certs", "certs", "--storage", storage, "--aggregator", aggregators, "--data-dir", data
         )
+        if not self.tls:
+            for path in self.folder.glob("certs/*/**/*.toml"):
+                without_tls(path)
         if self.namespaces:
             shell(f"ip link set lo up; {FORWARDING}")
             for index, node in enumerate(self.nodes):
@@ -164,6 +194,18 @@ class Cluster:
             yield
         finally:
             rules("del")
+
+    @contextlib.contextmanager
+    def throttle(self, nodes, mbit_s):
+        """Limits what the hosts receive."""
+        links = [f"dev host{self.nodes.index(node)} root" for node in nodes]
+        shell(
+            "\n".join(f"tc qdisc add {link} tbf rate {mbit_s}mbit burst 64k latency 200ms" for link in links)
+        )
+        try:
+            yield
+        finally:
+            shell("\n".join(f"tc qdisc del {link}" for link in links))
 
     async def ready(self, nodes):
         for node in nodes:

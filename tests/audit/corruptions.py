@@ -154,3 +154,57 @@ def drop_a_version_with_no_retention(events, data):
 @caught_by("stays_open")
 def publish_with_no_layer_at_quorum(events, data):
     next(event for event in events if event["op"] == "starved")["version"] = 1
+
+
+@caught_by("never_backward")
+def invite_to_an_older_base(events, data):
+    first = next(event for event in answered(events, "check_in") if "base" in event["reply"])
+    events.append(first | {"start": events[-1]["end"]})
+
+
+@caught_by("bodies")
+def damage_a_sound_body(events, data):
+    events.append(refusal(answered(events, "update")[0], "digest_mismatch", 400, final=False))
+
+
+@caught_by("bodies")
+def accept_a_garbled_body(events, data):
+    answered(events, "update")[0]["garbled"] = True
+
+
+def last_bundle(events):
+    return next(event for event in reversed(events) if event["op"] == "download")
+
+
+@caught_by("downloads")
+def ignore_a_range_of_a_bundle(events, data):
+    """The headers are right, and the bytes start too early."""
+    event = last_bundle(events)
+    size = event["size"]
+    headers = {"Content-Length": str(size - 1), "Content-Range": f"bytes 1-{size - 1}/{size}"}
+    events.append(event | headers | {"status": 206, "range": "1-"})
+
+
+@caught_by("downloads")
+def refuse_a_new_versions_bundle(events, data):
+    event = refusal(last_bundle(events), "not_found", 404, final=True)
+    events.append(event | {"end": next(e["end"] for e in events if e["op"] == "reading")})
+
+
+@caught_by("drain")
+def drop_an_arriving_upload_on_sigterm(events, data):
+    next(event for event in events if event["op"] == "drained")["answer"]["status"] = None
+
+
+@caught_by("maker_cap")
+def give_one_maker_the_whole_round(events, data):
+    event = answered(events, "update")[0]
+    events += [event | {"phone": f"invented-{i}", "end": 0} for i in range(20)]
+
+
+@caught_by("closes_when_due")
+def close_before_the_goal_and_the_deadline(events, data):
+    edit_manifest(events, data, lambda manifest: manifest["round"].update(phones=3))
+    for event in answered(events, "check_in"):
+        if event["reply"].get("round") == 1:
+            event["reply"]["deadline_s"] = 3600

@@ -9,26 +9,20 @@ import contextlib
 import signal
 
 STALL_S = 90
-AGGREGATOR_FAULTS = [
-    "kill_aggregator",
-    "pause_aggregator",
-    "cut_aggregator",
-    "drain_aggregator",
-    "bounce_aggregators",
-]
-SHORT_STORAGE_FAULTS = ["pause_minority", "cut_minority", "empty_disks", "old_disk_in_outage", "restart_all"]
-STORAGE_FAULTS = [
-    *SHORT_STORAGE_FAULTS,
-    *[
-        "kill_minority",
-        "old_disks",
-        "kill_etcd",
-        "stop_storage",
-        "pause_majority",
-        "restart_all_on_bad_disks",
+# Each is the faults of storage nodes, and those of aggregators.
+SHORT_SERIES = (
+    ["pause_minority", "cut_minority", "empty_disks", "old_disk_in_outage", "restart_all"],
+    ["kill_aggregator", "pause_aggregator", "cut_aggregator", "drain_aggregator", "bounce_aggregators"],
+)
+LONG_SERIES = (
+    [
+        *SHORT_SERIES[0],
+        *["kill_minority", "old_disks", "kill_etcd", "stop_storage", "pause_majority", "stutter_storage"],
+        *["cut_one_way", "cut_everything", "cut_one_link", "cut_bandwidth"],
+        *["restart_all_on_bad_disks", "empty_disks_in_turn", "rot_sums"],
     ],
-    *["cut_one_way", "cut_everything", "cut_one_link", "empty_disks_in_turn"],
-]
+    [*SHORT_SERIES[1], "stutter_aggregators"],
+)
 
 
 class Stall(Exception):
@@ -163,6 +157,19 @@ class Faults:
         with self.paused(self.note(self.some(self.cluster.storage, len(self.cluster.storage) // 2 + 1))):
             await self.outage()
 
+    async def stutter(self, nodes):
+        """Many pauses about as long as the servers' patience, so that some end in mid-commit."""
+        for _ in range(8):
+            with self.paused(self.note(self.some(nodes, 1))):
+                await asyncio.sleep(self.rng.uniform(0.1, 3) * self.phones.pick([0.3, 1]))
+            await asyncio.sleep(self.rng.uniform(0, 0.5))
+
+    async def stutter_storage(self):
+        await self.stutter(self.cluster.storage)
+
+    async def stutter_aggregators(self):
+        await self.stutter(self.cluster.aggregators)
+
     async def kill_etcd(self):
         for node in self.minority():
             node.signal(signal.SIGKILL, children_only=True)
@@ -198,6 +205,17 @@ class Faults:
         await self.outage()
         self.start(current)
 
+    async def rot_sums(self):
+        """A minority's sums go bad under their running nodes. They heal by being replaced."""
+        nodes, goal = self.minority(), self.phones.latest + 2
+
+        async def published():
+            self.record.add("damaged", sums=sum(node.damage_sums(self.rng) for node in nodes))
+            return self.phones.latest >= goal
+
+        await self.until(f"version {goal}", published)
+        await self.progress()
+
     async def restart_all(self, disk=None):
         await self.mid_round()
         await self.kill(self.cluster.nodes)
@@ -220,6 +238,11 @@ class Faults:
     async def cut_one_link(self):
         one, other = self.note(self.some(self.cluster.storage, 2))
         with self.cluster.cut([one], [other]):
+            await self.progress()
+
+    async def cut_bandwidth(self):
+        """Sums still trickle in to a minority long after their sender has turned elsewhere."""
+        with self.cluster.throttle(self.minority(), mbit_s=self.phones.pick([2, 20])):
             await self.progress()
 
     async def cut_everything(self):

@@ -27,7 +27,8 @@ def token(key, role, maker, phone=None):
 
 
 def bfloat16_bits(values):
-    bits = np.ascontiguousarray(values, F32).view("<u4").astype(np.uint64)
+    """For finite values, whose bits cannot overflow here."""
+    bits = np.ascontiguousarray(values, F32).view("<u4")
     return ((bits + 0x7FFF + ((bits >> 16) & 1)) >> 16).astype("<u2")
 
 

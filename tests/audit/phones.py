@@ -7,48 +7,33 @@ import ssl
 from urllib.parse import urlsplit
 
 import aiohttp
-import numpy as np
 
 from tests.audit import formats
+from tests.audit.updates import FLAWS, make_update
 
-FLAWS = ["not_finite", "bad_layout", "too_many_layers", "bad_examples", "bad_format"]
 HABITS = ["plain"] * 6 + ["everywhere"] * 2 + ["two_bodies", "two_digests", "cut", "deaf", "vanish", "late"]
-HABITS += ["flawed", "garbled"]
+HABITS += ["flawed", "garbled", "slow", "slow", "cut_often", "new_link"] + ["together"] * 5
+BURST_EVERY_S = 2.5
 
 
-def make_update(rng, layout, max_layers, flaw=None, layers=None):
-    """Skewed to the top, so that the bottom layers often miss their quorum."""
-    count = len(layout["layers"])
-    odds = 2.0 ** np.arange(count)
-    size = max_layers + 1 if flaw == "too_many_layers" else rng.integers(1, max_layers + 1)
-    tensors, metadata = {}, {"examples": "0" if flaw == "bad_examples" else str(rng.integers(1, 200))}
-    for index in layers or rng.choice(count, size, replace=False, p=odds / odds.sum()):
-        wire = "F32" if flaw else rng.choice(["F32", "BF16", "I8", "mixed"])
-        spread = rng.choice(
-            [0.0, 1e-30, 1e-6, 1e-3, 1e-2, 1e3, 1e30], p=[0.04, 0.03, 0.03, 0.4, 0.44, 0.03, 0.03]
-        )
-        for tensor in layout["layers"][index]["tensors"]:
-            values = np.asarray(rng.normal(0.2, 1, tensor["shape"]))
-            kind = rng.choice(["F32", "BF16", "I8"]) if wire == "mixed" else wire
-            if kind == "I8":
-                metadata[f"scale.{index}"] = repr(float(spread) / 40)
-                tensors[tensor["name"]] = np.clip(values * 40, -128, 127).astype(np.int8)
-            else:
-                values = (values * spread).astype(np.float32)
-                tensors[tensor["name"]] = formats.bfloat16_bits(values) if kind == "BF16" else values
-    if flaw == "not_finite":
-        tensors[tensor["name"]].flat[-1] = rng.choice([np.nan, np.inf])
-    if flaw == "bad_layout":
-        tensors[layout["frozen"][0]["name"]] = np.zeros(layout["frozen"][0]["shape"], np.float32)
-    body = formats.pack({str(name): tensors[name] for name in rng.permutation(list(tensors))}, metadata)
-    return body[:-1] if flaw == "bad_format" else body
+async def paced(data, pauses):
+    """The body in pieces. `pauses` maps a number of bytes sent to what is awaited there."""
+    sent = 0
+    for place, pause in sorted(pauses.items()):
+        yield data[sent:place]
+        await pause()
+        sent = place
+    yield data[sent:]
 
 
 class Phones:
-    def __init__(self, record, urls, ca, keys, rng):
+    def __init__(self, record, urls, ca, keys, rng, names):
         self.record, self.urls, self.keys, self.rng = record, urls, keys, rng
+        self.names = names
         self.tls = ssl.create_default_context(cafile=ca)
         self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self.tls, limit=0))
+        # aiohttp would repeat a broken request by itself, off the record and with a half-used body.
+        self.session._retry_connection = False
         self.maker_tokens = {maker: formats.token(key, "maker", maker) for maker, key in keys.items()}
         self.reader_token = next(iter(self.maker_tokens.values()))
         self.latest = 0
@@ -113,9 +98,9 @@ class Phones:
                 return event
             await asyncio.sleep(wait_s + self.rng.uniform(0, 0.2))
 
-    async def get_latest(self, server=None):
+    async def get_latest(self, server=None, seen=None):
         # Mostly without `seen`, so that the server cannot lean on it.
-        seen = self.pick([0, 0, self.latest])
+        seen = self.pick([0, 0, self.latest]) if seen is None else seen
         event = await self.call(
             "latest",
             "GET",
@@ -162,42 +147,68 @@ class Phones:
     async def train(self, invited, flaw=None, layers=None, same_bytes_as=None):
         invitation = invited["reply"]
         manifest = await self.manifest(invitation["base"]["manifest"])
-        body = make_update(self.rng, manifest["layout"], invitation["max_layers"], flaw, layers)
+        recipe = {"seed": int(self.rng.integers(2**62)), "flaw": flaw, "layers": layers}
+        recipe |= {"layout": manifest["layout"], "max_layers": invitation["max_layers"]}
         kind = self.pick(list(formats.DIGESTS))
         if same_bytes_as:
-            body, kind = (
-                same_bytes_as["data"],
-                "xxh3" if len(same_bytes_as["about"]["digest"]) == 64 else "blake3",
-            )
+            recipe = same_bytes_as["recipe"]
+            kind = "xxh3" if len(same_bytes_as["about"]["digest"]) == 64 else "blake3"
+        body = await asyncio.to_thread(make_update, **recipe)
         about = {name: invited[name] for name in ("maker", "phone", "profile")}
         about |= {"round": invitation["round"], "digest": formats.DIGESTS[kind](body)}
-        about |= {"body": self.record.keep(body), "flaw": flaw}
-        upload = {"about": about, "data": body, "ticket": invitation["ticket"]}
+        about |= {"body": self.record.keep_recipe(body, recipe), "flaw": flaw}
+        upload = {"about": about, "ticket": invitation["ticket"]}
         self.uploads.append(upload)
-        return upload
+        return upload | {"data": body, "recipe": recipe}
 
-    def update(self, upload, method="GET", server=None, **options):
+    def update(self, upload, method="GET", server=None, garbled=False, **options):
+        notes = {"garbled": True} if garbled else {}
         path = f"/v1/updates/{upload['about']['digest']}"
         return self.call(
-            "update", method, path, upload["ticket"], server=server, about=upload["about"], **options
+            "update", method, path, upload["ticket"], server=server, about=upload["about"] | notes, **options
         )
 
     def put(self, upload, server=None):
         return self.update(upload, "PUT", server, data=upload["data"], expect100=self.pick([False, True]))
 
-    async def hang_up(self, upload, server, sent_bytes):
-        """Sends the start of a body, or all of it, and never reads the answer."""
-        about, address = upload["about"], urlsplit(server)
-        head = f"PUT /v1/updates/{about['digest']} HTTP/1.1\r\nHost: {address.netloc}\r\n"
-        head += f"Authorization: Bearer {upload['ticket']}\r\nContent-Length: {len(upload['data'])}\r\n\r\n"
-        self.record.add("update", start=self.record.now(), server=server, method="PUT", status=None, **about)
+    def put_slowly(self, upload, server, pauses, expect100=False):
+        data, headers = paced(upload["data"], pauses), {"Content-Length": str(len(upload["data"]))}
+        return self.update(upload, "PUT", server, data=data, headers=headers, expect100=expect100)
+
+    def patch(self, upload, server, offset):
+        data, headers = upload["data"][offset:], {"Upload-Offset": str(offset)}
+        return self.update(upload, "PATCH", server, data=data, headers=headers)
+
+    def pauses(self, upload, count, total_s):
+        places = self.rng.integers(1, len(upload["data"]), count).tolist()
+        return dict.fromkeys(places, lambda: asyncio.sleep(total_s / count))
+
+    async def hang_up(self, upload, server, end, offset=0):
+        """Sends a body from `offset` up to `end`, and never reads the answer."""
+        about, address, method = upload["about"], urlsplit(server), "PATCH" if offset else "PUT"
+        head = f"{method} /v1/updates/{about['digest']} HTTP/1.1\r\nHost: {address.netloc}\r\n"
+        head += f"Upload-Offset: {offset}\r\n" if offset else ""
+        head += f"Authorization: Bearer {upload['ticket']}\r\n"
+        head += f"Content-Length: {len(upload['data']) - offset}\r\n\r\n"
+        self.record.add("update", start=self.record.now(), server=server, method=method, status=None, **about)
+        tls = self.tls if address.scheme == "https" else None
         with contextlib.suppress(OSError):
             async with asyncio.timeout(3):
-                _, writer = await asyncio.open_connection(address.hostname, address.port, ssl=self.tls)
-            writer.write(head.encode() + upload["data"][:sent_bytes])
+                _, writer = await asyncio.open_connection(address.hostname, address.port, ssl=tls)
+            try:
+                writer.write(head.encode() + upload["data"][offset:end])
+                async with asyncio.timeout(3):
+                    await writer.drain()
+                await asyncio.sleep(0.1)
+            finally:
+                writer.transport.abort()
             await asyncio.sleep(0.1)
-            writer.transport.abort()
-            await asyncio.sleep(0.1)
+
+    async def cut_often(self, upload, server):
+        offset, size = 0, len(upload["data"])
+        for _ in range(3):
+            await self.hang_up(upload, server, int(self.rng.integers(offset, size)), offset)
+            offset = int((await self.update(upload, server=server)).get("Upload-Offset", 0)) % size
 
     async def deliver(self, upload, server=None, ask_first=False):
         """The protocol's rules for retrying and resuming."""
@@ -210,8 +221,7 @@ class Phones:
                 await asyncio.sleep(reply["retry_after_s"] + self.rng.uniform(0, 0.3))
                 event = await self.pick([self.update, self.put])(upload)
             elif offset := int(event.get("Upload-Offset", 0)):
-                rest = {"data": upload["data"][offset:], "headers": {"Upload-Offset": str(offset)}}
-                event = await self.update(upload, "PATCH", event["server"], **rest)
+                event = await self.patch(upload, event["server"], offset)
             else:
                 event = await self.put(upload)
 
@@ -226,20 +236,38 @@ class Phones:
         elif habit in ("cut", "deaf"):
             await self.hang_up(upload, server, size if habit == "deaf" else int(self.rng.integers(1, size)))
             await self.deliver(upload, server if habit == "cut" else None, ask_first=True)
+        elif habit == "cut_often":
+            await self.cut_often(upload, server)
+            await self.deliver(upload, server, ask_first=True)
+        elif habit == "slow":
+            pauses = self.pauses(upload, self.pick([1, 5, 60]), self.rng.uniform(0.2, 4))
+            if (await self.put_slowly(upload, server, pauses))["status"] != 200:
+                await self.deliver(upload, server, ask_first=True)
+        elif habit == "new_link":
+            # The first connection goes silent, and wakes after the phone has tried again on a second.
+            silent = self.put_slowly(upload, server, self.pauses(upload, 1, self.rng.uniform(0.3, 3)))
+            async with asyncio.TaskGroup() as group:
+                group.create_task(silent)
+                await asyncio.sleep(self.rng.uniform(0.1, 1))
+                await self.deliver(upload, server, ask_first=True)
+        elif habit == "together":
+            await asyncio.sleep(-self.record.now() % BURST_EVERY_S)
+            await self.deliver(upload)
         elif habit == "vanish":
             await self.hang_up(upload, server, self.pick([size, size // 2]))
         else:
             while habit == "late" and self.latest < upload["about"]["round"]:
                 await asyncio.sleep(0.1)
             if habit == "garbled":
-                data = upload["data"]
-                await self.update(upload, "PUT", data=data[:-1] + bytes([data[-1] ^ 1]))
+                data = bytearray(upload["data"])
+                data[self.pick([-1, self.rng.integers(size)])] ^= 1
+                await self.update(upload, "PUT", garbled=True, data=data)
             await self.deliver(upload)
 
     async def play(self):
         while True:
             # Few names, so that a phone is sometimes invited twice to one round.
-            event = await self.check_in(self.pick(list(self.keys)), f"p-{self.rng.integers(60)}")
+            event = await self.check_in(self.pick(list(self.keys)), f"p-{self.rng.integers(self.names)}")
             if event["status"] == 200 and event["reply"]["status"] == "invited":
                 await self.behave(event, self.pick(HABITS))
             await asyncio.sleep(self.rng.uniform(0.1, 1.0))
@@ -252,7 +280,7 @@ class Phones:
 
     async def read(self):
         while True:
-            old, choice = int(self.rng.integers(self.latest + 1)), self.rng.integers(8)
+            old, choice = int(self.rng.integers(self.latest + 1)), self.rng.integers(10)
             if choice == 0:
                 await self.get_version(self.pick([old, self.latest, self.latest + 1]))
             elif choice == 1:
@@ -262,6 +290,13 @@ class Phones:
             elif choice == 3 and self.manifests:
                 layer = self.pick(self.pick(list(self.manifests.values()))["layers"])
                 await self.get_file(layer[self.pick(["float32", "bfloat16"])]["name"])
+            elif choice == 4:
+                await self.get_latest(seen=self.latest + self.pick([1, 1000]))
+            elif choice == 5 and self.manifests:
+                manifest = self.pick(list(self.manifests.values()))
+                files = [manifest["learning"], *(layer["state"] for layer in manifest["layers"])]
+                if files := [file["name"] for file in files if file]:
+                    await self.call("private", "GET", f"/v1/files/{self.pick(files)}")
             elif self.uploads:
                 upload = self.pick(self.pick([self.uploads, self.uploads[-40:]]))
                 await self.update(upload, self.pick(["GET", "GET", "HEAD"]))

@@ -7,6 +7,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from tests.audit import formats
+from tests.audit.downloads import check_downloads
 from tests.audit.formats import F32
 
 
@@ -20,7 +21,7 @@ def is_signed(key, signature, data):
 
 def final_reading(history, data, report):
     """The manifests and files as served with a minority of disks lost, or None if one is missing."""
-    files, reading_at = {}, history.time_of("reading")
+    files, reading_at = {}, history.reading_at
     for event in history.answered("file"):
         content = data[event["bytes"]]
         report.require(event["name"].endswith("." + formats.file_hash(content)), "immutable", event)
@@ -126,6 +127,7 @@ def check_versions(history, data, report):
     if not (reading := final_reading(history, data, report)):
         return {}
     manifests, files = reading
+    check_downloads(history, manifests, files, report)
     check_first(manifests[0], files, data[history.ops["model"][0]["bytes"]], report)
     layout = manifests[0]["layout"]
     states = [{} for _ in layout["layers"]]

@@ -1,9 +1,13 @@
-"""Everything that clients sent and got back: a folder with `events.jsonl`, and `bytes/` named by BLAKE3."""
+"""Everything that clients sent and got back: a folder with `events.jsonl`, and `bytes/` named by BLAKE3.
+
+An update is kept as the arguments that make it again.
+"""
 
 import json
 import time
 
 from tests.audit.formats import file_hash
+from tests.audit.updates import make_update
 
 
 class Recorder:
@@ -30,8 +34,25 @@ class Recorder:
             path.write_bytes(data)
         return name
 
+    def keep_recipe(self, data, recipe):
+        name = file_hash(data)
+        (self.folder / "bytes" / f"{name}.json").write_text(json.dumps(recipe))
+        return name
+
+
+class Bytes(dict):
+    """Read when asked for, since a long run's do not fit in memory. What is assigned hides what was kept."""
+
+    def __init__(self, folder):
+        self.folder = folder
+
+    def __missing__(self, name):
+        if (path := self.folder / name).exists():
+            return path.read_bytes()
+        return make_update(**json.loads(path.with_suffix(".json").read_text()))
+
 
 def load(folder):
     """The events, and the bytes by hash."""
     events = [json.loads(line) for line in (folder / "events.jsonl").read_text().splitlines()]
-    return events, {path.name: path.read_bytes() for path in (folder / "bytes").iterdir()}
+    return events, Bytes(folder / "bytes")

@@ -1,6 +1,5 @@
 """One short run from the outside, and proof that its checker can fail. PROMISES.md has the long runs."""
 
-import copy
 import json
 import os
 import shutil
@@ -42,11 +41,12 @@ def test_the_promises_hold_under_faults_and_a_corrupted_record_fails(tmp_path, s
     if sys.platform != "linux":
         pytest.skip("needs more loopback addresses than 127.0.0.1")
     no_partitions = why_no_partitions()
-    report = run(tmp_path, seed=0, seconds=0, namespaces=not no_partitions)
+    report = run(tmp_path, "tiny", seed=0, seconds=0, namespaces=not no_partitions)
     assert report.violations == [], f"the record and logs are in {tmp_path}"
     exercised = ["counted xxh3", "counted blake3", "counted float32", "counted uint16", "counted int8"]
     exercised += ["refused stale", "refused conflict", "refused no_longer_known", "sent after the seal"]
     exercised += ["layers carried with contributions", "clipped layers", "fault restart_all"]
+    exercised += ["resumed", "bundles", "bundle ranges"]
     assert [name for name in exercised if not report.seen[name]] == []
 
     with subtests.test("partitions"):
@@ -54,8 +54,7 @@ def test_the_promises_hold_under_faults_and_a_corrupted_record_fails(tmp_path, s
             pytest.skip(no_partitions)
         assert report.seen["fault cut_minority"] and report.seen["fault cut_aggregator"]
 
-    events, data = load(tmp_path / "record")
     for expected, corrupt in CORRUPTIONS:
-        changed = copy.deepcopy(events), dict(data)
+        changed = load(tmp_path / "record")
         corrupt(*changed)
         assert expected in {name for name, _ in check(*changed).violations}, corrupt.__name__

@@ -1,0 +1,46 @@
+"""Makes update files. The same arguments give the same bytes, so a record need not keep gigabytes of them."""
+
+import math
+
+import numpy as np
+
+from tests.audit import formats
+
+FLAWS = ["not_finite", "bad_layout", "too_many_layers", "bad_examples", "bad_format"]
+# Tensors are cut from this at random places, which is much quicker than drawing them.
+NOISE = np.random.default_rng(0).normal(0.2, 1, 2**21).astype(np.float32)
+
+
+def make_update(seed, layout, max_layers, flaw=None, layers=None):
+    """Skewed to the top, so that the bottom layers often miss their quorum."""
+    rng, count = np.random.default_rng(seed), len(layout["layers"])
+    odds = 2.0 ** np.arange(count)
+    size = max_layers + 1 if flaw == "too_many_layers" else rng.integers(1, max_layers + 1)
+    tensors, metadata = {}, {"examples": "0" if flaw == "bad_examples" else str(rng.integers(1, 200))}
+    for index in layers or rng.choice(count, size, replace=False, p=odds / odds.sum()):
+        wire = "F32" if flaw else rng.choice(["F32", "BF16", "I8", "mixed"])
+        spread = rng.choice(
+            [0.0, 1e-30, 1e-6, 1e-3, 1e-2, 1e3, 1e30], p=[0.04, 0.03, 0.03, 0.4, 0.44, 0.03, 0.03]
+        )
+        # All of a norm in one value, at the same place for every phone, strains the sums' range most.
+        spiked = rng.random() < 0.15
+        for tensor in layout["layers"][index]["tensors"]:
+            length = math.prod(tensor["shape"])
+            values = NOISE[rng.integers(NOISE.size - length) :][:length].reshape(tensor["shape"])
+            if spiked:
+                values = values / 16
+                values.flat[-1] = math.sqrt(length)
+            kind = rng.choice(["F32", "BF16", "I8"]) if wire == "mixed" else wire
+            if kind == "I8":
+                metadata[f"scale.{index}"] = repr(float(spread) / 40)
+                tensors[tensor["name"]] = np.clip(values * 40, -128, 127).astype(np.int8)
+            else:
+                values = values * np.float32(spread)
+                tensors[tensor["name"]] = formats.bfloat16_bits(values) if kind == "BF16" else values
+    if flaw == "not_finite":
+        victim = tensors[rng.choice(list(tensors))]
+        victim.flat[rng.choice([-1, rng.integers(victim.size)])] = rng.choice([np.nan, np.inf, -np.inf])
+    if flaw == "bad_layout":
+        tensors[layout["frozen"][0]["name"]] = np.zeros(layout["frozen"][0]["shape"], np.float32)
+    body = formats.pack({str(name): tensors[name] for name in rng.permutation(list(tensors))}, metadata)
+    return body[:-1] if flaw == "bad_format" else body

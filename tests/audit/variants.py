@@ -1,0 +1,35 @@
+"""The conditions of a run. Servers take different paths in each, and owe the same promises."""
+
+from dataclasses import dataclass, field
+
+TINY = [(3, 5), (70, 90), (33, 1), (17, 65), (120, 31), (40, 40)]
+# Four blocks of 2 to 4 MB, among tiny ones. With its bias, the third is exactly 2 MiB.
+LARGE = [(3, 5), (515, 1031), (33, 1), (64, 8191), (101, 9901), (37, 20011)]
+QUICK_ROUNDS = {"goal": 20, "deadline_s": 3, "phone_s": 3}
+# Long enough for a slow body to be counted, and for a busy commit interval to pass.
+LONG_ROUNDS = {"goal": 40, "deadline_s": 6, "phone_s": 6}
+CROWDED_ROUNDS = {"goal": 300, "deadline_s": 6, "phone_s": 6}
+HURRIED = {"commit_interval_s": 0.05, "busy_commit_interval_s": 0.1, "poll_s": 0.1, "fence_after_s": 1}
+HURRIED |= {"flush_s": 0.5, "give_up_s": 5, "idle_s": 2, "resume_s": 3}
+# The largest update is 11 MB.
+CRAMPED = {"memory_mb": 32, "spool_mb": 160}
+
+
+@dataclass(frozen=True)
+class Variant:
+    tls: bool
+    blocks: list
+    round: dict
+    phones: int
+    aggregator: dict = field(default_factory=dict)
+    more_storage: int = 0
+
+
+VARIANTS = {
+    "tiny": Variant(True, TINY, QUICK_ROUNDS, 40),
+    "hurried": Variant(False, TINY, QUICK_ROUNDS, 40, HURRIED, more_storage=2),
+    "crowd": Variant(False, TINY, CROWDED_ROUNDS, 400),
+    "large": Variant(False, LARGE, LONG_ROUNDS, 80),
+    "cramped": Variant(False, LARGE, LONG_ROUNDS, 80, CRAMPED | HURRIED),
+    "cramped-tls": Variant(True, LARGE, LONG_ROUNDS, 80, CRAMPED),
+}
