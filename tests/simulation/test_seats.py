@@ -83,3 +83,20 @@ async def test_requests_that_were_made_together_cannot_pass_the_share(world):
     answers = await asyncio.gather(*sending)
     assert [isinstance(answer, Receipt) for answer in answers] == [True, True, False, False]
     assert answers[2:] == ["maker_full"] * 2
+
+
+@simulated
+async def test_the_request_of_a_server_that_joined_after_the_view_was_read_is_counted(world):
+    (old,) = await world.start(servers=1, makers=MAKERS, goal=2, quorum=1, max_maker_share=0.5)
+    asking = old.link.trap("seats")
+    first = watched(old.upload(world.update("a")))
+    await asking.sprung.wait()
+    world.servers.append(new := world.new_server(1))
+    await world.until(lambda: not new.core.trouble)
+    storing = new.link.trap("put")
+    second = watched(new.upload(world.update("b")))
+    await storing.sprung.wait()
+    await asking.release()
+    assert await first == "maker_full"
+    await storing.release()
+    assert isinstance(await second, Receipt)

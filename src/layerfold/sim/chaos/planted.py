@@ -36,11 +36,10 @@ def _miscount_one_layer(once: Switch) -> None:
     real_add = RunningSum.add
 
     def add(self: RunningSum, *updates: Scaled) -> None:
-        for update in updates:
-            if update.peak and once("double_count"):
-                real_add(self, update)
-            if not (update.peak and once("dropped_update")):
-                real_add(self, update)
+        """Every chaos run passes through here, so the updates must still be folded together."""
+        doubled = [update for update in updates if update.peak and once("double_count")]
+        kept = [update for update in updates if not (update.peak and once("dropped_update"))]
+        real_add(self, *kept, *doubled)
 
     patch.object(RunningSum, "add", add).start()
 
