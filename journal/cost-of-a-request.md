@@ -22,8 +22,8 @@ closes meanwhile. So 30,000 dead requests were alive at any time, bounded by no 
 | Break the cycle through that error's traceback, and `gc.freeze` | 13% | 4,407, 4,085 | 0.11 |
 | Collect at 30,000 new objects, not 700 | 2% | 4,767 | 0.11 |
 
-That is `layerfold bench storm stale --aggregators 1 --model small`. Last, an upload that is still waiting for `100 Continue` is
-closed at once, as no body is on its way. That saved 1%, 5% and 16% in three comparisons.
+That is `layerfold bench storm stale --aggregators 1 --model small`. Closing at once on an upload that asked for `100 Continue` saved a further
+1%, 5% and 16% in three comparisons, and was taken out again: some clients send that header and do not wait, and they got a broken pipe in place of their receipt.
 
 With the usual model, `--processes 2 --seconds 10`, every run:
 
@@ -37,7 +37,7 @@ Stale uploads miss the target in most runs. Part of their gain is a mended bench
 for the round's close, 2 to 5 core-s. It now begins at the publication, and still sometimes pays for storage's last copies.
 
 The collector hardly matters outside a storm: it took 62 ms of a round of 300 phones. The price of the higher threshold is that
-a cycle lives longer, about 12 s in that round. No collection in it freed more than 15 MB.
+a cycle lives longer, about 12 s in that round. No collection in it freed more than 15 MB, but see [the close](#what-the-higher-threshold-hid).
 
 ## What did not help
 
@@ -114,3 +114,8 @@ private constant, and smaller reads would bring the wake-ups back, so it stays.
 No call costs much over a core-second a GB ([the figures](../docs/client.md#speed)), so nothing was changed. A smaller read buffer seemed to save a
 fifth of a download in 8 turns, and saved nothing in 15 (197 core-ms against 200). Buffers of whole huge pages took it to 157, but add 12% to the model's
 memory, of which a phone has less to spare than time.
+
+## What the higher threshold hid
+
+Ten closes in a row took an aggregator from 0.66 to 1.6 GB, where with the default threshold it stayed near 1.05. When a storage node lacked a blob, the reader kept the error, whose traceback led back to the reader's frame, and so to the blob
+that the next node gave. Only a collection freed it. With the traceback dropped the aggregator stays at 0.8 GB. A collection once a round would also have bounded it, but not within one close of a large model.

@@ -1,7 +1,9 @@
 import asyncio
+import gc
 import os
 import signal
 import ssl
+import weakref
 
 import aiohttp
 import pytest
@@ -16,6 +18,22 @@ from tests.storage.rig import Rig, a_sum
 
 def sums(*sizes):
     return {a_sum(data, layer=layer): data for layer, data in enumerate(map(os.urandom, sizes))}
+
+
+async def test_a_blob_that_some_node_lacked_is_freed_without_a_collection(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        blobs = sums(2 << 20)
+        (name,) = blobs
+        await rig.blobs.put(blobs, await rig.storage())
+        for path in [node.blobs()[name] for node in rig.nodes if name in node.blobs()][1:]:
+            path.unlink()
+        gc.disable()
+        try:
+            buffers = [weakref.ref((await rig.blobs.get(name)).obj) for _ in range(20)]
+            await asyncio.sleep(0.2)
+            assert sum(buffer() is not None for buffer in buffers) <= 1  # a thread may keep its last result
+        finally:
+            gc.enable()
 
 
 async def test_blobs_outlive_a_minority_and_never_come_back_wrong(tmp_path):

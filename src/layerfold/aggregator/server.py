@@ -72,7 +72,7 @@ def _scratch_folder(settings: AggregatorSettings) -> Path:
 
 
 def _fitted(settings: AggregatorSettings, port: int, open_files: int) -> AggregatorSettings:
-    """Fill in the name, and admit no more uploads than there are descriptors for: each may need two."""
+    """Fill in the name, and admit no more uploads than there are descriptors for, at two each."""
     return msgspec.structs.replace(
         settings,
         name=settings.name or f"{socket.gethostname()}:{port}",

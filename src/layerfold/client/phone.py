@@ -140,7 +140,7 @@ class Client:
         model, slots, kept = Model(manifest, {}, {}), asyncio.Semaphore(_FILES_AT_ONCE), {ref.manifest}
         left = dict.fromkeys(layers)
 
-        # Each file is decoded as it arrives, so the whole model is never in memory twice.
+        # Each file is decoded as it arrives, and then its bytes are freed.
         async def take(
             file: FileRef,
             decode: Callable[[memoryview], Any],

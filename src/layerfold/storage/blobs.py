@@ -57,7 +57,8 @@ class BlobClient:
                     try:
                         return task.result()
                     except Unavailable as error:
-                        failures[asked.pop(task).url] = error
+                        # A traceback would make a cycle with this frame, which keeps the blob in memory.
+                        failures[asked.pop(task).url] = error.with_traceback(None)
         finally:
             for task in asked:
                 task.cancel()
