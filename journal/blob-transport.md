@@ -137,7 +137,7 @@ The lock is held only for records that have arrived, so a silent peer holds up n
 
 ## Placing copies
 
-A call's blobs go in batches of 24 MiB, and each node gets three requests at a time. A node that finishes sooner takes
+A call's blobs go in batches of 24 MiB, and each node gets three requests at a time, or [one when they are slow](full-storage-links.md). A node that finishes sooner takes
 the next batch, so the load is even when the nodes are, and follows their speed when they are not. A fixed one-second
 limit would add copies exactly when every disk is busy, so a request is late only when it also takes three times the
 recent median.

@@ -114,4 +114,4 @@ hold other requests up on a slow disk. Five idle nodes' etcd went from 27 to 16 
 
 A write that a follower forwards to a dead leader is never answered. So the client does not wait for an error. Every
 0.6 s it sends the same request to the next node too, takes the first answer, and stays with that node. A second copy can
-only fail its guards, which callers must expect anyway.
+only fail its guards, which callers must expect anyway. When every node is slow it [waits longer](full-storage-links.md).

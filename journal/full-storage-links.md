@@ -1,0 +1,66 @@
+# The ledger on full storage links
+
+**Problem.** One run of `benchmarks/scaling.py 32 --set give_up_s=60` had not finished after 330 s, twice the usual time. It kept
+no logs, and the machine's load average was 60 to 130.
+
+## Finding it
+
+Eight repeats all finished, in 132 to 172 s, one of them on two cores. But in two of them the ledger stopped answering for over
+ten seconds, about 100 s in. Halving the storage links (`--storage-mbit 50`) made that a collapse, in both of two tries. In the
+first, `status` got no answer for 195 s, all 32 aggregators retired, and the round was unfinished at 480 s. In the second, a storage
+node's open connections went from 200 to 4,200. etcd said `no leader` and `too many requests`.
+
+The first run is gone, so that this was its cause is an inference. Four things fed each other:
+
+1. **Commits starved the ledger.** 32 aggregators kept 480 connections open to five nodes. The hosts' BBR does not slow down for
+   loss, and on separate machines about a tenth of the packets in flight were being sent again. etcd's few small packets were lost
+   as often, and waited out their timers. Followers fell behind, and leaders were voted out.
+2. **A slow ledger got eight times the work.** A request with no answer after 0.6 s went to the next node too, until 5 s had passed.
+   Each copy of a write joins the log, even if it then fails its guards.
+3. **Each waiting phone added a read.** Thousands asked after their receipts about once a second, and each look-up read a claim.
+4. **Aggregators took turns for seats.** A maker's seats were one key, changed in three round trips, and one lock covered all
+   makers. With 32 contenders and a round trip of a second, bodies waited in memory for a minute or more.
+
+Wrong guesses: the storage nodes' outgoing traffic (under a fifth of the link until the collapse), a shortage of processor time,
+and a long queue on the links. The queue was only 50 to 100 ms. The loss showed in `ss -ti`, which we should have run first.
+
+## Options
+
+On [separate machines](separate-machines.md) with every link at 1 Gbit/s: 32 aggregators, 6,400 full-size updates (191 GB), one
+run each. Every row has look-ups sharing the aggregator's regular read, which mends 3. A *complaint* is a storage node logging
+that its etcd member has no leader or does not answer.
+
+| | Round, s | Steady, MB/s | Receipt p50, p99, s | Sent, GB | Rejoins | Complaints |
+|---|---|---|---|---|---|---|
+| As it was | 231 | 1,350 | 58, 153 | 251 | 0 | 56 |
+| Patience + one lane | 220 | 1,855 | 52, 146 | 251 | 3 | 35 |
+| Patience + own seats | 195 | 1,571 | 36, 99 | 229 | 13 | 59 |
+| Patience + own seats + one lane + long rests | 177 | 2,036 | 29, 78 | 206 | 3 | 24 |
+| Patience + own seats + Reno | 124 | 3,380 | 37, 83 | 210 | 5 | 5 |
+| **Patience + own seats + Reno + one lane** | 105 | 3,519 | 35, 64 | 198 | 0 | 0 |
+| The same + short rests | 100 | 3,586 | 33, 57 | 197 | 0 | 0 |
+
+- **Patience.** The ledger's client waits three times its recent median before it sends a copy, from 0.6 to 2.5 s. After a quick
+  spell it leaves a dead node as soon as before. In the namespaces at 50 Mbit/s it cut rejoins from 11 to 1, and the round from 321 to 289 s.
+- **Own seats.** Each aggregator writes its request to a key of its own and then reads everyone's. It has the seats if they all
+  fit. The last to write sees all the others, so the cap stays exact. Two who want the last seat may both be told to try again.
+- **Reno.** Blob connections use it whatever the host's default. CUBIC would do, but an ordinary user may not choose it where
+  it is not the default. Reno is slow to recover on a long, fast path, which we did not measure.
+- **One lane.** When batches take over a second, an aggregator sends each node one at a time, not three.
+- **Rests** (`experiments/commit_rest.patch`). After a commit that others held up, an aggregator waits before the next, so that fewer
+  run at once. This was our first idea, and it lost. Resting three times the delay left 46 phones waiting through the last 30 s of the
+  round. Seven times took the namespace run from 286 to 446 s. Once gained 5% in one run, too little for another control loop.
+
+With the links full, a phone still waits one to two and a half times as long as it takes every aggregator to commit once (28 s here).
+Only [fewer bytes](commit-layouts.md) or faster storage links can shorten that.
+
+## Giving up too soon
+
+An aggregator retires when a commit has been failing for `give_up_s`. One early failure started that clock. A later try could then
+spend longer than the limit storing the sums, and be retired by a single lost write. Storing the sums now restarts the clock.
+
+## Tests
+
+`tests/storage/test_ledger.py` (copies), `tests/storage/test_blobs.py` (lanes), `tests/simulation/test_seats.py` (turns) and
+`tests/simulation/test_slow_storage.py` (giving up) each force one part. No test in the suite shows the effect of Reno, or the
+whole collapse. For that, run `benchmarks/scaling.py 32 --storage-mbit 50 --set give_up_s=60` and look for warnings.
