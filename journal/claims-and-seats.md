@@ -29,7 +29,7 @@ aggregators broke it at once: N aggregators allowed N shares.
 | Each aggregator holds only its slice of the room that is left | Not exact: one commits and takes a slice of the new room while another still holds its old slice. |
 | A fixed 1/N of the cap each | Exact, but refuses early under uneven traffic, and N changes. |
 | A counter for each maker, compared in every claim | Exact, but all aggregators contend on every batch. |
-| Blocks of seats from that counter, shrinking as it fills | Exact, with a handful of writes a maker a round. Chosen. |
+| Blocks of seats from that counter, shrinking as it fills | Exact, with a handful of writes a maker a round. Chosen. With 32 aggregators the one counter became a queue, so [each now has its own key](full-storage-links.md). |
 
 An idle aggregator can sit on a quarter of its slice, so others may say `maker_full` a little early. The cap also has to
 yield: with every maker full and no layer at Q, a round could never close, so it is lifted in that state alone.

@@ -63,9 +63,9 @@ request and every wake-up meets cold caches, and a request costs 0.3 ms [whateve
 | Way | 2,500 phones flat out with downloads, 2 aggregators | The ten-minute round, aggregators' core-s |
 |---|---|---|
 | Our own loop on the event loop (`experiments/socket_loops.py`), a request a layer | 139 core-s in 44 s | 377, at a load of 30 to 45 |
-| **A bundle of all layers, and a blocking `sendfile` in a thread** | 150 core-s in 18 s | PACED_AGG |
+| **A bundle of all layers, and a blocking `sendfile` in a thread** | 150 core-s in 18 s | 283, at a load of 8 to 10 |
 
-Single runs. Flat out the threads cost a little more, as they did in the table above, but the event loop is no longer the limit. A thread without the bundle was rejected by arithmetic: handing over 125,000 files costs about what their wake-ups do.
+Single runs, and the quieter machine accounts for some of the ten-minute gain. Flat out the threads cost a little more, as they did in the table above, but the event loop is no longer the limit. A thread without the bundle was rejected by arithmetic: handing over 125,000 files costs about what their wake-ups do.
 
 The bundle is a scratch file made from the layers' files, so nothing new is stored or signed, and each part still verifies itself. A client reads it once, as far as it goes, and fetches the rest by name.
 Only the two newest versions have one, since otherwise any request could make a server fetch and write a whole model.

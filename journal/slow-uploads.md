@@ -42,7 +42,7 @@ A full-size pair was not run.
 
 In a full-size round that choice still sent 88% of the bytes through files: 512 MB held the first 17 uploads to come, of 150 open on each aggregator. But a file costs the same for any upload
 of a size, while a buffer is held for as long as the upload lasts. So memory should go to the quickest. An upload is now judged after one second, and keeps its buffer if it will finish within
-a limit that grows with the share of memory that is spare. Nothing is reserved for fast phones, because the limit falls to 8 s as the pool fills. SPOOL_SHARE
+a limit that grows with the share of memory that is spare. Nothing is reserved for fast phones, because the limit falls to 8 s as the pool fills. In the first 8 GB of a ten-minute round, 27% then went through files.
 
 Two ways to hold more were rejected by arithmetic. Taking pages only as bytes arrive would halve what an upload holds, but zeroing them costs 0.12 core-s a GB, about what it saves.
 Keeping only each upload's tail in memory saves no more than choosing the quickest, and every check would have to read a body in pieces.
