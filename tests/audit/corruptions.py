@@ -169,7 +169,10 @@ def damage_a_sound_body(events, data):
 
 @caught_by("bodies")
 def accept_a_garbled_body(events, data):
-    answered(events, "update")[0]["garbled"] = True
+    digest = answered(events, "update")[0]["digest"]
+    for event in events:
+        if event.get("digest") == digest:
+            event["garbled"] = True
 
 
 def last_bundle(events):
@@ -196,15 +199,21 @@ def drop_an_arriving_upload_on_sigterm(events, data):
     next(event for event in events if event["op"] == "drained")["answer"]["status"] = None
 
 
+def put_off_the_first_deadline(events):
+    """On a slow machine, the first round is overdue before anyone is invited."""
+    for event in answered(events, "check_in"):
+        if event["reply"].get("round") == 1:
+            event["reply"]["deadline_s"] = 3600
+
+
 @caught_by("maker_cap")
 def give_one_maker_the_whole_round(events, data):
+    put_off_the_first_deadline(events)
     event = answered(events, "update")[0]
-    events += [event | {"phone": f"invented-{i}", "end": 0} for i in range(20)]
+    events += [event | {"phone": f"invented-{i}"} for i in range(20)]
 
 
 @caught_by("closes_when_due")
 def close_before_the_goal_and_the_deadline(events, data):
     edit_manifest(events, data, lambda manifest: manifest["round"].update(phones=3))
-    for event in answered(events, "check_in"):
-        if event["reply"].get("round") == 1:
-            event["reply"]["deadline_s"] = 3600
+    put_off_the_first_deadline(events)
