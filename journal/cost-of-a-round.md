@@ -34,13 +34,40 @@ phones, and no file that a phone trusts is named by it. A phone that crafts a co
 its second, and is still counted once. What is lost is that the receipt no longer proves which bytes were sent, so BLAKE3
 stays allowed. That also lets a small client ship one hash.
 
+## The second series
+
+The ten-minute round cost 886 to 992 core-seconds on freshly started machines, and 661 on a warm one. We had guessed from the costs of its parts that scratch files, commits and downloads were the largest. They were
+all there, but a profile showed what the guess had missed: **35% of an aggregator was Python, spent on waking up.** At the customer's pace each wake-up meets cold caches and costs several times what it does in a tight benchmark.
+So most of what helped removed a wake-up, a request or a ledger call, and not a byte.
+
+| What the profile showed | Change |
+|---|---|
+| 88% of uploaded bytes went through files, with a thread hand-over each megabyte | [Memory goes to the quickest uploads](slow-uploads.md#who-gets-the-memory), and one thread carries a body |
+| 25 requests and about 100 wake-ups for each phone's download | [One bundle, sent by a thread](send-path.md#one-request-and-a-thread) |
+| 21 ledger calls a second | [One transaction beats and reads, and claims wait for the commit](ledger-cost.md) |
+| Each sum was copied once to freeze it and three times to send it | [A swap](fold-arithmetic.md#several-updates-in-a-pass), and [`vmsplice`](blob-transport.md) |
+| Flat out, the event loop was 100% busy | [Threads read the sockets](receive-path.md#off-the-event-loop) |
+| The close took 10 to 13 core-s | [Muon on eigenvalues, and plain int64 totals](cost-of-the-close.md) |
+
+The commit interval also went from 1.2 to 1.5 s, which quicker commits allowed. The changes landed together, so they have no separate figures for the whole round. Together they took it to
+434 to 471 core-seconds on fresh machines and 394 on the warm one, and the flat-out round from 159 to 170 in 45 s to 137 to 149 in 30 s.
+
+Two mistakes showed only in whole rounds:
+
+- **Claims were hurried whenever many bytes were waiting**, counting those whose claims had already left. Under load that was always, so claims stopped sharing transactions. etcd took 15 core-s and not 8.
+  Only the unsent batch counts now.
+- **We took a loaded machine for the slow case.** It ran the flat-out round in 22 s, and an idle one took 32. They were different processors. Only figures from one machine, taken in turns, compare.
+
 ## What is left
 
-Copying from the socket is about a fifth of an aggregator's time, folding and measuring a sixth, Python a fifth, and
-first touches of memory an eighth. The optimiser is about 10 core-seconds a round whatever the cohort. No single item is
-large now. The next step would be to move the receive loop out of Python, and we did not try it.
+We did not reach 0.4 times Flower's cost a GB. That is about 80 core-seconds on the machine where a round takes 114. These are an aggregator's shares there:
 
-The ten-minute round is much further from its goal, at 886 to 992 core-seconds against 500, and we have not profiled it. By the
-costs of its parts, the largest should be slow uploads in scratch files, commits that each hold only a few updates, and downloads.
-Its receipt p99 was 13.8 s with scratch files on the storage nodes' disk and 1.6 s with them in memory. Our reading is that
-writing them back delays the commits' `fsync`, but the machine and `memory_mb` differed between those runs too.
+| Part | Share |
+|---|---|
+| Receiving from sockets, three quarters of it the kernel's copy | 37% |
+| Folding, hashing and measuring | 10%, 9%, 8% |
+| Python, and passing the GIL | 16%, 6% |
+| Writing cut uploads to fresh scratch files | 7% |
+
+The copy and the three passes take 0.2 core-s a GB when each runs alone on one core, and about 0.4 in the server. We did not find out why: twelve copies of the test at once were only up to 60% slower, and
+hashing smaller pieces from the cache gained nothing. What remains is each worth a few percent: keeping cut uploads in memory for a few seconds, and checking headers on the event loop, where the caches are warm. Neither was built.
