@@ -57,14 +57,19 @@ async def test_a_late_request_cannot_replace_a_newer_one(world):
     assert await late.release() is None
 
 
-@simulated
-async def test_servers_that_ask_for_seats_together_do_not_take_turns(world):
-    """With one key for all, a slow ledger granted one block in each round trip, and uploads stood still."""
-    servers = await world.start(servers=12, makers=MAKERS, goal=1000, max_maker_share=0.5)
+async def held_requests(world, servers):
     asking = [server.link.trap("seats") for server in servers]
     sending = [watched(server.upload(world.update(f"p{i}"))) for i, server in enumerate(servers)]
     for request in asking:
         await request.sprung.wait()
+    return asking, sending
+
+
+@simulated
+async def test_servers_that_ask_for_seats_together_do_not_take_turns(world):
+    """With one key for all, a slow ledger granted one block in each round trip, and uploads stood still."""
+    servers = await world.start(servers=12, makers=MAKERS, goal=1000, max_maker_share=0.5)
+    asking, sending = await held_requests(world, servers)
     assert all([await request.release() for request in asking])
     assert all(isinstance(answer, Receipt) for answer in await asyncio.gather(*sending))
     assert [server.link.calls["seats"] for server in servers] == [1] * len(servers)
@@ -73,10 +78,7 @@ async def test_servers_that_ask_for_seats_together_do_not_take_turns(world):
 @simulated
 async def test_requests_that_were_made_together_cannot_pass_the_share(world):
     servers = await world.start(servers=4, makers=MAKERS, goal=4, max_maker_share=0.5)
-    asking = [server.link.trap("seats") for server in servers]
-    sending = [watched(server.upload(world.update(f"p{i}"))) for i, server in enumerate(servers)]
-    for request in asking:
-        await request.sprung.wait()
+    asking, sending = await held_requests(world, servers)
     for request in asking:
         await request.release()
         await asyncio.sleep(0.1)
