@@ -5,7 +5,7 @@ no logs, and the machine's load average was 60 to 130.
 
 ## Finding it
 
-Eight repeats all finished, in 132 to 172 s, one of them on two cores. But in two of them the ledger stopped answering for over
+Eight repeats all finished, in 132 to 172 s, one of them on two cores. But in at least two of them the ledger stopped answering for over
 ten seconds, about 100 s in. Halving the storage links (`--storage-mbit 50`) made that a collapse, in both of two tries. In the
 first, `status` got no answer for 195 s, all 32 aggregators retired, and the round was unfinished at 480 s. In the second, a storage
 node's open connections went from 200 to 4,200. etcd said `no leader` and `too many requests`.
@@ -19,7 +19,7 @@ The first run is gone, so that this was its cause is an inference. Four things f
    Each copy of a write joins the log, even if it then fails its guards.
 3. **Each waiting phone added a read.** Thousands asked after their receipts about once a second, and each look-up read a claim.
 4. **Aggregators took turns for seats.** A maker's seats were one key, changed in three round trips, and one lock covered all
-   makers. With 32 contenders and a round trip of a second, bodies waited in memory for a minute or more.
+   makers. With 32 contenders and a round trip of a second, that is over a minute, during which bodies hold memory.
 
 Wrong guesses: the storage nodes' outgoing traffic (under a fifth of the link until the collapse), a shortage of processor time,
 and a long queue on the links. The queue was only 50 to 100 ms. The loss showed in `ss -ti`, which we should have run first.
@@ -27,7 +27,7 @@ and a long queue on the links. The queue was only 50 to 100 ms. The loss showed 
 ## Options
 
 On [separate machines](separate-machines.md) with every link at 1 Gbit/s: 32 aggregators, 6,400 full-size updates (191 GB), one
-run each. Every row has look-ups sharing the aggregator's regular read, which mends 3. A *complaint* is a storage node logging
+run each, all verified. Every row has look-ups sharing the aggregator's regular read, which mends 3. A *complaint* is a storage node logging
 that its etcd member has no leader or does not answer.
 
 | | Round, s | Steady, MB/s | Receipt p50, p99, s | Sent, GB | Rejoins | Complaints |
@@ -51,8 +51,16 @@ that its etcd member has no leader or does not answer.
   run at once. This was our first idea, and it lost. Resting three times the delay left 46 phones waiting through the last 30 s of the
   round. Seven times took the namespace run from 286 to 446 s. Once gained 5% in one run, too little for another control loop.
 
-With the links full, a phone still waits one to two and a half times as long as it takes every aggregator to commit once (28 s here).
+With the links full, a phone still waits one to three times as long as it takes every aggregator to commit once (28 s here).
 Only [fewer bytes](commit-layouts.md) or faster storage links can shorten that.
+
+## What remains
+
+With all four changes, one run of the command that had timed out took 101 s, with no warning.
+At `--storage-mbit 50`, two runs took 220 and 194 s and verified, with 3 rejoins and 1. **The ledger can still be starved there.** In the
+second run it was mostly out of reach for about 50 s, and then recovered by itself. In the first, no receipt came for over 20 s. That setting stands for
+32 aggregators on storage links of 500 Mbit/s, with the ledger's own traffic weighing ten times too much. Giving etcd's ports priority on the
+link should end it, and was not tried.
 
 ## Giving up too soon
 
@@ -63,4 +71,4 @@ spend longer than the limit storing the sums, and be retired by a single lost wr
 
 `tests/storage/test_ledger.py` (copies), `tests/storage/test_blobs.py` (lanes), `tests/simulation/test_seats.py` (turns) and
 `tests/simulation/test_slow_storage.py` (giving up) each force one part. No test in the suite shows the effect of Reno, or the
-whole collapse. For that, run `benchmarks/scaling.py 32 --storage-mbit 50 --set give_up_s=60` and look for warnings.
+whole collapse. For that, run `benchmarks/scaling.py 32 --storage-mbit 50 --set give_up_s=60` and compare with the figures above.

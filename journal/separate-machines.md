@@ -3,9 +3,10 @@
 **Problem.** Two things cannot be seen on loopback. A killed process keeps its page cache, so `fsync` is never tested. And
 loopback has no limit on a link, so the design's known limit (every commit converges on a few storage nodes) never shows.
 
-**What could be had.** Three requests for machines (17, 8 and 8) were refused for lack of capacity. The fourth, for five of one
-core, came late and went to the fault checks. Scaling was measured between network namespaces instead. The current figures are
-in [scaling](../docs/scaling.md).
+**What could be had.** At first three requests for machines (17, 8 and 8) were refused for lack of capacity. The fourth, for five of one
+core, went to the fault checks, and scaling was measured between network namespaces. Later we started with three machines and added a
+few at a time, which gave 49 although four of eight additions were refused in whole or in part. The current figures, in
+[scaling](../docs/scaling.md), are from those.
 
 ## A scale model of the links
 
@@ -39,30 +40,57 @@ every aggregator takes up to 28 s. Every run still verified. These had 2,400 pho
 
 `tests/simulation/test_slow_storage.py` holds both.
 
-## What still limits it
+## What the model showed
 
 With equal links the storage nodes' ceiling is reached between 4 and 8 aggregators. Batches then grow, as designed, and uploads
 keep flowing at 90% of linear. The cost is the wait: p99 of 24, 57 and 122 s at 8, 16 and 32.
 
 - Commit intervals of 30 s at 32 aggregators cut commits from 26% to 17% of the bytes, p99 from 122 to 80 s, and the round by a
-  third. They would be a bad default for 2 aggregators, and the interval does not yet follow the size of the fleet.
+  third. They would be a bad default for 2 aggregators. Pacing that follows the fleet [was tried later](full-storage-links.md), and lost.
 - Storage links ten times as fast gave p50 11 s and a close of 3.7 s. Hardware is the advice for now. Erasure-coded or merged sums
   were not tried here.
-- An aggregator retires when a commit that has outlasted `give_up_s` needs a second try, even if it was making progress. One of 16
-  and two of 32 rejoined. It is safe, and costs their open uploads. The one run with only `give_up_s=60` had not finished
-  after 330 s, twice the default's time, and was stopped. It may be a stall, in the servers or the load. A repeat was cut off at
-  135 s, too early to tell.
+- One aggregator of 16 and two of 32 gave up and rejoined, and one run with `give_up_s=60` never finished.
+  [Both are explained elsewhere](full-storage-links.md).
 - With memory scaled down too, and half the senders, uploads fell to 116 MB/s of 384. A body keeps its buffer until its claim is
   written, and ledger reads took 0.3 s over the full links, so that is the likely cause. It was not isolated.
 
+## Real machines
+
+**The model had flattered equal links, and wronged fast ones.** With 32 aggregators and equal links it gave 94% of linear while uploads
+flowed. Real machines gave 1,350 MB/s, or 36%. In the model an aggregator's memory held its whole share of the round, so it hid every
+wait for the ledger, as the last point above had hinted. [Four changes](full-storage-links.md) brought that to 3,641 MB/s. With fast storage
+links the model's whole rounds were 68% of linear, and real ones, twice as long, were 96 to 99%.
+
+Whole rounds of 300 updates an aggregator, in MB/s for each, one run a cell:
+
+| Code | Storage links | 2 | 20 | 32 |
+|---|---|---|---|---|
+| c09878f, before those changes | Not limited | | 88 | |
+| The same | 1 Gbit/s | | 59 | |
+| With them, and 9 load machines | Not limited | 99 | | 88 |
+| e42a139, and 12 load machines | Not limited | 96 (median of 3) | | 94 (median of 3) |
+| The same | 1 Gbit/s | | | 70 |
+
+Nine load machines were nearly the limit at 32: a plain TCP flood from them reached 3,399 MB/s, and from twelve 3,993. Their event loops
+were only 12% busy, so `was_the_limit` did not show it. The tunnels had taken the processors.
+
+**The tail.** At 32 aggregators 95% of the bodies are in after 76 s and the last after 85 s. The last receipt comes 6 s later, and the close
+takes 4.5 s. The first 9 s are probably the load's, since phones pick servers at random and some links fall idle before others. The rest is one
+commit and one close over 1 Gbit/s. We found nothing there worth new code. Two aggregators spend 8 to 10 s on the close.
+
+**50,000 phones** ran twice. The rehearsal, at b7ceb81 with 31 aggregators and one storage node on 1 Gbit/s, took 474 s. The reported run took 449 s.
+Both verified. In both, the slowest upload that was open at a kill was answered 47 to 71 s later. We did not find out why.
+
+Each storm and the fault run also had a rehearsal a few commits earlier, with the same outcome. That fault run, seed 11, acknowledged 6,690 updates with no violation.
+
 ## Power loss and destroyed machines
 
-Two runs of `layerfold chaos --cluster`, each made once, found no violation and no stall: six power cuts and three partitions,
-and then every storage node destroyed in turn. An empty replacement was ready in 15 s and in 5 s. The third could not be had, so
+On the first five machines (3 storage nodes and 1 aggregator), two runs of `layerfold chaos --cluster` found no violation and no stall: six power cuts and three partitions,
+and then every storage node destroyed in turn (3,196 and 5,190 updates). An empty replacement was ready in 15 s and in 5 s. The third could not be had, so
 that run ended on the two replacements alone. Each held 2,265 version files, with the first run's among them.
 
 Nobody removed an `fsync` to see this check fail, so how sensitive it is remains unknown. The model was tiny, and the cuts cannot
 show a missing sync of a folder.
 
-The code was at 7a544fb for these runs, the scaling tables and the 50,000 phones. The storms ran at 7a544fb (slow) and a36d112
-(check-ins). The three rows above ran at 272afd7, at 3826cbb with the first fix, and at a36d112.
+The code was at 7a544fb for these two runs and the model's figures. The three rows of the first table ran at 272afd7, at 3826cbb with the
+first fix, and at a36d112.
