@@ -74,6 +74,15 @@ Once 24 updates are waiting, `busy_commit_interval_s` applies instead. Flat out,
 The longer interval saves 3 to 9% of so short a round, and more of a long one, where the close counts for less. It lengthened the slowest waits by 2.4 to 5.3 s, not by the 2 s expected.
 We did not find out why. The 400-phone rounds above, also at 3.5 s, waited 5.6 to 7.1 s. Neither setting reliably met the flat-out target of 5 s on this machine.
 
+## Two thresholds that faster uploads outgrew
+
+Both were changed by arithmetic, and neither was measured alone.
+
+- **`busy_updates` went from 24 to 48.** After a kill one aggregator takes about 12 uploads a second, or 18 in an interval, so a burst could tip it into 3 s commits. With 24, a short
+  round with a kill had a p99 of 2.27 s and a full one 1.63 s. With 48, three full ones had 1.6 to 1.7 s. So the gain is not shown.
+- **A commit may list 900 kB of updates and not 600, and starts at two thirds of that and not half.** At 110 uploads a second the old bound forced a commit every 174 updates, which is
+  1.6 s, and the busy interval never applied. Now it is 350. The largest possible commit is 1,347,993 of etcd's 1,572,864 bytes, which `tests/aggregator/test_commit_size.py` holds.
+
 ## Choice
 
 Sums, every 1.5 s: the longest interval that can meet the target. They also mean that nobody replays anything after a crash, that disk use does not grow with the cohort, and that

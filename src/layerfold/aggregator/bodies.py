@@ -20,7 +20,7 @@ _BUFFER_PATIENCE_S = 15.0
 _JUDGE_AFTER_S = 1.0
 _SMALL_BYTES = 64 << 10
 _PIECE_BYTES = 16 << 20
-"""Each piece is hashed as it arrives, while it is still in the processor's cache."""
+"""Each piece is hashed as it arrives. Pieces small enough to stay in the cache were no cheaper."""
 _CHUNK_BYTES = 1 << 20
 _CHUNKS_BUDGET_BYTES = 320 << 20
 _MAPPED_AT_ONCE = 16

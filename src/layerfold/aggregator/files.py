@@ -19,7 +19,7 @@ _SPARE_FILES = 32
 _FILES_A_LAYER = 3
 """Both types of the current version, and room for stragglers on the last."""
 _BUNDLES = 4
-"""Both types of those two versions. No other is served: each is as large as the model."""
+"""Both types of the two newest versions. No other is served: each is as large as the model."""
 
 
 class CachedFile(NamedTuple):
