@@ -25,7 +25,7 @@ class Story:
             self.round()
 
     def round(self, phones=0, layer=THIN, times=1.0, profile=ANY, examples=10, thin_makers=8):
-        """Returns how far `layer` moved the honest way, from -1 to 1."""
+        """Returns how `layer` moved."""
         server, before = self.server, self.server.weights[layer].copy()
         receipts = [
             server.count(f"honest-{maker}", ANY, 10, {index: WANTED.copy() for index in layers})
@@ -34,8 +34,16 @@ class Story:
         ]
         receipts += [server.count("odd", profile, examples, {layer: WANTED * times}) for _ in range(phones)]
         server.close(receipts)
-        moved = server.weights[layer] - before
-        return moved @ WANTED / (np.linalg.norm(moved) * np.linalg.norm(WANTED) or 1)
+        return server.weights[layer] - before
+
+
+def cosine(one, other):
+    return one @ other / (np.linalg.norm(one) * np.linalg.norm(other) or 1)
+
+
+def is_honest(moved):
+    """The optimiser evens out the values, so even an honest step has a cosine of only 0.87 with WANTED."""
+    return cosine(moved, Story().round()) > 0.99 and cosine(moved, WANTED) > 0.85
 
 
 @pytest.mark.parametrize("honest_rounds", [0, 10])
@@ -48,7 +56,7 @@ def test_huge_values_on_a_thin_layer_move_neither_its_clip_nor_its_rate(honest_r
     assert story.server.policy.clip(THIN) == pytest.approx(3 * np.linalg.norm(WANTED))
     said = warnings(story.server.policy.concerns(), ["bottom", "middle", "top"])
     assert said[0].startswith("The phones of odd send values over 1000 times the other makers' for bottom,")
-    assert all(story.round() > 0.5 for _ in range(5))
+    assert all(is_honest(story.round()) for _ in range(5))
     assert story.server.policy.concerns() == []
 
 
@@ -76,6 +84,6 @@ def test_inflated_examples_in_an_unused_device_class_do_not_reverse_a_step(hones
     story, unused = Story(), Profile(2, 0, 7)
     for _ in range(honest_rounds):
         story.round(phones, layer=1, profile=unused)
-    assert all(story.round(phones, layer, -1, unused, 10**9) > 0.5 for _ in range(20))
+    assert all(is_honest(story.round(phones, layer, -1, unused, 10**9)) for _ in range(20))
     assert Concern("odd", "examples") in story.server.policy.concerns()
     assert story.server.state.median_examples == 10
