@@ -1,4 +1,4 @@
-"""A cluster that release 0.1.0 made and runs is upgraded node by node, while that release's phones train."""
+"""A cluster that an earlier release runs is upgraded node by node, while that release's phones train."""
 
 import asyncio
 import json
@@ -22,7 +22,7 @@ from layerfold.storage.node.etcd.child import find_etcd
 from layerfold.support.tls import client_context
 from tests.aggregator import twin
 
-RELEASE = "467a776"
+RELEASES = {"0.1.0": "467a776", "0.2.0": "1ad06cc"}
 ROOT = Path(__file__).parents[1]
 LAY_OUT = """
 import asyncio, sys
@@ -70,9 +70,9 @@ asyncio.run(main())
 """
 
 
-@pytest.fixture
-def old_env(tmp_path):
-    archive = subprocess.run(["git", "archive", RELEASE], cwd=ROOT, capture_output=True)
+@pytest.fixture(params=RELEASES)
+def old_env(request, tmp_path):
+    archive = subprocess.run(["git", "archive", RELEASES[request.param]], cwd=ROOT, capture_output=True)
     if archive.returncode or not find_etcd():
         pytest.skip("needs etcd and the repository's history")
     (source := tmp_path / "release").mkdir()

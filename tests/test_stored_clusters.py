@@ -241,10 +241,10 @@ def raise_format(what, data):
         if what == "the ledger":
             # Another format may list its sums elsewhere.
             database.execute("DELETE FROM entries WHERE key >= ? AND key < ?", [b"work/sums/", b"work/sums0"])
-            current["format"] = 3
+            current["format"] = 99
         else:
             manifest = json.loads((data / "blobs/v2" / entry["ref"]["manifest"]).read_bytes())
-            manifest["learning"]["name"] = add("learning", {"format": 3})
+            manifest["learning"]["name"] = add("learning", {"format": 99})
             current["base"]["manifest"] = entry["ref"]["manifest"] = add("manifest", manifest)
         for key, record in zip(keys, (current, entry), strict=True):
             database.execute("UPDATE entries SET value = ? WHERE key = ?", [msgspec.json.encode(record), key])
@@ -253,7 +253,7 @@ def raise_format(what, data):
 @pytest.mark.parametrize("what", ["the ledger", "the learning state"])
 async def test_servers_refuse_another_format_and_delete_no_sum(what, tmp_path):
     unpack(FIRST_SQLITE, tmp_path)
-    refusal = f"{what} has format 3, and this release reads only format"
+    refusal = f"{what} has format 99, and this release reads only format"
     async with opened(tmp_path) as cluster:
         aggregator, storage = *cluster.aggregators, *cluster.storage
         await aggregator.kill()

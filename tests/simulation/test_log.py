@@ -112,9 +112,35 @@ async def test_a_replay_skips_the_layers_that_a_later_sum_holds(world):
     assert world.history.landed["replay"] == 1
 
 
-def test_a_planted_double_replay_is_caught():
-    with mock.patch.object(backlog, "is_owed", lambda *_: True), pytest.raises(AssertionError):
-        simulate(crash_after_a_partial_checkpoint)
+async def crash_after_a_commit_with_a_log_and_a_checkpoint(world):
+    survivor, victim = await world.start(goal=2)
+    world.log_chance = 1
+    with mock.patch.object(backlog, "COMMITS_A_CHECKPOINT", 3):  # one of the three layers a commit
+        await counted(victim, world.update("both", (0, 1)))
+    assert logs(world) and garbage.live_sums(world.ledger.read(under(records.SUMS)))
+    victim.crash()
+    await counted(survivor, world.update("last"))
+    assert (await world.published(1)).round.phones == 2
+
+
+@simulated
+async def test_a_replay_skips_the_layers_whose_sums_were_stored_with_the_log(world):
+    await crash_after_a_commit_with_a_log_and_a_checkpoint(world)
+
+
+@pytest.mark.parametrize(
+    ("is_owed", "story"),
+    [
+        (lambda *_: True, crash_after_a_partial_checkpoint),
+        (
+            lambda layer, log, stored: stored.get(layer, 0) <= log,
+            crash_after_a_commit_with_a_log_and_a_checkpoint,
+        ),
+    ],
+)
+def test_a_planted_double_replay_is_caught(is_owed, story):
+    with mock.patch.object(backlog, "is_owed", is_owed), pytest.raises(AssertionError):
+        simulate(story)
 
 
 def test_the_storms_catch_a_double_replay_too():

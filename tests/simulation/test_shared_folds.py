@@ -30,3 +30,15 @@ async def test_a_shared_fold_that_fails_part_way_counts_none_of_its_updates(worl
     assert world.history.landed["commit"] == 1
     await asyncio.gather(*(counted(server, update) for update in updates))
     assert (await world.published(1)).round.phones == 5
+
+
+@simulated
+async def test_a_commit_queues_behind_one_fold_however_many_updates_wait(world):
+    [server] = await world.start(servers=1, goal=500, aggregator={"commit_interval_s": 1})
+    await counted(server, world.update("first"))
+    tally, updates = server.core._tally, [world.update(f"p{number}") for number in range(100)]
+    checked = [Checked(*tally.book.check(one.ticket, one.digest, one.body), one.body) for one in updates]
+    with mock.patch.object(tally._sums_lock, "acquire", wraps=tally._sums_lock.acquire) as turns:
+        await asyncio.gather(*(tally.add(one) for one in checked))
+        await world.until(lambda: len(tally.book.receipts) == 101)
+    assert turns.call_count < 10

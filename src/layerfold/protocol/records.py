@@ -10,7 +10,7 @@ from layerfold.protocol.pace import Pace
 from layerfold.protocol.scores import Comparison
 from layerfold.protocol.settings import Retention, RoundSettings
 
-LEDGER_FORMAT = 2
+LEDGER_FORMAT = 3
 
 # Small keys that every aggregator polls with one read.
 LIVE = "live/"

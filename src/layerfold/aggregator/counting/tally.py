@@ -75,6 +75,7 @@ class Tally:
         """The updates that are being claimed and folded, with the bytes that their bodies hold."""
         self._expected = 0
         self._unfolded: list[Checked] = []
+        self._next_fold: asyncio.Task[None]
         self._sums_lock = asyncio.Lock()
         self._sums = Sums(me, book.base.layout, seal)
         self._backlog = Backlog(self._sums.sizes_bytes)
@@ -165,13 +166,21 @@ class Tally:
         )
 
     async def _fold_with_others(self, update: Checked) -> None:
+        """A batch takes the lock once: it passes on once a turn of the loop, and commits queue for it."""
         self._unfolded.append(update)
-        await asyncio.sleep(0)  # for those that were claimed in the same transaction
+        if len(self._unfolded) == 1:
+            self._next_fold = spawn(self._fold_batch())
+        await asyncio.shield(self._next_fold)
+
+    async def _fold_batch(self) -> None:
         async with self._sums_lock:
             batch, self._unfolded = self._unfolded, []
-            if batch:
+            try:
                 logging_work = self._drafts[0].add(batch)
                 await self._sums.fold([scaled for each in batch for scaled in each.layers], logging_work)
+            except BaseException:
+                self.task.cancel()  # before it can take the lock and store half an update
+                raise
 
     def _settle(self, phone: str) -> None:
         if phone in self._pending:
