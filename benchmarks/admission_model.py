@@ -10,9 +10,9 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from layerfold.aggregator.admission import shares
 from layerfold.aggregator.admission.gate import Admission, Applicant
 from layerfold.aggregator.load import Load
+from layerfold.aggregator.state import maker_caps
 from layerfold.protocol.messages import Profile
 from layerfold.sim.phones.population import MAKER_SHARES, MAKERS
 
@@ -48,7 +48,7 @@ class Book:
 
     def maker_limit(self, now_s):
         since_s = now_s - (self._first_s or now_s)
-        return shares.maker_limit(self.settings, len(self.by_maker), self._expected, since_s)
+        return maker_caps.maker_limit(self.settings, len(self.by_maker), self._expected, since_s)
 
 
 class Pipe:
@@ -135,7 +135,7 @@ class Cluster:
         """Return how long the phone is told to wait, and its trip if it sets out on one."""
         server = self.servers[int(self.rng.random() * len(self.servers))]
         view, book, now_s, visit = self.view, self.book, self.now_s, None
-        applicant = Applicant.of(view, maker, name, PROFILES[reach])
+        applicant = Applicant.of(view, maker, name, PROFILES[reach], is_proven=True)
         self.check_ins += 1
         server.arrived()
         if not server.refusal(view, book, applicant, now_s) and applicant.phone not in book.receipts:

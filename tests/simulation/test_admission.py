@@ -5,7 +5,6 @@ import itertools
 
 import pytest
 
-from layerfold.aggregator.admission import checkin
 from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import CheckIn, Invitation, Profile
@@ -126,7 +125,7 @@ def test_a_phone_that_signs_a_fresh_token_each_time_takes_one_place_at_most():
         crowd = Crowd(world, [1], per_s=4)
         for number in range(1000):
             fresh = tokens.sign(KEY, "phone", maker="acme", subject="eager", valid_s=1000 + number)
-            watched(checkin.check_in(server.core, fresh, CheckIn(PROFILE)))
+            watched(server.core.desk.answer(fresh, CheckIn(PROFILE)))
             await asyncio.sleep(0.03)
         invited = server.core.admission.invited(*await server.core.tracker.fresh(), now_s())
         assert len(crowd.invited_s) >= max(55, invited - 1)

@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 
 from benchmarks.admission_model import MAKERS, Cluster, Fleet, play
-from layerfold.aggregator.admission import checkin, recall
+from layerfold.aggregator.admission import recall
 from layerfold.client.phone import told_wait_s
 from layerfold.protocol.messages import CheckIn, Invitation
 from layerfold.protocol.reasons import Refusal
@@ -57,7 +57,7 @@ def test_neither_one_phone_nor_a_stranger_can_have_the_others_sent_away(forged):
                 f"{head}.{claims}.{token('other', 'acme').split('.')[2]}" if forged else token("nag", "acme")
             )
             try:
-                await checkin.check_in(server.core, text, CheckIn(PROFILE))
+                await server.core.desk.answer(text, CheckIn(PROFILE))
             except Refusal:
                 continue
             await asyncio.sleep(0.005)

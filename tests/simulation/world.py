@@ -15,7 +15,6 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from layerfold.aggregator.admission import checkin
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.counting import backlog
 from layerfold.aggregator.http import diagnosis
@@ -141,7 +140,7 @@ class Server:
         published = self._history.round.base.version
 
         async def post():
-            answer = await checkin.check_in(self.core, token(phone, maker), CheckIn(profile))
+            answer = await self.core.desk.answer(token(phone, maker), CheckIn(profile))
             if isinstance(answer, Invitation):
                 self._history.shown(answer.base, published)
             return answer

@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
+from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.closing import rules
 from layerfold.aggregator.closing.closer import Closer
@@ -23,8 +24,10 @@ from layerfold.aggregator.state.archive import Archive
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.notary import Notary
 from layerfold.aggregator.state.tracker import State, Tracker, now_s
+from layerfold.aggregator.state.view import View
 from layerfold.errors import LayerfoldError, Lost, Unavailable
 from layerfold.protocol import records
+from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.storage.client.monotonic import GONE_BACK, MonotonicLedger
 from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support import logs
@@ -41,6 +44,10 @@ def _is_ending(state: State) -> bool:
     view, book = state
     due_for_s = 0.0 if book.is_due(now_s()) else None
     return view.round.phase != "open" or rules.hold(view, book, due_for_s) is None
+
+
+def _keep_time(state: State, was_absent: bool = False) -> None:
+    state.book.clock.follow(state.view.round_age_s, state.view.config.paused, now_s(), was_absent)
 
 
 class Aggregator:
@@ -63,6 +70,7 @@ class Aggregator:
         self.admission = Admission(
             secrets.token_hex(4), self._presence.beat_s + 2 * settings.poll_s, self.load
         )
+        self.desk = Desk(settings, self.tracker, self.notary, self.admission, self._require_fit)
         self.trouble: str | None = "starting"
         """Why this aggregator cannot serve, if it cannot."""
         self.draining = False
@@ -99,12 +107,20 @@ class Aggregator:
         """Call this after `run` is cancelled."""
         await self._presence.leave()
 
+    def _require_fit(self, view: View) -> None:
+        """A server that could not count an update answers no check-in, so that the phone asks another."""
+        if self.draining:
+            raise Refusal(Reason.DRAINING, "this server is stopping; use another", 0)
+        if self.me is None or self.me.retired.is_set() or self.me.is_fenced(view):
+            raise Refusal(Reason.UNAVAILABLE, "this server has not joined the cluster")
+
     def _report(self, trouble: str | None) -> None:
         if trouble != self.trouble:
             logs.event(logger, "waiting" if trouble else "serving", why=trouble)
         self.trouble = trouble
 
     async def _live(self, me: Incarnation) -> None:
+        _keep_time(await self.tracker.recent(), was_absent=True)
         closer = Closer(self.tracker, me, self.settings, self._seal_key)
         try:
             async with asyncio.TaskGroup() as group:
@@ -160,6 +176,7 @@ class Aggregator:
         view = state.view
         if me.is_fenced(view):
             return me.retire("fenced by another aggregator")
+        _keep_time(state)
         self._report(None)
         self._news.set()
         tally = self._tally_for(state)

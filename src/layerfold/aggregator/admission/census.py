@@ -36,9 +36,11 @@ class Census:
         self, maker: str, phone: str, rank: float, due_s: float, is_genuine: Callable[[], bool]
     ) -> None:
         stands_for = max(1.0, self.own[maker] / _SAMPLE_A_MAKER)
+        if (rank * stands_for >= 1 and phone not in self._sample) or not is_genuine():
+            return
         if known := self._sample.pop(phone, None):
             self.own[maker] -= round(known.stands_for)
-        if rank * stands_for < 1 and (known or is_genuine()):
+        if rank * stands_for < 1:
             self._sample[phone] = _Entry(maker, stands_for, due_s)
             self.own[maker] += round(stands_for)
 

@@ -1,18 +1,35 @@
-"""Answers a check-in, and says which version is the latest."""
+"""Answers a check-in: at once if the phone is turned away, and after a read of the ledger if it may not be.
 
-import functools
+Checking a signature costs more than the rest of an answer, so most phones are turned away unchecked. Such an
+answer must tell a stranger nothing of the phone that he names. It never depends on the phone's past, and
+whether a forged token is called bad does not depend on the name's lot.
+"""
 
+from collections.abc import Callable
+from typing import NamedTuple
+
+from layerfold.aggregator import metrics
 from layerfold.aggregator.admission import lots
-from layerfold.aggregator.admission.gate import Applicant
-from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.settings import OWN_FILES
-from layerfold.aggregator.state.tracker import State, now_s
+from layerfold.aggregator.admission.gate import Admission, Applicant
+from layerfold.aggregator.settings import OWN_FILES, AggregatorSettings
+from layerfold.aggregator.state.notary import Notary
+from layerfold.aggregator.state.tracker import State, Tracker, now_s
+from layerfold.aggregator.state.view import View
 from layerfold.protocol import tickets, tokens
 from layerfold.protocol.messages import CheckIn, ComeBack, ComeBackReason, Compare, Invitation
 from layerfold.protocol.reasons import Reason, Refusal
 
 _LEEWAY = 0.1
 """The server spreads phones out itself, so one that always takes `after_s` does no harm."""
+
+
+class Candidate(NamedTuple):
+    """A check-in that needs a read of the ledger."""
+
+    token: str
+    request: CheckIn
+    caller: tokens.Caller | None = None
+    """If its token has been found genuine."""
 
 
 def authenticate(state: State, token: str, *roles: tokens.Role) -> tokens.Caller:
@@ -28,76 +45,120 @@ def require_version(state: State, seen: int) -> None:
         raise Refusal(Reason.BEHIND, f"the latest version here is {latest}, and you have seen {seen}")
 
 
-def _is_genuine(state: State, token: str) -> bool:
+def _genuine(state: State, token: str) -> tokens.Caller | None:
     try:
-        authenticate(state, token, "phone")
+        return authenticate(state, token, "phone")
     except Refusal:
-        return False
-    return True
+        return None
 
 
 def _come_back(reason: ComeBackReason, wait_s: float) -> ComeBack:
+    metrics.check_ins.labels(reason).inc()
     return ComeBack(reason, round(wait_s * (1 - _LEEWAY), 3), round(wait_s * (1 + _LEEWAY), 3))
 
 
-async def check_in(aggregator: Aggregator, token: str, request: CheckIn) -> Invitation | ComeBack:
-    admission, profile = aggregator.admission, request.profile
-    admission.arrived()
-    view, book = state = await aggregator.tracker.recent()
-    claim = lots.claimed(token)
-    if claim and claim[0] in view.config.makers and request.seen_version <= book.base.version:
-        applicant = Applicant.of(view, *claim, profile)
-        if reason := admission.refusal(view, book, applicant, now_s()):
-            is_genuine = functools.partial(_is_genuine, state, token)
-            return _come_back(reason, admission.send_away_s(view, book, applicant, is_genuine, now_s()))
-    # An invitation names a version, so it needs a read that cannot be behind any earlier answer.
-    view, book = state = await aggregator.tracker.fresh_soon()
-    caller = authenticate(state, token, "phone")
-    require_version(state, request.seen_version)
-    applicant = Applicant.of(view, caller.maker, caller.subject, profile)
-    private = book.private
-    resting_rounds = private.turns.rounds_to_wait(applicant.phone) if private else 0
-    if applicant.phone in book.receipts or resting_rounds:
-        reason = "already_counted"
-    elif book.maker_is_full(caller.maker, now_s()):
-        reason = "maker_full"
-    elif not (reason := admission.refusal(view, book, applicant, now_s())):
-        admission.invite(view, book, applicant, now_s())
-    wait_s = admission.send_away_s(view, book, applicant, lambda: True, now_s())
-    if resting_rounds:
-        wait_s += admission.rounds_s(resting_rounds)
-    if reason:
-        return _come_back(reason, wait_s)
-    is_due, layers = book.is_due(now_s()), tuple[int, ...]()
-    prices = book.policy.prices(caller.maker, profile, book.by_layer, is_due)
-    if private and private.period:
-        layers = private.assign(
-            applicant.phone, profile, book.settings.max_layers, book.shortfalls() if is_due else ()
+class Desk:
+    def __init__(
+        self,
+        settings: AggregatorSettings,
+        tracker: Tracker,
+        notary: Notary,
+        admission: Admission,
+        require_fit: Callable[[View], None],
+    ) -> None:
+        """`require_fit` refuses unless this server could count an update."""
+        self._settings, self._tracker, self._notary = settings, tracker, notary
+        self._admission, self._require_fit = admission, require_fit
+        self._round, self._invited_tokens = 0, set[int]()
+        """Their hashes. Only the phone has its token, so one that lost its answer may be let through."""
+
+    async def answer(self, token: str, request: CheckIn) -> Invitation | ComeBack:
+        got = self.check_in(token, request)
+        return got if isinstance(got, ComeBack) else await self.invite(got)
+
+    def check_in(self, token: str, request: CheckIn) -> ComeBack | Candidate:
+        """No I/O. About as many become candidates as there are places."""
+        admission, state, claim = self._admission, self._tracker.state, lots.claimed(token)
+        admission.arrived()
+        if state is None:
+            return Candidate(token, request)
+        view, book = state
+        self._require_fit(view)
+        if not claim or claim[0] not in view.config.makers or request.seen_version > book.base.version:
+            return Candidate(token, request)
+        applicant, at_s = Applicant.of(view, *claim, request.profile), now_s()
+        reason = admission.refusal(view, book, applicant, at_s)
+        if reason in (None, "not_sampled", "maker_full"):
+            if self._round == book.number and hash(token) in self._invited_tokens:
+                return Candidate(token, request)
+            is_spot_checked = admission.spot_checks(view, token)
+            caller = _genuine(state, token) if is_spot_checked or not reason else None
+            if (caller and not reason) or (is_spot_checked and not caller):
+                return Candidate(token, request, caller)
+        wait_s = admission.send_away_s(view, book, applicant, lambda: bool(_genuine(state, token)), at_s)
+        return _come_back(reason or "not_sampled", wait_s)
+
+    async def invite(self, candidate: Candidate) -> Invitation | ComeBack:
+        admission, (token, request, caller) = self._admission, candidate
+        # An invitation names a version, so it needs a read that cannot be behind any earlier answer.
+        view, book = state = await self._tracker.fresh_soon()
+        self._require_fit(view)
+        if caller is None or caller.key_id not in view.config.makers.get(caller.maker, ()):
+            caller = authenticate(state, token, "phone")
+        require_version(state, request.seen_version)
+        applicant = Applicant.of(view, caller.maker, caller.subject, request.profile, is_proven=True)
+        resting_rounds = book.private.turns.rounds_to_wait(applicant.phone) if book.private else 0
+        reason: ComeBackReason | None
+        if applicant.phone in book.receipts or resting_rounds:
+            reason = "already_counted"
+        elif book.maker_is_full(caller.maker, now_s()):
+            reason = "maker_full"
+        elif not (reason := admission.refusal(view, book, applicant, now_s())):
+            admission.invite(view, book, applicant, now_s())
+        wait_s = admission.send_away_s(view, book, applicant, lambda: True, now_s())
+        if reason:
+            return _come_back(reason, wait_s + (admission.rounds_s(resting_rounds) if resting_rounds else 0))
+        if self._round != book.number:
+            self._round, self._invited_tokens = book.number, set()
+        if len(self._invited_tokens) < 2 * admission.invited_here:  # A phone may sign any number of them.
+            self._invited_tokens.add(hash(token))
+        metrics.check_ins.labels("invited").inc()
+        return await self._invitation(state, caller, request, wait_s)
+
+    async def _invitation(
+        self, state: State, caller: tokens.Caller, request: CheckIn, wait_s: float
+    ) -> Invitation:
+        (view, book), profile, layers = state, request.profile, tuple[int, ...]()
+        is_due, private = book.is_due(now_s()), book.private
+        prices = book.policy.prices(caller.maker, profile, book.by_layer, is_due)
+        if private and private.period:
+            phone = tickets.phone_key(caller.maker, caller.subject)
+            layers = private.assign(
+                phone, profile, book.settings.max_layers, book.shortfalls() if is_due else ()
+            )
+            prices, wait_s = private.prices(layers), wait_s + self._admission.rounds_s(private.period.gap - 1)
+        ticket = tickets.Ticket(book.number, caller.maker, caller.subject, caller.key_id, profile, layers)
+        cdn_url, suffix = self._settings.cdn
+        return Invitation(
+            ticket=tickets.issue(ticket, view.secrets.ticket_key),
+            round=book.number,
+            base=await self._notary.version(view, view.round.base),
+            deadline_s=max(0.0, book.settings.deadline_s - book.elapsed_s(now_s())),
+            prices=prices,
+            max_layers=len(layers) or book.settings.max_layers,
+            files_url=cdn_url or OWN_FILES,
+            files_suffix=suffix,
+            recipe=book.settings.recipe,
+            next_check_in_s=round(wait_s, 3),
+            private_layers=layers,
+            compare=await self._compare(state, caller.maker),
         )
-        prices, wait_s = private.prices(layers), wait_s + admission.rounds_s(private.period.gap - 1)
-    ticket = tickets.Ticket(book.number, caller.maker, caller.subject, caller.key_id, profile, layers)
-    cdn_url, suffix = aggregator.settings.cdn
-    return Invitation(
-        ticket=tickets.issue(ticket, view.secrets.ticket_key),
-        round=book.number,
-        base=await aggregator.notary.version(view, view.round.base),
-        deadline_s=max(0.0, book.settings.deadline_s - book.elapsed_s(now_s())),
-        prices=prices,
-        max_layers=len(layers) or book.settings.max_layers,
-        files_url=cdn_url or OWN_FILES,
-        files_suffix=suffix,
-        recipe=book.settings.recipe,
-        next_check_in_s=round(wait_s, 3),
-        private_layers=layers,
-        compare=await _compare(aggregator, state, caller.maker),
-    )
 
-
-async def _compare(aggregator: Aggregator, state: State, maker: str) -> Compare | None:
-    """Each maker's first phones are asked, since they have the most time for two more downloads."""
-    view, book = state
-    asked = view.comparison
-    if asked is None or aggregator.admission.invited_of(maker, view, book, now_s()) > asked.phones:
-        return None
-    refs = [await aggregator.notary.version(view, ref) for ref in (asked.candidate, asked.against)]
-    return Compare(tuple(refs), asked.precision)
+    async def _compare(self, state: State, maker: str) -> Compare | None:
+        """Each maker's first phones are asked, since they have the most time for two more downloads."""
+        view, book = state
+        asked = view.comparison
+        if asked is None or self._admission.invited_of(maker, view, book, now_s()) > asked.phones:
+            return None
+        refs = [await self._notary.version(view, ref) for ref in (asked.candidate, asked.against)]
+        return Compare(tuple(refs), asked.precision)

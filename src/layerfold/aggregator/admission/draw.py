@@ -27,4 +27,7 @@ class Draw:
     def contends(self, lot: float) -> bool:
         if lot < self._chance:
             self._contenders.add(lot)
+        return self.would_win(lot)
+
+    def would_win(self, lot: float) -> bool:
         return lot < self._chance and self.left > 0

@@ -34,13 +34,16 @@ class Applicant(NamedTuple):
     reach: int
     luck: lots.Luck
     mark: lots.Mark
+    is_proven: bool
+    """Its token is genuine. Until that is known, nothing in its past may change its answer."""
 
     @classmethod
-    def of(cls, view: View, maker: str, subject: str, profile: Profile) -> "Applicant":
+    def of(
+        cls, view: View, maker: str, subject: str, profile: Profile, is_proven: bool = False
+    ) -> "Applicant":
         key, phone = view.secrets.ticket_key, phone_key(maker, subject)
-        return cls(
-            maker, phone, profile.reach, lots.luck(key, view.round.number, phone), lots.mark(key, phone)
-        )
+        luck = lots.luck(key, view.round.number, phone)
+        return cls(maker, phone, profile.reach, luck, lots.mark(key, phone), is_proven)
 
 
 def rare_reach(book: Book) -> int:
@@ -88,7 +91,7 @@ class Admission:
             return "paused"
         if view.round.phase != "open" or book.number < current.book.number:
             return "round_closing"
-        if applicant.phone in current.invitees.out or applicant.phone in current.invitees.back:
+        if applicant.is_proven and applicant.phone in current.invitees.out:
             return None
         if self._left_by_maker.get(applicant.maker, 1) <= 0:
             return "maker_full"
@@ -99,6 +102,14 @@ class Admission:
         if self._rest_left_s(applicant, now_s) or not self._draw.contends(applicant.luck.lot):
             return "not_sampled"
         return None
+
+    def spot_checks(self, view: View, token: str) -> bool:
+        """Whether a forged token is called bad. It is as likely as a place, and the name has no say in it."""
+        return self._draw.left > 0 and self._draw.would_win(lots.luck(view.secrets.ticket_key, 0, token).lot)
+
+    @property
+    def invited_here(self) -> int:
+        return self._round.invitations.own if self._round else 0
 
     def invite(self, view: View, book: Book, applicant: Applicant, now_s: float) -> None:
         """A phone that asks again, perhaps having lost the answer, uses no second place."""
@@ -120,7 +131,7 @@ class Admission:
         soon = is_rare or recall.is_recalled(applicant.luck)
         wait_s = recall.wait_s(applicant.maker, applicant.luck, soon)
         rest_s = self._rest_left_s(applicant, now_s)
-        if applicant.phone in current.invitees.out and not recall.is_scarce:
+        if applicant.is_proven and applicant.phone in current.invitees.out and not recall.is_scarce:
             rest_s = recall.rest_s
         if rest_s and not is_rare:
             return rest_s + recall.wait_s(applicant.maker, applicant.luck, soon=False)
@@ -156,7 +167,8 @@ class Admission:
         return self._follow(view, book, now_s).invitations.by_maker[maker]
 
     def _rest_left_s(self, applicant: Applicant, now_s: float) -> float:
-        return 0.0 if self._recall.is_scarce else self._rests.rest_left_s(applicant.mark, now_s)
+        may_rest = applicant.is_proven and not self._recall.is_scarce
+        return self._rests.rest_left_s(applicant.mark, now_s) if may_rest else 0.0
 
     def _follow(self, view: View, book: Book, now_s: float) -> _Round:
         last = self._round

@@ -3,8 +3,9 @@
 import math
 from collections.abc import Iterable
 
-from layerfold.aggregator.admission import shares, timetable
+from layerfold.aggregator.admission import timetable
 from layerfold.aggregator.admission.invitations import Invitations
+from layerfold.aggregator.state import maker_caps
 from layerfold.aggregator.state.book import Book
 
 _SMALL = 8
@@ -105,4 +106,4 @@ class Quota:
         book = self._book
         if (limit := book.maker_limit(now_s)) or book.by_maker[maker]:
             return limit
-        return shares.limit(book.settings, len({maker, *self._invitations.by_maker, *book.by_maker}))
+        return maker_caps.limit(book.settings, len({maker, *self._invitations.by_maker, *book.by_maker}))

@@ -68,7 +68,8 @@ class Closer:
                 and rules.may_seal(view, quiet_s, self._flush_s)
                 and await self._move(state, "seal", sealed)
             )
-        due_for_s = self._progress.unchanged_s(book.number, "due") if book.is_due(now_s()) else None
+        mark = book.number, "due", view.config.paused  # A pause does not use up the wait for a quorum.
+        due_for_s = self._progress.unchanged_s(*mark) if book.is_due(now_s()) else None
         if not leads or rules.hold(view, book, due_for_s):
             return False
         return await self._move(state, "close", replace(view.round, phase="closing"))

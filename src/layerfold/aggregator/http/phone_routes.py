@@ -3,12 +3,11 @@
 from aiohttp import web
 from msgspec.structs import replace
 
-from layerfold.aggregator import metrics
 from layerfold.aggregator.admission import checkin
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import bearer, caller, json_answer, json_body, whole_number
 from layerfold.protocol import tokens
-from layerfold.protocol.messages import PROTOCOL_VERSION, CheckIn, ComeBack, ServerInfo
+from layerfold.protocol.messages import PROTOCOL_VERSION, CheckIn, ServerInfo
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.weights import signing_key
 
@@ -26,11 +25,9 @@ class PhoneRoutes:
         )
 
     async def check_in(self, request: web.Request) -> web.Response:
-        if self._aggregator.draining:
-            raise Refusal(Reason.DRAINING, "this server is stopping; use another", 0)
-        answer = await checkin.check_in(self._aggregator, bearer(request), await json_body(request, CheckIn))
-        metrics.check_ins.labels(answer.reason if isinstance(answer, ComeBack) else "invited").inc()
-        return json_answer(answer)
+        return json_answer(
+            await self._aggregator.desk.answer(bearer(request), await json_body(request, CheckIn))
+        )
 
     async def latest(self, request: web.Request) -> web.Response:
         state, _ = await caller(request)

@@ -6,7 +6,8 @@ from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
-from layerfold.aggregator.admission import shares
+from layerfold.aggregator.state import maker_caps
+from layerfold.aggregator.state.round_clock import RoundClock
 from layerfold.learning import fixed_point
 from layerfold.learning.policy import Policy
 from layerfold.learning.state import LearningState
@@ -34,7 +35,7 @@ class Book:
         self.open_layers = private.layers if private else range(len(base.layers))
         self.format = UpdateFormat(base.layout, opened.settings.max_layers)
         self.first_seen_s = now_s
-        self._opened_s = now_s - age_s
+        self.clock = RoundClock(age_s, now_s)
         self._expected_makers, self._first_update_s = opened.maker_count, math.inf
 
         self.receipts: dict[str, Receipt] = {}
@@ -77,7 +78,7 @@ class Book:
         return len(weights), sum(weights)
 
     def elapsed_s(self, now_s: float) -> float:
-        return now_s - self._opened_s
+        return self.clock.elapsed_s(now_s)
 
     def is_due(self, now_s: float) -> bool:
         return len(self.receipts) >= self.settings.goal or self.elapsed_s(now_s) >= self.settings.deadline_s
@@ -94,12 +95,13 @@ class Book:
 
     def maker_limit(self, now_s: float) -> int | None:
         """The most phones of one maker. None also while a limit could keep the round open for ever."""
+        elapsed_s = self.elapsed_s(now_s)
         if self.receipts:
-            self._first_update_s = min(self._first_update_s, now_s)
+            self._first_update_s = min(self._first_update_s, elapsed_s)
         if self.is_due(now_s) and max(self.by_layer) < self.settings.quorum:
             return None
-        return shares.maker_limit(
-            self.settings, len(self.by_maker), self._expected_makers, now_s - self._first_update_s
+        return maker_caps.maker_limit(
+            self.settings, len(self.by_maker), self._expected_makers, elapsed_s - self._first_update_s
         )
 
     def maker_is_full(self, maker: str, now_s: float) -> bool:

@@ -1,0 +1,111 @@
+"""What a check-in must never do: tell of another phone, or invite for a round that will not count it."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from layerfold.aggregator.state.tracker import now_s
+from layerfold.protocol import records
+from layerfold.protocol.messages import CheckIn, Invitation
+from layerfold.protocol.reasons import Refusal
+from tests.simulation.test_admission import PACED, Crowd
+from tests.simulation.world import PROFILE, SEAL_KEY, counted, simulate, token
+
+
+async def unsigned(server, phone, signature):
+    head, claims, _ = token(phone, "acme").split(".")
+    try:
+        return await server.core.desk.answer(f"{head}.{claims}.{signature}", CheckIn(PROFILE))
+    except Refusal as refusal:
+        return refusal.reason.value
+
+
+def test_an_unsigned_check_in_is_answered_alike_whether_or_not_the_phone_took_part():
+    async def main(world):
+        [server] = await world.start(servers=1, **PACED)
+        Crowd(world, [1])
+        await asyncio.sleep(25)
+        took_part = [key.split("/")[1] for key in server.core.tracker.state.book.receipts][:10]
+        called_bad = Counter()
+        for attempt in range(60):
+            names = [*took_part, *(f"nobody{number}" for number in range(10))]
+            answers = await asyncio.gather(*(unsigned(server, name, attempt) for name in names))
+            called_bad.update(n for n, answer in zip(names, answers, strict=True) if answer == "bad_token")
+            assert {answer.reason for answer in answers if answer != "bad_token"} <= {"not_sampled"}
+            await asyncio.sleep(0.3)
+        # A name with a losing lot cannot have taken part, so it must be called bad as often as any other.
+        assert len(took_part) == 10
+        assert len(called_bad) == 20
+        assert 0.35 < sum(called_bad[name] for name in took_part) / called_bad.total() < 0.65
+
+    simulate(main)
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "the leader dies", "another missed the pause"])
+def test_a_pause_does_not_count_toward_the_deadline(meanwhile):
+    async def main(world):
+        first, second = await world.start(goal=10, deadline_s=60)
+        await counted(first, world.update("early", (0, 1, 2)))
+        assert isinstance(await second.check_in("invited"), Invitation)
+        await asyncio.sleep(20)
+        if meanwhile == "another missed the pause":
+            second.pause()
+        world.configure(paused=True)
+        await asyncio.sleep(50)
+        if meanwhile == "the leader dies":
+            first.crash()
+        await asyncio.sleep(50)
+        world.configure(paused=False)
+        second.resume()
+        await asyncio.sleep(5)
+        first.crash()
+        await asyncio.sleep(15)
+        assert (await counted(second, world.update("invited", (0, 1, 2), number=1))).round == 1
+        assert (await world.published(1, within_s=30)).round.phones == 2
+
+    simulate(main)
+
+
+def test_a_pause_does_not_use_up_the_wait_for_a_quorum():
+    async def main(world):
+        [server] = await world.start(servers=1, goal=1, quorum_wait_s=30)
+        await counted(server, world.update("first", (0,)))
+        await asyncio.sleep(2)
+        world.configure(paused=True)
+        await asyncio.sleep(60)
+        world.configure(paused=False)
+        await asyncio.sleep(10)
+        assert (await counted(server, world.update("second", (1, 2), number=1))).round == 1
+
+    simulate(main)
+
+
+def test_a_server_that_cannot_join_invites_nobody_and_its_wait_is_not_the_rounds():
+    async def main(world):
+        [first] = await world.start(servers=1, goal=10, deadline_s=60)
+        await counted(first, world.update("early", (0, 1, 2)))
+        first.crash()
+        world.ledger.set(records.SEAL, "another key")
+        barred = world.new_server(1)
+        await asyncio.sleep(100)
+        assert "seal key" in barred.core.barred
+        assert await barred.check_in("phone") == "unavailable"
+        world.ledger.set(records.SEAL, SEAL_KEY.fingerprint)
+        await world.until(lambda: barred.is_leader)
+        assert (await barred.check_in("phone")).round == 1
+        assert barred.core.tracker.state.book.elapsed_s(now_s()) < 15
+
+    simulate(main)
+
+
+def test_a_server_that_was_fenced_unawares_invites_nobody():
+    async def main(world):
+        _, second = await world.start(goal=10)
+        second.pause()
+        await asyncio.sleep(10)
+        second.link.refuses = lambda label: label == "join"
+        second.resume()
+        assert await second.check_in("phone") == "unavailable"
+
+    simulate(main)
