@@ -141,26 +141,17 @@ class Link:
         assert storage == self._storage.map
 
     async def put(self, blobs, storage):
-        """To a bare majority: the least that the interface allows."""
         copies = {name: bytes(data) for name, data in blobs.items()}
         assert all(names.matches(name, data) for name, data in copies.items()), (
             "a blob changed under its name"
         )
-
-        def store():
-            up = [node for node in self._storage.nodes if node.up]
-            chosen = self._rng.sample(up, min(len(up), self._storage.majority))
-            for node in chosen:
-                node.disk.update(copies)
-            return len(chosen) == self._storage.majority
-
-        if not await self._call("put", list(copies), store):
+        if not await self._call("put", list(copies), lambda: self._storage.put(copies)):
             raise Unavailable("no majority of storage nodes")
 
     async def short_of_copies(self, listed, storage):
         def short():
-            up = [node for node in self._storage.nodes if node.up]
-            return [name for name in listed if sum(name in node.disk for node in up) < self._storage.majority]
+            census = self._storage.census(listed)
+            return [name for name in listed if not census.is_durable(name)]
 
         return await self._call("held", listed, short, writes=False)
 

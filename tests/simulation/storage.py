@@ -1,4 +1,4 @@
-"""The ledger and the storage nodes' disks, in memory. The nodes sweep by the product's own rule."""
+"""The ledger and the nodes' disks, in memory. Blobs are cut, renewed and swept by the product's rules."""
 
 import asyncio
 import functools
@@ -10,8 +10,11 @@ import msgspec
 from layerfold.protocol import records
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import garbage
+from layerfold.storage.coding import pieces, rule
+from layerfold.storage.coding.census import Census
 from layerfold.storage.interfaces import Entry, Snapshot, Span, Transaction, under
 from layerfold.storage.node.index import Catalogue
+from layerfold.storage.node.renewal import Renewal
 from tests.simulation.loop import watched
 
 MAX_OPERATIONS = 128
@@ -69,12 +72,33 @@ class MemoryLedger:
         }
 
 
+class Pieces(bytes):
+    """A node's pieces of one blob, in `files`. Its own bytes are the blob's, for tests that search disks."""
+
+    def __new__(cls, data, files):
+        held = super().__new__(cls, data)
+        held.files, held.parsed = files, [pieces.parse(name) for name in files]
+        return held
+
+
+NOTHING = Pieces(b"", {})
+
+
 class StorageNode:
     def __init__(self, storage):
         self._storage = storage
         self.disk = {}
+        """A blob's name -> its bytes, or its `Pieces`."""
         self.up = self.refilled = True
         self.keeping = None
+
+    def files(self, blob):
+        held = self.disk.get(blob)
+        return {} if held is None else held.files if isinstance(held, Pieces) else {blob: held}
+
+    def store(self, blob, data, name, piece):
+        files = self.files(blob) | {name: bytes(piece)}
+        self.disk[blob] = data if blob in files else Pieces(data, files)
 
     def wipe(self, down_s):
         """Lose the disk, and after `down_s` come back as a real node does."""
@@ -110,9 +134,12 @@ class StorageNode:
         numbers = {name: garbage.number_in(name) for name in self.disk if name.startswith("v")}
         needed = {name for version in entries for name in catalogue.files_of(version)}
         storage.remove(self, [n for n in numbers if catalogue.can_sweep(numbers[n]) and n not in needed])
-        # Only after a wipe, so that a bare majority stays one, and a missing copy is not hidden.
+        # Only after a wipe, so that a bare quorum stays one, and a missing piece is not hidden.
         if not self.refilled:
-            for name in sorted(needed | garbage.live_sums(sums)):
+            renewal, live = Renewal(self), garbage.live_sums(sums)
+            renewal.follow(live, 0, set(), 0.0)
+            renewal.count(storage.census(live), 0.0)
+            for name in sorted(needed | renewal.owed):
                 if data := storage.find(name):
                     self.disk[name] = data
             self.refilled = not catalogue.unread
@@ -134,13 +161,42 @@ class Storage:
     async def dawdle(self):
         await asyncio.sleep(self.rng.uniform(0, self.rng.choice([0.01, 0.01, 0.01, 1.0])))
 
+    def put(self, blobs):
+        """The least that the rule allows. Some nodes are distrusted from the start, and some are late."""
+        rng, up = self.rng, [node for node in self.nodes if node.up]
+        if len(up) < self.majority:
+            return False
+        trusted = rng.sample(up, rng.choice([len(up), len(up), rng.randint(self.majority, len(up))]))
+        on_time = trusted[: rng.choice([len(trusted), rng.randint(self.majority, len(trusted))])]
+        k = rule.choose_k(len(trusted), len(self.nodes))
+        plan = rule.top_up(dict.fromkeys(self.nodes, 0), on_time, k)
+        for name, data in blobs.items():
+            for node, piece in zip(plan, pieces.cut(name, data, k, range(len(plan))), strict=True):
+                node.store(name, data, *piece)
+        return True
+
+    def census(self, blobs):
+        census = Census(self.nodes)
+        for node in self.nodes:
+            census.add(node, [name for blob in blobs if node.up for name in node.files(blob)])
+        return census
+
     def find(self, name):
-        return next((node.disk[name] for node in self.nodes if node.up and name in node.disk), None)
+        found = {file: data for node in self.nodes if node.up for file, data in node.files(name).items()}
+        data = None if pieces.lacking(found) else pieces.join(name, found)
+        return data if data is None else bytes(data)
 
     def remove(self, node, names):
         if [name for name in names if node.disk.pop(name, None) is not None]:
             self.on_loss()
 
     def is_safe(self, name):
-        """On a majority, but for nodes that are known to have lost their disks and are refilling."""
-        return sum(name in node.disk or not node.refilled for node in self.nodes) >= self.majority
+        """It outlasts the loss of the refilling nodes, and of those that hold most, to N // 2 in all."""
+        held = [node.disk.get(name, NOTHING) for node in self.nodes if node.refilled]
+        in_pieces, spared = [one.parsed for one in held if isinstance(one, Pieces)], -(-len(self.nodes) // 2)
+
+        def is_left(k):
+            numbers = sorted(({piece.number for piece in one if piece.k == k} for one in in_pieces), key=len)
+            return len(set().union(*numbers[:spared])) >= k
+
+        return len(in_pieces) < spared or any(map(is_left, {piece.k for one in in_pieces for piece in one}))

@@ -72,7 +72,7 @@ class Storm:
         rng = self.rng
         await self.world.start(
             servers=rng.choice([1, 2, 2, 3, 4]),
-            storage_nodes=rng.choice([3, 3, 5]),
+            storage_nodes=rng.choice([3, 3, 5, 5, 9, 15]),
             aggregator={
                 "commit_interval_s": rng.choice([0, 0.1, 1.5]),
                 "fence_after_s": rng.choice([1.0, 2.5]),
@@ -179,10 +179,10 @@ class Storm:
 
     async def _wipe(self):
         storage = self.world.storage
-        for _ in range(self.rng.choice([1, 4])):
+        for _ in range(self.rng.choice([1, len(storage.nodes) + 1])):
             if sum(node.refilled for node in storage.nodes) > storage.majority:
                 self.rng.choice(storage.nodes).wipe(self.rng.choice([0.0, 0.1, 2.0]))
-            await asyncio.sleep(self.rng.uniform(0, 0.5))
+            await asyncio.sleep(self.rng.uniform(0, 1.5 / len(storage.nodes)))
 
     async def _jump(self):
         self._any_server().process.date_error_s = self.rng.choice([-1, 1]) * 10 ** self.rng.uniform(0, 7)

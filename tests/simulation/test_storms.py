@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from layerfold.protocol import records
+from layerfold.storage.coding import rule
 from tests.simulation.storm import LINK_FAULTS, EndingStorm, run_seed
 from tests.simulation.world import simulate
 
@@ -40,3 +41,14 @@ def test_a_missing_guard_is_found(guard):
     with pytest.raises(AssertionError):
         for seed in range(300):
             run_seed(seed, guard)
+
+
+@pytest.mark.parametrize("judge", ["is_durable", "does_its_part"])
+def test_a_piece_too_few_is_found(judge, monkeypatch):
+    real = getattr(rule, judge)
+    monkeypatch.setattr(
+        rule, judge, lambda *counts_and_k: real(*counts_and_k[:-1], max(1, counts_and_k[-1] - 1))
+    )
+    with pytest.raises(AssertionError, match="not on a majority"):
+        for seed in range(30):
+            run_seed(seed)
