@@ -35,8 +35,8 @@ def a_sum(data, sequence=1, layer=0, round=1, incarnation="aa"):
 
 
 class Node:
-    def __init__(self, rig, name):
-        self.rig, self.name = rig, name
+    def __init__(self, rig, name, is_ledger_node=False):
+        self.rig, self.name, self.is_ledger_node = rig, name, is_ledger_node
         self.url = f"{'https' if rig.identity else 'http'}://127.0.0.1:{rig.ports.reserve()}"
         self.data = rig.directory / name
         self.log = rig.directory / f"{name}.log"
@@ -44,7 +44,8 @@ class Node:
 
     def start(self):
         settings = {"name": self.name, "data_dir": str(self.data), **self.rig.settings}
-        settings["nodes"] = {node.name: node.url for node in self.rig.nodes}
+        settings["nodes"] = {node.name: node.url for node in self.rig.nodes if not node.is_ledger_node}
+        settings["ledger_nodes"] = {node.name: node.url for node in self.rig.nodes if node.is_ledger_node}
         if self.rig.identity:
             settings["cluster_tls"] = msgspec.to_builtins(self.rig.identity)
         config = self.rig.directory / f"{self.name}.toml"
@@ -97,10 +98,11 @@ class Node:
 
 
 class Rig:
-    def __init__(self, directory, count, identity=None, **settings):
+    def __init__(self, directory, count, identity=None, ledger_nodes=0, **settings):
         self.directory, self.identity, self.settings = directory, identity, settings
         self.ports = Ports()
         self.nodes = [Node(self, f"s{index}") for index in range(count)]
+        self.nodes += [Node(self, f"l{index}", is_ledger_node=True) for index in range(ledger_nodes)]
         self._stack = contextlib.AsyncExitStack()
         self._stack.callback(self.ports.release)
 

@@ -15,7 +15,7 @@ async def test_a_leader_that_is_slow_but_alive_hands_over(tmp_path, monkeypatch,
     async with Rig(tmp_path, 3) as rig:
         slow = await rig.etcd_leader()
         settings = load(StorageSettings, tmp_path / f"{slow.name}.toml", {})
-        state = SimpleNamespace(settings=settings, nodes=settings.urls, serving=True)
+        state = SimpleNamespace(settings=settings, map=settings.map, serving=True)
         watching = asyncio.create_task(leadership.resign_when_slow(state, rig.peers))
 
         async def has_handed_over():

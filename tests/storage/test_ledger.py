@@ -6,6 +6,7 @@ import pytest
 
 from layerfold.errors import Unavailable
 from layerfold.local.ports import Ports
+from layerfold.protocol.records import StorageMap
 from layerfold.storage import connect, gateway
 from layerfold.storage.client import ledger
 from layerfold.storage.client.peer import Peer
@@ -89,7 +90,9 @@ async def test_with_every_node_down_only_the_calls_fail():
 
 async def test_a_ledger_that_is_slow_everywhere_gets_no_extra_copies(monkeypatch):
     monkeypatch.setattr(ledger, "PATIENCE_S", 0.02)
-    peers = Mock(urls=list("abcde"), at=lambda url: Mock(is_silent=False, round_trip_s=0.05 * (url != "c")))
+    peers = Mock(
+        ledger_urls=list("abcde"), at=lambda url: Mock(is_silent=False, round_trip_s=0.05 * (url != "c"))
+    )
     peers.unlisted_urls = []
     client, asked, delays_s = ledger.LedgerClient(peers, deadline_s=60), [], {}
 
@@ -114,6 +117,6 @@ async def test_a_ledger_that_is_slow_everywhere_gets_no_extra_copies(monkeypatch
 async def test_a_single_node_that_moved_is_found_at_the_address_in_the_settings(tmp_path):
     async with Rig(tmp_path, 1, ledger="sqlite") as rig:
         await rig.set({"a": b"here"})
-        rig.peers.nodes = {"s0": f"http://127.0.0.1:{(ports := Ports()).reserve()}"}
+        rig.peers.use(StorageMap({"s0": f"http://127.0.0.1:{(ports := Ports()).reserve()}"}))
         assert (await rig.ledger.read("a")).entries["a"].value == b"here"
         ports.release()

@@ -25,7 +25,8 @@ def chaos(
     seeds: Annotated[int, typer.Option(min=1, help="Run this many seeds, counting up from --seed.")] = 1,
     jobs: Annotated[int, typer.Option(min=1, help="Seeds at a time. Allow 2 cores for each.")] = 1,
     storage_nodes: Annotated[
-        int | None, typer.Option(min=3, max=7, help="Default: 3, 5 or 7, by seed.")
+        int | None,
+        typer.Option(min=3, max=15, help="Default: 3, 5 or 7, by seed. Above 7 the ledger has its own."),
     ] = None,
     fault: Annotated[
         list[str] | None, typer.Option(help="Draw only these, such as 'crash_*'. Repeatable.")

@@ -26,7 +26,10 @@ def register(app: typer.Typer) -> None:
 def up(
     directory: Annotated[Path, typer.Option(help="Holds the disks, keys and logs.")] = Path(".layerfold"),
     storage_nodes: Annotated[
-        int | None, typer.Option(min=1, max=7, help="Default: 3, or 1 where there is no etcd.")
+        int | None, typer.Option(min=1, max=55, help="Default: 3, or 1 where there is no etcd.")
+    ] = None,
+    ledger_nodes: Annotated[
+        int | None, typer.Option(min=0, max=7, help="The ledger's own. Default: 5 above 7 storage nodes.")
     ] = None,
     aggregators: Annotated[int, typer.Option(min=1, max=64)] = 2,
     tls: Annotated[bool | None, typer.Option(help="Use TLS everywhere, with a CA of its own.")] = None,
@@ -35,15 +38,25 @@ def up(
     """Run a whole cluster on this machine until Ctrl-C. Run it again to carry on from the same disks."""
     from layerfold.local import LocalCluster
 
-    replicated = storage_nodes is not None and storage_nodes > 1
+    replicated = (storage_nodes or 0) > 1 or bool(ledger_nodes)
     cluster = LocalCluster(
-        directory, storage_nodes or 3, aggregators, ledger="etcd" if replicated else None, tls=tls
+        directory,
+        storage_nodes or 3,
+        aggregators,
+        ledger="etcd" if replicated else None,
+        tls=tls,
+        ledger_nodes=ledger_nodes,
     )
-    if storage_nodes not in (None, cluster.plan.storage_nodes):
-        raise LayerfoldError(
-            f"the cluster in {directory} has {cluster.plan.storage_nodes} storage nodes: "
-            "leave out --storage-nodes, or choose another --directory"
-        )
+    plan = cluster.plan
+    for role, asked, has in (
+        ("storage", storage_nodes, plan.storage_nodes),
+        ("ledger", ledger_nodes, plan.ledger_nodes),
+    ):
+        if asked not in (None, has):
+            raise LayerfoldError(
+                f"the cluster in {directory} has {has} {role} nodes: "
+                f"leave out --{role}-nodes, or choose another --directory"
+            )
     with suppress(asyncio.CancelledError):
         asyncio.run(_run(cluster, as_json))
 
@@ -54,7 +67,7 @@ async def _run(cluster: "LocalCluster", as_json: bool) -> None:
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         asyncio.get_running_loop().add_signal_handler(number, task.cancel)
     async with cluster:
-        nodes = cluster.aggregators + cluster.storage
+        nodes = cluster.aggregators + cluster.storage + cluster.ledger_nodes
         here = cluster.directory == Path(".layerfold").resolve() and not Path("operator.toml").exists()
         show(
             as_json,

@@ -25,7 +25,7 @@ from layerfold.operator.settings import FILE_NAME, OperatorSettings
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.operator import Status
 from layerfold.protocol.settings import RoundSettings
-from layerfold.storage import connect
+from layerfold.storage import connect, roles
 from layerfold.storage.node.etcd.child import find_etcd
 from layerfold.support import config
 from layerfold.support.tls import Identity, client_context, is_loopback
@@ -53,6 +53,7 @@ class Plan(msgspec.Struct, kw_only=True):
     format: Literal[1] = 1
     ledger: LedgerKind
     storage_nodes: int
+    ledger_nodes: int = 0
     tls: bool
     ports: dict[str, int] = {}
 
@@ -62,7 +63,8 @@ class LocalCluster:
 
     Entering returns when storage is ready and the aggregators answer. A folder that was used before
     keeps its storage nodes, ports, keys and model. `ledger=None` takes etcd, or one storage node with
-    SQLite where there is no etcd. `ledger="etcd"` demands the replicated cluster.
+    SQLite where there is no etcd. `ledger="etcd"` demands the replicated cluster. By default the ledger has
+    nodes of its own when there are many storage nodes.
     """
 
     def __init__(
@@ -76,17 +78,20 @@ class LocalCluster:
         storage_settings: Mapping[str, Any] | None = None,
         tls: bool | None = None,
         *,
+        ledger_nodes: int | None = None,
         placements: Mapping[str, Placement] | None = None,
         module: str = "layerfold",
     ) -> None:
         self.directory = Path(directory).resolve()
         self.aggregators: list[Node] = []
         self.storage: list[Node] = []
+        self.ledger_nodes: list[Node] = []
         self.placements = dict(placements or {})
-        """By node name: storage-0, aggregator-0 and so on."""
+        """By node name: storage-0, ledger-0, aggregator-0 and so on."""
         self._aggregator_count, self._makers, self._module = aggregators, tuple(makers), module
         self._settings = {"aggregator": aggregator_settings or {}, "storage": storage_settings or {}}
-        self.plan = _choose_plan(self.directory / "cluster.json", storage_nodes, ledger, tls)
+        own = roles.usual_ledger_nodes(storage_nodes) if ledger_nodes is None else ledger_nodes
+        self.plan = _choose_plan(self.directory / "cluster.json", storage_nodes, own, ledger, tls)
         self._ports = Ports()
         self._cleanup = AsyncExitStack()
         self.identity: Identity | None = None
@@ -100,7 +105,11 @@ class LocalCluster:
 
     @property
     def storage_urls(self) -> list[str]:
-        return [node.url for node in self.storage]
+        return [node.url for node in self.storage + self.ledger_nodes]
+
+    @property
+    def nodes(self) -> list[Node]:
+        return self.storage + self.ledger_nodes + self.aggregators
 
     @property
     def ledger_kind(self) -> LedgerKind:
@@ -117,10 +126,11 @@ class LocalCluster:
             cleanup.callback(self._ports.release)
             cleanup.push_async_callback(self._stop)
             self._lay_out()
-            for node in self.storage + self.aggregators:
+            for node in self.nodes:
                 await node.start(wait=False)
             await asyncio.gather(
-                *(node.ready() for node in self.storage), *(node.start() for node in self.aggregators)
+                *(node.ready() for node in self.storage + self.ledger_nodes),
+                *(node.start() for node in self.aggregators),
             )
             self._cleanup = cleanup.pop_all()
         return self
@@ -137,7 +147,7 @@ class LocalCluster:
 
     async def ready(self) -> None:
         """Wait until every running node is ready. An aggregator needs a model for that."""
-        await asyncio.gather(*(node.ready() for node in self.storage + self.aggregators if node.running))
+        await asyncio.gather(*(node.ready() for node in self.nodes if node.running))
 
     @property
     def operator(self) -> OperatorClient:
@@ -149,7 +159,7 @@ class LocalCluster:
 
     def core_seconds(self) -> float:
         """Processor time of every server process so far, etcd and dead ones included."""
-        return sum(node.core_seconds() for node in self.storage + self.aggregators)
+        return sum(node.core_seconds() for node in self.nodes)
 
     def add_aggregator(self) -> Node:
         """Write the settings of one more aggregator. The caller starts it."""
@@ -163,6 +173,13 @@ class LocalCluster:
         self.plan.storage_nodes = len(self.storage)
         self._write_settings(storage=self.storage[-1:])
         return self.storage[-1]
+
+    def add_ledger_node(self) -> Node:
+        """The same for a node of the ledger's own."""
+        self.ledger_nodes.append(self._node("ledger", len(self.ledger_nodes)))
+        self.plan.ledger_nodes = len(self.ledger_nodes)
+        self._write_settings(storage=self.ledger_nodes[-1:])
+        return self.ledger_nodes[-1]
 
     def _lock_directory(self) -> TextIO:
         try:
@@ -183,10 +200,11 @@ class LocalCluster:
         self.identity = self._certificate("operator", "127.0.0.1")
         self.ssl_context = ssl.create_default_context(cafile=self.identity.ca) if self.identity else None
         self.storage = [self._node("storage", index) for index in range(self.plan.storage_nodes)]
+        self.ledger_nodes = [self._node("ledger", index) for index in range(self.plan.ledger_nodes)]
         self.aggregators = [self._node("aggregator", index) for index in range(self._aggregator_count)]
-        self.operator_token = self._write_settings(self.storage, self.aggregators).operator_token(
-            valid_s=365 * 86_400
-        )
+        self.operator_token = self._write_settings(
+            self.storage + self.ledger_nodes, self.aggregators
+        ).operator_token(valid_s=365 * 86_400)
 
     def _key(self, name: str) -> Ed25519PrivateKey:
         path = self.directory / "keys" / name
@@ -208,7 +226,7 @@ class LocalCluster:
             name,
             f"{'https' if self.plan.tls else 'http'}://{place.host}:{port}",
             self.directory / name,
-            [*place.prefix, sys.executable, "-m", self._module, role],
+            [*place.prefix, sys.executable, "-m", self._module, "storage" if role == "ledger" else role],
             {**os.environ, **place.env},
             client_context(self.identity) if self.identity else None,
         )
@@ -219,6 +237,8 @@ class LocalCluster:
         members = {node.name: node.url for node in self.storage}
         for node in storage:
             own = {"data_dir": str(node.data_dir), "nodes": members, "ledger": self.plan.ledger}
+            if self.ledger_nodes:
+                own["ledger_nodes"] = {other.name: other.url for other in self.ledger_nodes}
             self._write_node(node, "storage", own)
         for node in aggregators:
             own = {"scratch_dir": str(node.data_dir), "storage": self.storage_urls}
@@ -253,11 +273,13 @@ class LocalCluster:
 
     async def _stop(self) -> None:
         # Aggregators need storage to drain.
-        for nodes in (self.aggregators, self.storage):
+        for nodes in (self.aggregators, self.storage + self.ledger_nodes):
             await asyncio.gather(*(node.stop(grace_s=20) for node in nodes))
 
 
-def _choose_plan(path: Path, storage_nodes: int, ledger: LedgerKind | None, tls: bool | None) -> Plan:
+def _choose_plan(
+    path: Path, storage_nodes: int, ledger_nodes: int, ledger: LedgerKind | None, tls: bool | None
+) -> Plan:
     has_etcd = find_etcd() is not None
     if path.exists():
         try:
@@ -271,7 +293,8 @@ def _choose_plan(path: Path, storage_nodes: int, ledger: LedgerKind | None, tls:
             )
     else:
         kind = ledger or ("etcd" if has_etcd else "sqlite")
-        plan = Plan(ledger=kind, storage_nodes=storage_nodes if kind == "etcd" else 1, tls=bool(tls))
+        storage_nodes, ledger_nodes = (storage_nodes, ledger_nodes) if kind == "etcd" else (1, 0)
+        plan = Plan(ledger=kind, storage_nodes=storage_nodes, ledger_nodes=ledger_nodes, tls=bool(tls))
     if plan.ledger == "etcd" and not has_etcd:
         raise LayerfoldError("a replicated cluster needs etcd, which is not on PATH")
     if plan.ledger == "sqlite" and ledger is None:

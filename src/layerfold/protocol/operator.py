@@ -24,6 +24,9 @@ Fault = Literal["down", "stranger", "empty", "disk", "ledger_full"]
 """Those that call for different help. An "empty" node has no ledger, and waits for the others."""
 
 
+Holds = Literal["both", "blobs", "ledger"]
+
+
 class NodeHealth(Struct, frozen=True):
     name: str
     url: str
@@ -40,6 +43,7 @@ class NodeHealth(Struct, frozen=True):
     """Of the clock of whoever asked it."""
     recent_starts: int = 0
     """In the last ten minutes. Only a status has this."""
+    holds: Holds = "both"
 
 
 class AggregatorHealth(Struct, frozen=True):
@@ -126,6 +130,8 @@ class Status(Struct, frozen=True, kw_only=True):
     comparison: ComparisonResult | None = None
     privacy: Spending | None = None
     """As of the latest version. None if no round was ever private."""
+    unprotected: tuple[tuple[int, int], ...] = ()
+    unsettled: bool = False
     refusals: dict[str, int]
     aggregators: list[AggregatorHealth]
     absent: list[Absence] = []

@@ -140,11 +140,26 @@ class Secrets(Struct, frozen=True, omit_defaults=True):
         return "Secrets(...)"
 
 
-class StorageMap(Struct, frozen=True):
-    """The storage nodes. The revision of this key is the storage epoch: any write to it is a bump."""
+class StorageMap(Struct, frozen=True, omit_defaults=True):
+    """The nodes. The revision of this key is the storage epoch: any write to it is a bump."""
 
     nodes: dict[str, str]
-    """Name -> blob server URL."""
+    """Name -> URL of those that hold blobs."""
+    ledger_nodes: dict[str, str] = {}
+    """Those that keep the ledger, unless the storage nodes do. Only during a move is a node in both."""
+
+    @property
+    def voters(self) -> dict[str, str]:
+        return self.ledger_nodes or self.nodes
+
+    @property
+    def everyone(self) -> dict[str, str]:
+        return self.nodes | self.ledger_nodes
+
+    def holds(self, name: str) -> Literal["both", "blobs", "ledger"]:
+        if (name in self.nodes) == (name in self.voters):
+            return "both"
+        return "blobs" if name in self.nodes else "ledger"
 
 
 class Member(Struct, frozen=True):

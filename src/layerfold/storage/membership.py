@@ -13,54 +13,49 @@ import msgspec
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import records
-from layerfold.storage import Cluster, messages, transactions
+from layerfold.storage import Cluster, messages, roles, transactions
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.settings import checked_name, checked_url
 
 PATIENCE_S = 600.0
 Nodes = Mapping[str, str]
+Edit = Callable[[records.StorageMap], records.StorageMap]
 
 
 async def survey(cluster: Cluster) -> tuple[Nodes, dict[str, messages.NodeInfo]]:
-    """The newest list that any node knows, and what each says of itself. Needs no ledger majority."""
-    asked = (cluster.peers.info(url) for url in cluster.peers.urls)
+    """Every node in the newest lists, and what each says of itself. Needs no ledger majority."""
+    asked = (cluster.peers.info(url) for url in cluster.peers.all_urls)
     answers = await asyncio.gather(*asked, return_exceptions=True)
     infos = [answer for answer in answers if isinstance(answer, messages.NodeInfo)]
     if not infos:
         raise Unavailable(f"no storage node answered ({answers[0]})")
-    nodes = cluster.peers.nodes = max(infos, key=lambda info: info.epoch).nodes
-    return nodes, await cluster.peers.survey(nodes)
+    cluster.peers.use(storage := max(infos, key=lambda info: info.epoch).map)
+    return storage.everyone, await cluster.peers.survey(storage.everyone)
 
 
 async def add(cluster: Cluster, name: str, url: str, patience_s: float = PATIENCE_S) -> None:
-    """Return once the node, which must be running, votes and holds every blob. Safe to run again."""
-    url = await _checked_newcomer(cluster, name, url)
+    """Return once the node, which must be running, is ready in the role that its settings give it.
 
-    def with_it(nodes: Nodes) -> Nodes:
-        if nodes.get(name, url) != url:
-            raise LayerfoldError(f"{name} is already at {nodes[name]}: use `layerfold nodes replace`")
-        return {**nodes, name: url}
-
-    await _change(cluster, with_it, patience_s, {name})
+    Safe to run again.
+    """
+    url, info = await _checked_newcomer(cluster, name, url)
+    await _change(
+        cluster, lambda old: roles.added(old, name, url, info.is_ledger_machine), patience_s, {name}
+    )
 
 
 async def retire(cluster: Cluster, name: str, patience_s: float = PATIENCE_S) -> None:
     """Return once the other nodes no longer need this one, dead or alive."""
-    nodes = (await survey(cluster))[0]
-    _require_known(nodes, [name])
-    if list(nodes) == [name]:
-        raise LayerfoldError(f"{name} is the only storage node")
-
-    def without_it(nodes: Nodes) -> Nodes:
-        return {other: url for other, url in nodes.items() if other != name}
-
-    await _change(cluster, without_it, patience_s, set())
+    _require_known((await survey(cluster))[0], [name])
+    await _change(cluster, lambda old: roles.retired(old, name), patience_s, set())
 
 
 async def replace(cluster: Cluster, old: str, name: str, url: str, patience_s: float = PATIENCE_S) -> None:
-    url = await _checked_newcomer(cluster, name, url)
+    url, info = await _checked_newcomer(cluster, name, url)
     nodes, found = await survey(cluster)
     _require_known(nodes, [old])
+    if info.is_ledger_machine != (cluster.peers.map.holds(old) == "ledger"):
+        raise LayerfoldError(f"one of {old} and {name} is a ledger node, and the other a storage node")
     if old == name and nodes[old] == url:
         return await add(cluster, name, url, patience_s)
     if old != name and old in found and found[old].ready:
@@ -72,16 +67,34 @@ async def replace(cluster: Cluster, old: str, name: str, url: str, patience_s: f
         await add(cluster, name, url, patience_s)
 
 
+async def move_ledger(cluster: Cluster, machines: Nodes, patience_s: float = PATIENCE_S) -> None:
+    """Return once these running ledger nodes keep the ledger, and no storage node does. Safe to run again."""
+    urls = {}
+    for name, url in machines.items():
+        urls[name], info = await _checked_newcomer(cluster, name, url)
+        if not info.is_ledger_machine or name in cluster.peers.nodes:
+            raise LayerfoldError(f"{name} is a storage node: list it under ledger_nodes, with a new name")
+    nodes, found = await survey(cluster)
+    if unfit := [n for n in nodes if n not in found or found[n].ledger_format < records.LEDGER_FORMAT]:
+        raise LayerfoldError(f"every node must be running this release, and {', '.join(unfit)} is not")
+    roles.check_move(cluster.peers.map, urls)
+    await _change(cluster, lambda old: roles.toward(old, urls), patience_s, set(urls))
+
+
 async def declare_lost(cluster: Cluster, names: Collection[str]) -> None:
     """Let the waiting nodes start without these nodes' ledgers. What only they held is lost."""
     nodes, found = await survey(cluster)
     _require_known(nodes, names)
-    if len(found) < messages.majority(len(nodes)):
+    voters = cluster.peers.map.voters
+    if others := [name for name in names if name not in voters]:
+        raise LayerfoldError(f"{others[0]} keeps no ledger, so nothing waits for it: replace or retire it")
+    answering = found.keys() & voters.keys()
+    if len(answering) < messages.majority(len(voters)):
         raise LayerfoldError(
-            f"only {len(found)} of {len(nodes)} nodes answer, and the ledger needs a majority: "
+            f"only {len(answering)} of {len(voters)} nodes answer, and the ledger needs a majority: "
             "start the lost ones again at their addresses, with empty disks"
         )
-    for name in found:
+    for name in answering:
         await cluster.peers.call(nodes[name] + messages.LOST, list(names), bool, 5.0)
 
 
@@ -90,7 +103,7 @@ def _require_known(nodes: Nodes, names: Collection[str]) -> None:
         raise LayerfoldError(f"there is no storage node {unknown[0]!r}. The nodes are {', '.join(nodes)}")
 
 
-async def _checked_newcomer(cluster: Cluster, name: str, url: str) -> str:
+async def _checked_newcomer(cluster: Cluster, name: str, url: str) -> tuple[str, messages.NodeInfo]:
     url = checked_url(url)
     members = list((await survey(cluster))[1].values())
     try:
@@ -105,12 +118,10 @@ async def _checked_newcomer(cluster: Cluster, name: str, url: str) -> str:
         raise LayerfoldError(
             f"{name} belongs to another cluster: give it an empty data_dir, and list these nodes"
         )
-    return url
+    return url, info
 
 
-async def _change(
-    cluster: Cluster, edit: Callable[[Nodes], Nodes], patience_s: float, awaited: set[str]
-) -> None:
+async def _change(cluster: Cluster, edit: Edit, patience_s: float, awaited: set[str]) -> None:
     deadline = time.monotonic() + patience_s
     while True:
         try:
@@ -122,37 +133,31 @@ async def _change(
         await asyncio.sleep(0.2)
 
 
-async def _step(cluster: Cluster, edit: Callable[[Nodes], Nodes], awaited: set[str]) -> bool:
+async def _step(cluster: Cluster, edit: Edit, awaited: set[str]) -> bool:
     entry = (await cluster.ledger.read(records.STORAGE)).entries.get(records.STORAGE)
     if not entry:
         raise Unavailable("the storage nodes have not formed a cluster yet")
-    storage = msgspec.json.decode(entry.value, type=records.StorageMap)
-    cluster.blobs.use(storage)
-    old, new = storage.nodes, dict(edit(storage.nodes))
-    found = await cluster.peers.survey(old)
+    old = msgspec.json.decode(entry.value, type=records.StorageMap)
+    cluster.blobs.use(old)
+    new, found = edit(old), await cluster.peers.survey(old.everyone)
     whole = {name for name, info in found.items() if info.ready and info.synced_epoch >= entry.revision}
-    staying = old.keys() & new.keys()
-    enough = len(whole & staying) >= messages.majority(len(staying))
-    if not enough or not awaited & old.keys() <= whole:
-        lagging = (
-            f"{name}: {found[name].detail if name in found else 'no answer'}" for name in old.keys() - whole
-        )
+    storing, voting = old.nodes.keys() & new.nodes.keys(), old.voters.keys() & new.voters.keys()
+    enough = all(len(whole & staying) >= messages.majority(len(staying)) for staying in (storing, voting))
+    if not enough or not awaited & old.everyone.keys() <= whole:
+        behind = old.everyone.keys() - whole
+        lagging = (f"{name}: {found[name].detail if name in found else 'no answer'}" for name in behind)
         raise Unavailable(f"too few nodes are caught up ({'; '.join(sorted(lagging))})")
-    admin = EtcdAdmin(cluster.peers, found[min(whole & staying)].ledger_url)
+    admin = EtcdAdmin(cluster.peers, found[min(whole & voting)].ledger_url)
     voters = [member for member in await admin.members() if member.name and not member.is_learner]
-    if strays := [member.name for member in voters if member.name not in old]:
+    if strays := [member.name for member in voters if member.name not in old.voters]:
         raise Unavailable(f"etcd still lists {strays[0]}")
     if new == old:
         return True
-
-    async def write(nodes: Nodes, replaces: int) -> int | None:
-        return await cluster.ledger.write(transactions.reshape(replaces, dict(nodes)))
-
     # The first write shuts out other changes. A node leaves etcd before it leaves the list, because the
     # start-up rule starts only a majority of the list, which might be too few of a larger etcd.
-    if revision := await write(old, entry.revision):
+    if revision := await cluster.ledger.write(transactions.reshape(entry.revision, old)):
         for member in voters:
-            if member.name not in new:
+            if member.name not in new.voters:
                 await admin.remove(member)
-        await write(new, revision)
+        await cluster.ledger.write(transactions.reshape(revision, new))
     return False

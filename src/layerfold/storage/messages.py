@@ -5,6 +5,7 @@ from typing import Literal, NamedTuple
 from msgspec import Struct
 
 from layerfold.protocol.operator import Fault
+from layerfold.protocol.records import StorageMap
 
 NODE = "/v1/node"  # GET: NodeInfo
 LOST = "/v1/lost"  # POST a list of node names: stop waiting for them
@@ -61,6 +62,9 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     """Clients may use `ledger_url`."""
     peer_url: str
     nodes: dict[str, str]
+    ledger_nodes: dict[str, str] = {}
+    is_ledger_machine: bool = False
+    """By its own settings, which say what it is to be added as."""
     epoch: int
     """The storage epoch at which it last read `nodes`. 0 if they come from its settings."""
     synced_epoch: int
@@ -80,6 +84,10 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     certificate_expires_at: float | None = None
     fault: Fault | None = None
     date: float | None = None
+
+    @property
+    def map(self) -> StorageMap:
+        return StorageMap(self.nodes, self.ledger_nodes)
 
     @property
     def starting(self) -> bool:

@@ -14,9 +14,12 @@ def cannot_store(nodes: Sequence[NodeHealth]) -> str | None:
     """What stops rounds although the ledger can be read, if anything does."""
     if alarmed := [node for node in nodes if node.fault == "ledger_full"]:
         return f"Rounds have stopped, because {alarmed[0].detail}."
+    nodes = [node for node in nodes if node.holds != "ledger"]
     full, gone = _with(nodes, "disk"), _with(nodes, "down", "stranger")
     if len(nodes) - len(full) - len(gone) >= majority(len(nodes)):
         return None
+    if not full and all(node.holds == "blobs" for node in nodes):
+        return f"Rounds have stopped, because most storage nodes are down. Start {', '.join(gone)}."
     if not full:
         return _no_majority(nodes)
     return (
@@ -29,6 +32,7 @@ def no_ledger(nodes: Sequence[NodeHealth]) -> str:
     """For when the ledger does not answer."""
     if why := cannot_store(nodes):
         return why
+    nodes = [node for node in nodes if node.holds != "blobs"]
     if all(node.ready for node in nodes if node.fault != "down") and any(node.ready for node in nodes):
         return (
             "The ledger does not answer, though its storage nodes say that they are ready. If this lasts, "

@@ -7,6 +7,7 @@ from urllib.parse import urlsplit
 from msgspec import Meta, Struct
 
 from layerfold.errors import LayerfoldError
+from layerfold.protocol.records import StorageMap
 from layerfold.support import tls
 
 Port = Annotated[int, Meta(ge=1, le=65_535)]
@@ -38,11 +39,17 @@ def checked_url(url: str) -> str:
     return origin(urlsplit(url.strip()).scheme, host, port)
 
 
+def _checked(nodes: dict[str, str]) -> dict[str, str]:
+    return {checked_name(name): checked_url(url) for name, url in nodes.items()}
+
+
 class StorageSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     name: str
     data_dir: str
     nodes: dict[str, str]
-    """Name -> blob URL of every node, this one included. Once the cluster exists, the ledger's list wins."""
+    """Name -> URL of every storage node. Once the cluster exists, the ledger's lists win."""
+    ledger_nodes: dict[str, str] = {}
+    """The same for the ledger's own machines. Without any, the storage nodes keep the ledger."""
     listen: str | None = None
     """HOST:PORT. By default that of this node's URL."""
     ledger: Literal["etcd", "sqlite"] = "etcd"
@@ -55,12 +62,12 @@ class StorageSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     scrub_interval_s: Annotated[float, Meta(gt=0)] = 6 * 3600.0
 
     @property
-    def urls(self) -> dict[str, str]:
-        return {checked_name(name): checked_url(url) for name, url in self.nodes.items()}
+    def map(self) -> StorageMap:
+        return StorageMap(_checked(self.nodes), _checked(self.ledger_nodes))
 
     @property
     def url(self) -> str:
-        return self.urls[self.name]
+        return self.map.everyone[self.name]
 
     @property
     def scheme(self) -> str:
@@ -84,9 +91,15 @@ class StorageSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
         return origin(self.scheme, host, self.etcd_peer_port or port + 2)
 
     def check(self) -> None:
-        urls = list(self.urls.values())
-        if self.name not in self.nodes:
-            raise LayerfoldError(f"nodes must include this node, {self.name!r}")
+        urls = list(self.map.everyone.values())
+        if self.name not in self.map.everyone:
+            raise LayerfoldError(f"nodes or ledger_nodes must include this node, {self.name!r}")
+        if not self.nodes:
+            raise LayerfoldError("nodes lists no storage node")
+        if both := sorted(self.nodes.keys() & self.ledger_nodes.keys()):
+            raise LayerfoldError(
+                f"{both[0]} is in nodes and in ledger_nodes: a ledger node has a machine to itself"
+            )
         if len(set(urls)) < len(urls):
             raise LayerfoldError("two storage nodes have the same URL")
         if self.ledger == "sqlite" and len(urls) > 1:

@@ -23,7 +23,7 @@
 | restore | no round; the restore's mark | the mark, and then old versions' records |
 | init | no round; storage; the restore's mark | round, config, secrets, the first version; deletes the mark |
 | epoch, nodes | storage | the list of storage nodes; notes the node's start |
-| barrier | | a mark for a starting node |
+| barrier, start | | a mark for a starting node, or a note of its start |
 | backup, forget | | notes the last backup, or deletes the note of an absence |
 
 "Me" is the sender's member key, so nothing that a fenced incarnation sends can land. "Storage" is the epoch:
@@ -237,17 +237,22 @@ def init(seen: Seen, first_records: Mapping[str, bytes]) -> Transaction:
     return Transaction("init", guards, first_records, [records.RESTORE])
 
 
-def epoch(seen: Seen, nodes: dict[str, str], name: str, starts: Sequence[float]) -> Transaction:
-    puts = {records.STORAGE: encode(records.StorageMap(nodes)), records.STARTS + name: encode(starts)}
+def epoch(seen: Seen, storage: records.StorageMap, name: str, starts: Sequence[float]) -> Transaction:
+    puts = {records.STORAGE: encode(storage), records.STARTS + name: encode(starts)}
     return Transaction("epoch", unchanged(seen, records.STORAGE), puts)
+
+
+def started(name: str, starts: Sequence[float]) -> Transaction:
+    """For a ledger node, whose start says nothing about blobs."""
+    return Transaction("start", {}, {records.STARTS + name: encode(starts)})
 
 
 def backed_up(finished: LastBackup) -> Transaction:
     return Transaction("backup", {}, {records.BACKUP: encode(finished)})
 
 
-def reshape(storage_revision: int, nodes: dict[str, str]) -> Transaction:
-    puts = {records.STORAGE: encode(records.StorageMap(nodes)), records.RESHAPED: b""}
+def reshape(storage_revision: int, storage: records.StorageMap) -> Transaction:
+    puts = {records.STORAGE: encode(storage), records.RESHAPED: b""}
     return Transaction("nodes", {records.STORAGE: storage_revision}, puts)
 
 

@@ -132,7 +132,8 @@ async def run_local(isolated: bool, plan: Plan, directory: Path) -> Report:
         # With no cache to hide behind, and the largest minority gone, everything must still be there.
         await stage.kill(stage.aggregators)
         await stage.wipe(stage.aggregators)
-        await stage.kill(Random(plan.seed).sample(stage.storage, (len(stage.storage) - 1) // 2))
+        for group in stage.groups:
+            await stage.kill(Random(plan.seed).sample(group, (len(group) - 1) // 2))
         await stage.start(stage.aggregators)
         await stage.ready(stage.aggregators)
         await stage.load.audit()

@@ -17,6 +17,7 @@ from layerfold.sim.chaos.crowd import Load, open_load
 from layerfold.sim.chaos.network import Network
 from layerfold.sim.chaos.plan import Plan
 from layerfold.sim.chaos.switches import Switches
+from layerfold.storage import roles
 from layerfold.trust import seal
 
 Role = Literal["aggregator", "storage"]
@@ -40,7 +41,7 @@ class Hosts:
         env = {switches.VARIABLE: str(self.switches.directory), "OMP_NUM_THREADS": "1"}
         if self.network is None:
             return Placement(env=env)
-        if name.startswith("storage"):
+        if name.startswith(("storage", "ledger")):
             disk = self.directory / name / "data"
             disk.mkdir(parents=True)
             network.run("mount", "-t", "tmpfs", "-o", DISK_SIZE, name, str(disk))
@@ -54,7 +55,7 @@ class Stage:
     hosts: Hosts
     aggregators: list[Node]
     storage: list[Node]
-    """The nodes that have not been retired."""
+    """The storage nodes and ledger nodes that have not been retired."""
     backups: dict[str, Path] = field(default_factory=dict)
 
     @property
@@ -69,24 +70,44 @@ class Stage:
     def note(self, text: str, nodes: Iterable[Node] = ()) -> None:
         self.load.wire.recorder.note(" ".join([text, *(node.name for node in nodes)]))
 
-    def minority(self, rng: random.Random, among: Sequence[Node] = ()) -> list[Node]:
-        """Usually the largest that may fail."""
-        most = (len(self.storage) - 1) // 2
-        return rng.sample(among or self.storage, rng.choice((most, rng.randint(1, most))))
+    @property
+    def blob_nodes(self) -> list[Node]:
+        return [node for node in self.storage if node not in self.cluster.ledger_nodes]
 
-    def majority(self, rng: random.Random) -> list[Node]:
-        return rng.sample(self.storage, len(self.storage) // 2 + 1)
+    @property
+    def groups(self) -> list[list[Node]]:
+        """Each may lose a minority, and all at once. The first keeps the blobs, and the last the ledger."""
+        own = [node for node in self.storage if node in self.cluster.ledger_nodes]
+        return [self.blob_nodes, own] if own else [self.blob_nodes]
+
+    def minority(self, rng: random.Random, groups: Sequence[list[Node]] = ()) -> list[Node]:
+        """Usually the largest that may fail, of each group."""
+        chosen = []
+        for group in groups or self.groups:
+            most = (len(group) - 1) // 2
+            chosen += rng.sample(group, rng.choice((most, rng.randint(1, most))))
+        return chosen
+
+    def majority(self, rng: random.Random, group: Sequence[Node] = ()) -> list[Node]:
+        """Of one group."""
+        group = group or (rng.choice(self.groups) if self.cluster.ledger_nodes else self.storage)
+        return rng.sample(group, len(group) // 2 + 1)
 
     async def leader(self) -> Node:
         leaders = {member.name for member in (await self.cluster.status()).aggregators if member.leader}
         return next((node for node in self.aggregators if node.name in leaders), self.aggregators[0])
 
-    def add(self, role: Role) -> Node:
+    def add(self, role: Role | Literal["ledger"]) -> Node:
         """Write a new node's settings. The caller starts it."""
         cluster = self.cluster
-        name = f"{role}-{len(cluster.storage if role == 'storage' else cluster.aggregators)}"
+        nodes, add = {
+            "aggregator": (cluster.aggregators, cluster.add_aggregator),
+            "storage": (cluster.storage, cluster.add_storage),
+            "ledger": (cluster.ledger_nodes, cluster.add_ledger_node),
+        }[role]
+        name = f"{role}-{len(nodes)}"
         cluster.placements[name] = self.hosts.place(name)
-        return cluster.add_storage() if role == "storage" else cluster.add_aggregator()
+        return add()
 
     async def kill(self, nodes: Sequence[Node]) -> bool:
         """Whether all of them were running, and now are not."""
@@ -137,6 +158,7 @@ async def open_stage(directory: Path, plan: Plan, isolated: bool) -> AsyncIterat
     )
     names = [
         *(f"storage-{i}" for i in range(plan.storage_nodes)),
+        *(f"ledger-{i}" for i in range(roles.usual_ledger_nodes(plan.storage_nodes))),
         *(f"aggregator-{i}" for i in range(plan.aggregators)),
     ]
     async with LocalCluster(
@@ -162,6 +184,8 @@ async def open_stage(directory: Path, plan: Plan, isolated: bool) -> AsyncIterat
                 cluster.ssl_context,
                 (cluster.directory / "keys" / seal.FILE_NAME).read_text().strip() if plan.private else "",
             ) as load:
-                yield Stage(cluster, load, hosts, list(cluster.aggregators), list(cluster.storage))
+                yield Stage(
+                    cluster, load, hosts, list(cluster.aggregators), cluster.storage + cluster.ledger_nodes
+                )
         finally:
-            await asyncio.gather(*(node.kill() for node in cluster.aggregators + cluster.storage))
+            await asyncio.gather(*(node.kill() for node in cluster.nodes))

@@ -2,19 +2,17 @@
 
 import asyncio
 import contextlib
-import time
 from collections import Counter
 from collections.abc import Collection, Mapping
-
-from msgspec.structs import replace
 
 from layerfold.errors import Lost, Missing, Unavailable
 from layerfold.protocol import names
 from layerfold.protocol.operator import NodeHealth
 from layerfold.protocol.records import StorageMap
 from layerfold.storage import messages
+from layerfold.storage.client.health import health
 from layerfold.storage.client.peer import PATIENCE_S, Peer, Transfer, best_first
-from layerfold.storage.client.peers import Down, Peers, Stranger
+from layerfold.storage.client.peers import Peers
 from layerfold.storage.client.spread import LOOK_EVERY_S, Spread
 from layerfold.storage.client.transfer import Absent, Damaged, SurelyAbsent
 
@@ -29,7 +27,7 @@ class BlobClient:
         self._without = without
 
     def use(self, storage: StorageMap) -> None:
-        self._peers.nodes = storage.nodes
+        self._peers.use(storage)
 
     async def put(self, blobs: Mapping[str, names.Bytes], storage: StorageMap) -> None:
         self._peers.sound()
@@ -107,31 +105,7 @@ class BlobClient:
         )
 
     async def health(self) -> list[NodeHealth]:
-        known = {url: name for name, url in self._peers.nodes.items()}
-
-        async def ask(url: str) -> NodeHealth:
-            try:
-                info = await self._peers.info(url)
-            except Stranger as error:
-                return NodeHealth(url, url, False, str(error), fault="stranger")
-            except Unavailable as error:
-                why = "nothing listens at its address" if isinstance(error, Down) else error
-                return NodeHealth(url, url, False, f"unreachable: {why}", fault="down")
-            known.update({other: name for name, other in info.nodes.items() if other not in known})
-            return NodeHealth(
-                info.name,
-                url,
-                info.ready,
-                info.detail,
-                info.ledger_format,
-                info.free_bytes,
-                info.certificate_expires_at,
-                info.fault,
-                info.date and info.date - time.time(),
-            )
-
-        nodes = await asyncio.gather(*map(ask, self._peers.urls))
-        return [replace(node, name=known.get(node.name, node.name)) for node in nodes]
+        return await health(self._peers)
 
     def _sources(self) -> list[Peer]:
         self._peers.sound()

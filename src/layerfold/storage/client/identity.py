@@ -19,7 +19,7 @@ def chosen_cluster(answers: Mapping[str, NodeInfo | None], count: int) -> str:
     named = {url: info for url, info in answers.items() if info and info.formed and info.cluster}
     support: dict[str, set[str]] = {}
     for url, info in named.items():
-        listed = (answers.keys() - named.keys()) & set(info.nodes.values())
+        listed = (answers.keys() - named.keys()) & set(info.map.everyone.values())
         support.setdefault(info.cluster, set()).update(listed, [url])
     claimants = [cluster for cluster, urls in support.items() if len(urls) >= majority(count)]
     return claimants[0] if len(claimants) == 1 else ""

@@ -57,12 +57,14 @@ class LedgerClient:
 
     async def _send(self, request: gateway.Request) -> gateway.Reply:
         urls = [self._only] if self._only else self._nearest_first()
-        deadline = time.monotonic() + self._deadline_s
+        voters, deadline = self._peers.map.voters, time.monotonic() + self._deadline_s
         asked: dict[asyncio.Task[gateway.Reply], tuple[str, float]] = {}
         failures: dict[str, str] = {}
         try:
-            for turn, url in enumerate(itertools.cycle(urls), 1):
-                left_s = deadline - time.monotonic()
+            for turn in itertools.count(1):
+                if not self._only and self._peers.map.voters != voters:
+                    voters, urls = self._peers.map.voters, self._nearest_first()
+                url, left_s = urls[(turn - 1) % len(urls)], deadline - time.monotonic()
                 if left_s <= 0:
                     break
                 asked[asyncio.create_task(self._ask(url, request))] = url, time.monotonic()
@@ -79,7 +81,7 @@ class LedgerClient:
                         failures[url] = _in_words(error)
                     else:
                         self._preferred = url
-                        passed_over = urls[: urls.index(url)]
+                        passed_over = itertools.takewhile(url.__ne__, urls)
                         self._shunned_until |= dict.fromkeys(passed_over, time.monotonic() + SHUNNED_S)
                         self._shunned_until.pop(url, None)
                         self._waited(time.monotonic() - asked_at)
@@ -110,7 +112,7 @@ class LedgerClient:
 
         self._peers.sound()
         # A single node that has moved can say so only at its new address.
-        return sorted(self._peers.urls, key=rank) + self._peers.unlisted_urls
+        return sorted(self._peers.ledger_urls, key=rank) + self._peers.unlisted_urls
 
     def _patience_s(self) -> float:
         """When every node is slow, each copy is one more entry for the log that is already behind."""
@@ -120,11 +122,13 @@ class LedgerClient:
         endpoint, until = self._vouched.get(url, ("", 0.0))
         if time.monotonic() > until:
             info = await self._peers.info(url, DEADLINE_S)
+            if info.epoch and not self._peers.nodes:
+                self._peers.use(info.map)  # So that one URL is enough to find them all.
+            elif info.epoch and info.map.holds(info.name) == "blobs" and url in self._peers.ledger_urls:
+                self._peers.use(records.StorageMap(self._peers.nodes, info.ledger_nodes))  # It has moved.
             if not info.serving:
                 raise Unavailable(info.detail)
             endpoint = info.ledger_url
-            if info.epoch and not self._peers.nodes:
-                self._peers.nodes = info.nodes  # So that one URL is enough to find them all.
         try:
             reply = await self._peers.call(
                 endpoint + gateway.TXN, request, gateway.Reply, DEADLINE_S, FAIL_WITHOUT_LEADER

@@ -13,6 +13,7 @@ import msgspec
 from aiohttp.connector import Connection
 
 from layerfold.errors import LayerfoldError, Unavailable, describe
+from layerfold.protocol.records import StorageMap
 from layerfold.storage import messages
 from layerfold.storage.client.identity import chosen_cluster, is_stranger
 from layerfold.storage.client.peer import Peer
@@ -80,8 +81,8 @@ class Peers:
             raise LayerfoldError("this needs a storage node, and `storage` in the settings lists none")
         if not identity and any(url.startswith("https:") for url in self._seeds):
             raise LayerfoldError("storage nodes at https:// URLs need a certificate: set [cluster_tls]")
-        self.nodes: dict[str, str] = {}
-        """Name -> URL, once the ledger's list has been seen."""
+        self.map = StorageMap({})
+        """Empty until the ledger's lists have been seen."""
         self.ledger_wait_s = 0.0
         """How long the last call to the ledger took."""
         self._own_cluster, self._chosen_cluster = own_cluster, ""
@@ -97,14 +98,30 @@ class Peers:
             skip_auto_headers=("Accept-Encoding", "User-Agent"),
         )
 
+    def use(self, storage: StorageMap) -> None:
+        self.map = storage
+
+    @property
+    def nodes(self) -> dict[str, str]:
+        return self.map.nodes
+
     @property
     def urls(self) -> list[str]:
-        return list(self.nodes.values()) or self._seeds
+        """Of the nodes that hold blobs."""
+        return list(self.map.nodes.values()) or self._seeds
+
+    @property
+    def ledger_urls(self) -> list[str]:
+        return list(self.map.voters.values()) or self._seeds
+
+    @property
+    def all_urls(self) -> list[str]:
+        return list(self.map.everyone.values()) or self._seeds
 
     @property
     def unlisted_urls(self) -> list[str]:
         """Those in the settings that the ledger's list lacked when it was last read."""
-        return [url for url in self._seeds if url not in self.urls]
+        return [url for url in self._seeds if url not in self.all_urls]
 
     @property
     def cluster(self) -> str:
@@ -160,7 +177,7 @@ class Peers:
         """Find out in the background how far each node is, unless that was done lately."""
         if time.monotonic() >= self._sound_at_s and (self._sounding is None or self._sounding.done()):
             self._sound_at_s = time.monotonic() + SOUND_EVERY_S
-            self._sounding = asyncio.gather(*(self._sound(self.at(url)) for url in self.urls))
+            self._sounding = asyncio.gather(*(self._sound(self.at(url)) for url in self.all_urls))
 
     async def close(self) -> None:
         if self._sounding:

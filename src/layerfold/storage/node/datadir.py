@@ -27,6 +27,7 @@ class Memory(Struct, frozen=True, kw_only=True):
     cluster: str = ""
     formed: bool = False
     nodes: dict[str, str] = {}
+    ledger_nodes: dict[str, str] = {}
     epoch: int = 0
     learner: bool = False
     """Its etcd member may have no vote."""

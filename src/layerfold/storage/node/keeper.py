@@ -1,7 +1,6 @@
 """Makes a node's disk match the ledger: it fetches what is needed, and sweeps what never will be."""
 
 import asyncio
-import contextlib
 import sqlite3
 import time
 from collections.abc import Collection
@@ -11,13 +10,11 @@ import msgspec
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import records
 from layerfold.protocol.weights import decode_manifest
-from layerfold.storage import garbage, paging, transactions
+from layerfold.storage import garbage, paging
 from layerfold.storage.client.blobs import BlobClient
-from layerfold.storage.client.ledger import LedgerClient
-from layerfold.storage.client.monotonic import MonotonicLedger
 from layerfold.storage.client.peers import Peers
-from layerfold.storage.interfaces import Snapshot
 from layerfold.storage.node.disk import BadBlob
+from layerfold.storage.node.enrolment import Enrolment
 from layerfold.storage.node.index import Catalogue
 from layerfold.storage.node.refill import Refill
 from layerfold.storage.node.state import NodeState
@@ -26,9 +23,6 @@ POLL_S = 1.0
 IDLE_POLL_S = 3.0
 """Each read wakes every etcd member. Between publications there is little to learn from it."""
 BUSY_S = 8.0
-REMEMBERED_STARTS = 50
-LEDGER_DEADLINE_S = 2.5
-"""Longer than an election. After this the node says that it has no majority."""
 REREAD_S_PER_VERSION = 0.02
 """Retention shows only in a read of every entry. The more there are, the less often it is made."""
 
@@ -36,7 +30,9 @@ REREAD_S_PER_VERSION = 0.02
 async def keep(state: NodeState, peers: Peers) -> None:
     while True:
         try:
-            await Keeper(state, peers).run()
+            enrolment = Enrolment(state, peers)
+            is_ledger_node = state.is_voter and not state.holds_blobs
+            await (enrolment.follow_only() if is_ledger_node else Keeper(state, peers, enrolment).run())
         except (sqlite3.Error, OSError) as error:
             # The catalogue cannot be trusted after a failed write.
             state.disk_failed(str(error))
@@ -44,9 +40,9 @@ async def keep(state: NodeState, peers: Peers) -> None:
 
 
 class Keeper:
-    def __init__(self, state: NodeState, peers: Peers) -> None:
-        self._state, self._disk, self._peers = state, state.disk, peers
-        self._ledger = MonotonicLedger(LedgerClient(peers, state.settings.url, LEDGER_DEADLINE_S))
+    def __init__(self, state: NodeState, peers: Peers, enrolment: Enrolment) -> None:
+        self._state, self._disk = state, state.disk
+        self._enrolment, self._ledger = enrolment, enrolment.ledger
         self._refill = Refill(state, BlobClient(peers, without=state.settings.url))
         self._catalogue = Catalogue(state.data.path / "catalogue.sqlite")
         self._catalogue.changed.update(self._disk.versions())
@@ -63,16 +59,16 @@ class Keeper:
     async def run(self) -> None:
         """Return if the ledger goes back, since the catalogue would then be ahead of it."""
         state = self._state
-        while not self._ledger.has_gone_back:
+        while self._enrolment.is_current:
             pause_s = 0.1
             try:
-                if state.serving and not state.takes_writes:
-                    await self._bump_epoch()
-                if state.serving and state.takes_writes and not await self._turn():
+                if state.has_ledger and not state.takes_writes:
+                    await self._enrolment.bump_epoch()
+                if state.has_ledger and state.takes_writes and not await self._turn():
                     pause_s = POLL_S
                 state.say("ledger", "")
             except Unavailable as error:
-                state.say("ledger", await self._explain(error))
+                state.say("ledger", await self._enrolment.explain(error))
             except (LayerfoldError, msgspec.DecodeError) as error:
                 state.say("ledger", f"repair has stopped at a record that it cannot read: {error}")
                 pause_s = POLL_S
@@ -84,30 +80,6 @@ class Keeper:
             while self._busy_until < time.monotonic() < idle_until and state.is_settled:
                 await asyncio.sleep(POLL_S)
 
-    async def _bump_epoch(self) -> None:
-        """A commit whose blobs this disk may have forgotten now either fails, or is seen by the refill."""
-        state = self._state
-        starts_key = records.STARTS + state.settings.name
-        snapshot = await self._ledger.read(records.STORAGE, starts_key)
-        if records.STORAGE in snapshot.entries and state.settings.ledger == "etcd":
-            self._follow_nodes(snapshot)
-        elif len(state.nodes) > 1:
-            found = await self._peers.survey(state.nodes)
-            if awaited := [name for name in state.nodes if not (name in found and found[name].formed)]:
-                return state.say("blobs", f"a new cluster needs every node: waiting for {', '.join(awaited)}")
-        nodes = state.nodes if state.settings.ledger == "etcd" else state.settings.urls
-        starts = [*(snapshot.decoded(starts_key, list[float]) or ()), time.time()][-REMEMBERED_STARTS:]
-        bump = transactions.epoch(snapshot, nodes, state.settings.name, starts)
-        state.takes_writes = await self._ledger.write(bump) is not None
-
-    def _follow_nodes(self, snapshot: Snapshot) -> None:
-        entry = snapshot.entries[records.STORAGE]
-        nodes = self._peers.nodes = msgspec.json.decode(entry.value, type=records.StorageMap).nodes
-        self._state.learn_nodes(nodes, entry.revision)
-        with contextlib.suppress(OSError):  # A full disk needs its sweep most.
-            self._state.data.remember(nodes=nodes, epoch=entry.revision)
-        self._state.require_membership()
-
     async def _turn(self) -> bool:
         """Return whether there is more to do at once."""
         catalogue = self._catalogue
@@ -116,7 +88,7 @@ class Keeper:
         news = max(map(snapshot.revision_of, (records.STORAGE, records.CONFIG, records.ROUND)))
         if news != self._news or self._owed_sums or self._wanted or catalogue.unread:
             self._news, self._busy_until = news, time.monotonic() + BUSY_S
-        self._follow_nodes(snapshot)
+        self._enrolment.follow(snapshot)
         if dead := garbage.garbage_sums(sums, snapshot):
             # A stale read could lack an incarnation that has just joined, so a second one must agree.
             dead = garbage.garbage_sums(dead, await self._ledger.read(*garbage.SUM_KEYS))
@@ -212,11 +184,3 @@ class Keeper:
         if not owed - self._refill.lost:
             state.synced_epoch = self._epoch
         state.say("blobs", "" if state.synced_epoch else f"refilling: {len(owed)} blobs to copy")
-
-    async def _explain(self, error: Unavailable) -> str:
-        state = self._state
-        if not state.is_member:
-            return str(error)
-        found = await self._peers.survey(state.nodes, 1.0)
-        awaited = [name for name in state.nodes if not (name in found and found[name].running)]
-        return f"no ledger majority: waiting for {', '.join(awaited)}" if awaited else str(error)

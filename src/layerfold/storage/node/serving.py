@@ -31,7 +31,7 @@ async def serve(settings: StorageSettings) -> None:
         disk.prepare()
         state = NodeState(settings, data, disk)
         peers = Peers(
-            state.nodes.values(),
+            state.map.everyone.values(),
             settings.cluster_tls,
             lambda: data.memory.cluster if data.memory.formed else "",
         )

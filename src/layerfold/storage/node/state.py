@@ -62,12 +62,18 @@ class NodeState:
         self.launched_in = ""
         self.life_to_end = ""
         self.serving = False
+        """Clients may use its own share of the ledger."""
+        self.is_attached = False
+        """It has no share of the ledger, and has found its cluster's."""
+        self.cut_off_from: list[str] = []
+        """Running members that its etcd member cannot call."""
         self.takes_writes = False
         self.synced_epoch = 0
         self.lost: frozenset[str] = frozenset()
         """Nodes that an operator has told this one not to wait for."""
         self.lost_blobs = 0
-        self.nodes = data.memory.nodes if data.memory.nodes and settings.ledger == "etcd" else settings.urls
+        remembered = records.StorageMap(data.memory.nodes, data.memory.ledger_nodes)
+        self.map = remembered if remembered.nodes and settings.ledger == "etcd" else settings.map
         self.epoch = data.memory.epoch
         self._lock = threading.Lock()
         self._touched: set[int] = set()
@@ -80,16 +86,32 @@ class NodeState:
         self.metrics.certificate_expiry.set_function(lambda: tls.expires_at(settings.cluster_tls) or math.inf)
 
     @property
+    def nodes(self) -> dict[str, str]:
+        return self.map.nodes
+
+    @property
+    def holds_blobs(self) -> bool:
+        return self.map.nodes.get(self.settings.name) == self.settings.url
+
+    @property
+    def is_voter(self) -> bool:
+        return self.map.voters.get(self.settings.name) == self.settings.url
+
+    @property
     def is_member(self) -> bool:
-        return self.nodes.get(self.settings.name) == self.settings.url
+        return self.holds_blobs or self.is_voter
+
+    @property
+    def has_ledger(self) -> bool:
+        return self.serving or self.is_attached
 
     @property
     def is_settled(self) -> bool:
         return not (self._touched or self.disk.set_aside or any(self._obstacles.values()))
 
-    def learn_nodes(self, nodes: dict[str, str], epoch: int) -> None:
+    def learn_nodes(self, storage: records.StorageMap, epoch: int) -> None:
         if epoch > self.epoch:
-            self.nodes, self.epoch = nodes, epoch
+            self.map, self.epoch = storage, epoch
 
     def require_membership(self) -> None:
         if not self.is_member:
@@ -143,7 +165,9 @@ class NodeState:
     def _ready_detail(self) -> str:
         if self.lost_blobs:
             return f"ready, but {self.lost_blobs} blobs are on no node"
-        if self.nodes != self.settings.urls:
+        if self.cut_off_from:
+            return f"ready, but it cannot call the etcd peer port of {', '.join(self.cut_off_from)}"
+        if self.map != self.settings.map:
             # With an empty disk, its settings are all that it would know of the cluster.
             return "ready, but `nodes` in its settings is out of date"
         return "ready"
@@ -175,7 +199,9 @@ class NodeState:
             ledger_url=settings.etcd_client_url if settings.ledger == "etcd" else settings.url,
             serving=self.serving,
             peer_url=settings.etcd_peer_url,
-            nodes=self.nodes,
+            nodes=self.map.nodes,
+            ledger_nodes=self.map.ledger_nodes,
+            is_ledger_machine=settings.name in settings.ledger_nodes,
             epoch=self.epoch,
             synced_epoch=self.synced_epoch,
             life=self.life,
@@ -185,7 +211,7 @@ class NodeState:
             report=self.report,
             certificate_expires_at=tls.expires_at(settings.cluster_tls),
             ledger_format=records.LEDGER_FORMAT,
-            free_bytes=self._room_bytes(),
+            free_bytes=self._room_bytes() if self.holds_blobs or not self.is_voter else None,
             fault=self._fault(),
             date=time.time(),
         )

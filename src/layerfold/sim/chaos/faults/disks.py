@@ -19,7 +19,7 @@ from layerfold.sim.chaos.stage import DISK_SIZE, Fault, Stage
 
 
 async def _hamper(kind: str, survivable: bool, stage: Stage, rng: Random) -> bool:
-    nodes = stage.minority(rng) if survivable else stage.majority(rng)
+    nodes = stage.minority(rng) if survivable else stage.majority(rng, stage.blob_nodes)
     stage.note(kind, nodes)
     switches = [f"{kind}-{node.name}" for node in nodes]
     with ExitStack() as hampered:
@@ -81,11 +81,15 @@ async def _empty_after_total_outage(stage: Stage, rng: Random) -> bool:
 
 async def _destroy_two_minorities(stage: Stage, rng: Random) -> bool:
     """The second goes the moment that the first says it is ready."""
-    most = (len(stage.storage) - 1) // 2
-    doomed = rng.sample(stage.storage, 2 * most)
-    fired = await _destroy(stage, rng, doomed[:most])
-    await stage.ready(doomed[:most])
-    return await _destroy(stage, rng, doomed[most:]) and fired
+    first, second = [], []
+    for group in stage.groups:
+        most = (len(group) - 1) // 2
+        doomed = rng.sample(group, 2 * most)
+        first += doomed[:most]
+        second += doomed[most:]
+    fired = await _destroy(stage, rng, first)
+    await stage.ready(first)
+    return await _destroy(stage, rng, second) and fired
 
 
 async def _copy(source: Path, target: Path) -> None:
@@ -126,8 +130,8 @@ async def _old(with_everything: bool, stage: Stage, rng: Random) -> bool:
 
 async def _old_with_witness_down(stage: Stage, rng: Random) -> bool:
     """Plain etcd loses a write here: the old and the cut-off nodes make a majority that never saw it."""
-    most = (len(stage.storage) - 1) // 2
-    order = rng.sample(stage.storage, len(stage.storage))
+    voters = stage.groups[-1]
+    most, order = (len(voters) - 1) // 2, rng.sample(voters, len(voters))
     old, behind, witnesses = order[:most], order[most : 2 * most], order[2 * most :]
     for node in old:
         await _back_up(stage, node)
@@ -163,7 +167,8 @@ def _is_repaired(stage: Stage, node: Node, path: Path) -> bool:
         return names.matches(path.name, path.read_bytes())
     except FileNotFoundError:
         inside = path.relative_to(node.data_dir)
-        return sum((other.data_dir / inside).exists() for other in stage.storage) < len(stage.storage) // 2
+        holders = stage.blob_nodes
+        return sum((other.data_dir / inside).exists() for other in holders) < len(holders) // 2
 
 
 async def _corrupt(stop: Literal["none", "those", "all"], stage: Stage, rng: Random) -> bool:

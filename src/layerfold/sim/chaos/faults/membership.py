@@ -19,9 +19,10 @@ from layerfold.support import config, files
 
 def _update_settings(stage: Stage) -> None:
     """As an operator would, so that a node which restarts later knows where the others are."""
-    nodes = {node.name: node.url for node in stage.storage}
+    lists = [{node.name: node.url for node in group} for group in stage.groups]
+    nodes = dict(zip(("nodes", "ledger_nodes"), lists, strict=False))
     for node in stage.storage + stage.aggregators:
-        change = {"nodes": nodes} if node in stage.storage else {"storage": list(nodes.values())}
+        change = nodes if node in stage.storage else {"storage": [other.url for other in stage.storage]}
         files.write(node.config_path, tomli_w.dumps(config.read_toml(node.config_path) | change).encode())
 
 
@@ -64,7 +65,8 @@ async def _swap_storage(
     swap: Callable[[Stage, storage.Cluster, Node, Node], Awaitable[None]], stage: Stage, rng: Random
 ) -> bool:
     """The old node's disk is destroyed the moment that the command returns."""
-    old, new = rng.choice(stage.storage), stage.add("storage")
+    old = rng.choice(stage.storage)
+    new = stage.add("storage" if old in stage.blob_nodes else "ledger")
     stage.note("swap", [old, new])
     async with _operating(stage) as cluster:
         stage.storage.append(new)

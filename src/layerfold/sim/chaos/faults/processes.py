@@ -84,7 +84,7 @@ async def _interrupt_restart(stage: Stage, rng: Random) -> bool:
 
 async def _signal_etcd(number: signal.Signals, stage: Stage, rng: Random) -> bool:
     """Only the ledger's member suffers. Its node goes on answering."""
-    nodes = stage.minority(rng)
+    nodes = stage.minority(rng, stage.groups[-1:])
     stage.note(f"{number.name} to the etcd of", nodes)
     members = [child for node in nodes for child in psutil.Process(node.pid).children()]
     for member in members:

@@ -20,7 +20,7 @@ from layerfold.support import config
 async def _stranger(stage: Stage, rng: Random) -> bool:
     cluster, dead, seed = stage.cluster, rng.choice(stage.storage), rng.getrandbits(16)
     stranger = dataclasses.replace(dead, directory=dead.directory / "stranger")
-    own = {"data_dir": str(stranger.data_dir), "nodes": {dead.name: dead.url}}
+    own = {"data_dir": str(stranger.data_dir), "nodes": {dead.name: dead.url}, "ledger_nodes": {}}
     stranger.directory.mkdir()
     stranger.config_path.write_text(tomli_w.dumps(config.read_toml(dead.config_path) | own))
     fired = await stage.kill([dead])

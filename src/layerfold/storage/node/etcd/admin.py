@@ -85,11 +85,11 @@ class EtcdAdmin:
         """Succeeds only if this member has applied all that was committed."""
         await self._call(gateway.TXN, gateway.read_request(records.BARRIER), gateway.Reply)
 
-    async def nodes(self) -> dict[str, str]:
+    async def voters(self) -> dict[str, str]:
         reply = await self._call(gateway.TXN, gateway.read_request(records.STORAGE), gateway.Reply)
         return msgspec.json.decode(
             reply.snapshot().entries[records.STORAGE].value, type=records.StorageMap
-        ).nodes
+        ).voters
 
     async def fingerprint(self, revision: int = 0) -> tuple[int, str]:
         """A revision, by default the newest, and a hash of the whole ledger as it was then."""

@@ -35,14 +35,18 @@ def find_etcd() -> str | None:
 
 
 def _environment() -> dict[str, str]:
-    """etcd refuses a flag that is also set in the environment. More threads would only spin."""
+    """etcd refuses a flag that is also set in the environment, and would call its peers through a web proxy.
+
+    More threads would only spin.
+    """
     ours = {"GOMAXPROCS": "1"}
     if platform.machine() in ("aarch64", "arm64"):
         ours["ETCD_UNSUPPORTED_ARCH"] = "arm64"  # 3.4 does not start there without it
     return ours | {
         name: value
         for name, value in os.environ.items()
-        if name == "ETCD_UNSUPPORTED_ARCH" or not name.startswith("ETCD_")
+        if name == "ETCD_UNSUPPORTED_ARCH"
+        or not (name.startswith("ETCD_") or name.lower().endswith("_proxy"))
     }
 
 
@@ -115,6 +119,8 @@ def command(
             flags[f"{side}key-file"] = identity.key
             flags[f"{side}trusted-ca-file"] = identity.ca
             flags[f"{side}client-cert-auth"] = "true"
+        # The cluster's authority vouches for a peer. Behind NAT its calls come from an address that it lacks.
+        flags["experimental-peer-skip-client-san-verification"] = "true"
     return [find_etcd() or "etcd", *(f"--{flag}={value}" for flag, value in flags.items())]
 
 

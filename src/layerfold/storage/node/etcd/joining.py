@@ -43,21 +43,26 @@ class Launch(NamedTuple):
 
 
 async def survey(state: NodeState, peers: Peers) -> Survey:
-    """The other nodes of this cluster that answer. Takes the newest list of nodes that any has."""
-    memory, asked = state.data.memory, {**state.settings.urls, **state.nodes}
-    del asked[state.settings.name]
+    """The other voters of this cluster that answer. Takes the newest lists of nodes that any has."""
+    memory, own = state.data.memory, state.settings.map
+    # Until it has seen the ledger's lists, it cannot know where the ledger is.
+    asked = {**(own.voters if memory.formed and state.epoch else own.everyone), **state.map.voters}
+    asked.pop(state.settings.name, None)
     answers = await peers.survey(asked, strangers=True)
     by_url = {url: answers.get(name) for name, url in asked.items()}
     ours = (memory.formed and memory.cluster) or chosen_cluster(by_url, len(by_url))
+    if not ours and own.ledger_nodes:  # New ledger nodes may outnumber the cluster that they are to join.
+        storing = {url: info for url, info in by_url.items() if url in own.nodes.values()}
+        ours = chosen_cluster(storing, len(storing))
     found = {name: info for name, info in answers.items() if not is_stranger(info, ours)}
     if answers and not ours and found != answers:
         raise Unavailable("no one cluster has most of the other `nodes`: start them, or correct the list")
     if answers and not found:
         raise Unavailable(f"{state.data.path} belongs to another cluster than the other nodes' disks")
     for info in found.values():
-        state.learn_nodes(info.nodes, info.epoch)
+        state.learn_nodes(info.map, info.epoch)
     state.require_membership()
-    return {name: info for name, info in found.items() if state.nodes.get(name) == asked[name]}
+    return {name: info for name, info in found.items() if state.map.voters.get(name) == asked[name]}
 
 
 def generation(state: NodeState, others: Survey) -> str:
@@ -84,6 +89,7 @@ class Joining:
         self._state.report, self._state.launched_in = self._report, ""
         try:
             others = await survey(self._state, self._peers)
+            self._require_vote()
             launch = await self._by_barrier(others, trusted=not failures) or await self._by_best_logs(others)
         except BaseException:
             self._say("waiting")
@@ -96,7 +102,7 @@ class Joining:
         state = self._state
         running = [info for info in others.values() if info.running]
         formed = [info for info in running if info.formed]
-        if not formed or len(running) < majority(len(state.nodes) - 1):
+        if not formed or len(running) < majority(len(state.map.voters) - 1):
             return None
         self._give_way(others)
         # Said first, or nodes that take the second way in would leave this one out of their count.
@@ -110,8 +116,8 @@ class Joining:
             return None
         self._first_barrier_s = self._first_barrier_s or time.monotonic()
         if entry := snapshot.entries.get(records.STORAGE):
-            state.learn_nodes(msgspec.json.decode(entry.value, type=records.StorageMap).nodes, entry.revision)
-            state.require_membership()
+            state.learn_nodes(msgspec.json.decode(entry.value, type=records.StorageMap), entry.revision)
+            self._require_vote()
 
         members = await admin.members()
         me, memory = own_member(members, self._peer_url), self._data.memory
@@ -130,6 +136,11 @@ class Joining:
             if me.name:
                 await admin.move_leader(members, [name for name, info in others.items() if info.serving])
         return self._launch(members)
+
+    def _require_vote(self) -> None:
+        self._state.require_membership()
+        if not self._state.is_voter:
+            raise Unavailable("the ledger has moved to machines of its own")
 
     def _give_way(self, others: Survey) -> None:
         if first := [name for name, info in others.items() if info.starting and name < self._name]:
@@ -154,7 +165,7 @@ class Joining:
         return others
 
     async def _keeps_identity(self) -> bool:
-        nodes = self._state.nodes
+        nodes = self._state.map.voters
         if len(nodes) < startup.STALE_CAMPAIGNS_FROM:
             return True
         saw = await asyncio.gather(
@@ -182,8 +193,8 @@ class Joining:
         voters = [member for member in members if not member.is_learner]
         if any(member.is_learner and member.peer_urls[0] in alive for member in members):
             raise Unavailable("waiting for another node to join first: etcd takes one learner at a time")
-        if me in voters and len(voters) < len(self._state.nodes):
-            awaited = sorted(self._state.nodes.keys() - {member.name for member in voters})
+        if me in voters and len(voters) < len(self._state.map.voters):
+            awaited = sorted(self._state.map.voters.keys() - {member.name for member in voters})
             raise Unavailable(f"waiting for {', '.join(awaited)} to join first, or to be retired")
         self._data.remember(learner=True)
         await self._set_folder_aside()
@@ -201,10 +212,10 @@ class Joining:
         self._decide(others)
         state, current = self._state, generation(self._state, others)
         running = {name: info.launched_in for name, info in others.items() if info.running}
-        if stale := startup.to_stop(len(state.nodes), running, current):
+        if stale := startup.to_stop(len(state.map.voters), running, current):
             for name in stale:
                 await self._peers.call(
-                    state.nodes[name] + messages.RESTART, others[name].life, bool, TIMEOUT_S
+                    state.map.voters[name] + messages.RESTART, others[name].life, bool, TIMEOUT_S
                 )
             raise Unavailable(f"waiting for {', '.join(stale)} to restart etcd")
         state.launched_in = current
@@ -221,13 +232,22 @@ class Joining:
     def _decide(self, others: Survey) -> str:
         reports = {name: info.report for name, info in others.items() if info.report}
         state = self._state
-        decision = startup.decide(self._name, state.nodes, reports | {self._name: self._report}, state.lost)
+        decision = startup.decide(
+            self._name, state.map.voters, reports | {self._name: self._report}, state.lost
+        )
         if decision.action == "wait":
             raise Unavailable(decision.reason)
         return decision.action
 
     async def _found(self, others: Survey) -> Launch:
-        if differing := [name for name, info in others.items() if info.nodes != self._state.nodes]:
+        storage = self._state.map
+        rest = {name: url for name, url in storage.nodes.items() if name not in storage.voters}
+        found = await self._peers.survey(rest, strangers=True)
+        if silent := sorted(rest.keys() - found.keys()):
+            raise Unavailable(f"a new cluster needs every node: waiting for {', '.join(silent)}")
+        if any(info.formed for info in found.values()):
+            raise Unavailable(startup.NO_LEDGER)
+        if differing := [name for name, info in {**others, **found}.items() if info.map != storage]:
             raise Unavailable(f"the settings of {', '.join(differing)} list other nodes than this node's")
         token = self._state.launched_in = generation(self._state, others)
         await self._set_folder_aside()

@@ -54,7 +54,7 @@ async def _stays_slow(own: EtcdAdmin) -> bool:
 
 async def _hand_over(state: NodeState, peers: Peers, own: EtcdAdmin) -> None:
     """To the ready node that answers first."""
-    others = {name: url for name, url in state.nodes.items() if name != state.settings.name}
+    others = {name: url for name, url in state.map.voters.items() if name != state.settings.name}
     ready = [name for name, info in (await peers.survey(others)).items() if info.ready]
     voters = {member.name: member for member in await own.members() if not member.is_learner}
     if heirs := voters.keys() & ready:

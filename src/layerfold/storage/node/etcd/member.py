@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import random
 import secrets
@@ -23,6 +24,9 @@ from layerfold.support import logs
 log = logging.getLogger(__name__)
 
 POLL_S = 0.2
+ATTACH_S = 0.5
+RETIRED_S = 3.0
+REACH_S = 60.0
 CATCH_UP_S = 60.0
 """A member that has not joined a working cluster after this long is taken to be damaged."""
 RETRY_DAMAGED_S = 30.0
@@ -48,14 +52,41 @@ class Member:
     async def run(self) -> None:
         while True:
             try:
+                if self._only_stores:
+                    await self._attach()
+                    continue
                 child.listen_urls(self._settings)
                 if not self._has_room():
                     raise LayerfoldError(f"the disk is full: etcd needs {ROOM_BYTES >> 20} MiB to start")
-                await self._live(await self._wait_for_turn())
+                if launch := await self._wait_for_turn():
+                    await self._live(launch)
             except (LayerfoldError, OSError) as error:
                 self._state.report = None
                 self._state.say("member", str(error))
                 await asyncio.sleep(1.0)
+
+    @property
+    def _only_stores(self) -> bool:
+        return self._state.holds_blobs and not self._state.is_voter
+
+    async def _attach(self) -> None:
+        """Find the cluster of a node that has no etcd member. Return when it is retired."""
+        state, voters = self._state, self._state.map.voters
+        serving = [info for info in (await survey(state, self._peers)).values() if info.serving]
+        if not self._only_stores:
+            return
+        if len(serving) < majority(len(voters)):
+            awaited = sorted(voters.keys() - {info.name for info in serving})
+            state.say("member", f"no ledger majority: waiting for {', '.join(awaited)}")
+            return await asyncio.sleep(ATTACH_S)
+        self._data.remember(formed=True, learner=False, cluster=serving[0].cluster)
+        for folder in (self._data.etcd, self._data.etcd_set_aside):  # from before the ledger moved
+            await asyncio.to_thread(shutil.rmtree, folder, ignore_errors=True)
+        state.report, state.is_attached = None, True
+        state.say("member", "")
+        while self._only_stores:
+            await asyncio.sleep(RETIRED_S)
+        state.is_attached = False
 
     def _authority(self) -> bytes:
         """Empty without TLS, and while the file is being replaced."""
@@ -67,11 +98,11 @@ class Member:
     def _has_room(self) -> bool:
         return self._state.disk.free_bytes() >= ROOM_BYTES
 
-    async def _wait_for_turn(self) -> Launch:
+    async def _wait_for_turn(self) -> Launch | None:
         position = await asyncio.to_thread(wal.last_position, self._data.etcd)
         joining = Joining(self._state, self._peers, position)
         began = time.monotonic()
-        while True:
+        while not self._only_stores:
             if time.monotonic() - began > RETRY_DAMAGED_S:
                 self._failures = min(self._failures, 1)
             try:
@@ -79,6 +110,7 @@ class Member:
             except Unavailable as error:
                 self._state.say("member", f"{error}{self._last_failure}")
             await asyncio.sleep(POLL_S * random.uniform(0.5, 1.5))
+        return None
 
     async def _live(self, launch: Launch) -> None:
         """Run etcd until it exits or must not go on."""
@@ -110,10 +142,10 @@ class Member:
 
     async def _watch(self, authority: bytes) -> _Stop:
         state, checked_at, tidied_epoch, space_due_at = self._state, 0.0, 0, 0.0
-        deadline = time.monotonic() + CATCH_UP_S
+        deadline, reach_due_at = time.monotonic() + CATCH_UP_S, 0.0
         while state.life_to_end != state.life:
             # A retired voter runs on until etcd drops it, since that may need its vote.
-            if not state.is_member and not state.serving:
+            if not state.is_voter and not state.serving:
                 return _Stop("this node was retired")
             # etcd reads its certificate and key for each connection, and the authority only when it starts.
             if self._authority() not in (authority, b""):
@@ -137,11 +169,28 @@ class Member:
             if state.serving and time.monotonic() >= space_due_at:
                 with contextlib.suppress(Unavailable):
                     space_due_at = await space.make_room(state, self._own) + time.monotonic()
+            if state.serving and time.monotonic() >= reach_due_at:
+                state.cut_off_from = await self._out_of_reach()
+                reach_due_at = time.monotonic() + (space.CHECK_S if state.cut_off_from else REACH_S)
             await asyncio.sleep(0.5 if state.serving else POLL_S / 2)
         return _Stop("the ledger lost its majority, and every member starts again")
 
+    async def _out_of_reach(self) -> list[str]:
+        """Raft works while all reach the leader, so a closed port shows only when the leader is lost."""
+
+        async def is_closed(peer_url: str) -> bool:
+            with contextlib.suppress(Unavailable):
+                await self._peers.call(f"{peer_url}/version", None, dict, 1.0)
+                return False
+            return True
+
+        others = {name: url for name, url in self._state.map.voters.items() if name != self._settings.name}
+        serving = [info for info in (await self._peers.survey(others, 1.0)).values() if info.serving]
+        closed = await asyncio.gather(*(is_closed(info.peer_url) for info in serving))
+        return [info.name for info in itertools.compress(serving, closed)]
+
     async def _is_only_waiting(self, others: Survey) -> bool:
-        if sum(info.serving for info in others.values()) >= majority(len(self._state.nodes)):
+        if sum(info.serving for info in others.values()) >= majority(len(self._state.map.voters)):
             return False
         return not await is_frozen(self._peers, self._settings.etcd_peer_url)
 
@@ -151,7 +200,7 @@ class Member:
             return False
         if formed := {info.cluster for info in others.values() if info.formed}:
             return memory.cluster not in formed
-        everyone = len(others) + 1 == len(self._state.nodes)
+        everyone = len(others) + 1 == len(self._state.map.voters)
         return everyone and generation(self._state, others) != memory.cluster
 
     async def _is_sound(self, others: Survey) -> bool:
@@ -160,8 +209,8 @@ class Member:
         running = {name: info for name, info in others.items() if info.running}
         witnesses = sorted(running.values(), key=lambda info: (not info.serving, random.random()))
         admins = [EtcdAdmin(self._peers, info.ledger_url) for info in witnesses]
-        if not state.serving and len(running) + 1 < majority(len(state.nodes)):
-            awaited = sorted(state.nodes.keys() - {self._settings.name, *running})
+        if not state.serving and len(running) + 1 < majority(len(state.map.voters)):
+            awaited = sorted(state.map.voters.keys() - {self._settings.name, *running})
             state.say("member", f"no ledger majority: waiting for {', '.join(awaited)}")
         if self._data.memory.learner and admins:
             me = own_member(await admins[0].members(), self._settings.etcd_peer_url)
@@ -174,7 +223,7 @@ class Member:
                 theirs[(await admin.fingerprint(revision))[1]] += 1
             if mine in theirs or 2 in theirs.values():
                 return mine in theirs
-        if len(state.nodes) > 1:
+        if len(state.map.voters) > 1:
             raise Unavailable("no other member confirms this one's ledger")
         return True
 
@@ -190,7 +239,7 @@ class Member:
     async def _remove_retired(self) -> None:
         members = await self._own.members()
         # Read second: a member that was added after an older list was read would seem retired.
-        nodes = await self._own.nodes()
+        nodes = await self._own.voters()
         for member in members:
             if member.name and member.name not in nodes:
                 await self._own.remove(member)

@@ -23,6 +23,7 @@ from typing import Literal, NamedTuple
 from layerfold.storage.messages import Position, Report, majority
 
 STALE_CAMPAIGNS_FROM = 5
+NO_LEDGER = "no node has a readable ledger: restore a disk, or a backup into new folders"
 
 
 class Decision(NamedTuple):
@@ -44,7 +45,7 @@ def decide(me: str, nodes: Collection[str], reports: Mapping[str, Report], lost:
     logs = {name: report.position for name, report in reports.items() if name not in active}
     empty = sorted(name for name, position in logs.items() if position is None)
     if len(empty) == len(reports):
-        return Decision("wait", "no node has a readable ledger: restore a disk, or a backup into new folders")
+        return Decision("wait", NO_LEDGER)
     able = [name for name in logs if name not in empty or name in lost]
     if len(able) < places:
         return Decision(

@@ -1,0 +1,46 @@
+"""Asks every storage node and ledger node how it is."""
+
+import asyncio
+import time
+
+from layerfold.errors import Unavailable
+from layerfold.protocol.operator import NodeHealth
+from layerfold.protocol.records import StorageMap
+from layerfold.storage.client.peers import Down, Peers, Stranger
+from layerfold.storage.messages import NodeInfo
+
+
+async def health(peers: Peers) -> list[NodeHealth]:
+    async def ask(url: str) -> tuple[NodeInfo | Unavailable, float]:
+        try:
+            return await peers.info(url), time.time()
+        except Unavailable as error:
+            return error.with_traceback(None), 0.0
+
+    urls = peers.all_urls
+    answers = await asyncio.gather(*map(ask, urls))
+    infos = [info for info, _ in answers if isinstance(info, NodeInfo)]
+    storage = peers.map if peers.nodes or not infos else max(infos, key=lambda info: info.epoch).map
+    return [_described(url, *answer, storage) for url, answer in zip(urls, answers, strict=True)]
+
+
+def _described(url: str, info: NodeInfo | Unavailable, date: float, storage: StorageMap) -> NodeHealth:
+    name = next((name for name, listed in storage.everyone.items() if listed == url), url)
+    holds = storage.holds(name)
+    if isinstance(info, Stranger):
+        return NodeHealth(name, url, False, str(info), fault="stranger", holds=holds)
+    if isinstance(info, Unavailable):
+        why = "nothing listens at its address" if isinstance(info, Down) else info
+        return NodeHealth(name, url, False, f"unreachable: {why}", fault="down", holds=holds)
+    return NodeHealth(
+        info.name,
+        url,
+        info.ready,
+        info.detail,
+        info.ledger_format,
+        info.free_bytes,
+        info.certificate_expires_at,
+        info.fault,
+        info.date and info.date - date,
+        holds=holds,
+    )

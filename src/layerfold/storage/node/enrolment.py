@@ -1,0 +1,97 @@
+"""A node's place in the ledger's lists: it follows them, and says in the ledger that it has started."""
+
+import asyncio
+import contextlib
+import time
+
+import msgspec
+
+from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.protocol import records
+from layerfold.storage import transactions
+from layerfold.storage.client.ledger import LedgerClient
+from layerfold.storage.client.monotonic import MonotonicLedger
+from layerfold.storage.client.peers import Peers
+from layerfold.storage.interfaces import Snapshot
+from layerfold.storage.node.state import NodeState
+
+REMEMBERED_STARTS = 50
+LEDGER_DEADLINE_S = 2.5
+"""Longer than an election. After this the node says that it has no majority."""
+FOLLOW_S = 3.0
+RETRY_S = 0.2
+
+
+class Enrolment:
+    """Good while the node's role stays the same. A node with an etcd member reads only through that one."""
+
+    def __init__(self, state: NodeState, peers: Peers) -> None:
+        self._state, self._peers, self._role = state, peers, self._role_of(state)
+        own = state.settings.url if state.is_voter else None
+        self.ledger = MonotonicLedger(LedgerClient(peers, own, LEDGER_DEADLINE_S))
+
+    @staticmethod
+    def _role_of(state: NodeState) -> tuple[bool, bool]:
+        return state.is_voter, state.holds_blobs
+
+    @property
+    def is_current(self) -> bool:
+        return not self.ledger.has_gone_back and self._role == self._role_of(self._state)
+
+    async def bump_epoch(self) -> None:
+        """A commit whose blobs this disk may have forgotten now either fails, or is seen by the refill."""
+        state, name = self._state, self._state.settings.name
+        snapshot = await self.ledger.read(records.STORAGE, records.STARTS + name)
+        if records.STORAGE in snapshot.entries and state.settings.ledger == "etcd":
+            self.follow(snapshot)
+        elif len(everyone := state.map.everyone) > 1:
+            found = await self._peers.survey(everyone)
+            if awaited := [other for other in everyone if not (other in found and found[other].formed)]:
+                return state.say("blobs", f"a new cluster needs every node: waiting for {', '.join(awaited)}")
+        if state.holds_blobs:
+            storage = state.map if state.settings.ledger == "etcd" else state.settings.map
+            bump = transactions.epoch(snapshot, storage, name, self._starts(snapshot))
+            state.takes_writes = await self.ledger.write(bump) is not None
+
+    def follow(self, snapshot: Snapshot) -> None:
+        storage = msgspec.json.decode(snapshot.entries[records.STORAGE].value, type=records.StorageMap)
+        epoch = snapshot.revision_of(records.STORAGE)
+        self._peers.use(storage)
+        self._state.learn_nodes(storage, epoch)
+        with contextlib.suppress(OSError):  # A full disk needs its sweep most.
+            self._state.data.remember(nodes=storage.nodes, ledger_nodes=storage.ledger_nodes, epoch=epoch)
+        self._state.require_membership()
+
+    async def follow_only(self) -> None:
+        """All that a ledger node does beside its etcd member. Returns when this is no longer current."""
+        state, name, has_told = self._state, self._state.settings.name, False
+        while self.is_current:
+            pause_s = RETRY_S
+            try:
+                if state.serving:
+                    snapshot = await self.ledger.read(records.STORAGE, records.STARTS + name)
+                    if records.STORAGE not in snapshot.entries:
+                        raise LayerfoldError("a new cluster needs every node: waiting for the storage nodes")
+                    self.follow(snapshot)
+                    if not has_told:
+                        await self.ledger.write(transactions.started(name, self._starts(snapshot)))
+                    has_told, pause_s, state.synced_epoch = True, FOLLOW_S, state.epoch
+                    state.say("blobs", "")
+                state.say("ledger", "")
+            except Unavailable as error:
+                state.say("ledger", await self.explain(error))
+            except LayerfoldError as error:
+                state.say("ledger", str(error))
+            await asyncio.sleep(pause_s)
+
+    async def explain(self, error: Unavailable) -> str:
+        state = self._state
+        if not state.is_member:
+            return str(error)
+        found = await self._peers.survey(state.map.voters, 1.0)
+        awaited = [name for name in state.map.voters if not (name in found and found[name].running)]
+        return f"no ledger majority: waiting for {', '.join(awaited)}" if awaited else str(error)
+
+    def _starts(self, snapshot: Snapshot) -> list[float]:
+        earlier = snapshot.decoded(records.STARTS + self._state.settings.name, list[float]) or ()
+        return [*earlier, time.time()][-REMEMBERED_STARTS:]

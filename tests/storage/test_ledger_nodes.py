@@ -1,0 +1,101 @@
+"""The ledger on machines of its own."""
+
+import itertools
+import os
+from functools import partial
+
+import pytest
+
+from layerfold.errors import LayerfoldError
+from layerfold.protocol.records import StorageMap
+from layerfold.storage import connect, membership, outage, roles
+from tests.storage.rig import Node, Rig, until
+from tests.storage.versions import History
+
+
+def named(prefix, count):
+    return {f"{prefix}{index}": f"http://{prefix}{index}:1" for index in range(count)}
+
+
+def steps(storage, machines):
+    while (following := roles.toward(storage, machines)) != storage:
+        yield (storage := following)
+
+
+@pytest.mark.parametrize("machines", [3, 5, 7])
+def test_a_move_is_allowed_only_if_every_step_survives_any_minority_of_storage_nodes(machines):
+    for count in range(1, 16):
+        start, target = StorageMap(named("s", count)), named("l", machines)
+        way = list(steps(start, target))
+        assert way[-1] == StorageMap(start.nodes, target)
+        assert all(len(a.voters.keys() ^ b.voters.keys()) == 1 for a, b in itertools.pairwise([start, *way]))
+        is_safe = not any(
+            2 * len(step.voters.keys() & lost) > len(step.voters)
+            for lost in itertools.combinations(start.nodes, (count - 1) // 2)
+            for step in way
+        )
+        if is_safe:
+            roles.check_move(start, target)
+            continue
+        with pytest.raises(LayerfoldError, match="would hold most of the ledger") as refusal:
+            roles.check_move(start, target)
+        roles.check_move(start, named("l", int(str(refusal.value).split("move it to ")[1].split()[0])))
+
+
+async def test_the_ledger_moves_to_its_own_machines_and_a_minority_of_each_kind_is_lost(tmp_path):
+    async with Rig(tmp_path, 3) as rig, connect([rig.nodes[0].url]) as sleeper:
+        history, storing = History(rig), list(rig.nodes)
+        await history.publish()
+        await history.commit(os.urandom(1000))
+        await rig.set({"a": b"before"})
+        await sleeper.ledger.read("a")
+        machines = [Node(rig, f"l{index}", is_ledger_node=True) for index in range(3)]
+        rig.nodes += machines
+        for node in machines:
+            node.start()
+        for node in machines:
+            await node.says("not in the cluster")
+        with pytest.raises(LayerfoldError, match="move-ledger"):
+            await membership.add(rig.cluster, "l0", machines[0].url)
+        await membership.move_ledger(rig.cluster, {node.name: node.url for node in machines})
+        await rig.ready()
+        assert [node.holds for node in await rig.blobs.health()] == ["blobs"] * 3 + ["ledger"] * 3
+        assert not any((node.data / "etcd").exists() for node in storing)
+        assert (await sleeper.ledger.read("a")).entries["a"].value == b"before"
+
+        storing[0].wipe()
+        machines[0].wipe()
+        await history.publish()
+        for name in history.needed():
+            await until(partial(rig.blobs.get, name))
+        await rig.start(storing[0], machines[0])
+        assert not any(node.blobs() for node in machines)
+
+        # New ledger disks must not found a cluster over the blobs.
+        for node in machines:
+            node.wipe()
+        for node in machines:
+            node.start()
+        for node in machines:
+            await node.says("no node has a readable ledger")
+        assert "No storage node has a ledger" in outage.no_ledger(await rig.blobs.health())
+
+
+async def test_a_new_cluster_with_ledger_nodes_grows_in_both_roles(tmp_path):
+    async with Rig(tmp_path, 1, ledger_nodes=1) as rig:
+        history = History(rig)
+        await history.publish()
+        rig.nodes += [Node(rig, "s1"), Node(rig, "l1", is_ledger_node=True)]
+        for node in rig.nodes[2:]:
+            node.start()
+            await node.says("not in the cluster")
+            await membership.add(rig.cluster, node.name, node.url)
+        with pytest.raises(LayerfoldError, match="keeps no ledger"):
+            await membership.declare_lost(rig.cluster, ["s0"])
+        for node in rig.nodes[:2]:
+            await membership.retire(rig.cluster, node.name)
+            await node.says("not in the cluster")
+            node.wipe()
+        assert await rig.storage() == StorageMap(*({node.name: node.url} for node in rig.nodes[2:]))
+        for name in history.needed():
+            await until(partial(rig.blobs.get, name))
