@@ -1,11 +1,12 @@
 """What the ledger holds: every key, and the JSON record under it."""
 
+from collections.abc import Iterable, Sequence
 from typing import Literal
 
 from msgspec import Struct, field, json
 
 from layerfold.protocol import formats
-from layerfold.protocol.messages import LayerFiles, SignedKeyring, VersionRef
+from layerfold.protocol.messages import LayerFiles, Receipt, SignedKeyring, VersionRef
 from layerfold.protocol.pace import Pace
 from layerfold.protocol.scores import Comparison
 from layerfold.protocol.settings import Retention, RoundSettings
@@ -32,9 +33,10 @@ WORK = "work/"
 CLAIM = "work/claim/"  # + maker/phone: the incarnation that holds it, as a JSON string
 SEATS = "work/seats/"  # + maker/incarnation: how many of the maker's phones it asks to count
 COMMIT = "work/commit/"  # + round/incarnation/sequence: list[messages.Receipt]
-SUMS = "work/sums/"  # + incarnation: list[Part]
-LOG = "work/log/"  # + incarnation: the names of the logs that hold what its sums lack. Absent if none.
-LOST = "work/lost/"  # + incarnation: the layers whose logs were on no node when an ended round replayed them
+COUNTED = "work/counted/"  # + incarnation: list[Count], what its receipts add up to in each layer
+SUMS = "work/sums/"  # + incarnation/slot: list[Share]. Format 2 had + incarnation: list[Part]
+LOG = "work/log/"  # + incarnation/sequence: the names of a commit's log. Format 2 had + incarnation
+LOST = "work/lost/"  # only in format 2. + incarnation: the layers that its replayed sums lack updates of
 REDUCED = "work/reduced/"  # + layer: Reduced
 
 VERSION = "version/"  # VersionEntry
@@ -52,6 +54,10 @@ RESHAPED = "storage/reshaped"  # empty. It is written whenever a node is added o
 
 def commit_key(round_number: int, incarnation: str, sequence: int) -> str:
     return f"{COMMIT}{round_number}/{incarnation}/{sequence}"
+
+
+def log_key(incarnation: str, sequence: int) -> str:
+    return f"{LOG}{incarnation}/{sequence:018d}"
 
 
 def version_key(version: int, prefix: str = VERSION) -> str:
@@ -73,6 +79,8 @@ class Round(Struct, frozen=True, kw_only=True):
     """The length of all earlier rounds on monotonic clocks. A jump of the date cannot age receipts."""
     reducers: tuple[str, ...] = ()
     """Set by the seal: the incarnations that share out the layers."""
+    unsettled: tuple[str, ...] = ()
+    """Those of them that were still saving updates."""
 
     @property
     def number(self) -> int:
@@ -162,8 +170,12 @@ class StorageMap(Struct, frozen=True, omit_defaults=True):
         return "blobs" if name in self.nodes else "ledger"
 
 
-class Member(Struct, frozen=True):
+class Member(Struct, frozen=True, omit_defaults=True):
     name: str
+    address: str = ""
+    """Where other aggregators fetch its sums."""
+    certified_name: str = ""
+    """A name in the certificate that it shows there."""
 
 
 class Clock(Struct, frozen=True):
@@ -181,7 +193,9 @@ class Beat(Struct, frozen=True, kw_only=True):
 
     round: int = 0
     flushed: bool = False
-    """It saw `round` closing, and has stored the sums of all that arrived before."""
+    """It saw `round` closing, and has committed all that arrived before."""
+    cut_off_from: tuple[str, ...] = ()
+    """A few of the aggregators that cannot reach it, by name."""
     commit_s: float = 0.0
     """How long it expects a commit to take."""
     lost_blob: str = ""
@@ -213,6 +227,40 @@ class Part(Struct, frozen=True):
     shift: int
     sealed: bool = False
     """Only format 1 stored parts in the clear."""
+
+
+class Count(Struct, frozen=True, array_like=True):
+    """The updates in a sum of one layer."""
+
+    phones: int = 0
+    weight: int = 0
+
+    def __add__(self, other: "Count") -> "Count":
+        return Count(self.phones + other.phones, self.weight + other.weight)
+
+    def __str__(self) -> str:
+        return f"{self.phones} phones of weight {self.weight}"
+
+
+def with_receipts(counts: Sequence[Count], receipts: Iterable[Receipt]) -> list[Count]:
+    """`counts` is by layer."""
+    found = list(counts)
+    for receipt in receipts:
+        for counted in receipt.layers:
+            found[counted.layer] += Count(1, counted.weight)
+    return found
+
+
+class Share(Struct, frozen=True):
+    """One incarnation's stored sum of one layer. Its updates of later commits are in their logs."""
+
+    owner: str
+    layer: int
+    through: int
+    """The last commit whose updates it holds."""
+    count: Count
+    """Of what was folded into it."""
+    parts: tuple[Part, ...]
 
 
 class Reduced(Struct, frozen=True):
