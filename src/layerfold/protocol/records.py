@@ -185,7 +185,8 @@ class Clock(Struct, frozen=True):
     age_s: float
 
 
-Limit = Literal["downloads", "uploads", "trips", "starting"]
+Limit = Literal["downloads", "uploads", "commits", "trips", "starting"]
+"""Only format 2 said "starting"."""
 
 
 class Beat(Struct, frozen=True, kw_only=True):
@@ -210,7 +211,11 @@ class Beat(Struct, frozen=True, kw_only=True):
     limit: Limit | None = None
     """Why it invites fewer phones than the round wants."""
     trip_s: float = 0.0
-    """The median time from its invitations to their receipts, of late."""
+    """The mean time from the invitation to the last byte, of the `trips` that ended here in `round`."""
+    trips: int = 0
+    receipt_s: float = 0.0
+    """About the longest that phones have waited here of late, from their last byte. 0 if none has."""
+    quickest_receipt_s: float = 0.0
     open_uploads: int = 0
     refusals: dict[str, int] = {}
     trouble: str = ""

@@ -1,0 +1,52 @@
+"""All that admission knows of the other aggregators. Its size does not grow with their number."""
+
+from collections import Counter
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from layerfold.protocol.records import Beat
+
+
+class Others(Struct, frozen=True, kw_only=True):
+    invited: dict[str, int] = {}
+    """Maker -> their invitations in this round, with those of processes that have gone."""
+    mine_heard: int = 0
+    """This process's own invitations at the same moment, which tells how old the count is."""
+    trips: int = 0
+    trips_s: float = 0.0
+    """The sum of those trips."""
+    away: dict[str, int] = {}
+    check_ins_per_s: float = 0.0
+    receipt_s: float = 0.0
+    quickest_receipt_s: float = 0.0
+    """These two are the least that any reports, or 0."""
+
+
+def pool(beats: Iterable[Beat], round_number: int, process: str) -> Others:
+    beats, counts, invited, away = list(beats), Counter[str](), Counter[str](), Counter[str]()
+    for beat in beats:
+        counts |= Counter(beat.invited if beat.round == round_number else {})
+    mine_heard = 0
+    for key, count in counts.items():
+        owner, _, maker = key.partition("/")
+        if owner == process:
+            mine_heard += count
+        else:
+            invited[maker] += count
+    beats = [beat for beat in beats if beat.process != process]
+    for beat in beats:
+        away.update(beat.away)
+    current = [beat for beat in beats if beat.round == round_number]
+    return Others(
+        invited=invited,
+        mine_heard=mine_heard,
+        trips=sum(beat.trips for beat in current),
+        trips_s=sum(beat.trips * beat.trip_s for beat in current),
+        away=away,
+        check_ins_per_s=sum(beat.check_ins_per_s for beat in beats),
+        receipt_s=min((beat.receipt_s for beat in beats if beat.receipt_s), default=0.0),
+        quickest_receipt_s=min(
+            (one.quickest_receipt_s for one in beats if one.quickest_receipt_s), default=0.0
+        ),
+    )
