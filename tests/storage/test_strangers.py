@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from layerfold.errors import Unavailable
+from layerfold.protocol.records import StorageMap
 from layerfold.storage import connect, messages
 from layerfold.storage.client.identity import chosen_cluster
 from layerfold.storage.client.ledger import LedgerClient
@@ -14,7 +15,7 @@ from tests.storage.rig import Rig, a_sum, until
 
 
 def node(cluster, urls):
-    return SimpleNamespace(formed=True, cluster=cluster, nodes={url: url for url in urls})
+    return SimpleNamespace(formed=True, cluster=cluster, map=StorageMap({url: url for url in urls}))
 
 
 @pytest.mark.parametrize(
