@@ -24,20 +24,27 @@ RELEASE = "live/release"  # shipping.Shipping
 PRUNED = "live/pruned"  # empty. Retention rewrites it with each change, so that caches notice.
 SEAL = "live/seal"  # the fingerprint of the seal key, as a JSON string
 CLOCK = "live/clock"  # Clock
+DIGEST = "live/digest"  # the aggregator's digest.Digest, while there are more members than bookkeepers
+ROSTER = "live/roster"  # empty. It is rewritten whenever a member comes or goes.
 MEMBER = "live/member/"  # + incarnation: Member. Deleting it fences the incarnation for good.
 BEAT = "live/beat/"  # + incarnation: Beat
 SEQUENCE = "live/sequence/"  # + incarnation: the number of its last commit in this round
 
 # The open round's work. Publishing deletes all of it, and SEQUENCE too.
 WORK = "work/"
-CLAIM = "work/claim/"  # + maker/phone: the incarnation that holds it, as a JSON string
+CLAIM = "work/claim/"  # + maker/phone: as CLAIMS, or only the incarnation, in a round that was upgraded
 SEATS = "work/seats/"  # + maker/incarnation: how many of the maker's phones it asks to count
 COMMIT = "work/commit/"  # + round/incarnation/sequence: list[messages.Receipt]
 COUNTED = "work/counted/"  # + incarnation: list[Count], what its receipts add up to in each layer
 SUMS = "work/sums/"  # + incarnation/slot: list[Share]. Format 2 had + incarnation: list[Part]
 LOG = "work/log/"  # + incarnation/sequence: the names of a commit's log. Format 2 had + incarnation
 LOST = "work/lost/"  # only in format 2. + incarnation: the layers that its replayed sums lack updates of
+HOLDINGS = "work/holdings"  # digest.Holdings
+FINAL = "work/final"  # digest.Final, once the round is sealed
 REDUCED = "work/reduced/"  # + layer: Reduced
+
+# The leader deletes those of earlier rounds, a few at a time.
+CLAIMS = "claim/"  # + round/maker/phone: [the incarnation that holds it, its first commit that may list it]
 
 VERSION = "version/"  # VersionEntry
 EVALUATION = "evaluation/"  # operator.Evaluation
@@ -81,10 +88,17 @@ class Round(Struct, frozen=True, kw_only=True):
     """Set by the seal: the incarnations that share out the layers."""
     unsettled: tuple[str, ...] = ()
     """Those of them that were still saving updates."""
+    is_upgraded: bool = False
+    """An older release opened it."""
 
     @property
     def number(self) -> int:
         return self.base.version + 1
+
+    @property
+    def claims(self) -> str:
+        """The start of its claims' keys."""
+        return CLAIM if self.is_upgraded else f"{CLAIMS}{self.number:018d}/"
 
 
 def decode_round(data: bytes) -> Round:
@@ -198,7 +212,9 @@ class Beat(Struct, frozen=True, kw_only=True):
     cut_off_from: tuple[str, ...] = ()
     """A few of the aggregators that cannot reach it, by name."""
     commit_s: float = 0.0
-    """How long it expects a commit to take."""
+    """How long it expects a commit to take, which is at least as long as any body here has waited."""
+    awaits_resends: bool = False
+    """It lost bodies that had arrived in time. A closing round then takes uploads, on every aggregator."""
     lost_blob: str = ""
     """What storage said of a blob that this round's close needs and no node has."""
     process: str = ""
