@@ -64,7 +64,7 @@ class Aggregator:
         self.tracker = Tracker(self._ledger, blobs, settings.poll_s)
         self._presence = Presence(settings, self.tracker, new_id, self._describe)
         self.archive = Archive(self._ledger, blobs)
-        self.notary = Notary(self.tracker)
+        self.notary = Notary(self.tracker, seal_key)
         self.uploads = Uploads(self.tracker, self.archive, self._tally_for, seal_key)
         self.load = Load()
         self.admission = Admission(

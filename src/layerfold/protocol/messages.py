@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, field, structs
 
 from layerfold.protocol.layout import Layout
-from layerfold.protocol.privacy import Spending
+from layerfold.protocol.privacy import Bound, Spending
 from layerfold.protocol.recipe import Precision as Precision
 from layerfold.protocol.recipe import Recipe
 
@@ -78,6 +78,8 @@ class Invitation(Struct, frozen=True, tag_field="status", tag="invited"):
     private_layers: tuple[int, ...] = ()
     """In a private round: the update must have exactly these. The prices say the same."""
     compare: Compare | None = None
+    budget: Bound | None = None
+    """None unless the round is private."""
 
 
 class CountedLayer(Struct, frozen=True):

@@ -5,6 +5,10 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 MAX_EPSILON = 50
+DEFAULT_DELTA = 1e-7
+
+Runs = tuple[tuple[int, int], ...]
+"""The first and the last number of each run of rounds."""
 
 
 class Budget(Struct, frozen=True, kw_only=True):
@@ -12,7 +16,7 @@ class Budget(Struct, frozen=True, kw_only=True):
 
     epsilon: Annotated[float, Meta(ge=0.1, le=MAX_EPSILON)]
     """The most that may ever be spent, earlier periods included."""
-    delta: Annotated[float, Meta(ge=1e-12, le=1e-4)] = 1e-7
+    delta: Annotated[float, Meta(ge=1e-12, le=1e-4)] = DEFAULT_DELTA
     rounds: Annotated[int, Meta(ge=1, le=100_000)] = 1000
     """What is left of the budget is spread over this many."""
     turns: Annotated[int, Meta(ge=1, le=1000)] = 3
@@ -27,6 +31,13 @@ class Budget(Struct, frozen=True, kw_only=True):
 
 class BudgetSettings(Budget, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """As an operator writes it."""
+
+
+class Bound(Struct, frozen=True):
+    """What an invitation promises: the cluster never spends more than this."""
+
+    epsilon: float
+    delta: float
 
 
 class Period(Struct, frozen=True, kw_only=True):
@@ -72,3 +83,30 @@ class Spending(Struct, frozen=True, kw_only=True):
     """With the seal key, this gives the noise that the round drew."""
     turns: tuple[TurnFile, ...] = ()
     """Never served to phones."""
+    unprotected: Runs | None = None
+    """The rounds that had no budget. None if release 0.2.0 wrote this."""
+
+
+class Settlement(Struct, frozen=True):
+    """The version that `round` publishes states at least this much."""
+
+    round: int
+    rho: float
+    delta: float
+
+
+class Loss(Struct, frozen=True, kw_only=True):
+    """The ledger has gone back, so rounds may have run that it does not know of."""
+
+    version: int
+    """The last that is known to have been published."""
+    manifest: str
+    """It has the account as of that version."""
+    open_budget: BudgetSettings | None
+    next_budget: BudgetSettings | None
+    """Of the round after that version, and of those after it."""
+    repeats_numbers: bool = False
+    """The open round may have been published once already, with other updates."""
+    is_repeated: bool = False
+    """An earlier loss was not paid for yet."""
+    settlement: Settlement | None = None

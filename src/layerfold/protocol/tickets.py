@@ -20,6 +20,8 @@ class Ticket(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     profile: Profile
     layers: tuple[int, ...] = ()
     """Those that a private round asks for."""
+    proof: str = ""
+    """In a private round: see `privacy/proofs.py`."""
 
 
 def phone_key(maker: str, phone: str) -> str:

@@ -17,8 +17,11 @@ from layerfold.aggregator.state.tracker import State, Tracker, now_s
 from layerfold.aggregator.state.view import View
 from layerfold.protocol import tickets, tokens
 from layerfold.protocol.messages import CheckIn, ComeBack, ComeBackReason, Compare, Invitation
+from layerfold.protocol.privacy import Bound
 from layerfold.protocol.reasons import Reason, Refusal
 
+_LONGEST_REST_S = 3 * 86_400
+"""Between private turns. Nothing can call a phone back, and a change of the budget gives it a new turn."""
 _LEEWAY = 0.1
 """The server spreads phones out itself, so one that always takes `after_s` does no harm."""
 
@@ -117,7 +120,10 @@ class Desk:
             admission.invite(view, book, applicant, now_s())
         wait_s = admission.send_away_s(view, book, applicant, lambda: True, now_s())
         if reason:
-            return _come_back(reason, wait_s + (admission.rounds_s(resting_rounds) if resting_rounds else 0))
+            return _come_back(
+                reason,
+                wait_s + (min(admission.rounds_s(resting_rounds), _LONGEST_REST_S) if resting_rounds else 0),
+            )
         if self._round != book.number:
             self._round, self._invited_tokens = book.number, set()
         if len(self._invited_tokens) < 2 * admission.invited_here:  # A phone may sign any number of them.
@@ -136,11 +142,14 @@ class Desk:
             layers = private.assign(
                 phone, profile, book.settings.max_layers, book.shortfalls() if is_due else ()
             )
-            prices, wait_s = private.prices(layers), wait_s + self._admission.rounds_s(private.period.gap - 1)
+            prices, wait_s = (
+                private.prices(layers),
+                wait_s + min(self._admission.rounds_s(private.period.gap - 1), _LONGEST_REST_S),
+            )
         ticket = tickets.Ticket(book.number, caller.maker, caller.subject, caller.key_id, profile, layers)
         cdn_url, suffix = self._settings.cdn
         return Invitation(
-            ticket=tickets.issue(ticket, view.secrets.ticket_key),
+            ticket=self._notary.issue(view, ticket),
             round=book.number,
             base=await self._notary.version(view, view.round.base),
             deadline_s=max(0.0, book.settings.deadline_s - book.elapsed_s(now_s())),
@@ -151,6 +160,7 @@ class Desk:
             recipe=book.settings.recipe,
             next_check_in_s=round(wait_s, 3),
             private_layers=layers,
+            budget=Bound(private.budget.epsilon, private.budget.delta) if private else None,
             compare=await self._compare(state, caller.maker),
         )
 

@@ -7,11 +7,13 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.view import View
+from layerfold.privacy import proofs
 from layerfold.protocol import receipts, tickets
 from layerfold.protocol.messages import Receipt, Release, VersionRef
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.records import Secrets
 from layerfold.support.sharing import Memo
+from layerfold.trust.seal import SealKey
 
 _key = functools.lru_cache(16)(Ed25519PrivateKey.from_private_bytes)
 """Loading a key costs as much as a signature."""
@@ -24,8 +26,8 @@ def sign_receipt(secrets: Secrets, receipt: Receipt) -> Receipt:
 
 
 class Notary:
-    def __init__(self, tracker: Tracker) -> None:
-        self._tracker = tracker
+    def __init__(self, tracker: Tracker, seal_key: SealKey) -> None:
+        self._tracker, self._seal_key = tracker, seal_key
         self._signature = Memo(self._sign_manifest, 256)
 
     async def version(self, view: View, ref: VersionRef) -> VersionRef:
@@ -44,6 +46,11 @@ class Notary:
     def receipt(self, receipt: Receipt) -> Receipt:
         assert self._tracker.state  # The receipt came from it, so it is at least as new as the round.
         return sign_receipt(self._tracker.state.view.secrets, receipt)
+
+    def issue(self, view: View, ticket: tickets.Ticket) -> str:
+        if ticket.layers:
+            ticket = replace(ticket, proof=proofs.proof(ticket, self._seal_key))
+        return tickets.issue(ticket, view.secrets.ticket_key)
 
     async def ticket(self, text: str) -> tickets.Ticket:
         try:
