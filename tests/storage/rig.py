@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import shutil
 import signal
@@ -15,7 +16,7 @@ import tomli_w
 from layerfold.errors import Unavailable
 from layerfold.local.ports import Ports
 from layerfold.protocol import names, records
-from layerfold.storage import connect
+from layerfold.storage import connect, salvage
 from layerfold.storage.interfaces import Transaction
 
 
@@ -84,6 +85,10 @@ class Node:
     def blobs(self):
         return {path.name: path for path in self.data.glob("blobs/[sv]*/*")}
 
+    def files(self, blob):
+        """Its copy or its pieces."""
+        return [path for name, path in self.blobs().items() if name.startswith(blob)]
+
     async def info(self):
         return await self.rig.peers.info(self.url)
 
@@ -134,6 +139,15 @@ class Rig:
             return all([await node.is_ready() for node in nodes or self.nodes])
 
         await until(all_ready)
+
+    async def check_outlasts_any_minority(self, blobs):
+        """Read them from the bare disks of every choice of survivors."""
+        listed = (await self.storage()).nodes
+        disks = [node.data for node in self.nodes if node.name in listed]
+        for survivors in itertools.combinations(disks, len(disks) // 2 + 1):
+            source = salvage.Directories(survivors)
+            for name in blobs:
+                assert names.matches(name, await source.get(name))
 
     async def etcd_leader(self):
         async def find():

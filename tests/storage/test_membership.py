@@ -19,7 +19,7 @@ async def test_every_original_node_can_leave_and_nothing_is_lost(tmp_path):
     async with Rig(tmp_path, 1) as rig:
         history = History(rig)
         await history.publish()
-        await history.commit(os.urandom(1000))
+        await history.commit(os.urandom(100_000))
         with pytest.raises(LayerfoldError, match="the only storage node"):
             await membership.retire(rig.cluster, "s0")
         for name in ("s1", "s2"):
@@ -28,17 +28,19 @@ async def test_every_original_node_can_leave_and_nothing_is_lost(tmp_path):
             with pytest.raises(LayerfoldError, match=f"is called '{name}'"):
                 await membership.add(rig.cluster, "typo", node.url)
             await membership.add(rig.cluster, name, node.url)
-            assert node.blobs().keys() >= history.needed()
+            assert node.blobs().keys() >= history.files[0]
+            await rig.check_outlasts_any_minority(history.needed())
         first, second, _ = rig.nodes
         await first.says("its settings is out of date")
 
-        await history.commit(os.urandom(1000))
+        await history.commit(os.urandom(100_000))
         fourth = newcomer(rig, "s3")
         await fourth.says("not in the cluster")
         await membership.replace(rig.cluster, "s0", "s3", fourth.url)
         await first.says("not in the cluster")
         first.wipe()
         rig.nodes.remove(first)
+        await rig.check_outlasts_any_minority(history.needed())
 
         second.wipe()
         moved = newcomer(rig, "s1")
@@ -50,6 +52,7 @@ async def test_every_original_node_can_leave_and_nothing_is_lost(tmp_path):
         await rig.start(fourth)
         put_back()  # It holds an identity that etcd has since removed.
         await rig.start(fourth)
+        await rig.check_outlasts_any_minority(history.needed())
         assert (await rig.storage()).nodes == {node.name: node.url for node in rig.nodes}
         for node in rig.nodes:
             node.kill()

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from layerfold.protocol import names, records
 from layerfold.storage import garbage, salvage
+from layerfold.storage.coding.pieces import blob_of
 from layerfold.storage.interfaces import Entry, Snapshot
 from layerfold.storage.node.index import Catalogue
 from tests.storage.rig import Rig, a_sum, until
@@ -53,22 +54,23 @@ def test_no_version_file_is_swept_while_a_manifest_is_unread_or_above_the_latest
 
 
 async def holds_exactly(rig, expected):
-    await until(lambda: all(node.blobs().keys() == expected for node in rig.nodes))
+    await until(lambda: all(set(map(blob_of, node.blobs())) == expected for node in rig.nodes))
 
 
 async def test_every_node_ends_up_with_what_the_ledger_needs_and_nothing_else(tmp_path):
     async with Rig(tmp_path, 3, scrub_interval_s=1) as rig:
         history, node = History(rig), rig.nodes[0]
-        await history.publish()
+        await history.publish(layer_bytes=200_000)
         carried = history.manifest
         await history.publish()
         middle = history.manifest
         await history.put(make_version(1, carried)[2])  # A leader's attempt that lost.
         await history.publish(1_800_000_000_000)  # As after a restore.
-        await holds_exactly(rig, history.needed())
+        await until(lambda: all(node.blobs().keys() == history.needed() for node in rig.nodes))
 
-        # A live sum is on a bare majority. A node that lost its disk takes a copy before it is ready.
-        live = await history.commit(os.urandom(1000))
+        # A live sum has no piece to spare. A node that lost its disk takes a copy before it is ready.
+        live = await history.commit(os.urandom(100_000))
+        await until(lambda: node.files(live))
         node.wipe()
         await rig.start(node)
         assert node.blobs().keys() == history.needed()
@@ -108,3 +110,31 @@ def all_sound(node):
         return all(names.matches(name, path.read_bytes()) for name, path in node.blobs().items())
     except FileNotFoundError:
         return False
+
+
+def repaired(node):
+    return {name for name in node.blobs() if name.startswith("sum-") and name == blob_of(name)}
+
+
+async def test_only_a_node_that_lost_a_piece_copies_anything(tmp_path, monkeypatch):
+    monkeypatch.setattr("layerfold.storage.client.spread.PATIENCE_S", 60)
+    async with Rig(tmp_path, 5) as rig:
+        history, (sound, rotten, emptied, *_) = History(rig), rig.nodes
+        await history.publish()
+        first, second = [await history.commit(os.urandom(100_000)) for _ in range(2)]
+        await rig.set({}, [records.MEMBER + "aa"])  # Nobody will ever renew them.
+
+        sound.kill()
+        await rig.start(sound)
+        rotten.kill()
+        rotten.files(first)[0].write_bytes(b"rot")
+        await rig.start(rotten)
+        await rig.check_outlasts_any_minority(history.sums)
+        emptied.wipe()
+        await rig.start(emptied)
+        await rig.check_outlasts_any_minority(history.sums)
+        assert list(map(repaired, rig.nodes)) == [set(), {first}, {first, second}, set(), set()]
+        assert len(rotten.files(first)) == 1
+
+        await history.publish()
+        await holds_exactly(rig, history.needed())

@@ -86,16 +86,16 @@ class Blobs(Protocol):
         """Take the newest list of nodes."""
 
     async def put(self, blobs: Mapping[str, Bytes], storage: StorageMap) -> None:
-        """Return once each blob is on the disks of a majority of `storage`'s nodes.
+        """Return once each blob is on enough of `storage`'s disks to outlast the loss of any minority.
 
         The caller may reuse its buffers as soon as this returns.
         """
 
     async def short_of_copies(self, names: Collection[str], storage: StorageMap) -> list[str]:
-        """Those that no majority vouches for now. A node vouches only for what it wrote since it started."""
+        """Those that are not durable now. A node counts only what it wrote or checked since it started."""
 
     async def get(self, name: str) -> Bytes:
-        """Return the bytes, checked against the name, from any node that has them. May raise `Missing`."""
+        """Return the bytes, checked against the name, from whichever nodes have them. May raise `Missing`."""
 
     async def delete(self, names: Collection[str]) -> None:
         """Delete from the nodes that answer. Never fails: the others sweep for themselves."""

@@ -1,5 +1,6 @@
 """What storage nodes say to their clients and to each other."""
 
+from collections.abc import Mapping
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -10,12 +11,11 @@ from layerfold.protocol.records import StorageMap
 NODE = "/v1/node"  # GET: NodeInfo
 LOST = "/v1/lost"  # POST a list of node names: stop waiting for them
 RESTART = "/v1/restart"  # POST a `life`: stop the etcd member of that life, and start it by the rule
-BLOBS = "/v1/blobs"  # POST: store the blobs that BATCH_HEADER lists. GET BLOBS/NAME: one blob.
+BLOBS = "/v1/blobs"  # POST: store the blobs that BATCH_HEADER lists. GET BLOBS/NAME: see WANT_HEADER.
 SMALL = "/v1/small"  # POST a list of blob names: name -> bytes, for those up to SMALL_BYTES that it has
-HELD = "/v1/held"  # POST a list of blob names: those that it wrote since it started, and still has
-PASS = "/v1/pass"  # POST [a node's URL, a list of blob names]: store those blobs on that node
+HELD = "/v1/held"  # POST a list of blob names: the copies and pieces of them that it vouches for
 DELETE = "/v1/delete"  # POST a list of blob names
-CHECK = "/v1/check"  # POST a list of blob names: hash them, and drop those that are damaged
+CHECK = "/v1/check"  # POST a list of blob names: hash what it has of them, and set aside what is damaged
 PUBLISHED = "/v1/published"  # GET: the names of the node's "published" blobs
 
 CLUSTER_HEADER = "Layerfold-Cluster"
@@ -23,6 +23,15 @@ CLUSTER_HEADER = "Layerfold-Cluster"
 STRANGER = "that node belongs to another cluster: stop it, or if it is the right one, restart this program"
 BATCH_HEADER = "Layerfold-Blobs"
 """NAME:SIZE,NAME:SIZE,... in the order of the body."""
+WANT_HEADER = "Layerfold-Want"
+"""With "any", a node sends the blob or else all its pieces of it. With "pieces" it answers HAS_WHOLE for a
+blob that it has whole. Older releases send no such header, and get only whole blobs."""
+CAUGHT_UP_HEADER = "Layerfold-Caught-Up"
+"""Present if the sender has refilled."""
+OTHER_HASH = "have another hash"
+PIECES_FORMAT = 3
+"""Nodes that read this ledger format know pieces."""
+HAS_WHOLE = 409
 MAX_BATCH_BLOBS = 32
 SMALL_BYTES = 64 << 10
 ABSENT, SURELY_ABSENT = 404, 410
@@ -33,6 +42,14 @@ Phase = Literal["waiting", "starting", "running"]
 
 def majority(count: int) -> int:
     return count // 2 + 1
+
+
+def describe_batch(sizes: Mapping[str, int]) -> str:
+    return ",".join(f"{name}:{size}" for name, size in sizes.items())
+
+
+def read_batch(header: str) -> dict[str, int]:
+    return {name: int(size) for name, _, size in (item.partition(":") for item in header.split(","))}
 
 
 class Position(NamedTuple):
@@ -68,7 +85,7 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     epoch: int
     """The storage epoch at which it last read `nodes`. 0 if they come from its settings."""
     synced_epoch: int
-    """It holds every blob that the ledger named when this epoch began."""
+    """It does its part, by the rule, for every blob that the ledger named when this epoch began."""
     life: str
     """Changes whenever its etcd member stops."""
     launched_in: str

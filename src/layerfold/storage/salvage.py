@@ -12,6 +12,7 @@ from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.names import Bytes
 from layerfold.storage import Cluster, messages
+from layerfold.storage.coding import pieces
 from layerfold.storage.garbage import number_in
 from layerfold.storage.node.datadir import BLOB_FOLDER, read_memory
 from layerfold.storage.node.disk import BadBlob, Disk
@@ -64,10 +65,22 @@ class Directories:
         return {name for disk in self._disks for name in disk.published()}
 
     async def get(self, name: str) -> Bytes:
+        if (data := await asyncio.to_thread(self._join, name)) is None:
+            raise Missing(
+                f"these data directories have neither a sound copy of {name} nor enough of its pieces"
+            )
+        return data
+
+    def _join(self, blob: str) -> Bytes | None:
+        found: dict[str, Bytes] = {}
         for disk in self._disks:
             with contextlib.suppress(OSError, BadBlob):
-                return await asyncio.to_thread(disk.load, name)
-        raise Missing(f"none of these data directories has a sound copy of {name}")
+                for name in disk.stored([blob]):
+                    with contextlib.suppress(OSError, BadBlob):
+                        found[name] = disk.load(name)
+            if not pieces.lacking(found) and (data := pieces.join(blob, found)) is not None:
+                return data
+        return None
 
 
 async def published(source: Source, version: int | None = None) -> list[VersionRef]:

@@ -2,89 +2,81 @@
 
 import asyncio
 import contextlib
-from collections import Counter
 from collections.abc import Collection, Mapping
 
-from layerfold.errors import Lost, Missing, Unavailable
+from layerfold.errors import Missing, Unavailable
 from layerfold.protocol import names
 from layerfold.protocol.operator import NodeHealth
 from layerfold.protocol.records import StorageMap
 from layerfold.storage import messages
+from layerfold.storage.client.gather import Gather
 from layerfold.storage.client.health import health
-from layerfold.storage.client.peer import PATIENCE_S, Peer, Transfer, best_first
+from layerfold.storage.client.peer import PATIENCE_S, Peer, best_first
 from layerfold.storage.client.peers import Peers
-from layerfold.storage.client.spread import LOOK_EVERY_S, Spread
-from layerfold.storage.client.transfer import Absent, Damaged, SurelyAbsent
+from layerfold.storage.client.spread import BATCHES_AT_ONCE, Batch, batched, spread
+from layerfold.storage.coding.census import Census
+from layerfold.support.tasks import each
 
-NAMES_PER_DELETE = 2000
-
-_Fetch = asyncio.Task[names.Bytes]
+NAMES_PER_REQUEST = 2000
 
 
 class BlobClient:
     def __init__(self, peers: Peers, without: str | None = None) -> None:
         self._peers = peers
         self._without = without
+        self._lanes = asyncio.Semaphore(BATCHES_AT_ONCE)
 
     def use(self, storage: StorageMap) -> None:
         self._peers.use(storage)
 
     async def put(self, blobs: Mapping[str, names.Bytes], storage: StorageMap) -> None:
+        async def store(job: tuple[Batch, bool]) -> None:
+            batch, is_large = job
+            async with self._lanes if is_large else contextlib.nullcontext():
+                await spread(batch, peers, is_large)
+
         self._peers.sound()
-        await Spread(blobs, [self._peers.at(url) for url in storage.nodes.values()]).run()
+        peers, jobs = [self._peers.at(url) for url in storage.nodes.values()], list(batched(blobs))
+        await each(jobs, store, min(len(jobs), 2 * BATCHES_AT_ONCE))
 
     async def short_of_copies(self, names: Collection[str], storage: StorageMap) -> list[str]:
-        async def ask(peer: Peer) -> list[str]:
-            with contextlib.suppress(Unavailable):
-                return await self._peers.call(peer.url + messages.HELD, list(names), list[str], PATIENCE_S)
-            return []
+        census = await self.census(names, storage, PATIENCE_S)
+        return [name for name in names if not census.is_durable(name)]
 
-        copies, enough = Counter[str](), messages.majority(len(storage.nodes))
-        asking = [asyncio.create_task(ask(self._peers.at(url))) for url in storage.nodes.values()]
+    async def census(self, blobs: Collection[str], storage: StorageMap, patience_s: float) -> Census[str]:
+        """What the nodes vouch for. It waits for no more of them once every blob is durable."""
+
+        async def ask(node: str, url: str) -> None:
+            with contextlib.suppress(Unavailable):
+                for some in _in_requests(blobs):
+                    census.add(node, await self._peers.call(url + messages.HELD, some, list[str], patience_s))
+
+        census = Census(storage.nodes)
+        asking = [asyncio.create_task(ask(node, url)) for node, url in storage.nodes.items()]
         try:
             for answer in asyncio.as_completed(asking):
-                copies.update(set(await answer))
-                if all(copies[name] >= enough for name in names):
+                await answer
+                if all(map(census.is_durable, blobs)):
                     break
         finally:
             for task in asking:
                 task.cancel()
-        return [name for name in names if copies[name] < enough]
+        return census
 
     async def get(self, name: str) -> names.Bytes:
         if names.parse(name) is None:
             raise Missing(f"not a blob's name: {name[:200]!r}")
-        sources = self._sources()
-        untried = set(sources)
-        asked: dict[_Fetch, Transfer] = {}
-        failures: dict[str, Unavailable] = {}
-        try:
-            while untried or asked:
-                if untried and all([transfer.notice_if_late(sources) for transfer in asked.values()]):
-                    untried.remove(peer := best_first(untried)[0])
-                    transfer = peer.begin()
-                    asked[asyncio.create_task(self._get_from(transfer, name))] = transfer
-                done, _ = await asyncio.wait(asked, timeout=LOOK_EVERY_S, return_when=asyncio.FIRST_COMPLETED)
-                for task in done:
-                    transfer = asked.pop(task)
-                    transfer.peer.end(transfer, finished=not task.exception())
-                    try:
-                        return task.result()
-                    except Unavailable as error:
-                        # A traceback would make a cycle with this frame, which keeps the blob in memory.
-                        failures[transfer.peer.url] = error.with_traceback(None)
-        finally:
-            for task, transfer in asked.items():
-                task.cancel()
-                transfer.peer.end(transfer, finished=False)
-            await asyncio.gather(*asked, return_exceptions=True)
-        reasons = "; ".join(f"{url}: {error}" for url, error in failures.items())
-        raise self._verdict(failures.values())(f"no storage node gave {name} ({reasons})")
+        self._peers.sound()
+        # Until the list has been read, the URLs may be only some of the nodes.
+        sources, are_all = list(map(self._peers.at, self._peers.urls)), bool(self._peers.nodes)
+        return await Gather(
+            name, sources, are_all, lambda peer: self._tell(peer, messages.CHECK, [name])
+        ).run()
 
     async def get_small(self, wanted: list[str]) -> dict[str, bytes]:
         """Those of the small ones that one node has. A request for each would cost more than its bytes."""
         found = {}
-        for peer in self._sources()[:1]:
+        for peer in best_first(self._peers.at(url) for url in self._peers.urls if url != self._without)[:1]:
             try:
                 found = await self._peers.call(
                     peer.url + messages.SMALL, wanted, dict[str, bytes], PATIENCE_S
@@ -94,12 +86,11 @@ class BlobClient:
         return {name: data for name, data in found.items() if names.matches(name, data)}
 
     async def delete(self, names: Collection[str]) -> None:
-        listed = list(names)
         await asyncio.gather(
             *(
-                self._tell(peer, messages.DELETE, listed[start : start + NAMES_PER_DELETE])
+                self._tell(peer, messages.DELETE, some)
                 for peer in map(self._peers.at, self._peers.urls)
-                for start in range(0, len(listed), NAMES_PER_DELETE)
+                for some in _in_requests(names)
                 if not peer.avoided
             )
         )
@@ -107,33 +98,11 @@ class BlobClient:
     async def health(self) -> list[NodeHealth]:
         return await health(self._peers)
 
-    def _sources(self) -> list[Peer]:
-        self._peers.sound()
-        return best_first(self._peers.at(url) for url in self._peers.urls if url != self._without)
-
-    def _verdict(self, failures: Collection[Unavailable]) -> type[Unavailable]:
-        count = len(self._peers.nodes)  # 0 if the URLs may be only some of the nodes.
-        if count and all(isinstance(failure, Absent | Damaged) for failure in failures):
-            return Lost
-        sure = sum(isinstance(failure, SurelyAbsent) for failure in failures)
-        return Missing if sure >= messages.majority(len(self._peers.urls)) else Unavailable
-
-    async def _get_from(self, transfer: Transfer, name: str) -> names.Bytes:
-        def on_size(size_bytes: int) -> None:
-            transfer.size_bytes = size_bytes
-
-        peer = transfer.peer
-        try:
-            return await peer.link.get(name, on_size)
-        except Absent:
-            raise
-        except Damaged:
-            await self._tell(peer, messages.CHECK, [name])
-            raise
-        except Unavailable:
-            peer.failed()
-            raise
-
     async def _tell(self, peer: Peer, path: str, listed: list[str]) -> None:
         with contextlib.suppress(Unavailable):
             await self._peers.call(peer.url + path, listed, bool, PATIENCE_S)
+
+
+def _in_requests(blobs: Collection[str]) -> list[list[str]]:
+    listed = list(blobs)
+    return [listed[start : start + NAMES_PER_REQUEST] for start in range(0, len(listed), NAMES_PER_REQUEST)]

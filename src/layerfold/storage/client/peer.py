@@ -6,15 +6,14 @@ import statistics
 import time
 from collections import deque
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from layerfold.storage.client.transfer import Link
 
 PATIENCE_S = 1.0
-"""No transfer is late sooner."""
-SAME_SITE_S = 0.01
+"""No read is late sooner."""
 RETRY_REFUSED_S = 1.0
-RETRY_SLOW_S = (5.0, 60.0)
+RETRY_SLOW_S = (2.0, 60.0)
 """The first and the longest time for which a slow node is avoided."""
 
 _WINDOW_BYTES = 2e6
@@ -33,8 +32,8 @@ class Transfer:
     """A read's is 0 until the node answers."""
     company: int
     """How many transfers the node had when this one began, this one included."""
-    is_write: bool = False
-    began_s: float = field(default_factory=time.monotonic)
+    is_write: bool
+    began_s: float
     late: bool = False
 
     @property
@@ -47,9 +46,13 @@ class Transfer:
         if not self.late and time.monotonic() - self.began_s > PATIENCE_S:
             others = [peer.pace_now for peer in peers if peer is not self.peer]
             if self.pace > 3 * statistics.median_high(others or [0.0]):
-                self.late = True
-                self.peer.was_slow()
+                self.turn_late()
         return self.late
+
+    def turn_late(self) -> None:
+        if not self.late:
+            self.late = True
+            self.peer.was_slow(self.size_bytes)
 
 
 class Peer:
@@ -57,22 +60,20 @@ class Peer:
         self.url = url
         self.link = link
         self.transfers: list[Transfer] = []
-        self.waiting: list[asyncio.Event] = []
-        """Set when the next transfer ends."""
-        self.passes_on_from_s = 0.0
-        """Until then it is not asked to pass blobs on, because that lately failed."""
+        self.writes: set[asyncio.Task[None]] = set()
+        self.is_older = False
+        """It runs a release that knows no pieces."""
         self.is_silent = False
         """It did not answer when it was last sounded."""
-        self.distance_s = 0.0
-        """Its shortest round trip, when nothing was queueing."""
         self._round_trips_s: deque[float] = deque(maxlen=2)
         self._seen_pace, self._seen_at_s = 0.0, 0.0
         self._avoid_until = 0.0
+        self._bytes_to_prove = 0
+        """What it must store on time before a write waits for it again."""
         self._next_avoid_s = RETRY_SLOW_S[0]
 
     def answered_in(self, seconds: float) -> None:
         self._round_trips_s.append(seconds)
-        self.distance_s = min(seconds, self.distance_s or seconds)
 
     @property
     def round_trip_s(self) -> float:
@@ -81,6 +82,14 @@ class Peer:
     @property
     def avoided(self) -> bool:
         return self.is_silent or time.monotonic() < self._avoid_until
+
+    @property
+    def is_trusted(self) -> bool:
+        return not (self.avoided or self._bytes_to_prove)
+
+    @property
+    def is_due_a_trial(self) -> bool:
+        return not (self.avoided or self.writes)
 
     @property
     def pace(self) -> float:
@@ -92,34 +101,34 @@ class Peer:
     def pace_now(self) -> float:
         return max([self.pace, *(transfer.pace for transfer in self.transfers)])
 
-    def is_beside(self, other: "Peer") -> bool:
-        """Nodes that are equally far from here are likely to share a site."""
-        return abs(self.distance_s - other.distance_s) < SAME_SITE_S
-
     def begin(self, size_bytes: int = 0, is_write: bool = False) -> Transfer:
-        self.transfers.append(Transfer(self, size_bytes, len(self.transfers) + 1, is_write))
+        self.transfers.append(Transfer(self, size_bytes, len(self.transfers) + 1, is_write, time.monotonic()))
         return self.transfers[-1]
 
     def end(self, transfer: Transfer, finished: bool) -> None:
         """One that was given up shows only how slow the node is at least."""
         pace = transfer.pace / max(transfer.company, len(self.transfers))
         self.transfers.remove(transfer)
-        while self.waiting:
-            self.waiting.pop(0).set()
         if finished or (transfer.late and pace > self.pace):
             # A small blob says little of the link.
             weight = transfer.size_bytes / (transfer.size_bytes + _REQUEST_BYTES)
             self._seen_pace, self._seen_at_s = weight * pace + (1 - weight) * self.pace, time.monotonic()
-        if finished and not transfer.late and transfer.size_bytes >= _WINDOW_BYTES:
-            self._avoid_until, self._next_avoid_s = 0.0, RETRY_SLOW_S[0]
+        if finished and not transfer.late and transfer.is_write:
+            self.is_silent = False
+            self._bytes_to_prove = max(0, self._bytes_to_prove - transfer.size_bytes - 1)
+            if not self._bytes_to_prove:
+                self._avoid_until = 0.0
+                self._next_avoid_s = max(self._next_avoid_s / 2, RETRY_SLOW_S[0])
 
-    def was_slow(self) -> None:
+    def was_slow(self, size_bytes: int) -> None:
+        self._bytes_to_prove = max(self._bytes_to_prove, size_bytes // 2, 1)
         if time.monotonic() + RETRY_REFUSED_S >= self._avoid_until:
             self._avoid_until = time.monotonic() + self._next_avoid_s
             self._next_avoid_s = min(2 * self._next_avoid_s, RETRY_SLOW_S[1])
 
     def failed(self) -> None:
         """A prompt failure costs next to nothing, so the node is soon tried again."""
+        self._bytes_to_prove = max(self._bytes_to_prove, 1)
         self._avoid_until = max(self._avoid_until, time.monotonic() + RETRY_REFUSED_S)
 
 

@@ -183,6 +183,8 @@ class Peers:
         if self._sounding:
             self._sounding.cancel()
             await asyncio.gather(self._sounding, return_exceptions=True)
+        stragglers = [write for peer in self._peers.values() for write in peer.writes if write.cancel()]
+        await asyncio.gather(*stragglers, return_exceptions=True)
         for peer in self._peers.values():
             peer.link.close()
         await self._session.close()
@@ -191,13 +193,14 @@ class Peers:
         return {messages.CLUSTER_HEADER: self.cluster}
 
     async def _sound(self, peer: Peer) -> None:
-        for _ in range(1 if peer.distance_s else 2):  # The first answer waits for a handshake too.
+        for _ in range(1 if peer.round_trip_s else 2):  # The first answer waits for a handshake too.
             peer.is_silent = not await _or_none(self.info(peer.url))
 
     async def _anyones_info(self, url: str, timeout_s: float) -> messages.NodeInfo:
         began_s = time.monotonic()
         info = await self.call(url + messages.NODE, None, messages.NodeInfo, timeout_s)
         self.at(url).answered_in(time.monotonic() - began_s)
+        self.at(url).is_older = info.ledger_format < messages.PIECES_FORMAT
         return info
 
     async def _vouch(self, port_url: str) -> bool:

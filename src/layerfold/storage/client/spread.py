@@ -1,159 +1,180 @@
-"""Writes blobs to the quickest majority of nodes and no more, moving on from any node that fails or lags."""
+"""Writes a piece of each blob to each node. For a late or failed node, the others get more."""
 
 import asyncio
-import math
 import time
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
-from typing import NamedTuple
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
 
 from layerfold.errors import Unavailable
-from layerfold.protocol.names import Bytes
+from layerfold.protocol import names
 from layerfold.storage import messages
-from layerfold.storage.client.peer import SAME_SITE_S, Peer, Transfer, best_first
-from layerfold.storage.client.transfer import LARGE_BYTES
+from layerfold.storage.client.peer import Peer, Transfer, best_first
+from layerfold.storage.coding import pieces, rule
 from layerfold.support.sharing import wait_for_event
 
-BATCH_BYTES = 24 << 20
-SMALL_BATCH_BYTES = 8 << 20
-BATCHES = 8
-"""A call is cut finer if it has fewer, so that it does not end by waiting for one connection."""
-LANES = 2
-"""Writes that a process keeps open to one node. A faster node frees its lanes sooner, and gets more.
+BATCH_BYTES = 64 << 20
+"""Blobs that share one request to each node. A larger blob goes alone."""
+BATCHES_AT_ONCE = 3
+"""In a process. More connections are slower: each settles on a small share, and is slow to claim more."""
+WHOLE_BYTES = 64 << 10
+"""A smaller blob is not cut, since reading it would take k requests to save a few packets."""
+PATIENCE_S = 0.7
+"""No write is late sooner."""
+LATE = 6
+"""Times what a sound node took. At 3, TCP's unfairness on full links shrinks k, which fills them further."""
+LOOK_EVERY_S = 0.1
 
-More connections are slower: each settles on a small share, and takes seconds to claim what the others leave.
-"""
-LOOK_EVERY_S = 0.2
-DIRECT_S = 0.5
-"""A call that lasts longer sends each further batch once to a site, whose nodes pass it on.
+Batch = dict[str, memoryview]
 
-That costs a read from disk and a round trip, so on a fast link it is better to send every copy. A large call
-that must wait for another site anyway does so from the start.
-"""
-NO_PASSING_S = 30.0
+
+def batched(blobs: Mapping[str, names.Bytes]) -> Iterator[tuple[Batch, bool]]:
+    """Each batch, and whether it is worth cutting."""
+    views = {name: memoryview(data).cast("B") for name, data in blobs.items()}
+    for is_large in (True, False):
+        batch, size_bytes = Batch(), 0
+        for name, view in views.items():
+            if (len(view) >= WHOLE_BYTES) == is_large:
+                if batch and (size_bytes + len(view) > BATCH_BYTES or len(batch) == messages.MAX_BATCH_BLOBS):
+                    yield batch, is_large
+                    batch, size_bytes = {}, 0
+                # The copy lets a straggler finish after the caller has reused its buffer.
+                batch[name] = view if is_large else memoryview(bytes(view))
+                size_bytes += len(view)
+        if batch:
+            yield batch, is_large
+
+
+async def spread(batch: Batch, peers: Sequence[Peer], is_large: bool) -> None:
+    """Return once the batch is durable on `peers`, which are all the listed nodes."""
+    most_k = rule.MAX_PIECES if is_large else 1
+    while True:
+        usable = sum(peer.is_trusted and not peer.is_older for peer in peers)
+        k = min(most_k, rule.choose_k(usable, len(peers)))
+        if await _Spread(batch, peers, k).run():
+            return
+        most_k = k - 1
 
 
 @dataclass(eq=False)
-class _Batch:
-    blobs: dict[str, memoryview] = field(default_factory=dict)
-    size_bytes: int = 0
-    tried: set[Peer] = field(default_factory=set)
-    holders: list[Peer] = field(default_factory=list)
-
-
-class _Attempt(NamedTuple):
-    batch: _Batch
+class _Write:
     transfer: Transfer
-    source: Peer | None
-    """The node that passes the batch on, if it is not sent from here."""
+    pieces: int
+    """Of each blob."""
+    task: asyncio.Task[None]
 
 
-def _batched(blobs: Mapping[str, Bytes]) -> Iterator[_Batch]:
-    batch, views = _Batch(), {name: memoryview(data).cast("B") for name, data in blobs.items()}
-    most_bytes = min(BATCH_BYTES, max(SMALL_BATCH_BYTES, sum(map(len, views.values())) // BATCHES))
-    for name, view in views.items():
-        full = batch.size_bytes + len(view) > most_bytes or len(batch.blobs) == messages.MAX_BATCH_BLOBS
-        if full and batch.blobs:
-            yield batch
-            batch = _Batch()
-        batch.blobs[name] = view
-        batch.size_bytes += len(view)
-    if batch.blobs:
-        yield batch
-
-
-class Spread:
-    """One call of `put`."""
-
-    def __init__(self, blobs: Mapping[str, Bytes], peers: Sequence[Peer]) -> None:
-        self._short = list(_batched(blobs))
-        self._peers = peers
-        self._copies = messages.majority(len(peers))
-        self._attempts: dict[asyncio.Task[None], _Attempt] = {}
-        self._failures: dict[str, str] = {}
+class _Spread:
+    def __init__(self, batch: Batch, peers: Sequence[Peer], k: int) -> None:
+        self._batch, self._peers, self._k = batch, peers, k
+        self._held = dict.fromkeys(peers, 0)
+        self._made = 0
+        self._writes: list[_Write] = []
+        """Those under way."""
+        self._failures = {peer: "it runs an older release" for peer in peers if peer.is_older and k > 1}
+        self._took_s: list[float] = []
+        """For one piece, by each write that has finished."""
+        self._sound_rank = 1
+        """Only a minority can be slow, so this many of the first writes end with one to a sound node."""
         self._news = asyncio.Event()
-        is_large = sum(batch.size_bytes for batch in self._short) >= LARGE_BYTES
-        leaves_site = sum(peer.distance_s < SAME_SITE_S for peer in peers) < self._copies
-        self._direct_until_s = time.monotonic() + (0.0 if is_large and leaves_site else DIRECT_S)
+        self._is_over = False
 
-    async def run(self) -> None:
+    async def run(self) -> bool:
+        """False if the code has too few pieces for the nodes that are left, so that k must be smaller."""
+        # A node that has let us down is tried with a piece for which nothing waits.
+        first = [peer for peer in self._peers if peer.is_trusted or peer.is_due_a_trial]
+        first = [peer for peer in first if peer not in self._failures]
+        plan = first + self._plan(Counter(first))
+        self._sound_rank = max(1, len(set(plan)) - (len(self._peers) - 1) // 2)
         try:
-            while self._short:
-                self._launch()
+            while self._k == 1 or self._made + len(plan) <= rule.MAX_PIECES:
+                await self._send(plan)
                 await wait_for_event(self._news, LOOK_EVERY_S)
                 self._news.clear()
-                for task in [task for task in self._attempts if task.done()]:
-                    self._settle(task)
-                self._short = [batch for batch in self._short if len(batch.holders) < self._copies]
-                for task, (_, transfer, source) in self._attempts.items():
-                    if transfer.notice_if_late(self._peers):
-                        self._direct_until_s = math.inf  # One node after another would add up their delays.
-                        if source:
-                            task.cancel()
+                if rule.is_durable(self._held.values(), self._k):
+                    self._leave_stragglers()
+                    return True
+                for write in self._writes:
+                    if len(self._took_s) >= self._sound_rank and self._time_left_s(write) < 0:
+                        write.transfer.turn_late()
+                plan = self._plan(Counter())
+            return False
         finally:
-            # An abandoned attempt may yet read a reused buffer. The node's hash check rejects that.
-            for task, (_, transfer, _) in self._attempts.items():
-                task.cancel()
-                transfer.peer.end(transfer, finished=False)
-            await asyncio.gather(*self._attempts, return_exceptions=True)
+            for write in [] if self._is_over else self._writes:
+                write.task.cancel()
 
-    def _launch(self) -> None:
-        for batch in self._short:
-            pending = [attempt.transfer for attempt in self._attempts.values() if attempt.batch is batch]
-            untried = best_first(peer for peer in self._peers if peer not in batch.tried)
-            if len(batch.holders) + len(pending) + len(untried) < self._copies:
-                reasons = "; ".join(f"{url}: {why}" for url, why in self._failures.items())
-                raise Unavailable(f"a write needs {self._copies} of {len(self._peers)} nodes ({reasons})")
-            coming = [transfer.peer for transfer in pending if not transfer.late]
-            # The node that stands in for a late one may be the rest of a slow minority.
-            spare = self._copies > 2 and any(transfer.late for transfer in pending)
-            wanted = max(0, self._copies + spare - len(batch.holders) - len(coming))
-            # Wait for a good node's lane rather than use a bad node, unless there are too few good ones.
-            usable = untried[: max(wanted - spare, sum(not peer.avoided for peer in untried))]
-            for _ in range(wanted):
-                # A neighbour of a node that has the batch costs this link nothing, so it is worth a wait.
-                beside = [peer for peer in usable if self._passer([*batch.holders, *coming], peer)]
-                peer = next(filter(self._has_lane, beside or usable), beside[0] if beside else None)
-                if peer is None:
-                    break
-                source = self._passer(batch.holders, peer)
-                if not beside or (source and self._has_lane(peer)):
-                    self._send(batch, peer, source)
-                usable.remove(peer)
-                coming.append(peer)
+    def _plan(self, planned: Counter[Peer]) -> list[Peer]:
+        late = {write.transfer.peer for write in self._writes if write.transfer.late}
+        able = [peer for peer in best_first(self._peers) if peer not in self._failures]
+        needed = messages.majority(len(self._peers))
+        if len(able) < needed:
+            reasons = "; ".join(f"{peer.url}: {why}" for peer, why in self._failures.items())
+            raise Unavailable(f"a write needs {needed} of {len(self._peers)} nodes ({reasons})")
+        coming = Counter(planned)
+        for write in self._writes:
+            coming[write.transfer.peer] += write.pieces
+        good = [peer for peer in able if peer not in late and (peer.is_trusted or self._held[peer])]
+        rest = sorted(set(able) - set(good), key=lambda p: (p in late, not coming[p], able.index(p)))
+        usable = good + rest[: max(0, needed - len(good))]
+        hoped = {peer: held + coming[peer] * (peer in usable) for peer, held in self._held.items()}
+        return rule.top_up(hoped, usable, self._k)
 
-    def _passer(self, among: Iterable[Peer], to: Peer) -> Peer | None:
-        """Only within a site. Between two, the nodes' connections are seldom used, and slow to start."""
-        now_s = time.monotonic()
-        able = (peer for peer in among if not peer.avoided and now_s >= peer.passes_on_from_s)
-        return next(filter(to.is_beside, able), None) if now_s >= self._direct_until_s else None
+    async def _send(self, plan: Sequence[Peer]) -> None:
+        if not plan:
+            return
+        numbers = range(self._made, self._made + len(plan))
+        self._made = numbers.stop
+        cuts = self._cut(numbers) if self._k == 1 else await asyncio.to_thread(self._cut, numbers)
+        for peer, count in Counter(plan).items():
+            mine = dict(piece for cut in cuts for piece, to in zip(cut, plan, strict=True) if to is peer)
+            transfer = peer.begin(sum(map(len, mine.values())), is_write=True)
+            self._watch(_Write(transfer, count, asyncio.create_task(peer.link.put(mine))))
 
-    def _send(self, batch: _Batch, peer: Peer, source: Peer | None) -> None:
-        task = asyncio.create_task(
-            source.link.pass_on(batch.blobs, peer.url) if source else peer.link.put(batch.blobs)
-        )
-        task.add_done_callback(lambda _: self._news.set())
-        batch.tried.add(peer)
-        self._attempts[task] = _Attempt(batch, peer.begin(batch.size_bytes, is_write=True), source)
+    def _cut(self, numbers: range) -> list[list[tuple[str, memoryview]]]:
+        cuts = [pieces.cut(name, data, self._k, numbers) for name, data in self._batch.items()]
+        if self._k > 1 and numbers.start == 0:
+            for name, data in self._batch.items():
+                if not names.matches(name, data):  # A node can check only its piece.
+                    raise Unavailable(f"the bytes given for {name} have another hash")
+        return cuts
 
-    def _has_lane(self, peer: Peer) -> bool:
-        is_free = sum(transfer.is_write for transfer in peer.transfers) < LANES
-        if not is_free and self._news not in peer.waiting:
-            peer.waiting.append(self._news)
-        return is_free
+    def _watch(self, write: _Write) -> None:
+        self._writes.append(write)
+        write.transfer.peer.writes.add(write.task)
+        write.task.add_done_callback(lambda _: self._settle(write))
 
-    def _settle(self, task: asyncio.Task[None]) -> None:
-        batch, transfer, source = self._attempts.pop(task)
-        peer, is_stored = transfer.peer, not (task.cancelled() or task.exception())
+    def _settle(self, write: _Write) -> None:
+        transfer, task, peer = write.transfer, write.task, write.transfer.peer
+        self._writes.remove(write)
+        peer.writes.remove(task)
+        error = None if task.cancelled() else task.exception()
+        is_stored = not (error or task.cancelled())
         peer.end(transfer, finished=is_stored)
         if is_stored:
-            batch.holders.append(peer)
-        elif source:
-            # Either node may be at fault, or the way between them. Sending from here will show which.
-            batch.tried.remove(peer)
-            source.passes_on_from_s = time.monotonic() + NO_PASSING_S
-        elif isinstance(error := task.exception(), Unavailable):
-            self._failures[peer.url] = str(error)
-            peer.failed()
-        else:
-            task.result()
+            self._held[peer] += write.pieces
+            self._took_s.append((time.monotonic() - transfer.began_s) / write.pieces)
+        elif error:
+            self._failures[peer] = str(error)
+            if not (self._is_over and messages.OTHER_HASH in str(error)):
+                peer.failed()
+        if error or rule.is_durable(self._held.values(), self._k):
+            self._news.set()
+
+    def _time_left_s(self, write: _Write) -> float:
+        sound_s = sorted(self._took_s)[: self._sound_rank][-1]
+        return write.transfer.began_s + max(PATIENCE_S, LATE * sound_s * write.pieces) - time.monotonic()
+
+    def _leave_stragglers(self) -> None:
+        """They go on until they are late, since a cancelled write costs its connection.
+
+        One may yet read a buffer that the caller has reused. The node's hash check rejects that.
+        """
+        self._is_over = True
+        for write in self._writes:
+            timer = asyncio.get_running_loop().call_later(self._time_left_s(write), _give_up, write)
+            write.task.add_done_callback(lambda _, timer=timer: timer.cancel())  # type: ignore[misc]
+
+
+def _give_up(write: _Write) -> None:
+    if write.task.cancel():
+        write.transfer.turn_late()

@@ -3,13 +3,12 @@
 import asyncio
 import contextlib
 import socket
+import struct
 import time
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from http.client import HTTPConnection, HTTPException, HTTPResponse
-from typing import Any, TypeVar, cast
-
-import msgspec
+from typing import Any, NamedTuple, TypeVar, cast
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import names
@@ -23,20 +22,22 @@ T = TypeVar("T")
 CONNECT_TIMEOUT_S = 3.0
 SILENCE_TIMEOUT_S = 15.0
 MAX_TRANSFERS = 32
-MAX_IDLE = 6
+MAX_IDLE = 12
 LARGE_BYTES = 1 << 20
 
 
-class Absent(Unavailable):
-    """The node answered, and does not have the blob."""
+class HasWhole(Unavailable):
+    """The node was asked for pieces, and has the whole blob."""
 
 
-class SurelyAbsent(Absent):
-    """Nor is the node still refilling."""
+class Answer(NamedTuple):
+    """All that one node has of a blob."""
 
-
-class Damaged(Unavailable):
-    """The node's bytes do not match the blob's name."""
+    sound: dict[str, names.Bytes]
+    """The blob or its pieces, by name."""
+    is_damaged: bool
+    """It sent something that did not match its name."""
+    is_caught_up: bool
 
 
 class Link:
@@ -56,44 +57,47 @@ class Link:
         self._threads = ThreadPoolExecutor(MAX_TRANSFERS, "blob-link")
 
     async def put(self, blobs: Mapping[str, memoryview]) -> None:
-        await self.put_from({name: len(data) for name, data in blobs.items()}, lambda name: [blobs[name]])
-
-    async def put_from(self, sizes: Mapping[str, int], chunks: Callable[[str], Iterable[memoryview]]) -> None:
         def send(connection: HTTPConnection) -> None:
-            described = {
-                messages.BATCH_HEADER: ",".join(f"{name}:{size}" for name, size in sizes.items()),
-                "Content-Length": str(sum(sizes.values())),
-            }
-            connection.request("POST", messages.BLOBS, headers={**self._headers(), **described})
-            # A node that refuses hangs up at once. Its reason is still there to read.
-            with contextlib.suppress(ConnectionError):
-                for name in sizes:
-                    for chunk in chunks(name):
-                        connection.sock.sendall(chunk)
-            _accepted(connection).read()
+            listed = list(blobs)
+            for start in range(0, len(listed), messages.MAX_BATCH_BLOBS):
+                sizes = {name: len(blobs[name]) for name in listed[start : start + messages.MAX_BATCH_BLOBS]}
+                described = {
+                    messages.BATCH_HEADER: messages.describe_batch(sizes),
+                    "Content-Length": str(sum(sizes.values())),
+                }
+                connection.request("POST", messages.BLOBS, headers={**self._headers(), **described})
+                # A node that refuses hangs up at once. Its reason is still there to read.
+                with contextlib.suppress(ConnectionError):
+                    for name in sizes:
+                        connection.sock.sendall(blobs[name])
+                _accepted(connection.getresponse()).read()
 
         await self._run(send)
 
-    async def pass_on(self, blobs: Iterable[str], to_url: str) -> None:
-        """Have this node store its copies on another."""
+    async def get(
+        self, blob: str, may_be_whole: bool, on_listing: Callable[[dict[str, int]], None]
+    ) -> Answer:
+        """`on_listing` is called with the names and sizes of what the node is about to send."""
 
-        def ask(connection: HTTPConnection) -> None:
-            connection.request("POST", messages.PASS, body, self._headers())
-            _accepted(connection).read()
+        def fetch(connection: HTTPConnection) -> Answer:
+            wanted = {messages.WANT_HEADER: "any" if may_be_whole else "pieces"}
+            connection.request("GET", f"{messages.BLOBS}/{blob}", headers={**self._headers(), **wanted})
+            sock, response = cast(Stream, connection.sock), connection.getresponse()
+            if response.status in (messages.ABSENT, messages.SURELY_ABSENT):
+                response.read()
+                return Answer({}, False, response.status == messages.SURELY_ABSENT)
+            listing = _accepted(response).getheader(messages.BATCH_HEADER)
+            sizes = messages.read_batch(listing) if listing else {blob: response.length or 0}
+            loop.call_soon_threadsafe(on_listing, sizes)
+            body, start, sound = _body(sock, response), 0, {}
+            for name, size_bytes in sizes.items():
+                data = body if name == blob else memoryview(body)[start : start + size_bytes]
+                start += size_bytes
+                if names.matches(name, data):
+                    sound[name] = data
+            return Answer(sound, len(sound) < len(sizes), messages.CAUGHT_UP_HEADER in response.headers)
 
-        body = msgspec.json.encode((to_url, list(blobs)))
-        await self._run(ask)
-
-    async def get(self, name: str, on_size: Callable[[int], None]) -> names.Bytes:
-        def fetch(connection: HTTPConnection) -> names.Bytes:
-            connection.request("GET", f"{messages.BLOBS}/{name}", headers=self._headers())
-            sock, response = cast(Stream, connection.sock), _accepted(connection)
-            on_size(response.length or 0)
-            data = _body(sock, response)
-            if not names.matches(name, data):
-                raise Damaged("its copy is damaged")
-            return data
-
+        loop = asyncio.get_running_loop()
         return await self._run(fetch)
 
     def close(self) -> None:
@@ -130,7 +134,7 @@ class Link:
             result: T = await asyncio.wrap_future(work)
             reusable = vouched
             return result
-        except Absent:
+        except HasWhole:
             reusable = vouched
             raise
         except (OSError, HTTPException) as error:
@@ -141,6 +145,8 @@ class Link:
             else:
                 if sock := connection.sock:
                     with contextlib.suppress(OSError):
+                        # Or the kernel would go on pushing what it holds down a link that is too slow.
+                        sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
                         sock.shutdown(socket.SHUT_RDWR)  # wakes the thread
                 work.add_done_callback(lambda _: connection.close())
 
@@ -160,11 +166,8 @@ def _body(sock: Stream, response: HTTPResponse) -> names.Bytes:
     return data
 
 
-def _accepted(connection: HTTPConnection) -> HTTPResponse:
-    response = connection.getresponse()
+def _accepted(response: HTTPResponse) -> HTTPResponse:
     if response.status != 200:
         reason = response.read().decode(errors="replace").strip()
-        raise {messages.ABSENT: Absent, messages.SURELY_ABSENT: SurelyAbsent}.get(
-            response.status, Unavailable
-        )(reason)
+        raise (HasWhole if response.status == messages.HAS_WHOLE else Unavailable)(reason)
     return response

@@ -1,4 +1,4 @@
-"""A node's blobs on its disk. Nothing else touches those files."""
+"""A node's blobs and pieces of blobs on its disk. Nothing else touches those files."""
 
 import contextlib
 import errno
@@ -9,12 +9,14 @@ import shutil
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple, cast
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import names
+from layerfold.storage import messages
+from layerfold.storage.coding import pieces
 from layerfold.support.files import sync_directory
 from layerfold.support.pages import huge_buffer
 
@@ -42,7 +44,10 @@ class _Spare(NamedTuple):
 
 
 class Disk:
-    """Sums lie in `sums/` and the files of version N in `vN/`, so either can be listed cheaply."""
+    """Sums lie in `sums/` and the files of version N in `vN/`, so either can be listed cheaply.
+
+    A piece lies where its blob would.
+    """
 
     def __init__(self, root: Path) -> None:
         self.root = root
@@ -99,8 +104,13 @@ class Disk:
                 left -= count
                 yield buffer[:count]
 
-    def has(self, name: str) -> bool:
-        return self._path(name).exists()
+    def stored(self, blobs: Collection[str]) -> list[str]:
+        """The names of the files that hold these blobs or their pieces."""
+        wanted, found = set(blobs), []
+        for folder in {self._path(blob).parent for blob in wanted}:
+            with contextlib.suppress(FileNotFoundError):
+                found += [name for name in os.listdir(folder) if pieces.blob_of(name) in wanted]
+        return found
 
     def size(self, name: str) -> int:
         """A blob that is set aside counts as absent, unless it reads well this time."""
@@ -108,6 +118,14 @@ class Disk:
             raise FileNotFoundError(errno.ENOENT, "set aside", name)
         self.set_aside.discard(name)
         return self._path(name).stat().st_size
+
+    def sizes(self, stored: Iterable[str]) -> dict[str, int]:
+        """Of those that are here."""
+        found = {}
+        for name in stored:
+            with contextlib.suppress(FileNotFoundError):
+                found[name] = self.size(name)
+        return found
 
     def load(self, name: str) -> bytes:
         data = self._path(name).read_bytes()
@@ -135,9 +153,12 @@ class Disk:
                 return None
         return name.endswith(hasher.hexdigest())
 
-    def delete(self, blobs: Iterable[str]) -> None:
+    def delete(self, blobs: Collection[str]) -> None:
+        self.delete_files(self.stored(blobs))
+
+    def delete_files(self, stored: Iterable[str]) -> None:
         """One who is still reading a sum may get other bytes, which the hash in its name gives away."""
-        for path in map(self._path, blobs):
+        for path in map(self._path, stored):
             with contextlib.suppress(FileNotFoundError):
                 status = path.stat()
                 # A second link is somebody's snapshot.
@@ -162,7 +183,7 @@ class Disk:
             found = os.listdir(self._folder(version))
         except FileNotFoundError:
             return set()
-        return {name for name in found if names.parse(name)}
+        return {name for name in found if pieces.parse_blob(name)}
 
     def versions(self) -> list[int]:
         folders = os.listdir(self.root)
@@ -214,7 +235,7 @@ class Disk:
         return self._sums if version is None else self.root / f"v{version}"
 
     def _path(self, name: str) -> Path:
-        parsed = names.parse(name)
+        parsed = pieces.parse_blob(name)
         if parsed is None:
             raise BadBlob(f"not a blob's name: {name[:200]!r}")
         return self._folder(parsed.version if isinstance(parsed, names.VersionFileName) else None) / name
@@ -232,7 +253,7 @@ def _receive(
         if os.write(descriptor, padded) < len(padded):
             raise OSError(errno.ENOSPC, "the disk is full")
     if not name.endswith(hasher.hexdigest()):
-        raise BadBlob(f"the bytes sent for {name} have another hash")
+        raise BadBlob(f"the bytes sent for {name} {messages.OTHER_HASH}")
     os.ftruncate(descriptor, size)
 
 

@@ -13,16 +13,20 @@ from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import garbage, paging
 from layerfold.storage.client.blobs import BlobClient
 from layerfold.storage.client.peers import Peers
+from layerfold.storage.coding import pieces
+from layerfold.storage.interfaces import Snapshot
 from layerfold.storage.node.disk import BadBlob
 from layerfold.storage.node.enrolment import Enrolment
 from layerfold.storage.node.index import Catalogue
 from layerfold.storage.node.refill import Refill
+from layerfold.storage.node.renewal import Renewal
 from layerfold.storage.node.state import NodeState
 
 POLL_S = 1.0
 IDLE_POLL_S = 3.0
 """Each read wakes every etcd member. Between publications there is little to learn from it."""
 BUSY_S = 8.0
+CENSUS_S = 2.0
 REREAD_S_PER_VERSION = 0.02
 """Retention shows only in a read of every entry. The more there are, the less often it is made."""
 
@@ -43,7 +47,8 @@ class Keeper:
     def __init__(self, state: NodeState, peers: Peers, enrolment: Enrolment) -> None:
         self._state, self._disk = state, state.disk
         self._enrolment, self._ledger = enrolment, enrolment.ledger
-        self._refill = Refill(state, BlobClient(peers, without=state.settings.url))
+        self._blobs = BlobClient(peers, without=state.settings.url)
+        self._refill = Refill(state, self._blobs)
         self._catalogue = Catalogue(state.data.path / "catalogue.sqlite")
         self._catalogue.changed.update(self._disk.versions())
         self._reread_at = 0.0
@@ -51,8 +56,7 @@ class Keeper:
         self._news, self._busy_until = 0, 0.0
         self._wanted: set[str] = set()
         """Version files that are needed and not here."""
-        self._owed_sums: set[str] = set()
-        """Live sums that are not here, and were committed before this epoch or found damaged."""
+        self._renewal = Renewal(state.settings.name)
         self._epoch = 0
         self._latest_at_epoch = -1
 
@@ -84,32 +88,42 @@ class Keeper:
         """Return whether there is more to do at once."""
         catalogue = self._catalogue
         sums = await asyncio.to_thread(self._disk.names, None)
-        snapshot = await self._ledger.read(records.STORAGE, records.CONFIG, *garbage.SUM_KEYS)
+        snapshot = await self._ledger.read(
+            records.STORAGE, records.CONFIG, records.RESHAPED, *garbage.SUM_KEYS
+        )
         news = max(map(snapshot.revision_of, (records.STORAGE, records.CONFIG, records.ROUND)))
-        if news != self._news or self._owed_sums or self._wanted or catalogue.unread:
+        if news != self._news or self._renewal.owed or self._wanted or catalogue.unread:
             self._news, self._busy_until = news, time.monotonic() + BUSY_S
         self._enrolment.follow(snapshot)
-        if dead := garbage.garbage_sums(sums, snapshot):
+        if dead := garbage.garbage_sums(set(map(pieces.blob_of, sums)), snapshot):
             # A stale read could lack an incarnation that has just joined, so a second one must agree.
             dead = garbage.garbage_sums(dead, await self._ledger.read(*garbage.SUM_KEYS))
-            await asyncio.to_thread(self._sweep, dead)
+            await asyncio.to_thread(self._sweep, _files_of(set(dead), sums))
         if records.ROUND in snapshot.entries:
             await self._read_entries(snapshot.revision_of(records.ROUND))
 
         live = garbage.live_sums(snapshot)
         if (epoch := snapshot.revision_of(records.STORAGE)) != self._epoch:
-            # Every node takes every live sum. That restores a majority whatever changed.
             if not self._epoch:
-                await asyncio.to_thread(self._check_newest, live & sums)
-            self._epoch, self._latest_at_epoch, self._owed_sums = epoch, catalogue.latest, live - sums
-        self._owed_sums = live & (self._owed_sums | self._disk.set_aside)
+                await asyncio.to_thread(self._check_newest, _files_of(live, sums))
+            self._epoch, self._latest_at_epoch = epoch, catalogue.latest
 
-        progress = await self._refill.copy(self._owed_sums, {})
-        self._owed_sums -= progress
+        progress = await self._renew(live, snapshot)
         if records.ROUND in snapshot.entries:
             progress |= await self._match_versions()
         self._report()
-        return bool(progress and (self._owed_sums or self._wanted or catalogue.unread))
+        return bool(progress and (self._renewal.owed or self._wanted or catalogue.unread))
+
+    async def _renew(self, live: set[str], snapshot: Snapshot) -> set[str]:
+        state, renewal = self._state, self._renewal
+        damaged = set(map(pieces.blob_of, set(self._disk.set_aside)))
+        renewal.follow(live, snapshot.revision_of(records.RESHAPED), damaged, time.monotonic())
+        if renewal.doubted:
+            renewal.count(await self._blobs.census(renewal.doubted, state.map, CENSUS_S), time.monotonic())
+        writers = snapshot.decoded_under(records.MEMBER, msgspec.Raw)
+        wanted = renewal.to_copy(writers, bool(state.synced_epoch), time.monotonic())
+        renewal.copied(stored := await self._refill.copy(wanted, {}, hurries=False))
+        return stored
 
     async def _read_entries(self, round_revision: int) -> None:
         catalogue, complete = self._catalogue, time.monotonic() >= self._reread_at
@@ -126,7 +140,7 @@ class Keeper:
         catalogue, stored = self._catalogue, set[str]()
         catalogue.changed |= self._state.take_touched()
         if catalogue.unread and (absent := await asyncio.to_thread(self._read_manifests)):
-            stored = await self._refill.copy(absent, {})
+            stored = await self._refill.copy(absent, {}, hurries=True)
             await asyncio.to_thread(self._read_manifests, stored)
         if catalogue.changed:
             await asyncio.to_thread(self._compare_folders)
@@ -134,7 +148,7 @@ class Keeper:
             newest_first = sorted(self._wanted, key=garbage.number_in, reverse=True)
             marked = (catalogue.entries.get(garbage.number_in(n)) for n in self._wanted if "-published." in n)
             markers = dict(garbage.marker(entry.ref) for entry in marked if entry)
-            stored |= await self._refill.copy(newest_first, markers)
+            stored |= await self._refill.copy(newest_first, markers, hurries=not self._state.synced_epoch)
             self._wanted -= stored
         return stored
 
@@ -157,30 +171,46 @@ class Keeper:
         for number in numbers:
             needed, held = catalogue.needed(number), self._disk.names(number)
             self._wanted |= needed - (held - self._disk.set_aside)
+            self._drop_pieces_of_whole(held)
+            needless = {name for name in held if pieces.blob_of(name) not in needed}
             if catalogue.can_sweep(number):
-                self._sweep(held - needed)
+                self._sweep(needless)
                 if not needed:
                     self._disk.prune(number)
-            if catalogue.can_sweep(number) or held <= needed:
+            if catalogue.can_sweep(number) or not needless:
                 catalogue.changed.discard(number)
 
+    def _drop_pieces_of_whole(self, held: set[str]) -> None:
+        """A straggler or a crash leaves these."""
+        for name in held:
+            if (blob := pieces.blob_of(name)) != name and blob in held:
+                self._state.check(blob)
+                if blob not in self._disk.set_aside:
+                    self._disk.delete_files([name])
+
     def _check_newest(self, sums: set[str]) -> None:
-        """These may be on a bare majority, so a damaged copy cannot wait for the scrub."""
+        """These may have no piece to spare, so damage cannot wait for the scrub."""
         self._read_manifests()
         for name in (*sums, *self._catalogue.files_of(self._catalogue.latest)):
             self._state.check(name)
+        self._state.vouch_for(sums)
 
     def _sweep(self, dead: Collection[str]) -> None:
-        self._disk.delete(dead)
+        self._disk.delete_files(dead)
         self._state.metrics.swept_blobs.inc(len(dead))
 
     def _report(self) -> None:
         state, catalogue = self._state, self._catalogue
         files = self._wanted | {catalogue.entries[version].ref.manifest for version in catalogue.unread}
-        self._refill.keep_only(files | self._owed_sums)
-        owed = self._owed_sums | {name for name in files if garbage.number_in(name) <= self._latest_at_epoch}
-        state.metrics.missing_blobs.set(len(files) + len(self._owed_sums))
+        sums = self._renewal.owed
+        self._refill.keep_only(files | sums)
+        owed = sums | {name for name in files if garbage.number_in(name) <= self._latest_at_epoch}
+        state.metrics.missing_blobs.set(len(files) + len(sums))
         state.lost_blobs = len(self._refill.lost)
         if not owed - self._refill.lost:
             state.synced_epoch = self._epoch
         state.say("blobs", "" if state.synced_epoch else f"refilling: {len(owed)} blobs to copy")
+
+
+def _files_of(blobs: set[str], files: set[str]) -> set[str]:
+    return {name for name in files if pieces.blob_of(name) in blobs}

@@ -1,7 +1,6 @@
-"""Copies blobs from the other nodes onto this node's disk."""
+"""Puts whole blobs on this node's disk, from the other nodes' copies or pieces."""
 
 import asyncio
-import contextlib
 import time
 from collections.abc import Iterable, Mapping
 from itertools import islice
@@ -10,11 +9,13 @@ from layerfold.errors import Lost, Unavailable
 from layerfold.protocol.names import Bytes
 from layerfold.storage import messages
 from layerfold.storage.client.blobs import BlobClient
-from layerfold.storage.client.spread import BATCH_BYTES
-from layerfold.storage.node.disk import BadBlob
+from layerfold.storage.coding import pieces
 from layerfold.storage.node.state import NodeState
 
 WORKERS = 4
+BATCH_BYTES = 24 << 20
+REST = 1.0
+"""Unless it hurries, a node copies one blob at a time and rests this many times as long, for commits."""
 TURN_S = 1.0
 """No copy is begun after this long, so that a long refill does not hold up the sweep."""
 RETRY_S = 2.0
@@ -32,7 +33,7 @@ class Refill:
         self._retry_at = {name: at for name, at in self._retry_at.items() if name in wanted}
         self.lost &= wanted
 
-    async def copy(self, wanted: Iterable[str], known: Mapping[str, bytes]) -> set[str]:
+    async def copy(self, wanted: Iterable[str], known: Mapping[str, bytes], hurries: bool) -> set[str]:
         """Work for one turn, in the given order, and return what was stored. `known` need no fetching."""
         began, stored = time.monotonic(), set[str]()
         queue = (name for name in wanted if self._retry_at.get(name, 0.0) <= began)
@@ -50,15 +51,18 @@ class Refill:
                 if unknown := [name for name in group if name not in known]:
                     batch |= await self._blobs.get_small(unknown)
                 for name in [name for name in group if name not in batch]:
+                    asked_s = time.monotonic()
                     if (data := await self._fetch(name)) is not None:
                         batch[name] = data
+                        if not hurries:
+                            await asyncio.sleep(REST * (time.monotonic() - asked_s))
                     if sum(map(len, batch.values())) >= BATCH_BYTES:
                         await store(batch)
                     if time.monotonic() - began > TURN_S:
                         break
                 await store(batch)
 
-        await asyncio.gather(*(work() for _ in range(WORKERS)))
+        await asyncio.gather(*(work() for _ in range(WORKERS if hurries else 1)))
         self.lost -= stored
         return stored
 
@@ -71,9 +75,6 @@ class Refill:
             self.lost.add(name)
         except Unavailable:
             self._retry_at[name] = time.monotonic() + RETRY_S
-        # A copy that was set aside may read well now. Storing it again moves it to other blocks.
-        with contextlib.suppress(OSError, BadBlob):
-            return await asyncio.to_thread(self._state.disk.load, name)
         return None
 
     def _store(self, batch: Mapping[str, Bytes]) -> Iterable[str]:
@@ -85,11 +86,14 @@ class Refill:
             if rest := source[len(view) :]:
                 sources.append(rest)
 
+        disk = self._state.disk
         try:
-            self._state.disk.write([(name, len(data)) for name, data in batch.items()], fill)
+            disk.write([(name, len(data)) for name, data in batch.items()], fill)
+            disk.delete_files(filter(pieces.parse, disk.stored(batch)))
         except OSError as error:
             self._state.disk_failed(str(error))
             self._retry_at.update(dict.fromkeys(batch, time.monotonic() + RETRY_S))
             return ()
+        self._state.vouch_for(batch)
         self._state.metrics.repaired_bytes.inc(sum(map(len, batch.values())))
         return batch

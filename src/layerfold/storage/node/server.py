@@ -1,7 +1,5 @@
 """A storage node's HTTP routes, with a thread and a blocking socket for each connection."""
 
-import asyncio
-import concurrent.futures
 import contextlib
 import io
 import logging
@@ -10,7 +8,7 @@ import socketserver
 import sqlite3
 import ssl
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from http.server import BaseHTTPRequestHandler
 from typing import Any, TypeVar
 
@@ -19,7 +17,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.storage import bulk, gateway, messages, pacing
-from layerfold.storage.client.peers import Peers
+from layerfold.storage.coding import pieces
 from layerfold.storage.node.disk import BadBlob
 from layerfold.storage.node.sqlite import SqliteLedger
 from layerfold.storage.node.state import NodeState
@@ -115,12 +113,10 @@ class _Handler(BaseHTTPRequestHandler):
             return self._send_small(state, self._json(list[str])[: messages.MAX_BATCH_BLOBS])
         if self.path == messages.BLOBS:
             self._store(state)
-        elif self.path == messages.PASS:
-            self._pass_on(state, *self._json(tuple[str, list[str]]))
         elif self.path == messages.DELETE:
             state.disk.delete(self._json(list[str]))
         elif self.path == messages.CHECK:
-            for name in self._json(list[str]):
+            for name in state.disk.stored(self._json(list[str])):
                 state.check(name)
         elif self.path == messages.RESTART:
             state.life_to_end = self._json(str)
@@ -133,46 +129,38 @@ class _Handler(BaseHTTPRequestHandler):
     def _store(self, state: NodeState) -> None:
         if not state.takes_writes:
             raise Unavailable(state.info().detail)
-        listed = (item.partition(":") for item in self.headers.get(messages.BATCH_HEADER, "").split(","))
-        sizes = [(name, int(size)) for name, _, size in listed]
+        sizes = list(messages.read_batch(self.headers.get(messages.BATCH_HEADER, "")).items())
         total = sum(size for _, size in sizes)
         if len(sizes) > messages.MAX_BATCH_BLOBS or total != self._length() or any(s < 0 for _, s in sizes):
             raise LayerfoldError(f"{messages.BATCH_HEADER} does not describe the body")
         with state.metrics.write_seconds.time():
             state.disk.write(sizes, lambda view: bulk.receive(self.connection, self.rfile, view))
         state.metrics.stored_bytes.inc(total)
-        state.stored(name for name, _ in sizes)
+        state.stored([name for name, _ in sizes])
 
-    def _pass_on(self, state: NodeState, url: str, blobs: list[str]) -> None:
-        async def send() -> None:
-            await self.server.peers.at(url).link.put_from(sizes, state.disk.read)
-
-        if url not in state.nodes.values() or len(blobs) > messages.MAX_BATCH_BLOBS:
-            raise LayerfoldError("a batch is passed on only to a node of this cluster")
-        try:
-            sizes = {name: state.disk.size(name) for name in blobs}
-        except FileNotFoundError:
-            raise Unavailable("it has no copy") from None
-        with contextlib.suppress(concurrent.futures.CancelledError):
-            return asyncio.run_coroutine_threadsafe(send(), self.server.loop).result()
-        raise Unavailable("it is stopping")
-
-    def _send_blob(self, state: NodeState, name: str) -> None:
-        try:
-            size = state.disk.size(name)
-        except FileNotFoundError:
+    def _send_blob(self, state: NodeState, blob: str) -> None:
+        disk, want = state.disk, self.headers.get(messages.WANT_HEADER)
+        if not (sizes := disk.sizes([blob])) and want:
+            in_pieces = disk.sizes(filter(pieces.parse, disk.stored([blob])))
+            sizes = disk.sizes([blob]) or in_pieces  # The blob may have just replaced its pieces.
+        if not sizes:
             return self._reply(
                 messages.SURELY_ABSENT if state.synced_epoch else messages.ABSENT, b"it has no copy"
             )
+        if want == "pieces" and blob in sizes:
+            return self._reply(messages.HAS_WHOLE, b"it has the whole blob")
         pacing.pace(self.connection)
-        self._begin(200, size, "application/octet-stream")
+        headers = {messages.BATCH_HEADER: messages.describe_batch(sizes)}
+        headers |= {messages.CAUGHT_UP_HEADER: "1"} if state.synced_epoch else {}
+        self._begin(200, sum(sizes.values()), "application/octet-stream", headers)
         self.wfile.flush()
         sent = 0
         with contextlib.suppress(OSError):  # Too late for a status: the client sees a short body.
-            for chunk in state.disk.read(name):
-                self.connection.sendall(chunk)
-                sent += len(chunk)
-        self.close_connection |= sent != size
+            for name in sizes:
+                for chunk in disk.read(name):
+                    self.connection.sendall(chunk)
+                    sent += len(chunk)
+        self.close_connection |= sent != sum(sizes.values())
         state.metrics.served_bytes.inc(sent)
 
     def _send_small(self, state: NodeState, wanted: list[str]) -> None:
@@ -192,8 +180,10 @@ class _Handler(BaseHTTPRequestHandler):
             raise LayerfoldError(f"the body is too large: the limit is {MAX_JSON_BYTES} bytes")
         return msgspec.json.decode(self.rfile.read(self._length()), type=kind)
 
-    def _begin(self, status: int, size: int, content_type: str) -> None:
+    def _begin(self, status: int, size: int, content_type: str, headers: Mapping[str, str] = {}) -> None:
         self.send_response_only(status)
+        for header in headers.items():
+            self.send_header(*header)
         self.send_header("Content-Type", content_type)
         self.send_header("Content-Length", str(size))
         if self.close_connection:
@@ -213,9 +203,8 @@ class _Server(socketserver.ThreadingTCPServer):
     daemon_threads = True
     request_queue_size = MAX_CONNECTIONS
 
-    def __init__(self, state: NodeState, ledger: SqliteLedger | None, peers: Peers) -> None:
+    def __init__(self, state: NodeState, ledger: SqliteLedger | None) -> None:
         self.state = state
-        self.peers, self.loop = peers, asyncio.get_running_loop()
         self.ledger = ledger
         self.connections: set[socket.socket] = set()
         identity = state.settings.cluster_tls
@@ -248,8 +237,8 @@ class _Server(socketserver.ThreadingTCPServer):
 
 
 @contextlib.contextmanager
-def listening(state: NodeState, ledger: SqliteLedger | None, peers: Peers) -> Iterator[None]:
-    with _Server(state, ledger, peers) as server:
+def listening(state: NodeState, ledger: SqliteLedger | None) -> Iterator[None]:
+    with _Server(state, ledger) as server:
         threading.Thread(target=server.serve_forever, name="storage-http", daemon=True).start()
         try:
             yield

@@ -40,7 +40,7 @@ async def serve(settings: StorageSettings) -> None:
         if settings.ledger == "sqlite":
             embedded = stack.enter_context(contextlib.closing(SqliteLedger(data.sqlite)))
             data.remember(formed=True, cluster=data.memory.cluster or secrets.token_hex(8))
-        stack.enter_context(server.listening(state, embedded, peers))
+        stack.enter_context(server.listening(state, embedded))
         loops = [keep(state, peers), scrub(state), _drop_spares(disk)]
         if embedded:
             state.serving = True

@@ -6,7 +6,7 @@ import secrets
 import threading
 import time
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
 
@@ -14,6 +14,7 @@ from layerfold.errors import Unavailable
 from layerfold.protocol import names, records
 from layerfold.protocol.operator import Fault
 from layerfold.storage import messages
+from layerfold.storage.coding import pieces
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.disk import RESERVE_BYTES, Disk
 from layerfold.storage.settings import StorageSettings
@@ -22,7 +23,7 @@ from layerfold.support import logs, tls
 log = logging.getLogger(__name__)
 
 DISK_FAILURE_SHOWN_S = 10.0
-REMEMBERED_WRITES = 20_000
+REMEMBERED_WRITES = 50_000
 
 
 class Metrics:
@@ -131,19 +132,22 @@ class NodeState:
         self._disk_failure = (f"cannot write: {reason}", time.monotonic() + DISK_FAILURE_SHOWN_S)
         self.metrics.disk_errors.inc()
 
-    def stored(self, blobs: Iterable[str]) -> None:
+    def stored(self, files: Collection[str]) -> None:
         self._disk_failure = ("", 0.0)
-        for name in blobs:
-            with self._lock:
-                self._written.append(name)
-            if isinstance(parsed := names.parse(name), names.VersionFileName):
+        self.vouch_for(files)
+        for name in files:
+            if isinstance(parsed := pieces.parse_blob(name), names.VersionFileName):
                 self.touch(parsed.version)
 
-    def vouched_for(self, blobs: Iterable[str]) -> list[str]:
-        """What was on the disk before this process started may be damaged, and has not been checked."""
+    def vouch_for(self, files: Iterable[str]) -> None:
         with self._lock:
-            written = set(self._written).intersection(blobs) - self.disk.set_aside
-        return [name for name in written if self.takes_writes and self.disk.has(name)]
+            self._written.extend(files)
+
+    def vouched_for(self, blobs: Iterable[str]) -> list[str]:
+        """What was on the disk before this process started may be damaged, until it has been checked."""
+        files = self.disk.stored(list(filter(names.parse, blobs))) if self.takes_writes else []
+        with self._lock:
+            return list(set(files).intersection(self._written) - self.disk.set_aside)
 
     def touch(self, number: int) -> None:
         """Have the files with this version number compared with the ledger again."""
@@ -157,7 +161,7 @@ class NodeState:
 
     def check(self, name: str) -> None:
         if self.disk.set_aside_if_damaged(name):
-            if isinstance(parsed := names.parse(name), names.VersionFileName):
+            if isinstance(parsed := pieces.parse_blob(name), names.VersionFileName):
                 self.touch(parsed.version)
             self.metrics.damaged_blobs.inc()
             logs.event(log, "blob_damaged", node=self.settings.name, blob=name)

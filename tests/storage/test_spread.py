@@ -1,0 +1,240 @@
+"""The client's real writes and reads, against nodes in memory and on a virtual clock."""
+
+import asyncio
+import os
+import random
+from types import SimpleNamespace
+
+import pytest
+
+from layerfold.errors import Lost, Missing, Unavailable
+from layerfold.protocol import names
+from layerfold.protocol.records import StorageMap
+from layerfold.storage.client import blobs, peer, spread
+from layerfold.storage.client.transfer import Answer, HasWhole
+from layerfold.storage.coding import pieces
+from tests.simulation.world import simulate
+from tests.storage.rig import a_sum
+
+SIZES = [1, 2, 3, 4, 5, 9, 15, 55]
+
+
+class Node:
+    def __init__(self):
+        self.files, self.fault, self.takes_s = {}, None, 0.05
+        self.writes = self.open = self.most_open = self.sent_bytes = 0
+        self.is_caught_up = True
+
+    async def _wait(self):
+        if self.fault == "refuses":
+            raise Unavailable("the disk is full")
+        await asyncio.sleep(15 if self.fault == "silent" else self.takes_s)
+        if self.fault == "silent":
+            raise Unavailable("timed out")
+
+    async def put(self, files):
+        self.writes, self.open = self.writes + 1, self.open + 1
+        self.most_open = max(self.most_open, self.open)
+        try:
+            await self._wait()
+        finally:
+            self.open -= 1
+        self.files |= {name: bytes(data) for name, data in files.items()}
+
+    async def get(self, blob, may_be_whole, on_listing):
+        await self._wait()
+        found = {name: data for name, data in self.files.items() if pieces.blob_of(name) == blob}
+        if blob in found and not may_be_whole:
+            raise HasWhole("it has the whole blob")
+        on_listing({name: len(data) for name, data in found.items()})
+        await asyncio.sleep(0.01)
+        self.sent_bytes += sum(map(len, found.values()))
+        sound = {name: data for name, data in found.items() if names.matches(name, data)}
+        return Answer(sound, len(sound) < len(found), self.is_caught_up)
+
+
+class Cluster:
+    def __init__(self, count):
+        self.nodes = [Node() for _ in range(count)]
+        self.map = StorageMap({str(index): str(index) for index in range(count)})
+        self.forget()
+
+    def forget(self):
+        """Become a new client, which knows nothing of the nodes."""
+
+        async def call(*_):
+            return True
+
+        self.peers = [peer.Peer(str(index), node) for index, node in enumerate(self.nodes)]
+        known = {"nodes": self.map.nodes, "urls": list(self.map.nodes), "sound": lambda: None, "call": call}
+        self.client = blobs.BlobClient(SimpleNamespace(at=lambda url: self.peers[int(url)], **known))
+
+    async def put(self, size=spread.WHOLE_BYTES + 1):
+        """Return the name, the bytes and the seconds taken."""
+        name, began_s = a_sum(data := os.urandom(size)), now_s()
+        await self.client.put({name: data}, self.map)
+        return name, data, now_s() - began_s
+
+    def k_of(self, blob):
+        held = (name for node in self.nodes for name in node.files if pieces.blob_of(name) == blob)
+        return min(piece.k if (piece := pieces.parse(name)) else 1 for name in held)
+
+    def check_outlasts_any_minority(self, blob, data):
+        held = [{n: d for n, d in node.files.items() if pieces.blob_of(n) == blob} for node in self.nodes]
+        k = self.k_of(blob)
+        held.sort(key=lambda files: k if blob in files else sum(pieces.parse(n).k == k for n in files))
+        left = {name: data for files in held[: len(held) - len(held) // 2] for name, data in files.items()}
+        assert pieces.join(blob, left) == data
+
+
+def now_s():
+    return asyncio.get_running_loop().time()
+
+
+@pytest.fixture
+def run(monkeypatch):
+    async def at_once(work, *arguments):
+        return work(*arguments)
+
+    monkeypatch.setattr(asyncio, "to_thread", at_once)
+    for module in (peer, spread):
+        monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=now_s))
+    random.seed(1)
+    return lambda main, count: simulate(lambda _: main(Cluster(count)))
+
+
+@pytest.mark.parametrize(("count", "k"), [*zip(SIZES, [1, 1, 2, 2, 3, 4, 7, 25], strict=True)])
+def test_a_sound_cluster_gets_one_request_a_node_and_a_read_moves_the_blob_once(run, count, k):
+    async def main(cluster):
+        many = {a_sum(data): data for data in map(os.urandom, [spread.WHOLE_BYTES] * 5)}
+        await cluster.client.put(many, cluster.map)
+        await asyncio.sleep(1)
+        assert {(node.writes, len(node.files)) for node in cluster.nodes} == {(1, 5)}
+        for name, data in many.items():
+            assert (cluster.k_of(name), await cluster.client.get(name)) == (k, data)
+        assert sum(node.sent_bytes for node in cluster.nodes) <= 5 * (spread.WHOLE_BYTES + k)
+        assert cluster.k_of((await cluster.put(spread.WHOLE_BYTES - 1))[0]) == 1
+
+    run(main, count)
+
+
+@pytest.mark.parametrize("count", SIZES[2:])
+def test_whatever_a_minority_does_a_write_returns_soon_and_outlasts_any_other_minority(run, count):
+    async def main(cluster):
+        for _ in range(25 if count < 55 else 8):
+            for node in cluster.nodes:
+                node.fault, node.takes_s = None, random.uniform(0.02, 0.1)
+            most = (count - 1) // 2
+            for node in random.sample(cluster.nodes, random.choice([1, most, random.randint(0, most)])):
+                node.fault, node.takes_s = random.choice([("silent", 0), ("refuses", 0), (None, 5)])
+            name, data, took_s = await cluster.put(random.choice([10, *[spread.WHOLE_BYTES] * 3]))
+            cluster.check_outlasts_any_minority(name, data)
+            assert took_s < 5
+            assert await cluster.client.get(name) == data
+            await asyncio.sleep(random.choice([0, 3, 70]))
+        await asyncio.sleep(20)
+        assert not any(one.transfers or one.writes for one in cluster.peers)
+
+    run(main, count)
+
+
+@pytest.mark.parametrize(("count", "shrunk_k", "k"), [(3, 1, 2), (5, 2, 3), (15, 6, 7)])
+@pytest.mark.parametrize("fault", [("silent", 0), ("refuses", 0), (None, 5)], ids=str)
+def test_a_bad_node_delays_one_write_and_is_trusted_again_once_it_is_well(run, count, shrunk_k, k, fault):
+    async def main(cluster):
+        bad, waits_s = cluster.nodes[0], []
+        bad.fault, bad.takes_s = fault
+        for _ in range(100):
+            name, _, took_s = await cluster.put()
+            waits_s.append(took_s)
+            await asyncio.sleep(1)
+        assert waits_s[0] < 1 and max(waits_s[1:]) < 0.1
+        assert cluster.k_of(name) == shrunk_k
+        assert fault[0] == "refuses" or bad.writes < 10
+        bad.fault, bad.takes_s = None, 0.05
+        await asyncio.sleep(peer.RETRY_SLOW_S[1])
+        await cluster.put()
+        await asyncio.sleep(1)
+        assert cluster.k_of((await cluster.put())[0]) == k
+
+    run(main, count)
+
+
+def test_links_that_are_all_slow_cause_no_more_pieces(run):
+    async def main(cluster):
+        for _ in range(10):
+            for node in cluster.nodes:
+                node.takes_s = random.uniform(2, 8)
+            assert cluster.k_of((await cluster.put())[0]) == 3
+        assert {node.writes for node in cluster.nodes} == {10}
+
+    run(main, 5)
+
+
+def test_a_write_fails_without_a_majority_and_says_why(run):
+    async def main(cluster):
+        for node, fault in zip(cluster.nodes, ["silent", "refuses", "silent"], strict=False):
+            node.fault = fault
+        with pytest.raises(Unavailable, match=r"needs 3 of 5 nodes .*disk is full.*timed out"):
+            await cluster.put()
+
+    run(main, 5)
+
+
+@pytest.mark.parametrize(("older", "k"), [(1, 2), (2, 1), (5, 1)])
+def test_a_node_of_an_older_release_gets_no_piece(run, older, k):
+    async def main(cluster):
+        for one in cluster.peers[:older]:
+            one.is_older = True
+        name, data, _ = await cluster.put()
+        cluster.check_outlasts_any_minority(name, data)
+        assert cluster.k_of(name) == k
+        assert all(node.files.keys() <= {name} for node in cluster.nodes[:older])
+
+    run(main, 5)
+
+
+def test_the_writes_of_a_process_share_a_few_connections(run):
+    async def main(cluster):
+        await asyncio.gather(*(cluster.put() for _ in range(12)))
+        assert {(node.writes, node.most_open) for node in cluster.nodes} == {(12, spread.BATCHES_AT_ONCE)}
+
+    run(main, 5)
+
+
+@pytest.mark.parametrize("count", [3, 5, 9, 15])
+def test_a_read_gets_round_any_minority_that_is_silent_empty_or_rotten(run, count):
+    async def main(cluster):
+        for _ in range(20):
+            for node in cluster.nodes:
+                node.fault, node.files = None, {}
+            cluster.forget()
+            name, data, _ = await cluster.put()
+            await asyncio.sleep(1)
+            for node in random.sample(cluster.nodes, random.randint(0, 2)):
+                node.files = {name: data}
+            for node in random.sample(cluster.nodes, (count - 1) // 2):
+                rotten = {file: b"rot" + held[3:] for file, held in node.files.items()}
+                node.fault, node.files = random.choice([("silent", node.files), (None, {}), (None, rotten)])
+            began_s = now_s()
+            assert await cluster.client.get(name) == data
+            assert now_s() - began_s < 10
+
+    run(main, count)
+
+
+@pytest.mark.parametrize(
+    ("down", "refilling", "verdict"),
+    [(0, 0, Lost), (0, 3, Lost), (2, 0, Missing), (2, 1, Unavailable), (3, 0, Unavailable)],
+)
+def test_too_few_pieces_are_called_lost_or_missing_only_when_that_is_sure(run, down, refilling, verdict):
+    async def main(cluster):
+        name, _, _ = await cluster.put()
+        for index, node in enumerate(cluster.nodes):
+            node.files = node.files if index >= 3 else {}
+            node.fault, node.is_caught_up = "refuses" if index < down else None, index < 5 - refilling
+        with pytest.raises(Unavailable, match="only 1 of the pieces") as failure:
+            await cluster.client.get(name)
+        assert failure.type is verdict
+
+    run(main, 5)
