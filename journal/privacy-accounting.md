@@ -77,8 +77,9 @@ The first design listed five channels: the choice of layers, norms and weights, 
 | A sealed log's length showed the digits of the multipliers, and an int8 upload's showed those of its scales | Both are padded. |
 | In an ended round, one reducer may find a share that another takes for lost. Both store their weights, under one noise, and the difference is that share. | A layer that lost any share is not noised at all. |
 | Likewise two publishers, of which one finds the last round's scores, would release scores over two ranges | The one that does not find them releases none. |
-| A ledger that goes back could fill one round number twice | The noise's key includes the round's receipts. The account still does not cover such a ledger, but the noise cannot be subtracted out. |
-| A restore forgets turns and rounds | The whole budget counts as spent. |
+| A ledger that goes back could fill one round number twice | The noise's key includes the round's receipts. [The round is paid for twice](privacy-after-a-loss.md). |
+| A restore forgets turns and rounds | [The operator says how far it got](privacy-after-a-loss.md). |
+| A backup's ticket key could ask about a guessed digest | [Tickets carry a proof](private-tickets.md). |
 
 `tests/simulation/test_privacy.py` runs one round five times, with one phone's values changed to zeros, tiny, huge and NaN. Every ledger write, log line and stored file must be the same, but for hashes,
 ciphertext of equal length, and the noised weights. It fails if the log's padding is removed.

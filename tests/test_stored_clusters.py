@@ -215,7 +215,9 @@ async def test_a_stored_backup_is_restored(archive, start_cluster, tmp_path):
         phones, versions, [update for update in updates if update.round < 3 and not is_private]
     )
     assert restored.layers == (await phones.manifest(2)).layers
-    assert not is_private or restored.privacy.epsilon == pytest.approx(8, rel=1e-3)
+    assert not is_private or restored.privacy.rho == (await phones.manifest(2)).privacy.rho
+    with pytest.raises(LayerfoldError, match="--last-version" if is_private else "--without-privacy"):
+        await cluster.operator.resume()
 
 
 def test_a_backup_or_manifest_of_another_format_is_refused_whatever_its_fields(tmp_path):

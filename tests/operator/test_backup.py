@@ -62,7 +62,7 @@ async def test_a_restore_never_reuses_a_version_or_release_number(
             with pytest.raises(Refusal, match="not_found"):
                 await phone.release()
         assert "no earlier release" in await cli.error("rollback")
-        await cli.text("resume")
+        await cli.text("resume", "--without-privacy")
         lost_ticket, lost_receipt = (await train_round(cluster, key))[0]
         assert (await manifest_of(cluster)).layers[0].steps == 2
         versions.append(number + 1)

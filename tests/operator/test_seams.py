@@ -39,16 +39,18 @@ async def test_a_spent_budget_starves_no_layer_and_takes_no_comparison(cli, clus
 async def test_a_restore_under_another_authority_says_that_phones_are_locked_out(cli, start_cluster):
     cli.use(await start_cluster(tls=True))
     await cli.text("keys", "generate", "root.key")
-    await cli.text("keys", "endorse", "root.key")
+    backed_up = (await cli.json("keys", "endorse", "root.key"))["manifest_key"]
     assert "keys endorse" not in await cli.text("status")
     await cli.text("backup", "backup")
 
     cli.use(await start_cluster(checkpoint=None, tls=True))
     await cli.text("restore", "backup")
-    await cli.text("resume")
-    assert "cannot connect: run `layerfold keys endorse`" in await cli.text("status")
+    await cli.text("resume", "--without-privacy")
+    assert "cannot connect: run `layerfold keys replace`" in await cli.text("status")
+    assert "may have leaked" in await cli.error("keys", "endorse", "root.key")
+    assert (await cli.json("keys", "replace", "root.key"))["manifest_key"] != backed_up
+    assert "cannot connect" not in await cli.text("status")
     await cli.text("keys", "endorse", "root.key")
-    assert "keys endorse" not in await cli.text("status")
 
 
 @pytest.mark.parametrize("trial_first", [True, False])

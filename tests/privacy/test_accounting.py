@@ -98,14 +98,3 @@ def test_a_changed_budget_gets_only_what_is_left():
         assert second.rho_before == spent.rho and 7.99 < after(second, 5).epsilon <= 8
     assert accounting.plan(replace(budget, epsilon=4), after(first, 400), TALLOW, 401) is None
     assert accounting.plan(replace(budget, spent_at_least=8), None, TALLOW, 1) is None
-
-
-def test_a_restore_counts_the_whole_budget_as_spent():
-    budget = Budget(epsilon=8)
-    begun = after(accounting.plan(budget, None, TALLOW, 1), 1)
-    for spent, configured in [(begun, budget), (None, budget), (begun, None), (begun, Budget(epsilon=4))]:
-        restored = accounting.after_restore(spent, configured)
-        assert restored.epsilon == pytest.approx(8) and restored.period is None
-        assert accounting.plan(budget, restored, TALLOW, 10**12) is None
-        assert accounting.plan(Budget(epsilon=12), restored, TALLOW, 10**12).rho_before == restored.rho
-    assert accounting.after_restore(None, None) is None

@@ -6,10 +6,12 @@ import pytest
 from layerfold.learning.state import initial_state
 from layerfold.learning.sums import RunningSum
 from layerfold.learning.total import Total
+from layerfold.privacy import worth
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
-from layerfold.protocol.messages import Manifest, Profile
-from layerfold.protocol.privacy import Budget
+from layerfold.protocol.messages import Manifest, Profile, Receipt
+from layerfold.protocol.privacy import Budget, BudgetSettings
+from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.tickets import Ticket
 from layerfold.protocol.update import UpdateFormat, encode_update
 from layerfold.trust.seal import SealKey
@@ -24,13 +26,13 @@ SHAPES = {
     "one value": np.eye(1, SIZE, 5)[0],
     "many magnitudes": 10.0 ** -np.linspace(0, 30, SIZE),
 }
+BASE = Manifest(
+    version=0, previous=None, layout=LAYOUT, layers=(None,) * 3, frozen=None, learning=None, round=None
+)
 
 
 def private_round():
-    base = Manifest(
-        version=0, previous=None, layout=LAYOUT, layers=(None,) * 3, frozen=None, learning=None, round=None
-    )
-    return PrivateRound(Budget(epsilon=8, layers=3), base, initial_state(LAYOUT), {})
+    return PrivateRound(Budget(epsilon=8, layers=3), BASE, initial_state(LAYOUT), {})
 
 
 @pytest.mark.parametrize("wire", ["float32", "bfloat16", "int8", "int4"])
@@ -63,3 +65,32 @@ def test_scores_get_the_noise_that_their_share_of_the_budget_buys():
         private.noised_sums(key, sums + 1, 1000, "acme"),
     ):
         assert abs(np.corrcoef(other[0], noised)[0, 1]) < 0.05
+
+
+def test_a_round_that_is_filled_again_with_other_updates_gets_other_noise():
+    """Under one noise, the difference of its two totals would be bare."""
+    private, key = private_round(), SealKey(bytes(32))
+
+    def noise(*updates):
+        receipts = [Receipt(1, "acme", "p", each, 1, Profile(1), (), blinded=each) for each in updates]
+        return private.noise(key, private.noise_id(receipts), 0)
+
+    assert (noise("a", "b") == noise("b", "a")).all()
+    for other in (noise("a"), noise("a", "c"), noise("a", "b", "c")):
+        assert abs(np.corrcoef(other, noise("a", "b"))[0, 1]) < 0.05
+
+
+@pytest.mark.parametrize(
+    ("goal", "fleet", "cause"),
+    [
+        (5000, 2_000_000, None),
+        (5000, 0, "fleet=N"),
+        (12, 2_000_000, "drowns"),
+        (5000, 200_000, "only 598"),
+        (5000, 20_000_000, "privacy.delta"),
+    ],
+)
+def test_a_budget_must_suit_the_cohort_and_the_fleet(goal, fleet, cause):
+    settings = RoundSettings(goal=goal, fleet=fleet, privacy=BudgetSettings(epsilon=8))
+    why = worth.refusal(settings, None, LAYOUT)
+    assert cause in why if cause else why is None

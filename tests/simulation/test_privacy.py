@@ -10,13 +10,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from layerfold.privacy import noised_scores
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.privacy.turns import Turns
 from layerfold.protocol import names, records
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.protocol.reasons import Refusal
-from layerfold.protocol.scores import BASE, Score
+from layerfold.protocol.scores import BASE, Estimate, Figures, Score
 from layerfold.protocol.update import encode_update
 from layerfold.storage import garbage, transactions
 from layerfold.storage.interfaces import under
@@ -201,3 +202,23 @@ async def test_a_new_seal_key_keeps_the_turns_and_contradicts_no_receipt(world):
     with pytest.raises(Refusal, match="no_longer_known"):
         await server.core.uploads.look_up(update.ticket, update.digest)
     assert await server.deliver(world.update("a")) == "forbidden"
+
+
+@pytest.mark.parametrize("is_found", [True, False])
+def test_a_publisher_that_cannot_read_the_last_scores_releases_none(is_found):
+    """One that can would release them over another range, and the phones would pay twice."""
+
+    async def main(world):
+        [server] = await world.start(servers=1, goal=1, privacy=BUDGET)
+        world.history.allows_loss = True
+        figures = Figures(99, *[Estimate(1.0, 0.1)] * 3)
+        with mock.patch.object(noised_scores, "figures", return_value=[figures]) as release:
+            scores = (await play(world, server, "a")).round.scores
+            for node in () if is_found else world.storage.nodes:
+                world.storage.remove(node, {scores.name})
+            release.reset_mock()
+            await play(world, server, "b")
+            assert release.called == is_found
+
+    with mock.patch.object(worlds.History, "_check_scores"):
+        simulate(main)

@@ -6,6 +6,8 @@ import logging
 import time
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from layerfold.aggregator import metrics
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
@@ -94,6 +96,10 @@ class Presence:
         if view.round.format < records.LEDGER_FORMAT:
             await self._upgrade(view)
             view = (await self._tracker.fresh()).view
+        if view.config.proofs_from is None:
+            marked = replace(view.config, proofs_from=view.round.number + 1)
+            if not await self._tracker.ledger.write(transactions.configure(view, marked)):
+                raise Unavailable("the settings changed while their format was being raised")
         former, new_id = [known for known in self._former_ids if known in view.members], self._new_id()
         self._former_ids = [*former, new_id]
         joining = transactions.join(view, new_id, settings.name, former, fingerprint)

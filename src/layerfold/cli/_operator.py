@@ -15,6 +15,7 @@ if TYPE_CHECKING:
     from layerfold.storage.interfaces import Blobs, Ledger
 
 T = TypeVar("T")
+_PUBLISH_PATIENCE_S = 120.0
 
 KeyOption = Annotated[
     Path | None, typer.Option(help="The private key. Default: the one that the operator's settings name.")
@@ -62,6 +63,17 @@ def with_storage(settings: "OperatorSettings", work: Callable[["Ledger", "Blobs"
             return await work(cluster.ledger, cluster.blobs)
 
     return asyncio.run(run())
+
+
+async def published(client: "OperatorClient", number: int) -> None:
+    """Wait for a round that has been ended."""
+    try:
+        async with asyncio.timeout(_PUBLISH_PATIENCE_S):
+            while (await client.version()).version < number:
+                await asyncio.sleep(0.2)
+    except TimeoutError:
+        why = (await client.status(history=0)).waiting_for
+        raise LayerfoldError(f"round {number} is marked as ended, and is not published yet. {why}") from None
 
 
 def round_settings(path: Path | None, pairs: list[str] | None) -> dict[str, Any]:

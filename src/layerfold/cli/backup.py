@@ -76,8 +76,9 @@ def restore(
         {"version": ref.version, "restored_from": old, "paused": True, **came_back},
         f"Restored the weights of version {old} as version {ref.version}.",
         *_came_back(index),
-        "The cluster is paused, and ships nothing. Revoke or replace any key that was withdrawn after the",
-        "backup. Then run `layerfold release VERSION` and `layerfold resume`.",
+        "The cluster is paused, and ships nothing. Revoke any maker's key that was withdrawn after the",
+        "backup, and run `layerfold keys replace ROOT_KEY`, since the backup's own may have been too.",
+        "Then run `layerfold release VERSION`. `layerfold resume` asks what privacy the lost rounds spent.",
     )
 
 
@@ -92,11 +93,6 @@ def _came_back(index: "Index") -> list[str]:
         f"Round settings, with goal {config.settings.goal:,} and quorum {config.settings.quorum:,}",
         *shipping_report.retention_lines(config.retention),
     ]
-    if budget := config.settings.budget:
-        lines.append(
-            f"The privacy budget, epsilon {budget.epsilon:g}, which all counts as spent. If it was raised "
-            "after the backup, set privacy.spent_at_least to the highest that it reached."
-        )
     shipped = shipping_report.lines(index.release) if index.release else ["Nothing."]
     return [
         f"These came back as they were at {shipping_report.utc(index.taken_at)} UTC:",

@@ -1,11 +1,21 @@
 """The commands that steer a running cluster."""
 
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from layerfold.cli._operator import SetOption, SettingsOption, round_settings, show, with_aggregators
+from layerfold.cli._operator import (
+    SetOption,
+    SettingsOption,
+    load,
+    published,
+    round_settings,
+    show,
+    with_aggregators,
+    with_storage,
+)
 from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.errors import LayerfoldError
 
 if TYPE_CHECKING:
     from layerfold.operator.client import OperatorClient
@@ -23,10 +33,41 @@ def pause(config: ConfigOption = None, as_json: JsonOption = False) -> None:
     show(as_json, {"paused": True}, "Paused. `layerfold resume` carries on.")
 
 
-def resume(config: ConfigOption = None, as_json: JsonOption = False) -> None:
-    """Invite phones and close rounds again."""
-    with_aggregators(config, lambda client: client.resume())
-    show(as_json, {"paused": False}, "Resumed.")
+def resume(
+    last_version: Annotated[
+        int | None, typer.Option(min=0, help="The highest version that was ever published.")
+    ] = None,
+    spent: Annotated[
+        float | None,
+        typer.Option(metavar="EPSILON", help="Or, if the privacy settings had changed: the most spent."),
+    ] = None,
+    without_privacy: Annotated[bool, typer.Option("--without-privacy", help="Go on with no budget.")] = False,
+    config: ConfigOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Invite phones and close rounds again.
+
+    After `restore` or `nodes declare-lost` it needs your word on the rounds that were lost, to pay for them.
+    """
+    from layerfold.operator.losses import settle
+    from layerfold.privacy.accounting import epsilon_of
+    from layerfold.privacy.losses import Word
+    from layerfold.protocol.privacy import MAX_EPSILON
+
+    if spent is not None and (last_version is not None or not 0 <= spent <= MAX_EPSILON):
+        raise LayerfoldError(f"--spent takes an epsilon from 0 to {MAX_EPSILON}, and no --last-version")
+    word, paid = Word(last_version, spent, without_privacy), None
+    if word != Word():
+        paid = with_storage(load(config), lambda ledger, blobs: settle(ledger, blobs, word))
+
+    async def work(client: "OperatorClient") -> None:
+        if paid:
+            await published(client, paid.round)
+        await client.resume()
+
+    with_aggregators(config, work)
+    cost = [f"With the lost rounds, epsilon {epsilon_of(paid.rho, paid.delta):.2f} is spent."] if paid else []
+    show(as_json, {"paused": False}, *cost, "Resumed.")
 
 
 def settings(
@@ -52,4 +93,5 @@ def settings(
     note = f"# In force from round {first}."
     if status.round.settings.quorum > status.next_settings.quorum:
         note += f" If round {status.round.number} cannot reach its quorum, `layerfold end-round` closes it."
-    show(as_json, status.next_settings, note, *text.splitlines())
+    warned = [f"# Warning: {warning}" for warning in status.warnings if "privacy" in warning]
+    show(as_json, status.next_settings, note, *warned, *text.splitlines())

@@ -54,13 +54,21 @@ def init(
     from layerfold.models.sources import open_checkpoint
     from layerfold.operator import report
     from layerfold.operator.initialise import first_config, initialise
+    from layerfold.privacy import worth
     from layerfold.protocol.settings import RoundSettings, check_reachable
     from layerfold.support.config import convert
     from layerfold.trust import keys
 
-    settings = convert(round_settings(settings_file, pairs), RoundSettings, "the round settings")
+    given = round_settings(settings_file, pairs)
+    settings = convert(given, RoundSettings, "the round settings")
     check_reachable(settings)
     operator = None if dry_run else load(config)
+    is_public = operator is not None and not operator.is_on_loopback
+    if is_public and "privacy" not in given:
+        raise LayerfoldError(
+            "published versions can reveal what people typed, so choose: a budget, such as "
+            "--set privacy.epsilon=8 --set fleet=2000000, or --set privacy=off. See docs/privacy.md"
+        )
     if model not in _BUILT_IN:
         patterns = Patterns(layers or (), head or (), freeze or ())
         checkpoint = open_checkpoint(model, patterns, dict(map(_tie, tie or ())), file or ())
@@ -68,7 +76,11 @@ def init(
         raise LayerfoldError(f"the layers of the built-in {model} are fixed. For a folder, write ./{model}")
     else:
         checkpoint = _built_in(model)
+    if is_public and (why := worth.refusal(settings, None, checkpoint.layout)):
+        raise LayerfoldError(why)
     if not as_json:
+        if why := worth.objection(settings, None, checkpoint.layout):
+            say([f"Warning: {why}"])
         say(report.layout_lines(checkpoint.layout, checkpoint.assets))
         if checkpoint.left_behind:
             say([f"Left behind, unless --file names them: {', '.join(checkpoint.left_behind)}"])

@@ -22,7 +22,7 @@ def register(app: typer.Typer) -> None:
     group = typer.Typer(
         help="Make signing keys, and replace the operator's or the cluster's.", no_args_is_help=True
     )
-    for command in (generate, adopt, endorse, replace):
+    for command in (generate, adopt, endorse, replace, replace_all):
         group.command()(command)
     app.add_typer(group, name="keys")
     app.command()(token)
@@ -57,11 +57,15 @@ def adopt(config: ConfigOption = None, as_json: JsonOption = False) -> None:
 def endorse(
     root: RootArgument,
     new_root: NewRootOption = False,
+    never_leaked: Annotated[
+        bool,
+        typer.Option("--never-leaked", help="After a restore: keep its key, for apps that pin that one."),
+    ] = False,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Have the root key vouch for the cluster's signing key and certificate authority, as they are."""
-    _endorse(root, config, as_json, new_keys=False, new_root=new_root)
+    _endorse(root, config, as_json, new_keys=False, new_root=new_root, never_leaked=never_leaked)
 
 
 def replace(
@@ -74,7 +78,36 @@ def replace(
     _endorse(root, config, as_json, new_keys=True, new_root=new_root)
 
 
-def _endorse(path: Path, config: Path | None, as_json: bool, *, new_keys: bool, new_root: bool) -> None:
+def replace_all(
+    folder: Annotated[Path, typer.Argument(help="The folder that `layerfold certs` wrote.")],
+    root: RootArgument,
+    wait: Annotated[float, typer.Option(min=0, help="Seconds to wait for the servers at each step.")] = 3600,
+    config: ConfigOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """After a leak: replace the authority, every TLS key, and the seal, operator, manifest and ticket keys.
+
+    It publishes the open round, writes new folders, and waits for you to copy them. It can be run again.
+    """
+    import asyncio
+    import functools
+
+    from layerfold.operator import leak
+    from layerfold.operator.settings import FILE_NAME
+    from layerfold.trust import keys
+
+    settings, tell = load(config or folder / "operator" / FILE_NAME), functools.partial(typer.echo, err=True)
+    ring = asyncio.run(leak.replace_all(folder, settings, keys.load_key(root), wait, tell))
+    show(
+        as_json,
+        {"keyring": ring.number, "manifest_key": ring.manifest_key, "paused": True},
+        "Every key is new, and the cluster is paused. The thief may have changed it, so check",
+        "`layerfold makers list`, `layerfold settings` and `layerfold status`. Then run `layerfold resume`.",
+        "Give out the new ca.crt and new viewers' and scorers' tokens, and take a backup.",
+    )
+
+
+def _endorse(path: Path, config: Path | None, as_json: bool, *, new_keys: bool, **choices: bool) -> None:
     from layerfold.operator import rekey
     from layerfold.protocol.tokens import public_hex
     from layerfold.trust import authority, keys
@@ -83,7 +116,7 @@ def _endorse(path: Path, config: Path | None, as_json: bool, *, new_keys: bool, 
     authorities = authority.certificates_in(Path(settings.ca)) if settings.ca else ""
     ring = with_storage(
         settings,
-        lambda ledger, _: rekey.endorse(ledger, root, authorities, new_keys=new_keys, new_root=new_root),
+        lambda ledger, _: rekey.endorse(ledger, root, authorities, new_keys=new_keys, **choices),
     )
     show(
         as_json,

@@ -1,11 +1,10 @@
 """The commands for a round that cannot finish by itself."""
 
-import asyncio
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from layerfold.cli._operator import load, show, with_aggregators, with_storage
+from layerfold.cli._operator import load, published, show, with_aggregators, with_storage
 from layerfold.cli._options import ConfigOption, JsonOption
 from layerfold.errors import LayerfoldError
 
@@ -13,8 +12,6 @@ if TYPE_CHECKING:
     from layerfold.operator.client import OperatorClient
     from layerfold.protocol.messages import Manifest, Unhonoured
     from layerfold.storage.interfaces import Blobs, Ledger
-
-_PUBLISH_PATIENCE_S = 120.0
 
 
 def register(app: typer.Typer) -> None:
@@ -33,15 +30,7 @@ def end_round(
     async def work(client: "OperatorClient") -> tuple["Manifest", list["Unhonoured"]]:
         ending = number or (await client.version()).version + 1
         await client.end_round(ending)
-        try:
-            async with asyncio.timeout(_PUBLISH_PATIENCE_S):
-                while (await client.version()).version < ending:
-                    await asyncio.sleep(0.2)
-        except TimeoutError:
-            why = (await client.status(history=0)).waiting_for
-            raise LayerfoldError(
-                f"round {ending} is marked as ended, and is not published yet. {why}"
-            ) from None
+        await published(client, ending)
         manifest = decode_manifest(await client.file((await client.version(ending)).manifest))
         return manifest, await client.unhonoured(
             ending

@@ -54,7 +54,10 @@ class Anchor:
         self.saved: str | None = None
         if saved and root_key:
             try:
-                self._adopt(msgspec.json.decode(saved, type=SignedKeyring))
+                signed = msgspec.json.decode(saved, type=SignedKeyring)
+                # One that was saved before the app shipped with a new root says nothing any more.
+                if signed.root_key == root_key.strip().lower():
+                    self._adopt(signed)
             except msgspec.DecodeError as error:
                 raise LayerfoldError(f"the saved keyring is damaged: {error}") from None
 

@@ -17,7 +17,9 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.operator import catalogue
 from layerfold.protocol import formats, names, records, weights
+from layerfold.protocol.messages import Manifest
 from layerfold.protocol.operator import Evaluation, LastBackup
+from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.shipping import Shipping
 from layerfold.storage import garbage, paging, transactions
 from layerfold.storage.interfaces import Blobs, Ledger
@@ -44,6 +46,8 @@ class Index(Struct, frozen=True, kw_only=True):
     """Oldest first."""
     evaluations: list[Evaluation]
     files: list[str] = []
+    open_settings: RoundSettings | None = None
+    """Those of the round that was open. None before release 0.3.0."""
 
 
 class Summary(Struct, frozen=True):
@@ -69,6 +73,19 @@ class Backup:
 
     def read(self, name: str) -> bytes:
         return _read_checked(self.path.parent / "files" / name)
+
+    def manifest(self) -> Manifest:
+        return weights.decode_manifest(self.read(self.index.versions[-1].ref.manifest))
+
+    def newest(self) -> tuple[Index, Manifest]:
+        """Of the latest backup of this cluster in the same folder that can be read, which may be this one."""
+        for path in reversed(_indexes(self.path.parent)):
+            with contextlib.suppress(LayerfoldError):
+                other = Backup(path)
+                is_ours = other.index.secrets.first_key == self.index.secrets.first_key
+                if is_ours and other.index.taken_at > self.index.taken_at:
+                    return other.index, other.manifest()
+        return self.index, self.manifest()
 
     def batches(self) -> list[list[str]]:
         """The files, with small ones grouped, so that each does not cost a request and a sync."""
@@ -134,6 +151,7 @@ async def _read_ledger(ledger: Ledger, newest: int | None) -> Index:
         config=json.decode(snapshot.entries[records.CONFIG].value, type=records.Config),
         secrets=json.decode(snapshot.entries[records.SECRETS].value, type=records.Secrets),
         release=release,
+        open_settings=current.settings,
         versions=[entry for entry in versions if entry.has_weights or entry.has_receipts],
         evaluations=[
             json.decode(s.value, type=Evaluation) for version, s in scores.items() if version <= latest

@@ -23,7 +23,7 @@ def first_config(
     settings: RoundSettings, operator_key: Ed25519PrivateKey, maker_keys: Mapping[str, Ed25519PrivateKey]
 ) -> records.Config:
     makers = {check_name("a maker", maker): trusted(key) for maker, key in maker_keys.items()}
-    return records.Config(settings=settings, makers=makers, operators=trusted(operator_key))
+    return records.Config(settings=settings, makers=makers, operators=trusted(operator_key), proofs_from=1)
 
 
 async def initialise(

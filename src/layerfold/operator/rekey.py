@@ -23,9 +23,7 @@ def _public(private: bytes) -> str:
 
 def with_new_keys(secrets: records.Secrets, open_round: int) -> records.Secrets:
     old = records.RetiredKeys(secrets.ticket_key, secrets.manifest_key, open_round)
-    return replace(
-        secrets, ticket_key=os.urandom(32), manifest_key=os.urandom(32), retired=(*secrets.retired, old)
-    )
+    return records.Secrets(os.urandom(32), os.urandom(32), (*secrets.retired, old), secrets.keyring)
 
 
 def keyring_of(secrets: records.Secrets, authorities: str, number: int, open_round: int) -> keyring.Keyring:
@@ -49,8 +47,24 @@ def _next_number(secrets: records.Secrets, root_key: str) -> int:
     return max(int(time.time()), last + 1)
 
 
+def check_root(root_key: str, config: records.Config, secrets: records.Secrets, new_root: bool) -> None:
+    if any(root_key in keys.values() for keys in (config.operators, *config.makers.values())):
+        raise LayerfoldError("that key signs tokens. The root must be a key of its own, kept offline")
+    if secrets.keyring and secrets.keyring.root_key != root_key and not new_root:
+        raise LayerfoldError(
+            f"apps trust the root key {secrets.keyring.root_key}, and this is another. "
+            "--new-root takes it anyway, and locks out every app until it ships with the new one"
+        )
+
+
 async def endorse(
-    ledger: Ledger, root: Ed25519PrivateKey, authorities: str, *, new_keys: bool, new_root: bool = False
+    ledger: Ledger,
+    root: Ed25519PrivateKey,
+    authorities: str,
+    *,
+    new_keys: bool,
+    new_root: bool = False,
+    never_leaked: bool = False,
 ) -> keyring.Keyring:
     for _ in range(_ATTEMPTS):
         snapshot = await ledger.read(records.ROUND, records.SECRETS, records.CONFIG)
@@ -58,15 +72,13 @@ async def endorse(
         secrets = json.decode(snapshot.entries[records.SECRETS].value, type=records.Secrets)
         config = json.decode(snapshot.entries[records.CONFIG].value, type=records.Config)
         root_key = tokens.public_hex(root)
-        if any(root_key in keys.values() for keys in (config.operators, *config.makers.values())):
-            raise LayerfoldError("that key signs tokens. The root must be a key of its own, kept offline")
-        if secrets.keyring and secrets.keyring.root_key != root_key and not new_root:
+        check_root(root_key, config, secrets, new_root)
+        if secrets.may_be_replaced and not (new_keys or never_leaked):
             raise LayerfoldError(
-                f"apps trust the root key {secrets.keyring.root_key}, and this is another. "
-                "--new-root takes it anyway, and locks out every app until it ships with the new one"
+                "these keys came back with a backup or an old disk, and may have leaked and been replaced "
+                "since: run `layerfold keys replace`, which also endorses"
             )
-        if new_keys:
-            secrets = with_new_keys(secrets, open_round)
+        secrets = with_new_keys(secrets, open_round) if new_keys else replace(secrets, may_be_replaced=False)
         ring = keyring_of(secrets, authorities, _next_number(secrets, root_key), open_round)
         if await ledger.write(
             transactions.keys(snapshot, replace(secrets, keyring=keyring.sign(ring, root)))

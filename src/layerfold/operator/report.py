@@ -4,6 +4,7 @@ import re
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
+from msgspec.structs import asdict
 from rich.filesize import decimal
 
 from layerfold.operator import score_report, shipping_report
@@ -88,12 +89,23 @@ def status_lines(status: Status) -> list[str]:
 
 
 def _privacy(status: Status) -> list[str]:
-    if (budget := status.round.settings.budget) is None:
-        return []
+    budget, coming = status.round.settings.budget, status.next_settings.budget
     epsilon, rounds = (status.privacy.epsilon, status.privacy.rounds) if status.privacy else (0.0, 0)
-    return [
-        f"Privacy: epsilon {epsilon:.2f} of {budget.epsilon:g}, in {rounds:,} of {budget.rounds:,} rounds."
-    ]
+    if budget:
+        lines = [
+            f"Privacy: epsilon {epsilon:.2f} of {budget.epsilon:g}, in {rounds:,} of {budget.rounds:,} "
+            f"rounds, at delta {budget.delta:g}."
+        ]
+    else:
+        lines = ["Privacy: off." + f" Earlier rounds spent epsilon {epsilon:.2f}." * bool(status.privacy)]
+    if coming != budget:
+        before, after = (asdict(each) if each else {} for each in (budget, coming))
+        changes = ", ".join(f"{name} {value:g}" for name, value in after.items() if before.get(name) != value)
+        lines.append(f"From round {status.round.number + 1}, privacy changes: {changes or 'off'}.")
+    if status.unprotected:
+        runs = (str(first) if first == last else f"{first} to {last}" for first, last in status.unprotected)
+        lines.append(f"Rounds without privacy: {', '.join(runs)}.")
+    return lines
 
 
 def _role(aggregator: AggregatorHealth) -> str:

@@ -11,9 +11,10 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError
 from layerfold.operator.backup import Backup, Index
 from layerfold.operator.first_round import FirstRound, refuse_if_it_has_a_model
-from layerfold.privacy.accounting import after_restore
+from layerfold.privacy.record import after_restore
 from layerfold.protocol import records, weights
 from layerfold.protocol.messages import VersionRef
+from layerfold.protocol.privacy import Loss
 from layerfold.protocol.shipping import Shipping
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Blobs, Ledger
@@ -52,14 +53,14 @@ async def restore(
     """Republish the backup's latest weights under a new number. Safe to run again.
 
     The cluster starts paused, and ships nothing, because the backup cannot know which keys and releases have
-    been withdrawn since.
+    been withdrawn since, nor what privacy was promised and spent.
     """
     index = backup.index
     refuse_if_it_has_a_model(await ledger.read(records.ROUND))
     await backup.verify()
     number, latest = fresh_number(index, time.time(), above), index.versions[-1].ref
-    manifest = weights.decode_manifest(backup.read(latest.manifest))
-    spent = after_restore(manifest.privacy, index.config.settings.budget)
+    manifest, (newest, known) = backup.manifest(), backup.newest()
+    spent = after_restore(manifest, known)
     ref, data = weights.sign_manifest(
         replace(
             manifest, version=number, previous=latest.manifest, round=None, reverted_to=None, privacy=spent
@@ -77,17 +78,27 @@ async def restore(
         await blobs.put({ref.manifest: data}, storage)
         return ref
 
+    loss = Loss(
+        version=known.version,
+        manifest=ref.manifest,
+        open_budget=(newest.open_settings or newest.config.settings).budget,
+        next_budget=newest.config.settings.budget,
+        is_repeated=newest.config.loss is not None,
+    )
     shipping = (index.release or Shipping()).withdrawn(number, time.time())
     return await FirstRound(
         replace(
             index.config,
+            settings=replace(index.config.settings, privacy=newest.config.settings.privacy),
             paused=True,
+            loss=loss,
+            proofs_from=index.config.proofs_from or latest.version + 1,
             revert=None,
             comparison=None,
             operators=trusted(operator_key),
             release_floor=number,
         ),
-        index.secrets,
+        replace(index.secrets, may_be_replaced=True),
         write_files,
         service_age_s=index.service_age_s,
         restore_revision=await _write_history(ledger, index),

@@ -4,6 +4,7 @@ import json
 import ssl
 from pathlib import Path
 from typing import Annotated
+from urllib.parse import urlsplit
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import Meta, Struct
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import tokens
 from layerfold.support import config
-from layerfold.support.tls import Identity
+from layerfold.support.tls import Identity, is_loopback
 from layerfold.trust.keys import load_key
 
 FILE_NAME = "operator.toml"
@@ -46,6 +47,10 @@ class OperatorSettings(Servers, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if bool(self.operator_key) == bool(self.token_file):
             raise ValueError("give either operator_key or token_file")
+
+    @property
+    def is_on_loopback(self) -> bool:
+        return all(is_loopback(urlsplit(url).hostname or "") for url in (*self.aggregators, *self.storage))
 
     @property
     def key_path(self) -> Path:

@@ -64,6 +64,13 @@ def spent_rho(period: Period, rounds: int) -> float:
     return period.rho_before + training + period.score_rho * math.ceil(rounds / period.gap)
 
 
+def round_rho(period: Period) -> float:
+    """The most that any one round of the period costs."""
+    decay = period.decay / DECAY_ONE
+    shift = (period.norm << period.shift) / (1 - decay**period.gap) + flooring(period.values, 1, decay)
+    return shift**2 / (2 * VARIANCE) + period.score_rho
+
+
 def rho_before(budget: Budget, spent: Spending | None) -> float:
     return max(spent.rho if spent else 0.0, rho_of(budget.spent_at_least, budget.delta))
 
@@ -108,12 +115,3 @@ def spending(rho: float, delta: float, private_since: int | None) -> Spending:
 def after_plain_round(spent: Spending | None) -> Spending | None:
     """What was spent is remembered, in case privacy is switched on again."""
     return spent and spending(spent.rho, spent.delta, None)
-
-
-def after_restore(spent: Spending | None, budget: Budget | None) -> Spending | None:
-    """A backup cannot know the rounds and turns after it, so every budget that it knows counts as spent."""
-    known = [each for each in (budget, spent and spent.period and spent.period.budget) if each]
-    if not known:
-        return spent
-    rho = max(spent.rho if spent else 0.0, *(rho_of(each.epsilon, each.delta) for each in known))
-    return spending(rho, known[0].delta, spent.private_since if spent else None)

@@ -8,6 +8,7 @@ from msgspec import Struct, field, json
 from layerfold.protocol import formats
 from layerfold.protocol.messages import LayerFiles, Receipt, SignedKeyring, VersionRef
 from layerfold.protocol.pace import Pace
+from layerfold.protocol.privacy import Loss
 from layerfold.protocol.scores import Comparison
 from layerfold.protocol.settings import Retention, RoundSettings
 
@@ -132,6 +133,10 @@ class Config(Struct, frozen=True, kw_only=True):
     """Maker -> key id -> Ed25519 public key in hex."""
     operators: dict[str, str] = {}
     """Key id -> Ed25519 public key in hex."""
+    loss: Loss | None = None
+    """While there is one, the cluster stays paused."""
+    proofs_from: int | None = None
+    """The first round whose private tickets need a proof. None until a release after 0.2.0 has served."""
 
 
 class RetiredKeys(Struct, frozen=True):
@@ -152,6 +157,8 @@ class Secrets(Struct, frozen=True, omit_defaults=True):
     retired: tuple[RetiredKeys, ...] = ()
     """Oldest first."""
     keyring: SignedKeyring | None = None
+    may_be_replaced: bool = False
+    """These came back with a backup or an old disk, so the root must not vouch for them unasked."""
 
     @property
     def first_key(self) -> bytes:

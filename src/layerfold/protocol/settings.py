@@ -33,13 +33,15 @@ class RoundSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """The most layers in one update."""
     max_maker_share: Share = 0.5
     """The most that one maker may have of the goal, and of the weight in a layer's step."""
+    fleet: Annotated[int, Meta(ge=0, le=10**10)] = 0
+    """About how many phones are enrolled, for judging a privacy budget. 0 if nobody has said."""
     learning: LearningSettings = field(default_factory=LearningSettings)
     recipe: RecipeSettings = field(default_factory=RecipeSettings)
     privacy: BudgetSettings | Literal["off"] = "off"
     """A budget bounds what versions can tell of any one phone's text.
 
-    Off, because the budget is a choice that only the consortium can make, and it costs accuracy. Turn it on
-    before training on text that its owners would not publish: journal/private-learning.md.
+    Only a trial on loopback gets this default. Elsewhere `init` must be given a budget or "off", since that
+    choice is the consortium's, and a budget costs accuracy: journal/private-learning.md.
     """
 
     @property

@@ -14,7 +14,7 @@ from layerfold.aggregator.state.tracker import State, Tracker, now_s
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.state.workers import compute
 from layerfold.learning.fixed_point import unit_exponent
-from layerfold.privacy import accounting
+from layerfold.privacy import record
 from layerfold.protocol import names, records
 from layerfold.protocol.messages import FileRef, LayerOutcome, Manifest, RoundRecord, Unhonoured, VersionRef
 from layerfold.protocol.receipts import list_hashes
@@ -68,7 +68,7 @@ def version_files(
     )
     shards = tuple(add("receipts", shard) for shard in archive.encode_shards(book.receipts))
     paces = {layer: result.pace for layer, result in results.items()}
-    receipts, spent = list(book.receipts.values()), accounting.after_plain_round(book.base.privacy)
+    receipts, spent = list(book.receipts.values()), None
     if book.private:
         spent, turns = book.private.spending(receipts)
         blobs |= turns
@@ -78,7 +78,7 @@ def version_files(
         version=book.number,
         previous=view.round.base.manifest,
         reverted_to=None,
-        privacy=spent,
+        privacy=record.after_round(book.base, spent, view.config.loss),
         layers=tuple(results[i].files if i in results else old for i, old in enumerate(book.base.layers)),
         learning=add("learning", msgspec.json.encode(learning)),
         round=RoundRecord(

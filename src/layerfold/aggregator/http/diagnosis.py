@@ -6,6 +6,7 @@ from layerfold.aggregator.admission import limits
 from layerfold.aggregator.closing.rules import hold, unflushed
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.view import View
+from layerfold.privacy import losses
 from layerfold.protocol.operator import AggregatorHealth, VersionSummary
 
 STARVED_ROUNDS = 3
@@ -50,6 +51,8 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
             f"The round is closing: aggregators are saving their last updates ({_listed(saving) or 'done'})."
         )
     match hold(view, book, 0.0 if book.is_due(now_s) else None):
+        case "paused" if view.config.loss:
+            return losses.advice(view.config.loss, view.config.settings.budget)
         case "paused":
             return "An operator paused the rounds. `layerfold resume` starts them again."
         case "spent":

@@ -9,18 +9,25 @@ from msgspec.structs import replace
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import caller, json_answer, json_body, whole_number
 from layerfold.aggregator.http.changes import changes_in, make_change, patched
+from layerfold.aggregator.http.trust_warnings import is_public
 from layerfold.aggregator.state.tracker import State
 from layerfold.errors import LayerfoldError
 from layerfold.models.checkpoint import check_update_limits
+from layerfold.privacy import losses, worth
 from layerfold.protocol import records, tokens
 from layerfold.protocol.operator import Evaluation
 from layerfold.protocol.reasons import Reason, Refusal
-from layerfold.protocol.settings import check_reachable
+from layerfold.protocol.settings import RoundSettings, check_reachable
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Transaction
 
 _PUBLIC_KEY = re.compile(r"[0-9a-f]{64}")
 _MAX_KEYS = 1000
+
+
+def _terms(settings: RoundSettings) -> object:
+    """What decides whether a budget is worth spending."""
+    return settings.privacy, settings.goal, settings.fleet
 
 
 class OperatorRoutes:
@@ -38,7 +45,16 @@ class OperatorRoutes:
 
     async def pause(self, request: web.Request) -> web.Response:
         paused = request.path.endswith("/pause")
-        await self._configure(request, lambda state: replace(state.view.config, paused=paused))
+
+        def change(state: State) -> records.Config:
+            config = state.view.config
+            if paused:
+                return replace(config, paused=True)
+            if (loss := config.loss) and not (loss.settlement and loss.settlement.round < state.book.number):
+                raise LayerfoldError(losses.advice(loss, config.settings.budget))
+            return replace(config, paused=False, loss=None)
+
+        await self._configure(request, change)
         return json_answer({"paused": paused})
 
     async def end_round(self, request: web.Request) -> web.Response:
@@ -61,6 +77,11 @@ class OperatorRoutes:
             settings = patched(state.view.config.settings, changes)
             check_reachable(settings)
             check_update_limits(state.book.base.layout, settings.max_layers)
+            is_new = _terms(settings) != _terms(state.view.config.settings)
+            if is_new and is_public(self._aggregator.settings):
+                spent = state.book.base.privacy
+                if why := worth.refusal(settings, spent, state.book.base.layout):
+                    raise LayerfoldError(f"not changed. {why}")
             return replace(state.view.config, settings=settings)
 
         return json_answer((await self._configure(request, change)).settings)

@@ -18,6 +18,8 @@ from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.tracker import State, now_s
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Unavailable
+from layerfold.privacy import accounting, worth
+from layerfold.privacy.record import unprotected
 from layerfold.protocol import records
 from layerfold.protocol.messages import RoundRecord
 from layerfold.protocol.operator import (
@@ -68,10 +70,13 @@ def _with_starts(node: NodeHealth, notes: Snapshot, date_s: float) -> NodeHealth
 
 
 def _spending(book: Book) -> Spending | None:
-    """`rounds` is of the open round's period, which a change to the budget has begun afresh."""
-    spent = book.base.privacy
-    if spent and book.private and book.private.period:
-        spent = replace(spent, rounds=book.private.place)
+    """In the terms of the open round's budget: at its delta, and with the rounds of its period."""
+    spent, private = book.base.privacy, book.private
+    if private and (rho := accounting.rho_before(private.budget, spent)):
+        restated = accounting.spending(rho, private.budget.delta, spent.private_since if spent else None)
+        spent = replace(spent, epsilon=restated.epsilon, delta=restated.delta, rho=rho) if spent else restated
+    if spent and private and private.period:
+        spent = replace(spent, rounds=private.place)
     return spent and replace(spent, turns=())
 
 
@@ -108,6 +113,7 @@ class Reporter:
             self._scores.comparison(state),
             self._scores.curves([each.version for each in shown]),
         )
+        useless = worth.objection(view.config.settings, book.base.privacy, book.base.layout)
         obstacle = outage.cannot_store(storage) or diagnosis.none_ready(members)
         return Status(
             version=book.base.version,
@@ -127,6 +133,7 @@ class Reporter:
             stalled=bool(obstacle) or diagnosis.is_stalled(view, book, now_s()),
             warnings=server_warnings.warnings(members, absent, storage)
             + distrust
+            + ([useless] if useless else [])
             + diagnosis.warnings(layers, history[-_WARNING_HISTORY:])
             + alerts.warnings
             + limits.warnings(view)
@@ -144,6 +151,8 @@ class Reporter:
             rises=alerts.rises,
             comparison=comparison,
             privacy=_spending(book),
+            unprotected=unprotected(book.base),
+            unsettled=view.config.loss is not None,
             refusals=dict(refusals),
             aggregators=members,
             absent=absent,

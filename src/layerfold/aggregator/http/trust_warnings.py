@@ -17,6 +17,12 @@ def certificates(settings: AggregatorSettings, storage: Sequence[NodeHealth]) ->
     return {holder: end for holder, end in ends_at.items() if end is not None}
 
 
+def is_public(settings: AggregatorSettings) -> bool:
+    """Whether phones on other machines can reach this aggregator."""
+    host = urlsplit(f"//{settings.listen.rpartition('//')[2]}").hostname or ""
+    return settings.proxy_ends_tls or not tls.is_loopback(host)
+
+
 def warnings(
     view: View, settings: AggregatorSettings, ends_at: Mapping[str, float], date_s: float
 ) -> list[str]:
@@ -26,8 +32,7 @@ def warnings(
             f"Key {key_id} is held by {', '.join(holders)}, so it reads no receipts: "
             "give each maker its own with `layerfold makers rotate`."
         )
-    host = urlsplit(f"//{settings.listen.rpartition('//')[2]}").hostname or ""
-    if view.secrets.keyring is None and (settings.proxy_ends_tls or not tls.is_loopback(host)):
+    if view.secrets.keyring is None and is_public(settings):
         found.append(
             "No root key vouches for this cluster, so apps cannot follow a change of keys: "
             "run `layerfold keys endorse`."
@@ -37,9 +42,10 @@ def warnings(
         authorities = keyring.verify(signed, signed.root_key).authorities if signed else ""
     except LayerfoldError as error:
         return [*found, f"Apps refuse the stored keyring ({error}): run `layerfold keys replace`."]
+    mend = "replace" if view.secrets.may_be_replaced else "endorse"
     if authorities and settings.tls and tls.is_from_others(settings.tls, authorities):
         found.append(
             f"The keyring does not name the authority of {settings.name}'s certificate, so apps that pin the "
-            "root key cannot connect: run `layerfold keys endorse`, or after a leak `layerfold keys replace`."
+            f"root key cannot connect: run `layerfold keys {mend}`."
         )
     return found

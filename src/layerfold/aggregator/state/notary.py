@@ -5,7 +5,7 @@ import functools
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from layerfold.aggregator.state.tracker import Tracker
+from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.privacy import proofs
 from layerfold.protocol import receipts, tickets
@@ -54,10 +54,16 @@ class Notary:
 
     async def ticket(self, text: str) -> tickets.Ticket:
         try:
-            return tickets.verify_any(text, (await self._tracker.recent()).view.secrets)
+            return self._verified(text, await self._tracker.recent())
         except Refusal:
-            # The refusal is final, and another aggregator may have seen a new key first.
-            return tickets.verify_any(text, (await self._tracker.fresh_soon()).view.secrets)
+            # The refusal may be final, and another aggregator may have seen a new key or round first.
+            return self._verified(text, await self._tracker.fresh_soon())
+
+    def _verified(self, text: str, state: State) -> tickets.Ticket:
+        view, book = state
+        ticket = tickets.verify_any(text, view.secrets)
+        proofs.check(ticket, self._seal_key, book.base, book.private is not None, view.config.proofs_from)
+        return ticket
 
     async def _sign_manifest(self, wanted: tuple[str, bytes]) -> str:
         name, key = wanted

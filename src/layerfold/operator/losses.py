@@ -1,0 +1,100 @@
+"""Notes in the ledger that it may have gone back, and takes the operator's word on what was lost."""
+
+import asyncio
+import contextlib
+from collections.abc import Collection
+
+import aiohttp
+from msgspec import json
+from msgspec.structs import replace
+
+from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.operator.catalogue import current_round
+from layerfold.operator.settings import Servers
+from layerfold.privacy import losses
+from layerfold.protocol import records
+from layerfold.protocol.privacy import Loss, Settlement
+from layerfold.protocol.weights import decode_manifest
+from layerfold.storage import Cluster, membership, transactions
+from layerfold.storage.interfaces import Blobs, Ledger
+
+_ATTEMPTS = 10
+_LEDGER_PATIENCE_S = 300.0
+
+
+async def declare_lost(cluster: Cluster, names: Collection[str], servers: Servers) -> bool:
+    """Says whether the ledger may have gone back, which it can only if a lost node runs again, empty."""
+    if not (await membership.survey(cluster))[1].keys() & set(names):
+        await membership.declare_lost(cluster, names)
+        return False
+    if running := await _running(servers):
+        raise LayerfoldError(
+            f"stop every aggregator first, since the ledger may go back: {', '.join(running)} still answers"
+        )
+    await membership.declare_lost(cluster, names)
+    try:
+        async with asyncio.timeout(_LEDGER_PATIENCE_S):
+            while True:
+                with contextlib.suppress(Unavailable):
+                    if await _note_loss(cluster.ledger):
+                        return True
+                await asyncio.sleep(0.2)
+    except TimeoutError:
+        raise Unavailable(
+            "the ledger has not started: see `layerfold nodes list`. Run this again before any aggregator"
+        ) from None
+
+
+async def _running(servers: Servers) -> list[str]:
+    async def answers(url: str) -> bool:
+        with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+            async with session.get(f"{url}/healthz", ssl=servers.ssl_context() or True) as response:
+                return response.ok
+        return False
+
+    async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=3)) as session:
+        found = await asyncio.gather(*map(answers, servers.aggregators))
+    return [url for url, is_up in zip(servers.aggregators, found, strict=True) if is_up]
+
+
+async def _note_loss(ledger: Ledger) -> bool:
+    seen = await ledger.read(records.ROUND, records.CONFIG, records.SECRETS)
+    if records.ROUND not in seen.entries:
+        return True
+    opened = current_round(seen)
+    config = json.decode(seen.entries[records.CONFIG].value, type=records.Config)
+    secrets = json.decode(seen.entries[records.SECRETS].value, type=records.Secrets)
+    loss = Loss(
+        version=opened.base.version,
+        manifest=opened.base.manifest,
+        open_budget=opened.settings.budget,
+        next_budget=config.settings.budget,
+        repeats_numbers=True,
+    )
+    noted = replace(config, paused=True, loss=replace(loss, is_repeated=config.loss not in (None, loss)))
+    return bool(
+        await ledger.write(transactions.configure(seen, noted, transactions.unchanged(seen, records.ROUND)))
+        and await ledger.write(transactions.keys(seen, replace(secrets, may_be_replaced=True)))
+    )
+
+
+async def settle(ledger: Ledger, blobs: Blobs, word: losses.Word) -> Settlement | None:
+    """End the open round, so that its version records the cost. None if nothing needs recording."""
+    for _ in range(_ATTEMPTS):
+        seen = await ledger.read(records.ROUND, records.CONFIG)
+        opened = current_round(seen)
+        config = json.decode(seen.entries[records.CONFIG].value, type=records.Config)
+        if config.loss is None or config.loss.settlement:
+            raise LayerfoldError("no lost rounds are waiting to be paid for: run `layerfold resume` alone")
+        known = decode_manifest(await blobs.get(config.loss.manifest))
+        paid = losses.settle(
+            config.loss, known, word, opened.number, opened.settings.budget, config.settings.budget
+        )
+        after = replace(config, loss=None)
+        if paid:
+            after = replace(config, loss=replace(config.loss, settlement=paid), ended_round=paid.round)
+        if await ledger.write(
+            transactions.configure(seen, after, transactions.unchanged(seen, records.ROUND))
+        ):
+            return paid
+    raise Unavailable("the cluster's settings kept changing: try again")

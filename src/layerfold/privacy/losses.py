@@ -1,0 +1,101 @@
+"""The account after a restore or a rescue, when rounds may have run that the ledger does not know of.
+
+No record can say what came after it. So the cluster trains no more until an operator says how far the lost
+rounds got, and it then pays the most that those can have cost. `journal/privacy-after-a-loss.md` says why.
+"""
+
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from layerfold.errors import LayerfoldError
+from layerfold.privacy import accounting
+from layerfold.protocol.messages import Manifest
+from layerfold.protocol.privacy import DEFAULT_DELTA, Budget, Loss, Settlement, Spending
+
+
+class Word(NamedTuple):
+    """What an operator says of the lost rounds."""
+
+    last_version: int | None = None
+    """None above it was published, and nobody had changed the privacy settings."""
+    epsilon: float | None = None
+    """Or the most that the cluster had spent."""
+    without_privacy: bool = False
+
+
+def _is_enough_to_count_rounds(loss: Loss, budget: Budget | None) -> bool:
+    return bool(loss.open_budget or loss.next_budget) and budget == loss.next_budget and not loss.is_repeated
+
+
+def advice(loss: Loss, budget: Budget | None) -> str:
+    """`budget` is that of the next round."""
+    if loss.settlement:
+        return f"The lost rounds are paid for once round {loss.settlement.round} is published."
+    begun = f"Rounds after version {loss.version} may have been lost, and with them some privacy budget."
+    off = "" if budget else " --without-privacy"
+    by_epsilon = f"`layerfold resume --spent EPSILON{off}`, with the most that it can have spent"
+    if _is_enough_to_count_rounds(loss, budget):
+        return (
+            f"{begun} Run `layerfold resume --last-version N{off}`, with the highest version that was ever "
+            f"published. If the privacy settings were changed after {loss.version}, run {by_epsilon}."
+        )
+    if budget or loss.open_budget or loss.next_budget:
+        return f"{begun} Run {by_epsilon}."
+    return (
+        f"{begun} If a budget was set after that version, set it again with `layerfold settings`, and run "
+        "`layerfold resume --spent EPSILON`. If none was, run `layerfold resume --without-privacy`."
+    )
+
+
+def _after_rounds(known: Manifest, loss: Loss, rounds: int) -> float:
+    spent = known.privacy
+    for budget, count in ((loss.open_budget, 1), (loss.next_budget, rounds - 1)):
+        if budget is None:
+            spent = accounting.after_plain_round(spent) if count else spent
+        elif count and (period := accounting.plan(budget, spent, known.layout, known.version + 1)):
+            done = min(budget.rounds, count + (spent.rounds if spent and spent.period == period else 0))
+            spent = accounting.spending(accounting.spent_rho(period, done), budget.delta, None)
+            spent = replace(spent, period=period, rounds=done)
+    return spent.rho if spent else 0.0
+
+
+def _dearest_round(known: Manifest, budgets: list[Budget]) -> float:
+    periods = (accounting.plan(budget, known.privacy, known.layout, 0) for budget in budgets)
+    return max((accounting.round_rho(period) for period in periods if period), default=0.0)
+
+
+def settle(
+    loss: Loss, known: Manifest, word: Word, number: int, opened: Budget | None, budget: Budget | None
+) -> Settlement | None:
+    """None if there is nothing to record.
+
+    `known` is the manifest that `loss` names. Round `number` is open under `opened`, and `budget` is next.
+    """
+    if budget and word.without_privacy:
+        raise LayerfoldError("the settings have a budget. To drop it, first set privacy=off")
+    budgets = [each for each in (budget, opened, loss.next_budget, loss.open_budget) if each]
+    delta = budgets[0].delta if budgets else known.privacy.delta if known.privacy else DEFAULT_DELTA
+    rho = before = known.privacy.rho if known.privacy else 0.0
+    # The round that was open at the end counts too, since its noised layers may have reached a disk.
+    if not (budget or word.without_privacy):
+        raise LayerfoldError(advice(loss, budget))
+    if word.epsilon is not None:
+        rho = max(accounting.rho_of(word.epsilon, delta), before) + _dearest_round(known, budgets)
+    elif word.last_version is not None and _is_enough_to_count_rounds(loss, budget):
+        if word.last_version < loss.version:
+            raise LayerfoldError(f"version {loss.version} is known to have been published")
+        rho = _after_rounds(known, loss, word.last_version - loss.version + 1)
+    elif budgets:
+        raise LayerfoldError(advice(loss, budget))
+    if loss.repeats_numbers:
+        rho += (number - known.version) * _dearest_round(known, budgets)
+    return Settlement(number, rho, delta) if budgets or rho > before else None
+
+
+def settled(spent: Spending | None, loss: Loss | None, base: Manifest) -> Spending | None:
+    """For the version after `base`. A settlement ends the period, whose turns are no longer all known."""
+    if not (loss and (paid := loss.settlement) and paid.round == base.version + 1):
+        return spent
+    rho = max(paid.rho, base.privacy.rho if base.privacy else 0.0)
+    return accounting.spending(rho, paid.delta, spent.private_since if spent else None)

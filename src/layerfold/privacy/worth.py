@@ -1,0 +1,44 @@
+"""Whether a budget can teach the model anything. One that cannot is still spent, and for good."""
+
+import math
+
+from layerfold.privacy import accounting, gaussian
+from layerfold.protocol.layout import Layout
+from layerfold.protocol.privacy import Spending
+from layerfold.protocol.settings import RoundSettings
+
+LEAST_PHONES_A_DEVIATION = 20
+"""A round's updates, end to end, over the deviation of its noise: `journal/useless-budgets.md`."""
+
+
+def objection(settings: RoundSettings, spent: Spending | None, layout: Layout) -> str | None:
+    """None also if nothing is left to waste."""
+    budget = settings.budget
+    if budget is None or (period := accounting.plan(budget, spent, layout, 0)) is None:
+        return None
+    least = math.ceil(LEAST_PHONES_A_DEVIATION * math.sqrt(gaussian.VARIANCE) / (period.norm << period.shift))
+    if settings.goal < least:
+        return (
+            f"The noise of this privacy budget drowns a round of {settings.goal:,} phones, so it would be "
+            f"spent for nothing. Raise goal to {least:,} at the very least, or raise privacy.epsilon."
+        )
+    if not settings.fleet:
+        return None
+    if (rested := settings.fleet // period.gap) < max(least, settings.goal // 2, settings.quorum):
+        return (
+            f"For privacy a phone counts once in {period.gap:,} rounds, so a fleet of {settings.fleet:,} "
+            f"gives only {rested:,} of a round's {settings.goal:,}. Lower privacy.rounds or raise privacy.turns."
+        )
+    if budget.delta * settings.fleet >= 1:
+        return (
+            f"A privacy.delta of {budget.delta:g} allows one of {settings.fleet:,} phones to be exposed "
+            f"outright. Lower it below {1 / settings.fleet:.1g}."
+        )
+    return None
+
+
+def refusal(settings: RoundSettings, spent: Spending | None, layout: Layout) -> str | None:
+    """For a cluster that real phones can reach. A trial on loopback is only warned."""
+    if settings.budget and not settings.fleet:
+        return "A privacy budget must suit the fleet: give the number of enrolled phones with --set fleet=N."
+    return objection(settings, spent, layout)

@@ -1,0 +1,89 @@
+"""What lost rounds cost, against a cluster that really ran them."""
+
+import itertools
+
+import pytest
+from msgspec.structs import replace
+
+from layerfold.errors import LayerfoldError
+from layerfold.learning.state import initial_state
+from layerfold.privacy import accounting, record
+from layerfold.privacy.losses import Word, settle
+from layerfold.privacy.rounds import PrivateRound
+from layerfold.protocol.privacy import BudgetSettings, Loss, Spending
+from tests.privacy.test_rounds import BASE, LAYOUT
+
+BUDGET = BudgetSettings(epsilon=8, rounds=12, turns=3)
+OTHER = BudgetSettings(epsilon=10, rounds=5, turns=1)
+
+
+def run(budgets, base=BASE, loss=None):
+    for budget in budgets:
+        own = budget and PrivateRound(budget, base, initial_state(LAYOUT), {}).spending([])[0]
+        base = replace(base, version=base.version + 1, privacy=record.after_round(base, own, loss))
+    return base
+
+
+def rho(manifest):
+    return manifest.privacy.rho if manifest.privacy else 0
+
+
+def loss_at(known, opened, following, **more):
+    return Loss(version=known.version, manifest="", open_budget=opened, next_budget=following, **more)
+
+
+@pytest.mark.parametrize("before", [[], [BUDGET] * 3, [BUDGET, None]])
+@pytest.mark.parametrize("lost", [0, 1, 4, 30])
+def test_lost_rounds_cost_what_they_and_the_open_one_really_did(before, lost):
+    known = run(before)
+    for opened, following in itertools.product([BUDGET, OTHER, None], repeat=2):
+        if not (opened or following):
+            continue
+        loss, truth = loss_at(known, opened, following), run([opened, *[following] * lost], known)
+        word = Word(known.version + lost, without_privacy=following is None)
+        paid = settle(loss, known, word, known.version + 1, following, following)
+        assert paid.rho == pytest.approx(rho(truth))
+        after = run([following], known, replace(loss, settlement=paid)).privacy
+        assert (after.rho, after.period) == (paid.rho, None)
+
+
+def test_a_stated_epsilon_and_a_round_that_runs_twice_each_add_the_dearest_round():
+    known, period = run([BUDGET] * 2), accounting.plan(BUDGET, None, LAYOUT, 1)
+    spent = [0] + [accounting.spent_rho(period, done) for done in range(1, 13)]
+    dearest = accounting.round_rho(period)
+    assert max(after - before for before, after in itertools.pairwise(spent)) < dearest < spent[-1] / 3
+    loss, truth = loss_at(known, BUDGET, BUDGET), run([BUDGET] * 4)
+    for word, expected in ((Word(epsilon=truth.privacy.epsilon), spent[4] + dearest), (Word(4), spent[5])):
+        once, twice = (
+            settle(replace(loss, repeats_numbers=again), known, word, 3, BUDGET, BUDGET).rho
+            for again in (False, True)
+        )
+        assert (once, twice) == pytest.approx((expected, expected + dearest), rel=1e-4)
+    assert settle(loss, known, Word(epsilon=0), 3, BUDGET, BUDGET).rho > rho(known)
+
+
+@pytest.mark.parametrize(
+    ("then", "now", "word", "more"),
+    [
+        (None, None, Word(last_version=9), {}),
+        (None, None, Word(epsilon=1), {}),
+        (None, BUDGET, Word(last_version=9), {}),
+        (None, BUDGET, Word(without_privacy=True), {}),
+        (BUDGET, None, Word(without_privacy=True), {}),
+        (BUDGET, OTHER, Word(last_version=9), {}),
+        (BUDGET, BUDGET, Word(last_version=1), {}),
+        (BUDGET, BUDGET, Word(last_version=9), {"is_repeated": True}),
+    ],
+)
+def test_a_word_that_does_not_bound_the_cost_is_refused(then, now, word, more):
+    known = run([then] * 2)
+    with pytest.raises(LayerfoldError):
+        settle(loss_at(known, then, then, **more), known, word, 3, then, now)
+
+
+def test_manifests_list_the_rounds_without_privacy():
+    assert record.unprotected(BASE) == record.unprotected(run([BUDGET])) == ()
+    assert record.unprotected(run([None, None])) == ((1, 2),)
+    assert record.unprotected(run([None, None, BUDGET, None, None, BUDGET])) == ((1, 2), (4, 5))
+    older = replace(BASE, version=9, privacy=Spending(epsilon=1, delta=1e-7, rho=0.1, private_since=7))
+    assert record.unprotected(run([BUDGET, None], older)) == ((1, 6), (11, 11))

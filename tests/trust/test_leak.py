@@ -1,0 +1,97 @@
+"""One command after a leak, on servers that run from copies of the folders that `certs` wrote."""
+
+import asyncio
+import contextlib
+import json
+import shutil
+import sys
+
+import pytest
+
+from layerfold import storage
+from layerfold.client import Client
+from layerfold.errors import Unavailable
+from layerfold.local.ports import Ports
+from layerfold.operator import settings
+from layerfold.operator.client import OperatorClient
+from layerfold.operator.initialise import first_config, initialise
+from layerfold.protocol import records, tokens
+from layerfold.protocol.reasons import Refusal
+from layerfold.storage.node.etcd.child import find_etcd
+from layerfold.trust import keys, seal
+from tests.trust.callers import Phone, layerfold, published, until
+
+pytestmark = pytest.mark.skipif(not find_etcd(), reason="needs etcd")
+
+
+@contextlib.asynccontextmanager
+async def serving(folder, host):
+    shutil.copytree(folder / "hosts/127.0.0.1", host, dirs_exist_ok=True)
+    servers = [
+        await asyncio.create_subprocess_exec(
+            sys.executable, "-m", "layerfold", role, "--config", host / f"{role}.toml"
+        )
+        for role in ("aggregator", "storage")
+    ]
+    try:
+        yield
+    finally:
+        for server in servers:
+            server.terminate()
+            await server.wait()
+
+
+async def test_one_command_replaces_every_secret_and_loses_no_update(
+    tmp_path, tiny_checkpoint, tiny_settings, request
+):
+    folder, host, stolen, root = (tmp_path / name for name in ("certs", "host", "stolen", "root"))
+    first = (ports := Ports()).reserve()
+    request.addfinalizer(ports.release)
+    hosts = ["--storage", f"127.0.0.1:{first}", "--aggregator", f"127.0.0.1:{first + 3}"]
+    await layerfold("certs", folder, *hosts, "--data-dir", tmp_path / "data")
+    shutil.copytree(folder, stolen)
+    ours, thiefs = (settings.load(each / "operator/operator.toml") for each in (folder, stolen))
+    root_key, maker = tokens.public_hex(keys.create_key(root)), keys.create_key(tmp_path / "maker")
+
+    async def replace_all(wait_s):
+        return await layerfold("keys", "replace-all", folder, root, "--wait", wait_s, "--json")
+
+    async with serving(folder, host), storage.connect(ours.storage, ours.cluster_tls) as nodes:
+        config = first_config(tiny_settings, keys.load_key(ours.key_path), {"acme": maker})
+        await initialise(nodes.ledger, nodes.blobs, tiny_checkpoint, config, patience_s=60)
+        phones = [Phone(ours.aggregators, maker, "acme", name, ours.ssl_context()) for name in "ab"]
+        receipts = [await phone.take_part() for phone in phones]
+        leaked = (await nodes.ledger.read(records.SECRETS)).decoded(records.SECRETS, records.Secrets)
+
+        async def waits_for_the_copy():
+            return "Copy each folder" in (await replace_all(1)).stderr
+
+        await until(waits_for_the_copy)
+        assert (await nodes.ledger.read(records.SECRETS)).decoded(records.SECRETS, records.Secrets) == leaked
+
+    async with serving(folder, host), storage.connect(ours.storage, ours.cluster_tls) as nodes:
+        assert json.loads((await replace_all(60)).stdout)["paused"]
+        secrets = [path.relative_to(stolen) for path in stolen.rglob("*.key")]
+        assert len(secrets) == 7
+        assert [
+            path for path in secrets if (folder / path).read_bytes() == (stolen / path).read_bytes()
+        ] == []
+        seen = await nodes.ledger.read(records.SECRETS, records.SEAL)
+        now = seen.decoded(records.SECRETS, records.Secrets)
+        assert not {now.ticket_key, now.manifest_key} & {leaked.ticket_key, leaked.manifest_key}
+        assert seen.decoded(records.SEAL, str) == seal.load(host / "seal.key").fingerprint
+
+        operator = OperatorClient(ours.aggregators, ours.operator_token(), ours.ssl_context(), patience_s=60)
+        await operator.resume()
+        with pytest.raises(Refusal, match="bad_token"):
+            await OperatorClient(ours.aggregators, thiefs.operator_token(), ours.ssl_context()).pause()
+        async with storage.connect(thiefs.storage, thiefs.cluster_tls) as as_thief:
+            with pytest.raises(Unavailable):
+                await as_thief.peers.info(thiefs.storage[0])
+        async with Client(ours.aggregators, phones[0].token, root_key=root_key) as app:
+            layer = (await app.manifest(await app.latest())).round.layers[0]
+            assert (layer.phones, layer.applied) == (2, True)
+            assert [await app.upload(phone.ticket, phone.body) for phone in phones] == receipts
+        for name in "abcd":
+            await Phone(ours.aggregators, maker, "acme", name, ours.ssl_context()).take_part()
+        await published(operator, 2)
