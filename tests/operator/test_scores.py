@@ -4,12 +4,14 @@ import asyncio
 import io
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from layerfold.client import Client
 from layerfold.client.comparing import compare
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import Profile
+from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.scores import BASE, Score
 from tests.aggregator.phones import until
 
@@ -67,3 +69,14 @@ async def test_phones_compare_a_trial_with_the_release(cli, start_cluster, tiny_
     terminal.isatty = lambda: True
     monkeypatch.setattr("sys.stdin", terminal)
     assert "nothing was changed" in await cli.error("promote")
+
+    monkeypatch.setattr("sys.stdin", io.StringIO())
+    for command in (["promote"], ["release", 1], ["release", 1, "--share", "99%"]):
+        assert "worse for 2. To go ahead, pass --yes" in await cli.error(*command)
+    judged = await cluster.operator.shipping()
+    assert (judged.target.version, judged.trial.audience.share) == (0, 0.05)
+
+    await cli.text("release", 1, "--share", "6%", "--yes")
+    with pytest.raises(Refusal, match="look again"):
+        await cluster.operator.promote(judged.number)
+    assert "is version 1" in await cli.text("promote", "--yes")

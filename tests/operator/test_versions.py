@@ -5,13 +5,17 @@ import io
 import json
 
 import aiohttp
+import pytest
 from msgspec.structs import replace
 
 from layerfold.client import Client
+from layerfold.errors import LayerfoldError
 from layerfold.operator import report
 from layerfold.protocol import tokens
 from layerfold.protocol.learning_settings import LearningSettings
+from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.reasons import Refusal
+from layerfold.protocol.shipping import EVERYONE, Audience, Shipping, Trial
 from tests.aggregator.phones import until
 
 
@@ -43,6 +47,7 @@ async def ask(cluster, method, path, body):
 async def test_a_trial_reaches_its_audience_and_is_promoted_or_rolled_back(cli, start_cluster, train_round):
     cli.use(cluster := await start_cluster())
     await train_round(cluster)
+    assert "none to go back to" in await cli.error("release", 1, "--share", "5%")
     await cli.text("release", 0)
     assert "no maker 'maker0'" in await cli.error("release", 1, "--maker", "maker0")
     for share in ("1", "5", "0", "101%", "nan", "5,5%"):
@@ -71,6 +76,16 @@ async def test_a_trial_reaches_its_audience_and_is_promoted_or_rolled_back(cli, 
     assert "number 6: promote, version 1" in await cli.text("release")
 
 
+def test_a_stored_trial_with_no_release_under_it_ends_only_by_a_release():
+    old, tried, other = (VersionRef(number, f"v{number}-manifest", "") for number in range(3))
+    stored = Shipping(1, trial=Trial(tried, Audience(share=0.5)))
+    for strand_phones in (stored.rollback_version, lambda: stored.release(other, Audience(share=0.1), 0)):
+        with pytest.raises(LayerfoldError, match="first release one"):
+            strand_phones()
+    assert stored.release(old, EVERYONE, 0).shipped() == [old]
+    assert stored.promote(0).shipped() == [tried]
+
+
 async def test_retention_asks_first_and_spares_what_a_rollback_needs(
     cli, start_cluster, train_round, monkeypatch
 ):
@@ -87,9 +102,10 @@ async def test_retention_asks_first_and_spares_what_a_rollback_needs(
     assert "ambiguous" in (await ask(cluster, "PATCH", "retention", '{"versions": 1.000}'))["message"]
     found = await cluster.operator.deletions({"versions": 1, "receipt_days": 7})
     assert (found.versions, found.kept, found.receipt_rounds) == (3, 3, 0)
-    monkeypatch.setattr("sys.stdin", Terminal("n\nn\ny\n"))
-    for command in (["retention", "--versions", 1], ["revert", 1]):
-        assert "nothing was changed" in await cli.error(*command)
+    for stdin in (io.StringIO("y\ny\n"), Terminal("n\nn\ny\n")):
+        monkeypatch.setattr("sys.stdin", stdin)
+        for command in (["retention", "--versions", 1], ["revert", 1]):
+            assert "nothing was changed" in await cli.error(*command)
     assert (await cluster.status()).retention.versions is None
     await cli.text("retention", "--versions", 1)
 
@@ -104,6 +120,8 @@ async def test_retention_asks_first_and_spares_what_a_rollback_needs(
     assert (await cluster.status()).disks_full_in_s is None
     assert "is version 1" in await cli.text("rollback")
     assert "not pinned" in await cli.error("unpin", 1)
+    monkeypatch.setattr("sys.stdin", io.StringIO())
+    assert "--yes" in await cli.error("unpin", 2)
     await cli.text("unpin", 2, "--yes")
     await until(lambda: is_gone(2))
 
@@ -126,7 +144,7 @@ async def test_training_goes_on_from_a_reverted_version(cli, start_cluster, trai
         await train_round(cluster)
     assert "version 9" in await cli.error("revert", 9)
     await cli.text("pause")
-    assert await cli.json("revert", 0) == {"version": 4, "reverted_to": 0}
+    assert await cli.json("revert", 0, "--yes") == {"version": 4, "reverted_to": 0}
     await cli.text("resume")
     assert "revert to 0" in await cli.text("status")
     assert await cli.json("receipts", 4, "--maker", "maker-0") == []

@@ -16,7 +16,7 @@ if TYPE_CHECKING:
     from layerfold.protocol.shipping import Shipping
 
 Version = Annotated[int, typer.Argument(min=0, help="Any kept version.")]
-YesOption = Annotated[bool, typer.Option("--yes", "-y", help="Do not ask first at a terminal.")]
+YesOption = Annotated[bool, typer.Option("--yes", "-y", help="Go ahead without asking, as a script must.")]
 
 
 def register(app: typer.Typer) -> None:
@@ -25,9 +25,11 @@ def register(app: typer.Typer) -> None:
 
 
 def _confirm(consequence: str, yes: bool) -> None:
-    """On standard error, so that --json stays one line. A script is told, and not asked."""
+    """On standard error, so that --json stays one line. Where nobody can answer, the answer is no."""
+    if not (yes or sys.stdin.isatty()):
+        raise LayerfoldError(f"nothing was changed. {consequence} To go ahead, pass --yes")
     print(consequence, file=sys.stderr, flush=True)
-    if sys.stdin.isatty() and not yes and not typer.confirm("Go ahead?", err=True):
+    if not (yes or typer.confirm("Go ahead?", err=True)):
         raise LayerfoldError("nothing was changed")
 
 
@@ -53,13 +55,21 @@ def release(
         list[str] | None, typer.Option("--maker", help="Only to this maker's phones. May be repeated.")
     ] = None,
     share: Annotated[str | None, typer.Option(help="Only to this share of phones: 5% or 0.05.")] = None,
+    yes: YesOption = False,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Show or set the version that phones should use. Training carries on from the latest."""
+    from layerfold.operator import score_report
+
     if version is None and (makers or share):
         raise LayerfoldError("--maker and --share need a version to release")
     fraction = 1.0 if share is None else _fraction(share)
+    if version is not None:
+        status = with_aggregators(config, lambda client: client.status(history=0))
+        to_everyone = not makers and fraction == 1
+        if doubt := score_report.doubt(status.comparison, status.shipping, version, to_everyone):
+            _confirm(doubt, yes)
 
     async def work(client: "OperatorClient") -> "Shipping":
         if version is not None:
@@ -86,9 +96,10 @@ def promote(yes: YesOption = False, config: ConfigOption = None, as_json: JsonOp
     from layerfold.operator import score_report
 
     status = with_aggregators(config, lambda client: client.status(history=0))
-    if doubt := score_report.doubt(status.comparison, status.shipping):
+    shipping, trial = status.shipping, status.shipping.trial
+    if trial and (doubt := score_report.doubt(status.comparison, shipping, trial.target.version, True)):
         _confirm(doubt, yes)
-    _show_shipping(as_json, with_aggregators(config, lambda client: client.promote()))
+    _show_shipping(as_json, with_aggregators(config, lambda client: client.promote(shipping.number)))
 
 
 def rollback(config: ConfigOption = None, as_json: JsonOption = False) -> None:

@@ -8,19 +8,35 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
+from urllib.request import getproxies, proxy_bypass
 
 import aiohttp
 import msgspec
+from yarl import URL
 
 from layerfold.client.retry import Backoff, Setback, Silences, Timeouts, judge
 from layerfold.errors import LayerfoldError, Unavailable, describe
 from layerfold.protocol.reasons import Problem
+from layerfold.support.tls import is_loopback
 
 T = TypeVar("T")
 Trust = ssl.SSLContext | Path | str | None
 """A TLS context, the path of a CA certificate, or None for the system's own trust."""
 
 _LONGEST_ANSWER_BYTES = 4 << 20
+
+
+class ProxiedRequest(aiohttp.ClientRequest):
+    """Goes through the proxy that `https_proxy` or `http_proxy` names, except to loopback and `no_proxy`.
+
+    aiohttp's `trust_env` would also send passwords from ~/.netrc, or raise when one meets a token.
+    """
+
+    def update_proxy(self, proxy: URL | None, *credentials: Any, **named: Any) -> None:
+        host, address = self.url.host or "", getproxies().get(self.url.scheme)
+        if address and not (proxy or is_loopback(host) or proxy_bypass(f"{host}:{self.url.port}")):
+            proxy = URL(address if "://" in address else f"http://{address}")
+        super().update_proxy(proxy, *credentials, **named)
 
 
 def open_session(
@@ -39,6 +55,7 @@ def open_session(
         headers={"Accept-Encoding": "identity"},
         read_bufsize=1 << 20,
         middlewares=middlewares,
+        request_class=ProxiedRequest,
     )
 
 
@@ -52,6 +69,11 @@ def network_setbacks(stay: Callable[[], bool] = lambda: False) -> Iterator[None]
         yield
     except aiohttp.ClientSSLError as error:
         raise Setback(describe(error), hopeless=True) from None
+    except (aiohttp.ClientProxyConnectionError, aiohttp.ClientHttpProxyError) as error:
+        why = error.message if isinstance(error, aiohttp.ClientHttpProxyError) else describe(error)
+        raise Setback(
+            f"the web proxy failed ({why}). To go without it, name the server in no_proxy"
+        ) from None
     except (aiohttp.ClientError, OSError) as error:
         silent = isinstance(error, TimeoutError)
         why = "no answer in time" if silent else describe(error) or type(error).__name__

@@ -10,7 +10,7 @@ import aiohttp
 import msgspec
 
 from layerfold.client.retry import judge
-from layerfold.client.servers import Failover, read_problem
+from layerfold.client.servers import Failover, ProxiedRequest, read_problem
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.makers import MakerFigures
 from layerfold.protocol.messages import Receipt, Release, ServerInfo, Unhonoured, VersionRef
@@ -89,14 +89,15 @@ class OperatorClient:
     async def shipping(self) -> Shipping:
         return await self._get("/v1/admin/release", Shipping)
 
-    async def promote(self) -> Shipping:
-        return await self._follow_release("promote")
+    async def promote(self, number: int | None = None) -> Shipping:
+        """With the `number` of the shipping that was judged, a trial begun since then is not promoted."""
+        return await self._follow_release("promote", number)
 
     async def roll_back(self) -> Shipping:
         return await self._follow_release("rollback")
 
-    async def _follow_release(self, action: str) -> Shipping:
-        message = {"number": (await self.shipping()).number}
+    async def _follow_release(self, action: str, number: int | None = None) -> Shipping:
+        message = {"number": (await self.shipping()).number if number is None else number}
         return await self._ask("POST", f"/v1/admin/release/{action}", Shipping, message)
 
     async def pin(self, version: int) -> Shipping:
@@ -159,7 +160,9 @@ class OperatorClient:
         headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
         body = None if message is None else msgspec.json.encode(message)
         timeout = aiohttp.ClientTimeout(total=3600, connect=self._timeout_s, sock_read=self._timeout_s)
-        async with aiohttp.ClientSession(headers=headers, timeout=timeout) as session:
+        async with aiohttp.ClientSession(
+            headers=headers, timeout=timeout, request_class=ProxiedRequest
+        ) as session:
 
             async def attempt(url: str) -> bytes:
                 async with session.request(

@@ -70,17 +70,21 @@ def headline(result: ComparisonResult, maker: str | None = None) -> str:
     )
 
 
-def doubt(result: ComparisonResult | None, shipping: Shipping) -> str | None:
-    """What speaks against promoting the trial, if phones compared it with the release, either way round."""
-    if not (result and shipping.target and shipping.trial):
+def doubt(result: ComparisonResult | None, shipping: Shipping, version: int, to_everyone: bool) -> str | None:
+    """What speaks against shipping `version`, if phones compared it with the release, either way round.
+
+    Harm to any maker always does. Before a trial goes to everyone, so does any result but "better".
+    """
+    if not (result and shipping.target):
         return None
-    trial, release = shipping.trial.target.version, shipping.target.version
-    outcomes = {(trial, release): ("better", "worse"), (release, trial): ("worse", "better")}
+    release = shipping.target.version
+    outcomes = {(version, release): ("better", "worse"), (release, version): ("worse", "better")}
     if (pair := (result.comparison.candidate.version, result.comparison.against.version)) not in outcomes:
         return None
     good, bad = outcomes[pair]
     harms = any(verdict_of(each) == bad for each in result.makers.values())
-    return headline(result) if harms or result.verdict != good else None
+    promotes = to_everyone and shipping.trial and shipping.trial.target.version == version
+    return headline(result) if harms or (promotes and result.verdict != good) else None
 
 
 def comparison_lines(result: ComparisonResult, maker: str | None = None) -> list[str]:

@@ -77,6 +77,7 @@ class Shipping(Struct, frozen=True):
         if audience == EVERYONE:
             is_new = (self.target, self.trial) != (ref, None)
             return self._to_everyone(ref)._noted("release", ref, date_s) if is_new else self
+        self._require_release()
         if ref == self.target:
             raise LayerfoldError(f"version {ref.version} is already released to every phone")
         trial = Trial(ref, audience)
@@ -90,6 +91,7 @@ class Shipping(Struct, frozen=True):
     def rollback_version(self) -> int | None:
         """The version that `roll_back` needs. None if it only ends a trial."""
         if self.trial:
+            self._require_release()  # 0.2.0 could begin a trial without one.
             return None
         if not (self.target and self.earlier):
             raise LayerfoldError("there is no earlier release to go back to: name a version to release")
@@ -108,6 +110,14 @@ class Shipping(Struct, frozen=True):
         if len(pins) > MAX_PINS:
             raise LayerfoldError(f"at most {MAX_PINS} versions can be pinned")
         return replace(self, pins=tuple(sorted(pins)))
+
+    def _require_release(self) -> None:
+        """A phone to which nothing is released keeps what it has, so it could never leave a trial."""
+        if self.target is None:
+            raise LayerfoldError(
+                "no version is released to every phone, so a trial's phones have none to go back to: "
+                "first release one, such as the version that the app came with"
+            )
 
     def _to_everyone(self, ref: VersionRef | None) -> "Shipping":
         past = (*self.earlier, self.target.version) if self.target else self.earlier
