@@ -100,6 +100,16 @@ class FakeAggregator:
         if fault == "ignore_range":
             start = 0
         data = bytes(self.files[name][start:])
+        if fault == "slice":  # A cache that holds files in aligned parts, and gives one.
+            start, size = start - start % 4096, len(self.files[name])
+            data = bytes(self.files[name][start : start + 4096])
+            place = f"bytes {start}-{start + len(data) - 1}/{size}"
+            return web.Response(status=206, body=data, headers={"Content-Range": place})
+        if fault == "cut_unseen":  # With no length, it looks whole.
+            response = web.StreamResponse(status=206 if start else 200)
+            await response.prepare(request)
+            await response.write(data[:20_000])
+            return response
         response = web.StreamResponse(
             status=206 if start else 200, headers={"Content-Length": str(len(data))}
         )

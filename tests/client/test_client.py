@@ -1,8 +1,11 @@
 import asyncio
+import errno
 import socket
 import subprocess
 import sys
 from contextlib import AsyncExitStack
+from itertools import count
+from types import SimpleNamespace
 
 import ml_dtypes
 import numpy as np
@@ -15,7 +18,7 @@ from layerfold.client import Body, Client, Timeouts, open_session
 from layerfold.client.body import Piece
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol.reasons import Reason, Refusal
-from layerfold.support import tls
+from layerfold.support import files, tls
 from layerfold.trust.authority import Authority
 from tests.client.fake_aggregator import MANIFEST_KEY, FakeAggregator
 
@@ -75,6 +78,23 @@ async def test_a_download_gives_the_published_tensors_whatever_goes_wrong(fake, 
     assert ("bytes=1000-" in dict(map(reversed, weight_requests(fake)))) == ("cut" in faults)
 
 
+async def test_a_download_goes_on_for_as_long_as_it_gets_further(fake, monkeypatch):
+    """Each answer is cut with no sign of it, and comes a whole patience after the last."""
+    monkeypatch.setattr("layerfold.client.servers.time", SimpleNamespace(monotonic=count(0, 600).__next__))
+    fake.faults |= {"bundle": ["absent"], "file": ["cut_unseen"] * 1000}
+    async with Client(fake.url, "token") as client:
+        np.testing.assert_equal((await client.download(fake.ref)).tensors, fake.tensors)
+    sizes = [refs.float32.size_bytes for refs, _ in fake.layers.values()]
+    assert len(weight_requests(fake)) == sum(-(-size // 20_000) for size in sizes) > 6
+
+
+async def test_a_range_other_than_the_one_asked_for_lands_where_it_says(fake):
+    fake.faults |= {"bundle": ["cut_late"], "file": ["slice"]}
+    async with Client(fake.url, "token") as client:
+        np.testing.assert_equal((await client.download(fake.ref)).tensors, fake.tensors)
+    assert len(weight_requests(fake)) == 1
+
+
 @pytest.mark.parametrize("fault", [None, "cut", "cut_late", "corrupt"])
 async def test_a_cold_download_takes_a_bundle_and_then_only_what_that_lacked(fake, fault):
     fake.faults["bundle"] = [fault]
@@ -127,6 +147,30 @@ async def test_the_cache_spares_unchanged_layers_and_drops_replaced_ones(fake, t
     assert weight_requests(fake) == [(f"/v1/files/{fake.layers[0][0].float32.name}", None)]
     current = {fake.ref.manifest, *(refs.float32.name for refs, _ in fake.layers.values())}
     assert {path.name for path in tmp_path.iterdir()} == current | {"notes.txt"}
+
+
+async def test_room_for_one_version_is_enough_and_none_at_all_loses_nothing(fake, tmp_path, monkeypatch):
+    layers = {refs.float32.name: refs.float32.size_bytes for refs, _ in fake.layers.values()}
+    room_bytes, write = 1.2 * sum(layers.values()), files.write
+
+    def write_if_room(path, data, **options):
+        if sum(each.stat().st_size for each in tmp_path.glob("v*")) + len(data) > room_bytes:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write(path, data, **options)
+
+    async def download(cache_dir):
+        async with Client(fake.url, "token", cache_dir=cache_dir) as client:
+            np.testing.assert_equal((await client.download(fake.ref)).tensors, fake.tensors)
+
+    monkeypatch.setattr(files, "write", write_if_room)
+    await download(tmp_path)
+    fake.publish(2)
+    await download(tmp_path)
+    assert all((tmp_path / refs.float32.name).exists() for refs, _ in fake.layers.values())
+    await download(tmp_path / fake.ref.manifest / "under-a-file")
+    room_bytes = 0
+    fake.publish(3)
+    await download(tmp_path)
 
 
 async def test_a_cached_start_is_resumed_and_a_damaged_file_is_fetched_again(fake, tmp_path):

@@ -2,20 +2,28 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Collection, Sequence
+import logging
+import os
+import re
+from collections.abc import Callable, Collection, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urljoin
 
 import aiohttp
-import numpy as np
 
 from layerfold.client.retry import Setback, judge
-from layerfold.client.servers import Servers, read_problem
+from layerfold.client.servers import Servers, network_setbacks, read_problem
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import names
 from layerfold.protocol.messages import FileRef, Invitation, Release, ServerInfo
 from layerfold.support import files
+from layerfold.support.pages import uncleared_buffer
+
+logger = logging.getLogger(__name__)
+
+_PROGRESS_BYTES = 16 << 10
+"""A link that gives less than this for each connection is as good as down."""
 
 
 class Source(NamedTuple):
@@ -32,32 +40,43 @@ class Source(NamedTuple):
         return self.url + name + self.suffix
 
 
+@contextlib.contextmanager
+def _if_the_disk_allows() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        logger.warning("going on without the cache: %s", error)
+
+
 class Cache:
-    """Holds whole files and the starts of cut ones. Nothing in it is trusted before it is hashed."""
+    """Holds whole files and the starts of cut ones. Nothing in it is trusted before it is hashed.
+
+    It only saves bytes, so a disk that is full or closed to us fails no download.
+    """
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
 
     def has_any(self, wanted: Sequence[FileRef]) -> bool:
-        return any((self._directory / file.name).exists() for file in wanted)
+        return any(os.path.exists(self._directory / file.name) for file in wanted)
 
     def read_into(self, name: str, buffer: memoryview) -> int:
-        try:
-            with (self._directory / name).open("rb") as file:
-                return file.readinto(buffer)
-        except FileNotFoundError:
-            return 0
+        with contextlib.suppress(OSError), (self._directory / name).open("rb") as file:
+            return file.readinto(buffer)
+        return 0
 
     def write(self, name: str, data: memoryview) -> None:
-        files.write(self._directory / name, data, synced=False)
+        with _if_the_disk_allows():
+            files.write(self._directory / name, data, synced=False)
 
-    def keep_only(self, wanted: Collection[str], version: int) -> None:
-        """Delete the files that `version` has replaced."""
-        for path in self._directory.iterdir():
-            parsed = names.parse(path.name)
-            older = isinstance(parsed, names.VersionFileName) and parsed.version < version
-            if older and path.name not in wanted:
-                path.unlink(missing_ok=True)
+    def make_room(self, wanted: Collection[str], version: int) -> None:
+        """Delete the files that `version` replaces, so that room for one version is enough."""
+        with _if_the_disk_allows():
+            for path in self._directory.glob("*"):
+                parsed = names.parse(path.name)
+                older = isinstance(parsed, names.VersionFileName) and parsed.version < version
+                if older and path.name not in wanted:
+                    path.unlink(missing_ok=True)
 
 
 class Begun(NamedTuple):
@@ -65,11 +84,6 @@ class Begun(NamedTuple):
 
     buffer: memoryview
     held_bytes: int
-
-
-def _buffer(size_bytes: int) -> memoryview:
-    """NumPy neither clears the memory nor takes it in small pages, which halves a download's cost."""
-    return np.empty(size_bytes, np.uint8).data
 
 
 def _timeout(servers: Servers) -> aiohttp.ClientTimeout:
@@ -83,6 +97,7 @@ class _Download:
     def __init__(self, servers: Servers, source: Source, name: str, begun: Begun) -> None:
         self._servers, self._path, self._name = servers, source.address(name), name
         self.buffer, self.held_bytes = begun
+        self._furthest_bytes = 0
 
     @property
     def held(self) -> memoryview:
@@ -94,27 +109,50 @@ class _Download:
     async def attempt(self, url: str) -> None:
         if self.held_bytes == len(self.buffer):
             self.held_bytes = 0
-        await self._get_the_rest(urljoin(url + "/", self._path))
-        if not await self.is_whole():
+        self._furthest_bytes = max(self._furthest_bytes, self.held_bytes)
+        try:
+            with network_setbacks():
+                is_to_the_end = await self._get_the_rest(urljoin(url + "/", self._path))
+            if await self.is_whole():
+                return
+            if not is_to_the_end and self.held_bytes < len(self.buffer):
+                raise Setback(f"{self._name} was cut after {self.held_bytes} bytes")
             self.held_bytes = 0
             raise Setback(f"the bytes of {self._name} do not match its hash", hopeless=True)
+        except Setback as setback:
+            setback.progressed = self.held_bytes >= self._furthest_bytes + _PROGRESS_BYTES
+            raise
 
-    async def _get_the_rest(self, address: str) -> None:
+    async def _get_the_rest(self, address: str) -> bool:
+        """Whether the answer said that it reached the file's end. One with no length looks whole when cut."""
         headers = {"Range": f"bytes={self.held_bytes}-"} if self.held_bytes else {}
         timeout = _timeout(self._servers)
         async with self._servers.session.get(address, headers=headers, timeout=timeout) as response:
-            if response.status in (200, 416):
-                self.held_bytes = 0
             if response.status == 416:
+                self.held_bytes = 0
                 raise Setback("the part already held is longer than the file")
             if response.status not in (200, 206):
                 raise judge(response.status, await read_problem(response))
+            start, size_bytes = _place(response, self.held_bytes)
+            if start > self.held_bytes:
+                self.held_bytes = 0
+                raise Setback("a range that leaves a gap", hopeless=True)
+            self.held_bytes = start
             async for chunk, _ in response.content.iter_chunks():
                 end = self.held_bytes + len(chunk)
                 if end > len(self.buffer):
                     self.held_bytes = 0
                     raise Setback(f"{self._name} is over {len(self.buffer)} bytes", hopeless=True)
                 self.buffer[self.held_bytes : end], self.held_bytes = chunk, end
+            return size_bytes is not None and self.held_bytes >= size_bytes
+
+
+def _place(response: aiohttp.ClientResponse, asked_from: int) -> tuple[int, int | None]:
+    """Where an answer starts, and the file's size if it says. A cache may give another range than asked."""
+    if response.status == 200:
+        return 0, response.content_length
+    found = re.fullmatch(r"bytes (\d{1,18})-\d+/(?:(\d{1,18})|\*)", response.headers.get("Content-Range", ""))
+    return (int(found[1]), int(found[2]) if found[2] else None) if found else (asked_from, None)
 
 
 async def fetch(
@@ -127,7 +165,7 @@ async def fetch(
 ) -> memoryview:
     if not isinstance(names.parse(name), names.VersionFileName):
         raise LayerfoldError(f"{name!r} is not the name of a version's file")
-    download = _Download(servers, source, name, begun or Begun(_buffer(most_bytes), 0))
+    download = _Download(servers, source, name, begun or Begun(uncleared_buffer(most_bytes), 0))
     if cache and not begun:
         download.held_bytes = await asyncio.to_thread(cache.read_into, name, download.buffer)
         if await download.is_whole():
@@ -155,7 +193,7 @@ async def begin_all(
                 return
             chunk = memoryview(b"")
             for part in parts:
-                buffer, held_bytes = _buffer(part.size_bytes), 0
+                buffer, held_bytes = uncleared_buffer(part.size_bytes), 0
                 with contextlib.suppress(aiohttp.ClientError, OSError):
                     while held_bytes < len(buffer) and (
                         chunk := chunk or memoryview(await response.content.readany())

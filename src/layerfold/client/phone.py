@@ -173,7 +173,10 @@ class Client:
         )
         (ref, origin), manifest = await self._locate(source), await self.manifest(source)
         layers = manifest.layer_files(precision)
-        model, slots, kept = Model(manifest, {}, {}), asyncio.Semaphore(_FILES_AT_ONCE), {ref.manifest}
+        model, slots = Model(manifest, {}, {}), asyncio.Semaphore(_FILES_AT_ONCE)
+        if self._cache:
+            wanted = {file.name for file in (*layers, manifest.frozen, *manifest.assets.values()) if file}
+            await asyncio.to_thread(self._cache.make_room, wanted, ref.version)
         left = dict(zip(layers, manifest.layout.layers, strict=True))
 
         # Each file is decoded as it arrives, and then its bytes are freed.
@@ -188,7 +191,6 @@ class Client:
                     self._servers, self._cache, origin, file.name, file.size_bytes, begun
                 )
                 into.update(await asyncio.to_thread(decode, data))
-            kept.add(file.name)
 
         def take_layer(file: FileRef, begun: fetching.Begun | None = None) -> None:
             if layer := left.pop(file, None):
@@ -209,8 +211,6 @@ class Client:
         except ExceptionGroup as errors:
             raise errors.exceptions[0] from None
         model.tensors.update({alias: model.tensors[name] for alias, name in manifest.layout.tied.items()})
-        if self._cache:
-            await asyncio.to_thread(self._cache.keep_only, kept, ref.version)
         return model
 
     async def submit(

@@ -32,7 +32,7 @@ class Timeouts:
     call_patience_s: float = 60.0
     """How long after its first failure a check-in or a look-up is given up."""
     transfer_patience_s: float = 600.0
-    """The same for a download or an upload."""
+    """The same for an upload, or for a download that is getting no further."""
 
 
 class Setback(Exception):
@@ -54,6 +54,8 @@ class Setback(Exception):
         self.hopeless = hopeless
         """Waiting will not mend this server: its certificate is wrong, say, or it is no aggregator."""
         self.silent = silent
+        self.progressed = False
+        """The attempt got further than any before it, so the call's patience starts afresh."""
 
 
 def judge(status: int, problem: Problem | None) -> Setback | LayerfoldError:
@@ -101,8 +103,8 @@ class Backoff:
 
     def after(self, setback: Setback, now_s: float, jitter: float) -> Step | None:
         """`jitter` is a random number from 0 to 1. None means that it is time to give up."""
-        if self._first_failure_at is None:
-            self._first_failure_at = now_s
+        if self._first_failure_at is None or setback.progressed:
+            self._first_failure_at, self._failures = now_s, 0
         least_s, most_s = _LONGEST_BACKOFF_S
         longest_s = min(most_s, max(least_s, (now_s - self._first_failure_at) / 4))
         backoff_s = min(longest_s, _FIRST_BACKOFF_S * 2 ** min(16, self._failures // self._servers))

@@ -3,6 +3,8 @@
 import contextlib
 import mmap
 
+import numpy as np
+
 HUGE_PAGE_BYTES = 2 << 20
 
 
@@ -14,3 +16,8 @@ def huge_buffer(size_bytes: int) -> memoryview:
     with contextlib.suppress(AttributeError, OSError):  # only Linux has huge pages, and not every Linux
         memory.madvise(mmap.MADV_HUGEPAGE)
     return memoryview(memory)[:size_bytes]
+
+
+def uncleared_buffer(size_bytes: int) -> memoryview:
+    """For bytes that are about to be written. NumPy neither clears it nor takes it in small pages."""
+    return np.empty(size_bytes, np.uint8).data
