@@ -1,9 +1,9 @@
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
@@ -15,7 +15,8 @@ import javax.net.ssl.SSLContext;
 /** The phone's side of docs/protocol.md: check in, download, upload, and the rules for trying again. */
 final class Client {
     private static final int MAX_ATTEMPTS = 30;
-    private static final Duration PATIENCE = Duration.ofMinutes(5);
+    /** Until an answer's headers. An upload's include the time to send its body. */
+    private static final Duration PATIENCE = Duration.ofSeconds(30), UPLOAD_PATIENCE = Duration.ofMinutes(5);
 
     /** The server said no, with a reason code. */
     static final class Refusal extends Exception {
@@ -35,7 +36,8 @@ final class Client {
         T against(URI server) throws IOException, InterruptedException, Refusal;
     }
 
-    private final HttpClient http;
+    /** Only `files` follows redirects, as a CDN may ask: its requests hold no credential. */
+    private final HttpClient http, files;
     private final List<URI> servers;
     private final String token, manifestKey;
     private int current;
@@ -44,8 +46,10 @@ final class Client {
     Instant nextCheckIn = Instant.EPOCH;
 
     Client(List<URI> servers, String token, String manifestKey, SSLContext tls) {
-        this.http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(tls)
-                .connectTimeout(Duration.ofSeconds(10)).build();
+        var builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(tls)
+                .connectTimeout(Duration.ofSeconds(10));
+        this.http = builder.build();
+        this.files = builder.followRedirects(HttpClient.Redirect.NORMAL).build();
         this.servers = servers;
         this.token = token;
         this.manifestKey = manifestKey;
@@ -88,10 +92,20 @@ final class Client {
     byte[] download(Json invitation, String name) throws IOException, InterruptedException, Refusal {
         Json suffix = invitation.get("files_suffix"); // Some CDNs cache only by extension.
         String address = invitation.get("files_url").text() + name + (suffix.isNull() ? "" : suffix.text());
+        var held = new ByteArrayOutputStream();
         return retrying(server -> {
-            byte[] bytes = send(HttpRequest.newBuilder(server.resolve(address)));
-            if (!name.endsWith("." + Blake3.hex(bytes))) throw new IOException(name + " does not match its hash");
-            return bytes;
+            var request = HttpRequest.newBuilder(server.resolve(address)).timeout(PATIENCE);
+            if (held.size() > 0) request.header("Range", "bytes=" + held.size() + "-");
+            var transfer = new Transfer(files, request.build());
+            int status = transfer.response.statusCode();
+            if (status != 200 && status != 206 && status != 416) throw refusal(transfer);
+            if (status != 206) held.reset();
+            transfer.readInto(held);
+            byte[] bytes = held.toByteArray();
+            if (name.endsWith("." + Blake3.hex(bytes))) return bytes;
+            // With no length, a cut answer looks whole. Asking for the rest tells: 416 means that there is none.
+            if (status == 416 || transfer.response.headers().firstValue("Content-Length").isPresent()) held.reset();
+            throw new IOException(name + " does not match its hash");
         });
     }
 
@@ -107,7 +121,7 @@ final class Client {
                 offset = refusal.uploadOffset;
             }
             var rest = BodyPublishers.ofByteArray(body, offset, body.length - offset);
-            var request = request(server.resolve(path), ticket);
+            var request = request(server.resolve(path), ticket).timeout(UPLOAD_PATIENCE);
             return json(offset == 0 ? request.PUT(rest) : request.header("Upload-Offset", "" + offset).method("PATCH", rest));
         });
     }
@@ -133,22 +147,24 @@ final class Client {
     }
 
     private static HttpRequest.Builder request(URI address, String credential) {
-        return HttpRequest.newBuilder(address).header("Authorization", "Bearer " + credential);
+        return HttpRequest.newBuilder(address).timeout(PATIENCE).header("Authorization", "Bearer " + credential);
     }
 
     private Json json(HttpRequest.Builder request) throws IOException, InterruptedException, Refusal {
-        return parse(send(request));
+        var transfer = new Transfer(http, request.build());
+        if (transfer.response.statusCode() != 200) throw refusal(transfer);
+        return parse(transfer.body());
     }
 
-    private byte[] send(HttpRequest.Builder request) throws IOException, InterruptedException, Refusal {
-        var response = http.send(request.timeout(PATIENCE).build(), HttpResponse.BodyHandlers.ofByteArray());
-        int status = response.statusCode();
-        if (status == 200) return response.body();
-        if (response.headers().firstValue("Layerfold-Reason").isEmpty()) {
-            if (status / 100 != 4) throw new IOException("status " + status + " with no reason");
-            throw new Refusal(new Json(Map.of("reason", "bad_request", "message", "status " + status)), 0);
+    private static Refusal refusal(Transfer transfer) throws IOException, InterruptedException {
+        byte[] body = transfer.body();
+        int status = transfer.response.statusCode();
+        var headers = transfer.response.headers();
+        if (headers.firstValue("Layerfold-Reason").isPresent()) {
+            return new Refusal(parse(body), (int) headers.firstValueAsLong("Upload-Offset").orElse(0));
         }
-        throw new Refusal(parse(response.body()), (int) response.headers().firstValueAsLong("Upload-Offset").orElse(0));
+        if (status / 100 != 4 || status == 408 || status == 429) throw new IOException("status " + status + " with no reason");
+        return new Refusal(new Json(Map.of("reason", "bad_request", "message", "status " + status)), 0);
     }
 
     /** An answer that is not JSON comes from something in between, such as a proxy, and is worth a retry. */

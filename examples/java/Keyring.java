@@ -3,7 +3,6 @@ import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -36,9 +35,10 @@ record Keyring(long number, String manifestKey, String authorities) {
         for (URI server : servers) {
             try {
                 var request = HttpRequest.newBuilder(server.resolve("/v1/info")).timeout(PATIENCE).build();
-                var response = http.send(request, HttpResponse.BodyHandlers.ofByteArray());
-                if (response.statusCode() != 200) throw new IOException("status " + response.statusCode());
-                return verified(Json.parse(response.body()).get("keyring"), rootKey, seen);
+                var transfer = new Transfer(http, request);
+                byte[] body = transfer.body();
+                if (transfer.response.statusCode() != 200) throw new IOException("status " + transfer.response.statusCode());
+                return verified(Json.parse(body).get("keyring"), rootKey, seen);
             } catch (IOException | IllegalArgumentException failure) {
                 last = failure;
             }

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 
 /** Takes part in one round and prints the receipt. */
 public final class Phone {
@@ -29,8 +31,9 @@ public final class Phone {
         try {
             List<URI> servers = Arrays.stream(args[0].split(",")).map(URI::create).toList();
             Keyring ring = args[1].startsWith("root:") ? Keyring.fetch(servers, args[1].substring(5), 0) : new Keyring(0, args[1], "");
-            String authorities = args.length == 3 ? Files.readString(Path.of(args[2])) : ring.authorities();
-            SSLContext tls = authorities.isEmpty() ? SSLContext.getDefault() : trusting(authorities);
+            // A CDN's certificate comes from one of the system's authorities, so only a CA file shuts those out.
+            SSLContext tls = args.length == 3 ? trusting(Files.readString(Path.of(args[2])), List.of())
+                    : trusting(ring.authorities(), systemAuthorities());
             System.out.println(takePart(new Client(servers, token.strip(), ring.manifestKey(), tls)));
         } catch (Client.Refusal | IOException | GeneralSecurityException failure) {
             System.err.println(failure);
@@ -75,13 +78,19 @@ public final class Phone {
         return new Safetensors.Tensor(weights.name(), weights.shape(), delta);
     }
 
-    private static SSLContext trusting(String authorities) throws IOException, GeneralSecurityException {
+    private static List<Certificate> systemAuthorities() throws GeneralSecurityException {
+        TrustManagerFactory system = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        system.init((KeyStore) null);
+        return List.of(((X509TrustManager) system.getTrustManagers()[0]).getAcceptedIssuers());
+    }
+
+    private static SSLContext trusting(String authorities, List<Certificate> others) throws IOException, GeneralSecurityException {
         KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
         store.load(null, null);
         var pem = new ByteArrayInputStream(authorities.getBytes(StandardCharsets.UTF_8));
-        for (var certificate : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
-            store.setCertificateEntry("layerfold-" + store.size(), certificate);
-        }
+        List<Certificate> all = new ArrayList<>(others);
+        all.addAll(CertificateFactory.getInstance("X.509").generateCertificates(pem));
+        for (var certificate : all) store.setCertificateEntry("layerfold-" + store.size(), certificate);
         TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
         trust.init(store);
         SSLContext context = SSLContext.getInstance("TLS");

@@ -5,6 +5,7 @@ import json
 import os
 import re
 import shutil
+import ssl
 import subprocess
 import time
 from contextlib import asynccontextmanager, suppress
@@ -15,12 +16,15 @@ from urllib.parse import urlsplit
 import msgspec
 import numpy as np
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer as Server
 from msgspec.structs import replace
 
 from layerfold.models import Checkpoint
 from layerfold.protocol import tensors, tokens
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.recipe import RecipeSettings
+from layerfold.trust.authority import Authority
 from layerfold.trust.keys import create_key
 from tests.learning.test_codes import documented
 from tests.trust.callers import call, layerfold, model_of, run
@@ -51,11 +55,11 @@ def checkpoint():
     return Checkpoint(Layout(layers, ()), tensors, {})
 
 
-async def java_phone(classes, cluster, urls, manifest_key=None):
+async def java_phone(classes, cluster, urls, manifest_key=None, flags=()):
     token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject="java")
     _, info = await call(f"{cluster.urls[0]}/v1/info", tls=cluster.ssl_context)
     return await run(
-        *("java", "-XX:TieredStopAtLevel=1", "-cp", classes, "Phone", ",".join(urls)),
+        *("java", "-XX:TieredStopAtLevel=1", *flags, "-cp", classes, "Phone", ",".join(urls)),
         *(manifest_key or info["manifest_key"], *([cluster.identity.ca] if cluster.identity else [])),
         env=os.environ | {"LAYERFOLD_TOKEN": token},
     )
@@ -178,3 +182,44 @@ async def test_java_is_counted_once_over_a_bad_link(classes, start_cluster, tiny
     await check_round(cluster, checkpoint, done, is_lean=False)
     assert events == ["spoilt", "cut", "resumed", "lost receipt"]
     assert "does not match its hash" in done.stderr
+
+
+async def test_java_downloads_from_a_public_cdn_that_stalls_and_then_redirects(
+    classes, start_cluster, tiny_settings, checkpoint, tmp_path
+):
+    public, store, ranges = Authority.open_or_create(tmp_path / "public"), tmp_path / "system.p12", []
+    identity, context = public.issue("cdn", [], for_phones=True), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(identity.cert, identity.key)
+    await run(
+        "keytool", "-importcert", "-noprompt", "-file", public.ca, "-keystore", store, "-storepass", "secret"
+    )
+
+    async def edge(request):
+        name = request.match_info["name"]
+        ranges.append(request.headers.get("Range"))
+        if len(ranges) > 1:
+            raise web.HTTPTemporaryRedirect(f"{cluster.urls[0]}/v1/files/{name}")
+        data = await cluster.operator.file(name)
+        stalled = web.StreamResponse(headers={"Content-Length": str(len(data))})
+        await stalled.prepare(request)
+        await stalled.write(data[:100])
+        return stalled
+
+    app = web.Application()
+    app.router.add_get("/{name}", edge)
+    await (cdn := Server(app)).start_server(ssl=context)
+    try:
+        options = {"files_url": str(cdn.make_url("/")), "commit_interval_s": 0.05}
+        settings = replace(tiny_settings, goal=1, quorum=1)
+        cluster = await start_cluster(settings, checkpoint, tls=True, aggregator_settings=options)
+        root_key = tokens.public_hex(create_key(tmp_path / "root"))
+        await layerfold("keys", "endorse", tmp_path / "root", "--config", cluster.config_path)
+        cluster.identity = None
+        flags = (f"-Djavax.net.ssl.trustStore={store}", "-Djavax.net.ssl.trustStorePassword=secret")
+        done = await java_phone(
+            classes, cluster, cluster.urls, f"root:{root_key}", (*flags, "-Dlayerfold.idleSeconds=1")
+        )
+    finally:
+        await cdn.close()
+    assert done.returncode == 0 and json.loads(done.stdout)["round"] == 1, done.stderr
+    assert "went silent" in done.stderr and ranges[:2] == [None, "bytes=100-"]
