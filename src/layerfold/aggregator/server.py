@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import gc
 import logging
-import signal
 import socket
 import tempfile
 from pathlib import Path
@@ -24,7 +23,7 @@ from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import Tracker, now_s
 from layerfold.errors import LayerfoldError
 from layerfold.storage.interfaces import Blobs, Ledger
-from layerfold.support import descriptors, logs, tls
+from layerfold.support import descriptors, logs, serving, tls
 from layerfold.support.wire import openssl
 from layerfold.trust import seal
 
@@ -153,13 +152,13 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
         read_bufsize=1 << 15,
     )
     stop = asyncio.Event()
-    for number in (signal.SIGTERM, signal.SIGINT):
-        asyncio.get_running_loop().add_signal_handler(number, stop.set)
+    serving.handle_signals(stop.set)
     await runner.setup()
     _collect_less()
     try:
         assert runner.server
-        door.listen(host, port, runner.server)
+        for each in serving.hosts_to_bind(host):
+            door.listen(each, port, runner.server)
     except OSError as error:
         raise LayerfoldError(f"cannot listen on {settings.listen}: {error.strerror}") from None
     logs.event(logger, "listening", address=settings.listen, tls=bool(settings.tls) and openssl.VERSION)

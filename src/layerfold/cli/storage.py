@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.support.serving import handle_signals
 
 if TYPE_CHECKING:
     from layerfold.storage import Cluster
@@ -35,7 +36,6 @@ def storage(
     """Run one storage node."""
     import asyncio
     import contextlib
-    import signal
 
     from layerfold.storage.node.serving import serve
     from layerfold.storage.settings import StorageSettings
@@ -55,8 +55,7 @@ def storage(
 
     async def run() -> None:
         serving = asyncio.create_task(serve(settings))
-        for number in (signal.SIGTERM, signal.SIGINT):
-            asyncio.get_running_loop().add_signal_handler(number, serving.cancel)
+        handle_signals(serving.cancel)
         with contextlib.suppress(asyncio.CancelledError):
             await serving
 

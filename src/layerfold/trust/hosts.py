@@ -72,7 +72,7 @@ def listen_address(host: str, port: int) -> str:
     """A name may stand for any of its host's addresses, so its server listens on all of them."""
     if host == "localhost":
         return address("127.0.0.1", port)
-    return address("0.0.0.0" if _HOST_NAME.fullmatch(host) else host, port)
+    return address("::" if _HOST_NAME.fullmatch(host) else host, port)
 
 
 def node_name(host: str) -> str:
