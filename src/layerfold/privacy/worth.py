@@ -27,7 +27,8 @@ def objection(settings: RoundSettings, spent: Spending | None, layout: Layout) -
     if (rested := settings.fleet // period.gap) < max(least, settings.goal // 2, settings.quorum):
         return (
             f"For privacy a phone counts once in {period.gap:,} rounds, so a fleet of {settings.fleet:,} "
-            f"gives only {rested:,} of a round's {settings.goal:,}. Lower privacy.rounds or raise privacy.turns."
+            f"gives only {rested:,} of a round's {settings.goal:,}. "
+            "Lower privacy.rounds or raise privacy.turns."
         )
     if budget.delta * settings.fleet >= 1:
         return (
