@@ -15,6 +15,10 @@ def certs(
     storage: Annotated[
         list[str] | None, typer.Option(metavar="HOST[:PORT],...", help="Storage hosts to add (port 7400).")
     ] = None,
+    ledger: Annotated[
+        list[str] | None,
+        typer.Option(metavar="HOST[:PORT],...", help="The ledger's own hosts: 5, above 7 storage hosts."),
+    ] = None,
     aggregator: Annotated[
         list[str] | None, typer.Option(metavar="HOST[:PORT],...", help="Aggregator hosts to add (port 8443).")
     ] = None,
@@ -41,6 +45,7 @@ def certs(
 
     hosts = deployment.read_hosts(folder).changed(
         storage=storage or (),
+        ledger=ledger or (),
         aggregators=aggregator or (),
         public_names=public_name or (),
         forget=forget or (),

@@ -16,7 +16,9 @@ Name = Annotated[str, typer.Argument(help="The node's name.")]
 Url = Annotated[str, typer.Argument(help="Where the new node is already running.")]
 Patience = Annotated[float, typer.Option("--wait", min=0, help="Seconds to wait for the nodes to refill.")]
 
-nodes = typer.Typer(help="List, add, replace and retire storage nodes.", no_args_is_help=True)
+nodes = typer.Typer(
+    help="List, add, replace and retire storage nodes and ledger nodes.", no_args_is_help=True
+)
 
 
 def register(app: typer.Typer) -> None:
@@ -33,7 +35,7 @@ def storage(
     ledger: Annotated[str | None, typer.Option(help="etcd, or sqlite for a single node.")] = None,
     private_network: Annotated[bool, typer.Option("--private-network", help="Allow plain HTTP.")] = False,
 ) -> None:
-    """Run one storage node."""
+    """Run one storage node, or one of the ledger's own nodes."""
     import asyncio
     import contextlib
 
@@ -102,6 +104,22 @@ def retire(name: Name, wait: Patience = 600, config: ConfigOption = None, json: 
 
 
 @nodes.command()
+def move_ledger(
+    machines: Annotated[
+        list[str], typer.Argument(metavar="NAME=URL...", help="The ledger's new nodes, already running.")
+    ],
+    wait: Patience = 600,
+    config: ConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Move the ledger off the storage nodes, to machines of its own, while rounds run."""
+    from layerfold.storage import membership
+
+    urls = dict(pair.partition("=")[::2] for pair in machines)
+    _show_after(lambda cluster: membership.move_ledger(cluster, urls, wait), config, json)
+
+
+@nodes.command()
 def declare_lost(
     names: Annotated[list[str], typer.Argument(help="The nodes whose disks are gone for good.")],
     config: ConfigOption = None,
@@ -161,4 +179,5 @@ def _show_after(
         return print(msgspec.json.encode(health).decode())
     width = max(len(node.name) for node in health)
     for node in health:
-        print(f"{node.name:{width}}  {node.url}  {node.detail}")
+        role = "" if node.holds == "both" else f"{node.holds:8}"
+        print(f"{node.name:{width}}  {node.url}  {role}{node.detail}")

@@ -34,7 +34,10 @@ def write(folder: Path, hosts: Hosts) -> list[Path]:
         )
     try:
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        places = {host: folder / "hosts" / node_name(host) for host in hosts.storage | hosts.aggregators}
+        places = {
+            host: folder / "hosts" / node_name(host)
+            for host in hosts.storage | hosts.ledger | hosts.aggregators
+        }
         before = {place: _contents(place) for place in (*places.values(), folder / "operator")}
         authority = Authority.open_or_create(folder / "authority")
         files.write(folder / HOSTS_FILE, tomli_w.dumps(msgspec.to_builtins(hosts)).encode())
@@ -47,17 +50,18 @@ def write(folder: Path, hosts: Hosts) -> list[Path]:
 
 
 def _write_host(place: Path, host: str, hosts: Hosts, authority: Authority) -> None:
-    name, storage = node_name(host), _urls(hosts.storage)
+    name, nodes = node_name(host), hosts.storage | hosts.ledger
     cluster_tls = _relative(authority.issue("cluster", [host], folder=place))
-    if host in hosts.storage:
+    if host in nodes:
         first = {
             "name": name,
-            "listen": listen_address(host, hosts.storage[host]),
+            "listen": listen_address(host, nodes[host]),
             "data_dir": f"{hosts.data_dir}/storage-{name}",
             "ledger": "etcd",
             "cluster_tls": cluster_tls,
         }
-        _write_settings(place / "storage.toml", first, {"nodes": storage})
+        own = {"ledger_nodes": _urls(hosts.ledger)} if hosts.ledger else {}
+        _write_settings(place / "storage.toml", first, {"nodes": _urls(hosts.storage), **own})
     if host in hosts.aggregators:
         first = {
             "name": name,
@@ -68,7 +72,7 @@ def _write_host(place: Path, host: str, hosts: Hosts, authority: Authority) -> N
             ),
             "cluster_tls": cluster_tls,
         }
-        peers = {"storage": list(storage.values()), "seal_key": seal.FILE_NAME}
+        peers = {"storage": list(_urls(nodes).values()), "seal_key": seal.FILE_NAME}
         if not (place / seal.FILE_NAME).exists():
             files.write(place / seal.FILE_NAME, _seal_key(place.parent.parent).read_bytes(), secret=True)
         _write_settings(place / "aggregator.toml", first, peers)
@@ -89,7 +93,7 @@ def _write_operator(place: Path, hosts: Hosts, authority: Authority) -> None:
         {"operator_key": OPERATOR_KEY, "ca": CA_FILE, "cluster_tls": cluster_tls},
         {
             "aggregators": list(_urls(hosts.aggregators).values()),
-            "storage": list(_urls(hosts.storage).values()),
+            "storage": list(_urls(hosts.storage | hosts.ledger).values()),
         },
     )
 

@@ -132,6 +132,12 @@ def outage_lines(outage: Outage) -> list[str]:
 
 
 def _storage(nodes: Sequence[NodeHealth]) -> list[str]:
+    own = [node for node in nodes if node.holds == "ledger"]
+    lines = _nodes("Storage", [node for node in nodes if node not in own])
+    return [*lines, "", *_nodes("Ledger", own)] if own else lines
+
+
+def _nodes(title: str, nodes: Sequence[NodeHealth]) -> list[str]:
     rows = [
         [
             "?" if node.name == node.url else node.name,
@@ -141,4 +147,4 @@ def _storage(nodes: Sequence[NodeHealth]) -> list[str]:
         ]
         for node in nodes
     ]
-    return table(["Storage", "Address", "Free", "State"], rows)
+    return table([title, "Address", "Free", "State"], rows)

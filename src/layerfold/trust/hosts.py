@@ -24,6 +24,8 @@ Ports = dict[str, int]
 class Hosts(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     format: Literal[1] = 1
     storage: Ports = {}
+    ledger: Ports = {}
+    """The ledger's own machines, if it has any."""
     aggregators: Ports = {}
     public_names: list[str] = []
     """Other names by which phones reach the aggregators, such as a load balancer's."""
@@ -33,17 +35,19 @@ class Hosts(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         self,
         *,
         storage: Iterable[str] = (),
+        ledger: Iterable[str] = (),
         aggregators: Iterable[str] = (),
         public_names: Iterable[str] = (),
         forget: Iterable[str] = (),
         data_dir: str | None = None,
     ) -> "Hosts":
         gone = {_parse(text)[0] for text in _split(forget)}
-        if unknown := gone - {*self.storage, *self.aggregators, *self.public_names}:
+        if unknown := gone - {*self.storage, *self.ledger, *self.aggregators, *self.public_names}:
             raise LayerfoldError(f"cannot forget {', '.join(sorted(unknown))}: not in the list of hosts")
         names = {*self.public_names, *(_parse(text)[0] for text in _split(public_names))}
         hosts = Hosts(
             storage=_changed(self.storage, storage, gone, STORAGE_PORT),
+            ledger=_changed(self.ledger, ledger, gone, STORAGE_PORT),
             aggregators=_changed(self.aggregators, aggregators, gone, AGGREGATOR_PORT),
             public_names=sorted(names - gone),
             data_dir=data_dir or self.data_dir,
@@ -54,9 +58,11 @@ class Hosts(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def _check(self) -> None:
         if not (self.storage and self.aggregators):
             raise LayerfoldError("a cluster needs at least one --storage host and one --aggregator host")
-        for host in (*self.storage, *self.aggregators, *self.public_names):
+        for host in (*self.storage, *self.ledger, *self.aggregators, *self.public_names):
             _checked(host)
-        for host, port in self.storage.items():
+        if both := sorted(self.storage.keys() & self.ledger.keys()):
+            raise LayerfoldError(f"{both[0]} cannot be both a --storage host and a --ledger host")
+        for host, port in (self.storage | self.ledger).items():
             ports = range(port, port + STORAGE_PORT_COUNT)
             if ports[-1] > 65_535 or self.aggregators.get(host) in ports:
                 raise LayerfoldError(

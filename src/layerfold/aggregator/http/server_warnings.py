@@ -4,6 +4,7 @@ import statistics
 from collections.abc import Iterator, Sequence
 
 from layerfold.protocol.operator import Absence, AggregatorHealth, NodeHealth
+from layerfold.storage import roles
 
 RESTARTS = 4
 WRONG_CLOCK_S = 30.0
@@ -19,14 +20,22 @@ def warnings(
         for one in absent
     ]
     for node in storage:
+        role = "Ledger" if node.holds == "ledger" else "Storage"
         if node.recent_starts >= RESTARTS:
             found.append(
-                f"Storage node {node.name} keeps restarting: {node.recent_starts} times in ten minutes. Its "
+                f"{role} node {node.name} keeps restarting: {node.recent_starts} times in ten minutes. Its "
                 "log says why. Stop it until it is mended, or see `layerfold nodes replace --help`."
             )
         elif not node.ready:
             hint = ". Start it, or see `layerfold nodes replace --help`." if node.fault == "down" else ""
-            found.append(f"Storage node {node.name} is not ready: {node.detail}{hint}")
+            found.append(f"{role} node {node.name} is not ready: {node.detail}{hint}")
+    if sum(node.holds == "both" for node in storage) > roles.MOST_WITH_LEDGER:
+        found.append(
+            "So many storage nodes slow the ledger down. Give it machines of its own: "
+            "see `layerfold nodes move-ledger --help`."
+        )
+    elif {"both", "ledger"} <= {node.holds for node in storage}:
+        found.append("The ledger is half moved. Run `layerfold nodes move-ledger` again to finish.")
     return [*found, *_wrong_clocks(aggregators, storage)]
 
 

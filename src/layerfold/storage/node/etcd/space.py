@@ -9,7 +9,10 @@ from layerfold.support import logs
 log = logging.getLogger(__name__)
 
 CHECK_S = 2.0
+RARE_CHECK_S = 30.0
+"""While the quota cannot be reached sooner. Each look wakes etcd."""
 RETRY_S = 15.0
+_FASTEST_BYTES_PER_S = 100e6
 _NEARLY_FULL = 0.9
 
 
@@ -24,7 +27,7 @@ async def make_room(state: NodeState, etcd: EtcdAdmin) -> float:
         state.say("space", "etcd has raised its space alarm, and takes no writes: making room")
     elif status.size_bytes < _NEARLY_FULL * quota_bytes or 2 * status.used_bytes > status.size_bytes:
         state.say("space", "")
-        return CHECK_S
+        return min(max(CHECK_S, (quota_bytes - status.size_bytes) / _FASTEST_BYTES_PER_S), RARE_CHECK_S)
     await etcd.shrink(status.header.revision)
     size_bytes = (await etcd.status()).size_bytes
     logs.event(log, "etcd_shrunk", logging.WARNING, from_bytes=status.size_bytes, to_bytes=size_bytes)
