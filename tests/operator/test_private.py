@@ -1,19 +1,43 @@
 """A budget on a real cluster, with the real client and commands."""
 
 import asyncio
+import itertools
+import shutil
+from pathlib import Path
 
 import numpy as np
+import pytest
+from msgspec.structs import replace
+from safetensors.numpy import save_file
 
-from layerfold.client import Client
-from layerfold.protocol import tokens
+from layerfold.client import Client, NotPrivate
+from layerfold.operator.backup import Backup
+from layerfold.privacy.accounting import epsilon_of
+from layerfold.protocol import tickets, tokens
 from layerfold.protocol.messages import Invitation, Profile
+from layerfold.protocol.privacy import BudgetSettings
+from tests.trust.callers import call
+
+BUDGET = BudgetSettings(epsilon=8, rounds=10, layers=2)
+SET_BUDGET = ("--set=privacy.epsilon=8", "--set=privacy.rounds=10", "--set=privacy.layers=2")
+
+
+def phone_of(cluster, name, key=None, **options):
+    token = tokens.sign(key or cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject=name)
+    return Client(cluster.urls, token, **options)
+
+
+async def invited(client):
+    async with asyncio.timeout(120):
+        while not isinstance(invitation := await client.check_in(Profile(2)), Invitation):
+            await asyncio.sleep(0.05)
+    return invitation
 
 
 async def private_round(cluster, key, names):
     async def take_part(name):
-        async with Client(cluster.urls, tokens.sign(key, "phone", maker="maker-0", subject=name)) as client:
-            while not isinstance(invitation := await client.check_in(Profile(2)), Invitation):
-                await asyncio.sleep(0.05)
+        async with phone_of(cluster, name, key) as client:
+            invitation = await invited(client)
             deltas = {layer: np.full(72, 0.01, np.float32) for layer in invitation.private_layers}
             receipt = await client.submit(invitation, deltas, 37)
             assert (receipt.examples, bool(receipt.blinded)) == (1, True)
@@ -26,27 +50,137 @@ async def private_round(cluster, key, names):
         return (await asyncio.gather(*map(take_part, names)))[0]
 
 
-async def test_a_budget_is_set_shown_and_not_given_back_by_a_restore(cli, start_cluster):
-    cluster = await start_cluster()
-    cli.use(cluster)
+async def restored(cli, start_cluster, old, source="safe"):
+    for node in old.aggregators + old.storage:
+        await node.kill()
+    cli.use(cluster := await start_cluster(checkpoint=None))
+    await cli.text("restore", source)
+    await cluster.ready()
+    return cluster
+
+
+async def test_a_restore_costs_what_the_lost_rounds_did_and_training_goes_on(cli, start_cluster):
+    cli.use(cluster := await start_cluster())
     key = cluster.maker_keys["maker-0"]
+    before_the_budget = (await cli.json("backup", "safe"))["index"]
     assert "epsilon" in await cli.error("settings", "--set", "privacy.rounds=10")
-    await cli.text(
-        "settings", "--set", "privacy.epsilon=8", "--set", "privacy.rounds=10", "--set", "privacy.layers=2"
-    )
+    assert "drowns a round of 4" in await cli.text("settings", *SET_BUDGET)
+    assert "From round 2, privacy changes: epsilon 8," in await cli.text("status")
     await cli.text("end-round")
     manifest = await private_round(cluster, key, "abcd")
     assert [layer.steps for layer in manifest.layers] == [0, 0, 1, 1]
-    assert 0 < manifest.privacy.epsilon < 8
+    assert "Rounds without privacy: 1." in await cli.text("status")
     await cli.text("backup", "safe")
+    await private_round(cluster, key, "efgh")
+    await cli.text("end-round")
+    spent = (await cluster.status()).privacy
 
-    for node in cluster.aggregators + cluster.storage:
-        await node.kill()
-    cluster = await start_cluster(checkpoint=None)
-    cli.use(cluster)
-    assert "counts as spent" in await cli.text("restore", "safe")
+    cluster = await restored(cli, start_cluster, cluster, before_the_budget)
+    assert "--last-version" in await cli.error("resume")
+    assert (await cluster.status()).unsettled and "--last-version" in await cli.text("status")
+    await cli.text("resume", "--last-version", 3)
+    after = (await private_round(cluster, key, "abcd")).privacy
+    assert after.period.rho_before == pytest.approx(spent.rho) and spent.epsilon < after.epsilon < 8
+
+
+async def test_a_backup_from_before_the_budget_does_not_switch_privacy_off(cli, start_cluster):
+    cli.use(cluster := await start_cluster())
+    key = cluster.maker_keys["maker-0"]
+    await cli.text("backup", "safe")
+    cluster = await restored(cli, start_cluster, cluster)
+    assert "--without-privacy" in await cli.error("resume")
+    await cli.text("settings", *SET_BUDGET)
+    assert "--spent" in await cli.error("resume", "--last-version", 5)
+    assert (await cluster.status()).paused
+    await cli.text("resume", "--spent", 3)
+    assert 3 < (await private_round(cluster, key, "abcd")).privacy.epsilon < 8
+
+
+async def test_declaring_disks_lost_gives_no_budget_back(cli, start_cluster, tiny_settings):
+    cli.use(cluster := await start_cluster(replace(tiny_settings, privacy=BUDGET), storage_nodes=3))
+    key, (lagging, *lost) = cluster.maker_keys["maker-0"], cluster.storage
+    async with asyncio.timeout(120):
+        while not any(lagging.data_dir.glob("blobs/v0/*-published.*")):
+            await asyncio.sleep(0.1)
+    await lagging.kill()
+    await private_round(cluster, key, "abcd")
+    spent = (await private_round(cluster, key, "efgh")).privacy
+    await asyncio.gather(*(node.kill() for node in lost))
+    for node in lost:
+        shutil.rmtree(node.data_dir)
+    await asyncio.gather(*(node.start() for node in cluster.storage))
+    declare = ("nodes", "declare-lost", *(node.name for node in lost))
+    assert "stop every aggregator" in await cli.error(*declare)
+    await cluster.aggregators[0].kill()
+    await cli.text(*declare)
+    await cluster.aggregators[0].start()
     await cluster.ready()
-    await cli.text("resume")
-    assert "budget is spent" in await cli.text("status")
-    await cli.text("settings", "--set", "privacy.epsilon=12")
-    assert 8 < (await private_round(cluster, key, "abcd")).privacy.epsilon < 12
+    assert (await cluster.status()).version == 0 and "--last-version" in await cli.error("resume")
+    await cli.text("resume", "--last-version", 2)
+    assert (await private_round(cluster, key, "abcd")).privacy.period.rho_before > spent.rho
+
+
+async def test_a_backups_reader_learns_nothing_by_forging_tickets(cli, start_cluster, tiny_settings):
+    cli.use(cluster := await start_cluster(replace(tiny_settings, goal=2, privacy=BUDGET)))
+    await cli.text("backup", "safe")
+    ticket_key = Backup(Path("safe")).index.secrets.ticket_key
+    for phone, reason in (("a", "bad_ticket"), ("b", "no_longer_known")):
+        async with phone_of(cluster, phone) as client:
+            invitation = await invited(client)
+            receipt = await client.submit(invitation, {}, 1)
+        while phone == "b" and (await cluster.operator.version()).version < 1:
+            await asyncio.sleep(0.05)
+        real = tickets.verify(invitation.ticket, ticket_key)
+        assert (await call(f"{cluster.urls[0]}/v1/updates/{receipt.digest}", "GET", invitation.ticket))[
+            0
+        ] == 200
+        for changes in ({"proof": ""}, {"proof": "", "layers": ()}, {"proof": "é"}, {"phone": "c"}):
+            forged = tickets.issue(replace(real, **changes), ticket_key)
+            for method, digest in itertools.product(("GET", "PUT"), (receipt.digest, "0" * 32)):
+                _, answer = await call(f"{cluster.urls[0]}/v1/updates/{digest}", method, forged)
+                assert answer["reason"] == reason
+
+
+async def test_an_app_that_requires_a_budget_takes_part_in_no_looser_round(cli, start_cluster):
+    cli.use(cluster := await start_cluster())
+    async with phone_of(cluster, "a") as careless, phone_of(cluster, "a", max_epsilon=8) as strict:
+        saved = await invited(careless)
+        with pytest.raises(NotPrivate, match="no privacy budget"):
+            await invited(strict)
+        with pytest.raises(NotPrivate):
+            await strict.submit(saved, {0: np.ones(72, np.float32)}, 1)
+        assert (await cluster.status()).round.counted == 0
+        await cli.text("settings", *SET_BUDGET)
+        await cli.text("end-round")
+        assert (await strict.submit(await invited(strict), {}, 1)).blinded
+    for limits in ({"max_epsilon": 7.9}, {"max_epsilon": 8, "max_delta": 1e-8}):
+        async with phone_of(cluster, "b", **limits) as stricter:
+            with pytest.raises(NotPrivate, match="has epsilon 8 at delta 1e-07"):
+                await invited(stricter)
+
+
+async def test_a_year_long_period_sends_no_phone_away_for_weeks(start_cluster, tiny_settings):
+    cluster = await start_cluster(replace(tiny_settings, privacy=BudgetSettings(epsilon=8, rounds=52_560)))
+    async with phone_of(cluster, "a") as client:
+        assert (await invited(client)).next_check_in_s < 4 * 86_400
+
+
+async def test_status_states_what_is_spent_at_the_budgets_own_delta(cli, start_cluster, tiny_settings):
+    cli.use(cluster := await start_cluster(replace(tiny_settings, privacy=replace(BUDGET, delta=1e-4))))
+    await cli.text("settings", "--set", "privacy.delta=1e-10")
+    await cli.text("end-round")
+    spent = (await cluster.status()).privacy
+    assert spent.rho > 0 and (spent.epsilon, spent.delta) == (epsilon_of(spent.rho, 1e-10), 1e-10)
+
+
+async def test_a_cluster_that_phones_can_reach_needs_a_choice_and_a_useful_budget(cli, start_cluster):
+    await cli.text("certs", "certs", "--storage", "storage.invalid", "--aggregator", "aggregator.invalid")
+    save_file({f"blocks.{i}.weight": np.ones((8, 8), np.float32) for i in range(2)}, "m.safetensors")
+    init = ("init", "m.safetensors", "--config", "certs/operator/operator.toml")
+    assert "privacy=off" in await cli.error(*init)
+    assert "fleet=N" in await cli.error(*init, *SET_BUDGET)
+
+    cli.use(cluster := await start_cluster(aggregator_settings={"proxy_ends_tls": True}))
+    assert "drowns" in await cli.error("settings", *SET_BUDGET, "--set=fleet=100000")
+    assert (await cluster.status()).next_settings.privacy == "off"
+    await cli.text("settings", *SET_BUDGET, "--set=fleet=100000", "--set=goal=5000")

@@ -98,6 +98,7 @@ async def test_a_round_is_ended_after_a_majority_of_disks_was_lost(cli, cluster,
     await cli.text("nodes", "declare-lost", *(node.name for node in lost))
     await asyncio.gather(*(node.start() for node in cluster.aggregators))
     await cluster.ready()
+    await cli.text("resume", "--without-privacy")
     await asyncio.gather(*(upload(cluster, phone, 1) for phone in "abc"))
     await status_says(cli, "`layerfold end-round`")
     ended = await cli.json("end-round")

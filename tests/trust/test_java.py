@@ -134,7 +134,8 @@ async def test_java_takes_part_after_a_restore(classes, start_cluster, tiny_sett
     )
     await layerfold("backup", tmp_path / "backup", "--config", old.config_path)
     await layerfold("restore", tmp_path / "backup", "--config", cluster.config_path)
-    await cluster.operator.resume()
+    await cluster.ready()
+    await layerfold("resume", "--without-privacy", "--config", cluster.config_path)
     cluster.maker_keys = old.maker_keys
     done = await java_phone(classes, cluster, cluster.urls)
     await check_round(cluster, checkpoint, done)

@@ -125,15 +125,23 @@ def declare_lost(
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
-    """Let waiting nodes start without these. Anything that only they held is lost."""
-    from layerfold.storage import membership
+    """Let waiting nodes start without these. Anything that only they held is lost.
 
-    _show_after(lambda cluster: membership.declare_lost(cluster, names), config, json)
-    if not json:
-        print(
-            "The nodes have been told, and take a few seconds to start. If most disks were lost, then "
-            "restart every aggregator, and see `layerfold status`."
-        )
+    If most disks were lost, stop every aggregator first.
+    """
+    from layerfold.cli._operator import load
+    from layerfold.operator import losses
+
+    async def declare(cluster: "Cluster") -> None:
+        if await losses.declare_lost(cluster, names, load(config)) and not json:
+            print(
+                "The ledger may have gone back, so the cluster is paused. Start the aggregators, and see "
+                "`layerfold status`. Withdraw again any key that was withdrawn lately."
+            )
+        elif not json:
+            print("The nodes have been told, and take a few seconds to start.")
+
+    _show_after(declare, config, json)
 
 
 @nodes.command()

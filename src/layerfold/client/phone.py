@@ -32,6 +32,7 @@ from layerfold.protocol.messages import (
     ServerInfo,
     VersionRef,
 )
+from layerfold.protocol.privacy import DEFAULT_DELTA, Bound
 from layerfold.protocol.scores import BASE, Score
 from layerfold.protocol.update import encode_update, for_private_round
 from layerfold.protocol.weights import Floats, decode_manifest
@@ -40,6 +41,10 @@ _LONGEST_MANIFEST_BYTES = 64 << 20
 _FILES_AT_ONCE = 4
 _LONGEST_WAIT_S = 8 * 86_400
 """Longer than any server asks for. The phone's date may have been wrong when it was told."""
+
+
+class NotPrivate(LayerfoldError):
+    """Nothing was sent. Check in again at `next_check_in_at`."""
 
 
 class Model(NamedTuple):
@@ -62,6 +67,7 @@ class Client:
     Ship `root_key` (hex) with the app. It vouches for the cluster's signing key and certificate authority,
     so both can change. `manifest_key` pins one signing key instead. Only on loopback may both be left out.
     Save `seen_version`, `seen_release` and `keyring` between runs, so that none goes backward.
+    With `max_epsilon`, a round whose privacy budget is looser, or that has none, raises `NotPrivate`.
     """
 
     def __init__(
@@ -79,6 +85,8 @@ class Client:
         seen_version: int = 0,
         seen_release: int = 0,
         next_check_in_at: float = 0.0,
+        max_epsilon: float | None = None,
+        max_delta: float = DEFAULT_DELTA,
     ) -> None:
         self._urls = [urls] if isinstance(urls, str) else list(urls)
         if not self._urls or not all(url.startswith(("http://", "https://")) for url in self._urls):
@@ -89,6 +97,7 @@ class Client:
         self._anchor = Anchor(self._urls, root_key, manifest_key, keyring)
         self._cache = fetching.Cache(Path(cache_dir)) if cache_dir is not None else None
         self._ca, self._shared_session, self._timeouts = ca, session, timeouts or Timeouts()
+        self._required = None if max_epsilon is None else Bound(max_epsilon, max_delta)
         self._files_source: fetching.Source | None = None
         self.next_check_in_at = next_check_in_at
         """The Unix time at which the phone is wanted next, often hours away. Save it too."""
@@ -117,7 +126,20 @@ class Client:
         if isinstance(answer, Invitation):
             self._saw(answer.base)
         self.next_check_in_at = time.time() + told_wait_s(answer)
+        self._require_privacy(answer)
         return answer
+
+    def _require_privacy(self, given: Invitation | ComeBack | str) -> None:
+        if not (self._required and isinstance(given, Invitation)):
+            return
+        most, budget = self._required, given.budget
+        is_within = budget and budget.epsilon <= most.epsilon and budget.delta <= most.delta
+        if not (is_within and given.private_layers):
+            found = f"epsilon {budget.epsilon:g} at delta {budget.delta:g}" if budget else "no privacy budget"
+            raise NotPrivate(
+                f"round {given.round} has {found}, and this app requires at most {most.epsilon:g} "
+                f"at {most.delta:g}"
+            )
 
     async def invitation(self, profile: Profile) -> Invitation:
         """Check in at the times that the servers name, until invited."""
@@ -236,6 +258,7 @@ class Client:
 
         After a `Refusal` that is final, the update was not counted. After `Unavailable` it may have been.
         """
+        self._require_privacy(invitation)
         if not isinstance(body, Body):
             body = await asyncio.to_thread(Body, [Piece(memoryview(body))])
         return await upload.upload(self._servers, _ticket(invitation), body)
