@@ -9,8 +9,12 @@ import os
 import re
 import subprocess
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
+
+import numpy as np
+from tokenizers import Tokenizer
 
 CACHE = Path.home() / ".cache" / "layerfold"
 PACKAGE = "nltk_data=2022.05.27"
@@ -76,6 +80,24 @@ def generic_text() -> str:
 
 def credits(text: str) -> list[str]:
     return sorted({SOURCES[name].credit for name in (*TEXTS[text], *GENERIC)})
+
+
+def cached(name: str, make: Callable[[Path], None]) -> Path:
+    path = CACHE / name
+    if not path.exists():
+        CACHE.mkdir(parents=True, exist_ok=True)
+        make(partial_path := path.with_name(f"{os.getpid()}-{name}"))
+        partial_path.replace(path)
+    return path
+
+
+def encode(tokenizer: Tokenizer, text: str) -> np.ndarray:
+    encoded = tokenizer.encode_batch(pieces(text), add_special_tokens=False)
+    return np.concatenate([piece.ids for piece in encoded]).astype(np.uint16)
+
+
+def pieces(text: str) -> list[str]:
+    return [text[start : start + 100_000] for start in range(0, len(text), 100_000)]
 
 
 def _generic_length(source: str, text: str) -> int:

@@ -45,7 +45,7 @@ def load(name: str) -> Subject:
         module = transformers.AutoModelForCausalLM.from_pretrained(HUB[name], dtype=torch.float32)
         return of_causal_model(module, torch.float32 if name in FLOAT32_ONLY else standin.fastest_dtype())
     module = standin.StandIn(SHAPES[name])
-    module.load_state_dict(load_file(_cached(f"{name}.safetensors", partial(_pretrain, SHAPES[name]))))
+    module.load_state_dict(load_file(corpora.cached(f"{name}.safetensors", partial(_pretrain, SHAPES[name]))))
     return Subject(module, standin.layout(module.shape), module, standin.fastest_dtype())
 
 
@@ -63,7 +63,7 @@ def tokens(model: str, source: str) -> tuple[np.ndarray, np.ndarray]:
         texts = corpora.training_text(source), corpora.held_out_text(source)
         np.savez(path, *(_encode(model, text) for text in texts))
 
-    with np.load(_cached(f"tokens-{model if model in HUB else 'standin'}-{source}.npz", make)) as stored:
+    with np.load(corpora.cached(f"tokens-{model if model in HUB else 'standin'}-{source}.npz", make)) as stored:
         return stored["arr_0"], stored["arr_1"]
 
 
@@ -82,31 +82,17 @@ def of_causal_model(module: torch.nn.Module, dtype: torch.dtype) -> Subject:
     return Subject(module, layout, lambda tokens: module(tokens, use_cache=False).logits, dtype)
 
 
-def _cached(name: str, make: Callable[[Path], None]) -> Path:
-    path = corpora.CACHE / name
-    if not path.exists():
-        corpora.CACHE.mkdir(parents=True, exist_ok=True)
-        make(partial_path := path.with_name(f"{os.getpid()}-{name}"))
-        partial_path.replace(path)
-    return path
-
-
 def _encode(model: str, text: str) -> np.ndarray:
     if model in HUB:
         tokenizer = Tokenizer.from_pretrained(HUB[model])
     else:
-        tokenizer = Tokenizer.from_file(str(_cached("standin-tokenizer.json", _train_tokenizer)))
-    encoded = tokenizer.encode_batch(_pieces(text), add_special_tokens=False)
-    return np.concatenate([piece.ids for piece in encoded]).astype(np.uint16)
-
-
-def _pieces(text: str) -> list[str]:
-    return [text[start : start + 100_000] for start in range(0, len(text), 100_000)]
+        tokenizer = Tokenizer.from_file(str(corpora.cached("standin-tokenizer.json", _train_tokenizer)))
+    return corpora.encode(tokenizer, text)
 
 
 def _train_tokenizer(path: Path) -> None:
     tokenizer = ByteLevelBPETokenizer()
-    tokenizer.train_from_iterator(_pieces(corpora.generic_text()), standin.Shape().words, show_progress=False)
+    tokenizer.train_from_iterator(corpora.pieces(corpora.generic_text()), standin.Shape().words, show_progress=False)
     tokenizer.save(str(path))
 
 
