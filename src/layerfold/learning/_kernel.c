@@ -267,7 +267,10 @@ static PyObject *limit_vectors(PyObject *module, PyObject *args) {
     return PyLong_FromLong(packed.bits);
 }
 
+#include "_probe.h"
+
 static PyMethodDef methods[] = {
+    {"probe", probe, METH_VARARGS, NULL},
     {"measure", measure, METH_VARARGS, NULL},
     {"fold", fold, METH_VARARGS, NULL},
     {"limit_vectors", limit_vectors, METH_VARARGS, NULL},

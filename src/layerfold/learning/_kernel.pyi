@@ -9,5 +9,8 @@ def measure(tensors: list[Values], /) -> tuple[float, float]:
 def fold(total: NDArray[np.int32], updates: list[tuple[list[Values], float, int]], /) -> None:
     """Add `rint(value * multiplier) << shift` for each of 1 to 32 updates. The caller rules out overflow."""
 
+def probe(tensors: list[Values], runs: NDArray[np.uint32], signs: bytes, /) -> float:
+    """Add up these rising runs of 32 values, each value negated where its bit of `signs` is set."""
+
 def limit_vectors(most_bits: int, /) -> int:
     """For tests and timings: return how wide the loops for packed tensors now are. 0 is the plain ones."""
