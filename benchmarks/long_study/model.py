@@ -63,7 +63,9 @@ class Model:
         of `pushes` times `push`. Its agreement is its product with `probes`. Both are laid out as weights.
         """
         cells = (len(tokens), LAYERS)
-        found = Trained(*(np.zeros(shape, np.float32) for shape in (len(self.weights), cells[0], cells, cells)))
+        found = Trained(
+            *(np.zeros(shape, np.float32) for shape in (len(self.weights), cells[0], cells, cells))
+        )
         given = [
             None if each is None else np.ascontiguousarray(each, np.float32)
             for each in (shares, clips, probes, push, pushes)
@@ -92,7 +94,9 @@ class Model:
             trained = self.train(windows(stream, starts), everything, embedding_total=of_embedding)
             rate = PRETRAINING_RATE * min(step / 100, 1, 2 * (1 - step / PRETRAINING_STEPS))
             length = max(PRETRAINING_WINDOWS, np.linalg.norm(trained.total))
-            for leaf, total, (mean, square) in zip(leaves, (trained.total, of_embedding), moments, strict=True):
+            for leaf, total, (mean, square) in zip(
+                leaves, (trained.total, of_embedding), moments, strict=True
+            ):
                 mean += 0.1 * (total / length - mean)
                 square += 0.02 * ((total / length) ** 2 - square)
                 leaf += rate * mean / (1 - 0.9**step) / (np.sqrt(square / (1 - 0.98**step)) + 1e-8)

@@ -18,7 +18,10 @@ class Text:
         training, held_out = zip(*map(_tokens, corpora.TEXTS[name]), strict=True)
         self._stream, self._sizes = np.concatenate(training), np.array([len(each) for each in training])
         self.held_out = np.concatenate(
-            [windows(each, np.linspace(0, len(each) - TOKENS - 1, SCORED_WINDOWS, dtype=int)) for each in held_out]
+            [
+                windows(each, np.linspace(0, len(each) - TOKENS - 1, SCORED_WINDOWS, dtype=int))
+                for each in held_out
+            ]
         )
 
     def draw(self, makers: np.ndarray, rng: np.random.Generator) -> np.ndarray:

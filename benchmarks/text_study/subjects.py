@@ -63,7 +63,9 @@ def tokens(model: str, source: str) -> tuple[np.ndarray, np.ndarray]:
         texts = corpora.training_text(source), corpora.held_out_text(source)
         np.savez(path, *(_encode(model, text) for text in texts))
 
-    with np.load(corpora.cached(f"tokens-{model if model in HUB else 'standin'}-{source}.npz", make)) as stored:
+    with np.load(
+        corpora.cached(f"tokens-{model if model in HUB else 'standin'}-{source}.npz", make)
+    ) as stored:
         return stored["arr_0"], stored["arr_1"]
 
 
@@ -92,7 +94,9 @@ def _encode(model: str, text: str) -> np.ndarray:
 
 def _train_tokenizer(path: Path) -> None:
     tokenizer = ByteLevelBPETokenizer()
-    tokenizer.train_from_iterator(corpora.pieces(corpora.generic_text()), standin.Shape().words, show_progress=False)
+    tokenizer.train_from_iterator(
+        corpora.pieces(corpora.generic_text()), standin.Shape().words, show_progress=False
+    )
     tokenizer.save(str(path))
 
 
