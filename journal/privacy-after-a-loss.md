@@ -48,3 +48,9 @@ The same blindness made the restore recipe endorse a leaked key again. Keys that
 
 `keys replace-all` first looked like one transaction. But a thief's cluster certificate reads the ledger until every storage node has the new authority, so new signing keys written earlier would leak at once.
 And the open round must be published while the old seal key still opens it. So the command has two halves, and waits between them for the folders to be copied.
+
+## A new cluster
+
+Privacy was off by default, and the deployment guide never mentioned it. The first remedy had `init` refuse to run off loopback without a choice. That also stopped scripts that only load a model and serve it, which
+harm nobody. So `init` loads it, and the cluster waits as after a loss. A round's settings never change once it is open, so a budget ends round 1 empty. Exporting from a surviving disk and running `init`
+was one more way to a fresh budget: an export now notes its ρ in the safetensors metadata.

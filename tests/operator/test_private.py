@@ -12,6 +12,7 @@ from safetensors.numpy import save_file
 
 from layerfold.client import Client, NotPrivate
 from layerfold.operator.backup import Backup
+from layerfold.operator.settings import OperatorSettings
 from layerfold.privacy.accounting import epsilon_of
 from layerfold.protocol import tickets, tokens
 from layerfold.protocol.messages import Invitation, Profile
@@ -173,14 +174,38 @@ async def test_status_states_what_is_spent_at_the_budgets_own_delta(cli, start_c
     assert spent.rho > 0 and (spent.epsilon, spent.delta) == (epsilon_of(spent.rho, 1e-10), 1e-10)
 
 
-async def test_a_cluster_that_phones_can_reach_needs_a_choice_and_a_useful_budget(cli, start_cluster):
-    await cli.text("certs", "certs", "--storage", "storage.invalid", "--aggregator", "aggregator.invalid")
-    save_file({f"blocks.{i}.weight": np.ones((8, 8), np.float32) for i in range(2)}, "m.safetensors")
-    init = ("init", "m.safetensors", "--config", "certs/operator/operator.toml")
-    assert "privacy=off" in await cli.error(*init)
-    assert "fleet=N" in await cli.error(*init, *SET_BUDGET)
+@pytest.fixture
+def off_loopback(cli, monkeypatch):
+    monkeypatch.setattr(OperatorSettings, "is_on_loopback", False)
+    save_file({f"blocks.{i}.weight": np.ones((8, 9), np.float32) for i in range(4)}, "m.safetensors")
+    return "init", "m.safetensors", "--set=quorum=2", "--set=invite_s=0", "--set=goal=200"
 
-    cli.use(cluster := await start_cluster(aggregator_settings={"proxy_ends_tls": True}))
-    assert "drowns" in await cli.error("settings", *SET_BUDGET, "--set=fleet=100000")
-    assert (await cluster.status()).next_settings.privacy == "off"
-    await cli.text("settings", *SET_BUDGET, "--set=fleet=100000", "--set=goal=5000")
+
+@pytest.mark.parametrize("is_private", [True, False])
+async def test_a_cluster_that_phones_can_reach_trains_only_after_a_choice(
+    cli, start_cluster, off_loopback, is_private
+):
+    cli.use(cluster := await start_cluster(checkpoint=None, aggregator_settings={"proxy_ends_tls": True}))
+    assert "fleet=N" in await cli.error(*off_loopback, *SET_BUDGET)
+    assert "NOT begun" in await cli.text(*off_loopback)
+    await cluster.ready()
+    await cli.text("settings", "--set=deadline_s=500")
+    assert "drowns" in await cli.error("settings", *SET_BUDGET, "--set=fleet=100000", "--set=goal=12")
+    assert "NOT begun" in await cli.error("resume") and "NOT begun" in await cli.text("status")
+    async with phone_of(cluster, "a") as client:
+        assert (await client.check_in(Profile(2))).reason == "paused"
+        await cli.text(
+            "settings", *((*SET_BUDGET, "--set=fleet=100000") if is_private else ["--set=privacy=off"])
+        )
+        await cli.text("resume")
+        assert bool((await invited(client)).budget) == is_private
+    assert (await cluster.status()).unprotected == ()
+
+
+async def test_a_model_takes_what_it_spent_into_a_new_cluster(cli, start_cluster, tiny_settings):
+    cli.use(cluster := await start_cluster(replace(tiny_settings, privacy=BUDGET)))
+    await cli.text("end-round")
+    await cli.text("export", "out")
+    loaded = await cli.json("init", "out", "--dry-run", *SET_BUDGET)
+    spent = (await cluster.status()).privacy.epsilon
+    assert spent > 1 and loaded["settings"]["privacy"]["spent_at_least"] == pytest.approx(spent)

@@ -50,11 +50,14 @@ def init(
     as_json: JsonOption = False,
 ) -> None:
     """Load a model as version 0, and open the first round."""
+    from msgspec.structs import replace
+
     from layerfold.models.layers import Patterns
     from layerfold.models.sources import open_checkpoint
     from layerfold.operator import report
     from layerfold.operator.initialise import first_config, initialise
-    from layerfold.privacy import worth
+    from layerfold.privacy import accounting, losses, worth
+    from layerfold.protocol.privacy import MAX_EPSILON, UNCHOSEN
     from layerfold.protocol.settings import RoundSettings, check_reachable
     from layerfold.support.config import convert
     from layerfold.trust import keys
@@ -64,11 +67,6 @@ def init(
     check_reachable(settings)
     operator = None if dry_run else load(config)
     is_public = operator is not None and not operator.is_on_loopback
-    if is_public and "privacy" not in given:
-        raise LayerfoldError(
-            "published versions can reveal what people typed, so choose: a budget, such as "
-            "--set privacy.epsilon=8 --set fleet=2000000, or --set privacy=off. See docs/privacy.md"
-        )
     if model not in _BUILT_IN:
         patterns = Patterns(layers or (), head or (), freeze or ())
         checkpoint = open_checkpoint(model, patterns, dict(map(_tie, tie or ())), file or ())
@@ -76,6 +74,11 @@ def init(
         raise LayerfoldError(f"the layers of the built-in {model} are fixed. For a folder, write ./{model}")
     else:
         checkpoint = _built_in(model)
+    if (budget := settings.budget) and checkpoint.spent_rho and "spent_at_least" not in given["privacy"]:
+        spent = min(accounting.epsilon_of(checkpoint.spent_rho, budget.delta), MAX_EPSILON)
+        settings = replace(settings, privacy=replace(budget, spent_at_least=spent))
+        if not as_json:
+            say([f"This model was exported with epsilon {spent:.2f} spent, which counts against the budget."])
     if is_public and (why := worth.refusal(settings, None, checkpoint.layout)):
         raise LayerfoldError(why)
     if not as_json:
@@ -90,11 +93,20 @@ def init(
         show(as_json, result, "The model passes the checks. This was a dry run, so nothing was loaded.")
         return
     first = first_config(settings, keys.load_key(operator.key_path), operator.load_maker_keys())
+    opened = f"Round 1 is open for {settings.goal:,} phones, with Q = {settings.quorum}."
+    if is_public and "privacy" not in given:
+        first, opened = replace(first, paused=True, loss=UNCHOSEN), losses.advice(UNCHOSEN, None)
     ref = with_storage(operator, lambda ledger, blobs: initialise(ledger, blobs, checkpoint, first))
     show(
         as_json,
-        {"version": ref.version, "manifest": ref.manifest, "makers": list(first.makers), **result},
-        f"Published version 0. Round 1 is open for {settings.goal:,} phones, with Q = {settings.quorum}.",
+        {
+            "version": ref.version,
+            "manifest": ref.manifest,
+            "makers": list(first.makers),
+            "paused": first.paused,
+            **result,
+        },
+        f"Published version 0. {opened}",
         f"Makers: {', '.join(first.makers) or 'none yet. Add them with `layerfold makers add`.'}",
     )
 

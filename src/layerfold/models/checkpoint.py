@@ -29,6 +29,8 @@ class Checkpoint:
     """Other files that travel with the weights, such as `config.json`."""
     left_behind: tuple[str, ...] = ()
     """What else its folder holds."""
+    spent_rho: float = 0.0
+    """The privacy that it had spent, if a cluster exported it."""
 
     def check(self, max_layers: int) -> None:
         """Raise unless a cluster can train this model with updates of `max_layers` layers."""

@@ -52,7 +52,7 @@ def open_checkpoint(
     if not path.exists():
         path = _download(source, more_files)
     file = _weights_in(path) if path.is_dir() else path
-    tensors, aliases = _open_index(file) if file.suffix == ".json" else _open_single(file)
+    tensors, aliases, spent_rho = _open_index(file) if file.suffix == ".json" else _open_single(file)
     if not tensors:
         raise LayerfoldError(f"{path} holds no tensors")
     files = assets.gather(file.parent, more_files, path.is_dir() or bool(_FOLDERS_OWN.fullmatch(file.name)))
@@ -70,7 +70,7 @@ def open_checkpoint(
     others = (each.name for each in sorted(path.iterdir())) if path.is_dir() else ()
     taken = {name.partition("/")[0] for name in files} | {file.name}
     left = (name for name in others if not (name in taken or name.startswith(".") or _SHARD.search(name)))
-    return Checkpoint(layout, tensors, files, tuple(left))
+    return Checkpoint(layout, tensors, files, tuple(left), spent_rho)
 
 
 def _weights_in(folder: Path) -> Path:
@@ -109,6 +109,7 @@ def _open_shards(paths: Sequence[Path]) -> Stored:
             raise LayerfoldError(f"{min(twice)} is in {path} and in another shard")
         whole.tensors.update(shard.tensors)
         whole.aliases.update(shard.aliases)
+        whole = whole._replace(spent_rho=max(whole.spent_rho, shard.spent_rho))
     return whole
 
 

@@ -40,10 +40,15 @@ FLOATS = (*TRAINABLE, "F64")
 _LIMITS = Limits(DTYPES, header_bytes=100_000_000, tensors=1_000_000)
 
 
+RHO_NOTE = "layerfold_privacy_rho"
+
+
 class Stored(NamedTuple):
     tensors: dict[str, Tensor]
     aliases: dict[str, str]
     """Tied tensors that `safetensors.torch.save_model` left out, and noted in the metadata."""
+    spent_rho: float = 0.0
+    """The privacy that an exported model had spent."""
 
 
 def encode(tensors: Mapping[str, Tensor]) -> bytes:
@@ -72,11 +77,15 @@ def open_file(path: Path) -> Stored:
     """Maps the file, so that a model need not fit in memory."""
     try:
         notes, views = view(np.memmap(path, mode="r").data, _LIMITS)
+        if not 0 <= (spent_rho := float(notes.get(RHO_NOTE, 0))) < np.inf:
+            raise ValueError(f"its {RHO_NOTE} is {spent_rho}")
     except (OSError, ValueError, LayerfoldError) as error:
         raise LayerfoldError(f"cannot read {path} as a safetensors file: {error}") from None
     tensors = {name: tensor.array(DTYPES) for name, tensor in views.items()}
     return Stored(
-        tensors, {key: name for key, name in notes.items() if name in tensors and key not in tensors}
+        tensors,
+        {key: name for key, name in notes.items() if name in tensors and key not in tensors},
+        spent_rho,
     )
 
 

@@ -84,6 +84,8 @@ async def _write_weights(
     # `safetensors.torch.save_model` notes the names that it leaves out in this way.
     metadata = {alias: layout.tied[alias] for alias in layout.unwritten}
     metadata |= {"format": "pt", "layerfold_version": str(manifest.version)}
+    if manifest.privacy:
+        metadata[tensor_files.RHO_NOTE] = repr(manifest.privacy.rho)
     copies = {alias: name for alias, name in layout.tied.items() if alias not in layout.unwritten}
     weight_map: dict[str, str] = {}
 

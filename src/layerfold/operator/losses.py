@@ -86,7 +86,7 @@ async def settle(ledger: Ledger, blobs: Blobs, word: losses.Word) -> Settlement 
         config = json.decode(seen.entries[records.CONFIG].value, type=records.Config)
         if config.loss is None or config.loss.settlement:
             raise LayerfoldError("no lost rounds are waiting to be paid for: run `layerfold resume` alone")
-        known = decode_manifest(await blobs.get(config.loss.manifest))
+        known = decode_manifest(await blobs.get(config.loss.manifest or opened.base.manifest))
         paid = losses.settle(
             config.loss, known, word, opened.number, opened.settings.budget, config.settings.budget
         )

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError
 from layerfold.privacy import accounting
 from layerfold.protocol.messages import Manifest
-from layerfold.protocol.privacy import DEFAULT_DELTA, Budget, Loss, Settlement, Spending
+from layerfold.protocol.privacy import DEFAULT_DELTA, UNCHOSEN, Budget, Loss, Settlement, Spending
 
 
 class Word(NamedTuple):
@@ -31,7 +31,13 @@ def _is_enough_to_count_rounds(loss: Loss, budget: Budget | None) -> bool:
 def advice(loss: Loss, budget: Budget | None) -> str:
     """`budget` is that of the next round."""
     if loss.settlement:
-        return f"The lost rounds are paid for once round {loss.settlement.round} is published."
+        return f"`layerfold resume` starts the rounds once version {loss.settlement.round} is published."
+    if loss == UNCHOSEN:
+        return (
+            "Training has NOT begun, because versions can reveal what people typed and nobody has chosen a "
+            "privacy budget. Run `layerfold settings --set privacy.epsilon=8 --set fleet=PHONES`, or "
+            "`layerfold settings --set privacy=off`, and then `layerfold resume`."
+        )
     begun = f"Rounds after version {loss.version} may have been lost, and with them some privacy budget."
     off = "" if budget else " --without-privacy"
     by_epsilon = f"`layerfold resume --spent EPSILON{off}`, with the most that it can have spent"
@@ -46,6 +52,11 @@ def advice(loss: Loss, budget: Budget | None) -> str:
         f"{begun} If a budget was set after that version, set it again with `layerfold settings`, and run "
         "`layerfold resume --spent EPSILON`. If none was, run `layerfold resume --without-privacy`."
     )
+
+
+def chosen(budget: Budget | None, number: int) -> Loss | None:
+    """What is left of `UNCHOSEN`. Round `number` opened with no budget, so with one it must end empty."""
+    return replace(UNCHOSEN, settlement=Settlement(number, 0.0, budget.delta)) if budget else None
 
 
 def _after_rounds(known: Manifest, loss: Loss, rounds: int) -> float:
@@ -77,9 +88,9 @@ def settle(
     budgets = [each for each in (budget, opened, loss.next_budget, loss.open_budget) if each]
     delta = budgets[0].delta if budgets else known.privacy.delta if known.privacy else DEFAULT_DELTA
     rho = before = known.privacy.rho if known.privacy else 0.0
-    # The round that was open at the end counts too, since its noised layers may have reached a disk.
     if not (budget or word.without_privacy):
         raise LayerfoldError(advice(loss, budget))
+    # The round that was open at the end counts too, since its noised layers may have reached a disk.
     if word.epsilon is not None:
         rho = max(accounting.rho_of(word.epsilon, delta), before) + _dearest_round(known, budgets)
     elif word.last_version is not None and _is_enough_to_count_rounds(loss, budget):

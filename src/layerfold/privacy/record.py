@@ -19,7 +19,8 @@ def unprotected(manifest: Manifest) -> Runs:
 def after_round(base: Manifest, private: Spending | None, loss: Loss | None) -> Spending | None:
     """`private` is the round's own account, or None if it had no budget."""
     runs, number = unprotected(base), base.version + 1
-    if private is None:
+    # A round that has been paused since it opened has invited nobody.
+    if private is None and not (loss and not loss.repeats_numbers):
         goes_on = runs and runs[-1][1] == base.version
         runs = (*runs[:-1], (runs[-1][0], number)) if goes_on else (*runs, (number, number))
     spent = losses.settled(private or accounting.after_plain_round(base.privacy), loss, base)

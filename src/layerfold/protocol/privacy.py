@@ -110,3 +110,7 @@ class Loss(Struct, frozen=True, kw_only=True):
     is_repeated: bool = False
     """An earlier loss was not paid for yet."""
     settlement: Settlement | None = None
+
+
+UNCHOSEN = Loss(version=0, manifest="", open_budget=None, next_budget=None)
+"""Nothing was lost, but a new cluster waits in the same way until an operator chooses a budget or none."""

@@ -11,11 +11,12 @@ from layerfold.aggregator.http.answers import caller, json_answer, json_body, wh
 from layerfold.aggregator.http.changes import changes_in, make_change, patched
 from layerfold.aggregator.http.trust_warnings import is_public
 from layerfold.aggregator.state.tracker import State
-from layerfold.errors import LayerfoldError
+from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.models.checkpoint import check_update_limits
 from layerfold.privacy import losses, worth
 from layerfold.protocol import records, tokens
 from layerfold.protocol.operator import Evaluation
+from layerfold.protocol.privacy import UNCHOSEN
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.settings import RoundSettings, check_reachable
 from layerfold.storage import transactions
@@ -51,7 +52,8 @@ class OperatorRoutes:
             if paused:
                 return replace(config, paused=True)
             if (loss := config.loss) and not (loss.settlement and loss.settlement.round < state.book.number):
-                raise LayerfoldError(losses.advice(loss, config.settings.budget))
+                why = losses.advice(loss, config.settings.budget)
+                raise Unavailable(why) if loss.settlement else LayerfoldError(why)
             return replace(config, paused=False, loss=None)
 
         await self._configure(request, change)
@@ -82,7 +84,13 @@ class OperatorRoutes:
                 spent = state.book.base.privacy
                 if why := worth.refusal(settings, spent, state.book.base.layout):
                     raise LayerfoldError(f"not changed. {why}")
-            return replace(state.view.config, settings=settings)
+            config = replace(state.view.config, settings=settings)
+            if config.loss == UNCHOSEN and "privacy" in changes:
+                loss = losses.chosen(settings.budget, state.book.number)
+                return replace(
+                    config, loss=loss, ended_round=state.book.number if loss else config.ended_round
+                )
+            return config
 
         return json_answer((await self._configure(request, change)).settings)
 
