@@ -44,6 +44,11 @@ async def test_the_checker_catches_a_planted_bug(bug, tmp_path):
     assert not report.passed
 
 
+async def test_a_planted_piece_too_few_is_caught(tmp_path):
+    plan = Plan(seed=0, seconds=0, storage_nodes=3, faults=(), plant="piece_too_few", stall_s=120)
+    assert "did not outlast the loss of a minority" in (await launch(False, plan, tmp_path)).stall
+
+
 @pytest.mark.parametrize("option", ["--fault", "--plant"])
 def test_a_misspelt_name_is_refused_with_the_right_ones(option):
     command = [sys.executable, "-m", "layerfold", "chaos", option, "kil_leader"]

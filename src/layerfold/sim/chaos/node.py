@@ -27,6 +27,8 @@ from layerfold.storage.interfaces import Transaction
 T = TypeVar("T")
 
 _CLOCK_POLL_S = 0.1
+_WHOLE_BYTES = 100
+"""So that nearly all of the tiny model's blobs are cut into pieces."""
 _DELAYS_S = (0.02, 0.1, 0.5, 3.0)
 
 
@@ -94,6 +96,7 @@ class Wrapper:
         from layerfold.sim.chaos.planted import plant
 
         real_serve = server.serve
+        patch("layerfold.storage.client.spread.WHOLE_BYTES", _WHOLE_BYTES).start()
         if self.read(switches.LOGS) is not None:
             patch.multiple(
                 backlog, is_worth_logging=lambda *_: random.random() < 0.9, LOG_OVER_SUMS=50

@@ -1,6 +1,6 @@
 """Bugs to put in real aggregators, so that the checker can be seen to fail. Each is as quiet as it can be."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Any
 from unittest.mock import patch
 
@@ -12,6 +12,7 @@ from layerfold.aggregator.counting import log
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.sums import RunningSum
 from layerfold.protocol import records, tickets
+from layerfold.storage.coding import rule
 from layerfold.storage.interfaces import Ledger, Snapshot, Span, Transaction
 
 Switch = Callable[[str], str | None]
@@ -25,6 +26,8 @@ BUGS = {
     "version_going_back": "versions_only_rise",
 }
 """Each bug, and the promise that it breaks."""
+PIECE_TOO_FEW = "piece_too_few"
+"""No answer shows this one until disks are lost, and the run then stops at the blob that is gone."""
 
 
 def plant(ledger: Ledger, is_on: Switch, once: Switch) -> None:
@@ -32,6 +35,7 @@ def plant(ledger: Ledger, is_on: Switch, once: Switch) -> None:
     _replay_twice(is_on)
     _misread_the_round(ledger, is_on)
     _cache_latest(is_on)
+    _store_a_piece_too_few(is_on)
 
 
 def _miscount_one_layer(once: Switch) -> None:
@@ -54,6 +58,18 @@ def _replay_twice(is_on: Switch) -> None:
         return list(real_read(*arguments)) * (2 if is_on("double_replay") else 1)
 
     patch.object(log, "read", read).start()
+
+
+def _store_a_piece_too_few(is_on: Switch) -> None:
+    real_k, real_is_durable = rule.choose_k, rule.is_durable
+
+    def choose_k(usable: int, listed: int) -> int:
+        return listed - listed // 2 + 1 if is_on(PIECE_TOO_FEW) else real_k(usable, listed)
+
+    def is_durable(counts: Collection[int], k: int) -> bool:
+        return real_is_durable(counts, min(k, len(counts) - len(counts) // 2))
+
+    patch.multiple(rule, choose_k=choose_k, is_durable=is_durable).start()
 
 
 def _misread_the_round(ledger: Ledger, is_on: Switch) -> None:

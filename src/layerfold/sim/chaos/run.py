@@ -17,6 +17,7 @@ from layerfold.sim.chaos import checker, model, planted
 from layerfold.sim.chaos.bare_http import Stall
 from layerfold.sim.chaos.crowd import Load, open_load
 from layerfold.sim.chaos.faults import FAULTS
+from layerfold.sim.chaos.faults.pieces import destroy_largest_holders
 from layerfold.sim.chaos.faults.steps import cause_replays
 from layerfold.sim.chaos.plan import Plan, Report
 from layerfold.sim.chaos.record import Record
@@ -43,8 +44,8 @@ def require_known_names(plan: Plan) -> None:
         if not any(fnmatch(fault.name, pattern) for fault in FAULTS):
             known = ", ".join(fault.name for fault in FAULTS)
             raise LayerfoldError(f"no fault is named {pattern}. There are: {known}")
-    if plan.plant not in (None, *planted.BUGS):
-        raise LayerfoldError(f"no bug is named {plan.plant}. There are: {', '.join(planted.BUGS)}")
+    if plan.plant not in (None, *(bugs := [*planted.BUGS, planted.PIECE_TOO_FEW])):
+        raise LayerfoldError(f"no bug is named {plan.plant}. There are: {', '.join(bugs)}")
 
 
 def _deal(faults: Sequence[Fault], rng: Random) -> Iterator[Fault]:
@@ -126,6 +127,8 @@ async def run_local(isolated: bool, plan: Plan, directory: Path) -> Report:
                 await stage.load.until(lambda: stage.switches.felt_by(bug), f"{bug} did not run")
                 await stage.load.progress()
                 await stage.load.progress()
+                if bug == planted.PIECE_TOO_FEW:
+                    await destroy_largest_holders(stage, Random(plan.seed))
         await _inject(stage, plan, faults, report)
         await stage.load.progress()
         await stage.load.stop()

@@ -4,12 +4,22 @@ A fault that leaves an aggregator and a majority of storage nodes in good health
 round has been published around it. The others heal after a time that the seed sets.
 """
 
-from layerfold.sim.chaos.faults import disks, membership, operators, partitions, processes, steps, strangers
+from layerfold.sim.chaos.faults import (
+    disks,
+    membership,
+    operators,
+    partitions,
+    pieces,
+    processes,
+    steps,
+    strangers,
+)
 
 FAULTS = (
     *processes.FAULTS,
     *partitions.FAULTS,
     *disks.FAULTS,
+    *pieces.FAULTS,
     *membership.FAULTS,
     *steps.FAULTS,
     *strangers.FAULTS,

@@ -16,6 +16,7 @@ from layerfold.sim.chaos import network
 from layerfold.sim.chaos.faults import partitions
 from layerfold.sim.chaos.faults.processes import hold, is_frozen, kill_while_starting, start_one_by_one
 from layerfold.sim.chaos.stage import DISK_SIZE, Fault, Stage
+from layerfold.storage.coding import pieces
 
 
 async def _hamper(kind: str, survivable: bool, stage: Stage, rng: Random) -> bool:
@@ -162,13 +163,13 @@ def _damage(path: Path, rng: Random) -> bool:
 
 
 def _is_repaired(stage: Stage, node: Node, path: Path) -> bool:
-    """The file is whole again, or it is gone and the others have no majority of copies to keep."""
-    try:
-        return names.matches(path.name, path.read_bytes())
-    except FileNotFoundError:
-        inside = path.relative_to(node.data_dir)
-        holders = stage.blob_nodes
-        return sum((other.data_dir / inside).exists() for other in holders) < len(holders) // 2
+    """The file is sound again, or its whole blob has replaced it, or most nodes have swept it."""
+    blob = pieces.blob_of(path.name)
+    for candidate in (path, path.with_name(blob)):
+        with suppress(FileNotFoundError):
+            return names.matches(candidate.name, candidate.read_bytes())
+    folders = (other.data_dir / path.parent.relative_to(node.data_dir) for other in stage.blob_nodes)
+    return sum(any(folder.glob(f"{blob}*")) for folder in folders) < len(stage.blob_nodes) // 2
 
 
 async def _corrupt(stop: Literal["none", "those", "all"], stage: Stage, rng: Random) -> bool:
@@ -182,7 +183,7 @@ async def _corrupt(stop: Literal["none", "those", "all"], stage: Stage, rng: Ran
         # The files differ from run to run, so their draws must not move the fault's own.
         dice = Random(rng.getrandbits(64))
         for path in sorted(path for path in node.data_dir.rglob("*") if path.is_file()):
-            is_blob = names.parse(path.name) is not None
+            is_blob = pieces.parse_blob(path.name) is not None
             if (is_blob or stopped) and dice.random() < (0.3 if is_blob else 0.6) and _damage(path, dice):
                 fired = True
                 damaged += [(node, path)] * is_blob
