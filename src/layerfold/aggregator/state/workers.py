@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from collections import deque
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
@@ -16,33 +17,44 @@ Ts = TypeVarTuple("Ts")
 CORES = min(8, os.cpu_count() or 1)
 _SLOWEST_BYTES = 4_000_000
 """Work on this many bytes may take `give_up_s`. That is hundreds of times what the optimiser needs."""
+_SLOWEST_PASSED_BYTES = 400_000_000
+"""The same for work that only passes over its bytes once, as folding, sealing and hashing do."""
 _BYTES_A_THREAD = 32 << 20
 
 _pool = ThreadPoolExecutor(64, "work")
-"""Far more than are used at once, because a fold that reads a stalled scratch file never returns."""
+"""Far more than are used at once, so that threads which overran leave room for the next incarnation's."""
 
 
 async def compute(me: Incarnation, size_bytes: int, work: Callable[[*Ts], T], *arguments: *Ts) -> T:
+    return await _within(me, size_bytes / _SLOWEST_BYTES, work, *arguments)
+
+
+async def compute_each(me: Incarnation, sizes_bytes: Mapping[K, int], work: Callable[[K], T]) -> dict[K, T]:
+    """Each job once, on as many threads as the bytes are worth. A job passes over its bytes once."""
+    # Without a GIL a shared iterator can give one job to two threads. A deque cannot.
+    jobs, total_bytes = deque(sizes_bytes), sum(sizes_bytes.values())
+
+    def drain() -> dict[K, T]:
+        done = dict[K, T]()
+        while True:
+            try:
+                key = jobs.popleft()
+            except IndexError:
+                return done
+            done[key] = work(key)
+
+    threads = min(CORES, len(jobs), 1 + total_bytes // _BYTES_A_THREAD)
+    draining = (_within(me, total_bytes / _SLOWEST_PASSED_BYTES, drain) for _ in range(threads))
+    results = {key: result for done in await asyncio.gather(*draining) for key, result in done.items()}
+    return {key: results[key] for key in sizes_bytes}
+
+
+async def _within(me: Incarnation, give_ups: float, work: Callable[[*Ts], T], *arguments: *Ts) -> T:
     """A thread cannot be stopped. So if one overruns, the incarnation retires and others take its work."""
-    limit_s = me.give_up_s * min(40.0, max(1.0, size_bytes / _SLOWEST_BYTES))
+    limit_s = me.give_up_s * min(40.0, max(1.0, give_ups))
     try:
         async with asyncio.timeout(limit_s):
             return await asyncio.get_running_loop().run_in_executor(_pool, work, *arguments)
     except TimeoutError:
         me.retire(why := f"a thread did not finish in {limit_s:g} s")
         raise Unavailable(why) from None
-
-
-async def compute_each(me: Incarnation, sizes_bytes: Mapping[K, int], work: Callable[[K], T]) -> dict[K, T]:
-    """On as many threads as the bytes are worth."""
-    keys, total_bytes = list(sizes_bytes), sum(sizes_bytes.values())
-    queue, results = iter(keys), dict[K, T]()
-
-    def drain() -> None:
-        for key in queue:
-            results[key] = work(key)
-
-    threads = min(CORES, len(keys), 1 + total_bytes // _BYTES_A_THREAD)
-    # The limit is that of a small job: these only pass over their bytes once.
-    await asyncio.gather(*(compute(me, total_bytes // 100, drain) for _ in range(threads)))
-    return {key: results[key] for key in keys}
