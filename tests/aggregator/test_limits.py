@@ -89,3 +89,18 @@ async def test_a_body_that_trickles_past_its_round_is_ended(phones):
     assert (await answer).reason == "round_closing"
     await phones.check_alone_in_its_round(fast, await overtaking)
     assert (await phones.look_up(slow)).reason == "stale"
+
+
+async def test_an_upload_that_is_still_arriving_does_not_hide_that_it_is_stale(phones):
+    slow, fast = await phones.cohort((0,), (0,))
+
+    async def trickle(connection):
+        for position in range(len(slow.body)):
+            await connection.send(slow.body[position : position + 1])
+            await asyncio.sleep(0.02)
+
+    async with begun(phones, slow) as connection:
+        trickling = asyncio.create_task(trickle(connection))
+        await phones.check_alone_in_its_round(fast, await phones.deliver(fast))
+        assert (await phones.look_up(slow)).reason == "stale"
+        trickling.cancel()

@@ -102,3 +102,13 @@ async def test_a_phone_that_lost_its_connection_waits_for_its_receipt_while_its_
     assert await server.upload(update, patience_s=0.3) == "no_answer"
     assert world.history.landed["claim"] == 1
     assert isinstance(await server.look_up(update), Receipt)
+
+
+@simulated
+async def test_any_number_of_look_ups_at_once_learn_of_their_claims(world):
+    other, server = await world.start(goal=1000)
+    updates, claims = [world.update(f"p{number}") for number in range(300)], claims_of(other, patience_s=0)
+    assert all(await asyncio.gather(*(claims.claim(f"acme/p{number}") for number in range(300))))
+    server.link.calls.clear()
+    assert set(await asyncio.gather(*map(server.look_up, updates))) == {"in_progress"}
+    assert server.link.calls["read"] < 15

@@ -187,12 +187,13 @@ async def test_a_retry_is_not_refused_while_the_closing_round_may_still_count_it
 async def test_a_commit_that_misses_the_seal_is_stale(world):
     leader, holder = await world.start(goal=1)
     commit, publish = holder.link.trap("commit"), leader.link.trap("publish")
-    sending = watched(holder.upload(world.update("slow")))
+    sending = watched(holder.upload(slow := world.update("slow")))
     await commit.sprung.wait()
     await counted(leader, world.update("fast"))
     await publish.sprung.wait()
     assert await commit.release() is None
-    assert await sending == "stale"
+    assert await sending == "in_progress"  # the close outlasts a request
+    assert await holder.look_up(slow) == "stale"
     await publish.release()
     assert (await world.published(1)).round.phones == 1
 
@@ -220,7 +221,7 @@ async def test_a_claim_does_not_pass_on_if_its_holder_committed_just_before_the_
     watched(holder.upload(update))
     await commit.sprung.wait()
     holder.crash()
-    reading = other.link.trap("read", matches=lambda keys: keys == (records.CLAIM + "acme/a",))
+    reading = other.link.trap("read", matches=lambda keys: keys[0] == world.history.round.claims + "acme/a")
     retry = watched(other.upload(update))
     await reading.sprung.wait()
     assert await commit.release() is not None

@@ -29,7 +29,7 @@ def test_a_seed_repeats_exactly():
 @pytest.mark.parametrize(
     "guard",
     [
-        ("claim", records.CLAIM),
+        ("claim", records.CLAIMS),
         ("commit", records.ROUND),
         ("commit", records.SEQUENCE),
         ("commit", records.STORAGE),

@@ -15,6 +15,7 @@ from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.closing import rules
 from layerfold.aggregator.closing.closer import Closer
 from layerfold.aggregator.closing.retention import Pruner
+from layerfold.aggregator.counting import claims
 from layerfold.aggregator.counting.tally import Tally
 from layerfold.aggregator.counting.uploads import Uploads
 from layerfold.aggregator.load import Load
@@ -46,6 +47,10 @@ def _is_ending(state: State) -> bool:
     return view.round.phase != "open" or rules.hold(view, book, due_for_s) is None
 
 
+def _for_the_leader(beat: records.Beat) -> tuple[int, bool, bool]:
+    return beat.round, beat.flushed, beat.awaits_resends
+
+
 def _keep_time(state: State, was_absent: bool = False) -> None:
     state.book.clock.follow(state.view.round_age_s, state.view.config.paused, now_s(), was_absent)
 
@@ -65,7 +70,7 @@ class Aggregator:
         self._presence = Presence(settings, self.tracker, new_id, self._describe)
         self.archive = Archive(self._ledger, blobs)
         self.notary = Notary(self.tracker, seal_key)
-        self.uploads = Uploads(self.tracker, self.archive, self._tally_for, seal_key)
+        self.uploads = Uploads(self.tracker, self.archive, self._tally_for, seal_key, settings.flush_s)
         self.load = Load()
         self.admission = Admission(
             secrets.token_hex(4), self._presence.beat_s + 2 * settings.poll_s, self.load
@@ -184,18 +189,30 @@ class Aggregator:
             tally.hurry(flush=view.round.phase != "open")
         if tally and view.round.phase == "sealed":
             tally.task.cancel()
-        said = view.beats.get(me.id)
-        said_flushed = said and said.flushed and said.round == state.book.number
-        if view.round.phase == "closing" and tally and tally.is_flushed and not said_flushed:
-            self._presence.beat_now.set()
+        if view.round.phase == "closing":
+            said, now = view.beats.get(me.id, records.Beat()), self._flushing(state)
+            if _for_the_leader(said) != _for_the_leader(now):
+                self._presence.beat_now.set()
+
+    def _flushing(self, state: State) -> records.Beat:
+        """The part of a beat that the close rests on."""
+        tally, (waited_s, lost) = self._tally_for(state), self.uploads.unsaved(state)
+        is_flushed = waited_s is None and bool(tally and tally.is_flushed)
+        return records.Beat(
+            round=state.book.number,
+            flushed=state.view.round.phase != "open" and is_flushed,
+            commit_s=max(waited_s or 0.0, tally.commit_s if tally else 0.0),
+            awaits_resends=bool(lost),
+        )
 
     def _describe(self, state: State) -> records.Beat:
-        tally = self._tally_for(state)
+        flushing = self._flushing(state)
         return replace(
             self.admission.beat(*state, now_s()),
-            round=state.book.number,
-            flushed=state.view.round.phase != "open" and bool(tally and tally.is_flushed),
-            commit_s=tally.commit_s if tally else 0.0,
+            round=flushing.round,
+            flushed=flushing.flushed,
+            commit_s=flushing.commit_s,
+            awaits_resends=flushing.awaits_resends,
             lost_blob=self._lost_blob[1] if self._lost_blob[0] == state.book.number else "",
             open_uploads=self.uploads.open,
             refusals=self.refusals,
@@ -243,10 +260,13 @@ class Aggregator:
             return False
 
     async def _prune(self, me: Incarnation) -> None:
-        pruner = Pruner(self.tracker.ledger)
+        pruner, swept_round = Pruner(self.tracker.ledger), 0
         while True:
             await asyncio.sleep(_PRUNE_EVERY_POLLS * self.settings.poll_s)
             state = await self.tracker.recent()
             if state.view.leader == me.id:
                 with contextlib.suppress(Unavailable):
                     await pruner.prune(state, time.time(), now_s())
+                    if swept_round != state.book.number:
+                        await claims.sweep(self.tracker.ledger, state.view.round, self.settings.poll_s / 2)
+                        swept_round = state.book.number

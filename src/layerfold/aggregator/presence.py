@@ -102,7 +102,8 @@ class Presence:
                 raise Unavailable("the settings changed while their format was being raised")
         former, new_id = [known for known in self._former_ids if known in view.members], self._new_id()
         self._former_ids = [*former, new_id]
-        joining = transactions.join(view, new_id, settings.name, former, fingerprint)
+        said = self._describe(await self._tracker.recent())
+        joining = transactions.join(view, new_id, settings.name, former, fingerprint, said)
         if (revision := await self._tracker.ledger.write(joining)) is None:
             raise Unavailable("the ledger did not confirm this server's registration")
         self.barred = None

@@ -5,15 +5,17 @@
 | upgrade | round | the round in today's format; fences every member |
 | join | no such member; seal | member, beat, seal; fences its former ids |
 | unseal | round; seal; each member's sequence | deletes the seal's fingerprint; fences every member |
-| beat | me | beat, and the leader's clock |
+| beat | me | beat, and the leader's clock and digest. It rides on reads, claims and commits. |
 | fence | me; the other's beat | deletes its member and beat; notes its absence |
 | leave | | deletes its own member and beat; notes its absence |
 | lead | me; leader | leader |
 | seats | me; round; my request | how many of a maker's phones I may count |
 | claim | me; round; each claim | claims |
+| sweep | | deletes some claims of published rounds |
 | commit | me; round; storage; my sequence | receipts, sums, logs, sequence |
 | replay | me; round; storage; the owner's logs | the owner's sums; deletes its logs |
 | close, seal | round; config | the round's phase |
+| final | round | the sealed round's exact counts and rules |
 | reduce, redo | round; the layer's result | or deletes that result |
 | publish | round; storage; config | the next round, the version; deletes the work |
 | revert | round; config; the older version | config, so that the round ends with that version's weights |
@@ -28,9 +30,10 @@
 
 "Me" is the sender's member key, so nothing that a fenced incarnation sends can land. "Storage" is the epoch:
 a node that lost blobs has raised it. Each transaction changes a key that it compares, or repeats harmlessly,
-so a copy that arrives late does nothing.
+so a copy that arrives late does nothing. Whatever adds or deletes a member also rewrites the roster.
 """
 
+import dataclasses
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal, Protocol
 
@@ -41,9 +44,12 @@ from layerfold.protocol import names, records
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.operator import Absence, Evaluation, LastBackup
 from layerfold.protocol.shipping import Shipping
-from layerfold.storage.interfaces import Snapshot, Transaction, under
+from layerfold.storage.interfaces import Snapshot, Span, Transaction, under
 
 Guards = dict[str, int]
+
+_NEW_ROSTER = {records.ROSTER: b""}
+_NEVER_WRITTEN = "none"
 
 
 class Seen(Protocol):
@@ -60,33 +66,48 @@ def _keys_of(incarnations: Iterable[str]) -> list[str]:
     return [prefix + name for name in incarnations for prefix in (records.MEMBER, records.BEAT)]
 
 
+def nothing() -> Transaction:
+    """A read that comes after this goes through etcd's log, where even a paused member cannot be behind."""
+    return Transaction("read", {}, {}, [_NEVER_WRITTEN])
+
+
+def together(first: Transaction, rider: Transaction) -> Transaction:
+    return dataclasses.replace(
+        first, guards={**rider.guards, **first.guards}, puts={**rider.puts, **first.puts}
+    )
+
+
 def upgrade(seen: Seen, opened: records.Round) -> Transaction:
     """An older aggregator exits when it reads the new format. What it committed stays."""
-    puts = {records.ROUND: encode(replace(opened, format=records.LEDGER_FORMAT))}
+    puts = {records.ROUND: encode(replace(opened, format=records.LEDGER_FORMAT, is_upgraded=True))}
     deletes = [under(records.MEMBER), under(records.BEAT), under(records.REDUCED)]
-    return Transaction("upgrade", unchanged(seen, records.ROUND), puts, deletes)
+    return Transaction("upgrade", unchanged(seen, records.ROUND), puts | _NEW_ROSTER, deletes)
 
 
-def join(seen: Seen, new_id: str, name: str, former_ids: Iterable[str], fingerprint: str) -> Transaction:
-    puts = {
-        records.MEMBER + new_id: encode(records.Member(name)),
-        records.BEAT + new_id: encode(records.Beat()),
-    }
+def join(
+    seen: Seen, new_id: str, name: str, former_ids: Iterable[str], fingerprint: str, said: records.Beat
+) -> Transaction:
+    """A close must go on waiting for what the former ids had, so the first beat is a real one."""
+    puts = {records.MEMBER + new_id: encode(records.Member(name)), records.BEAT + new_id: encode(said)}
     if not seen.revision_of(records.SEAL):
         puts[records.SEAL] = encode(fingerprint)
     guards = unchanged(seen, records.SEAL) | {records.MEMBER + new_id: 0}
-    return Transaction("join", guards, puts, _keys_of(former_ids))
+    return Transaction("join", guards, puts | _NEW_ROSTER, _keys_of(former_ids))
 
 
 def unseal(live: Snapshot) -> Transaction:
     """The next aggregator to join sets the fingerprint of its own key."""
     members = live.decoded_under(records.MEMBER, records.Member)
     guards = unchanged(live, records.ROUND, records.SEAL, *(records.SEQUENCE + one for one in members))
-    return Transaction("unseal", guards, {}, [records.SEAL, under(records.MEMBER), under(records.BEAT)])
+    return Transaction(
+        "unseal", guards, _NEW_ROSTER, [records.SEAL, under(records.MEMBER), under(records.BEAT)]
+    )
 
 
-def beat(me: Guards, my_id: str, said: records.Beat, clock: records.Clock | None) -> Transaction:
-    puts = {records.BEAT + my_id: encode(said)}
+def beat(
+    me: Guards, my_id: str, said: records.Beat, clock: records.Clock | None, digest: Mapping[str, bytes] = {}
+) -> Transaction:
+    puts = {records.BEAT + my_id: encode(said), **digest}
     return Transaction("beat", me, puts | ({records.CLOCK: encode(clock)} if clock else {}))
 
 
@@ -96,11 +117,11 @@ def _noted(absence: Absence) -> dict[str, bytes]:
 
 def fence(seen: Seen, me: Guards, member: str, absence: Absence) -> Transaction:
     guards = me | unchanged(seen, records.BEAT + member)
-    return Transaction("fence", guards, _noted(absence), _keys_of([member]))
+    return Transaction("fence", guards, _noted(absence) | _NEW_ROSTER, _keys_of([member]))
 
 
 def leave(my_ids: Iterable[str], absence: Absence) -> Transaction:
-    return Transaction("leave", {}, _noted(absence), _keys_of(my_ids))
+    return Transaction("leave", {}, _noted(absence) | _NEW_ROSTER, _keys_of(my_ids))
 
 
 def forget(absent: Iterable[str]) -> Transaction:
@@ -116,11 +137,15 @@ def seats(seen: Seen, me: Guards, requests: Seen, key: str, wanted: int) -> Tran
     return Transaction("seats", guards, {key: encode(wanted)})
 
 
-def claim(seen: Seen, me: Guards, my_id: str, replaces: Mapping[str, int]) -> Transaction:
-    """`replaces` gives the revision of each phone's claim."""
-    claims = {records.CLAIM + phone: revision for phone, revision in replaces.items()}
-    guards = me | unchanged(seen, records.ROUND) | claims
-    return Transaction("claim", guards, dict.fromkeys(claims, encode(my_id)))
+def claim(seen: Seen, me: Guards, holder: tuple[str, int], replaces: Mapping[str, int]) -> Transaction:
+    """`replaces` gives the revision of each claim, by its key."""
+    guards = me | unchanged(seen, records.ROUND) | dict(replaces)
+    return Transaction("claim", guards, dict.fromkeys(replaces, encode(holder)))
+
+
+def sweep(through: str) -> Transaction:
+    """`through` is a claim of a published round, in which no claim can land any more."""
+    return Transaction("sweep", {}, {}, [Span(records.CLAIMS, through + "\0")])
 
 
 def commit(
@@ -154,6 +179,10 @@ def replay(
 
 def move(seen: Seen, label: Literal["close", "seal"], to: records.Round) -> Transaction:
     return Transaction(label, unchanged(seen, records.ROUND, records.CONFIG), {records.ROUND: encode(to)})
+
+
+def final(seen: Seen, record: bytes) -> Transaction:
+    return Transaction("final", unchanged(seen, records.ROUND), {records.FINAL: record})
 
 
 def reduce(seen: Seen, layer: int, result: records.Reduced) -> Transaction:

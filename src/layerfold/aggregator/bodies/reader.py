@@ -17,8 +17,14 @@ from layerfold.support.wire.connection import Connection
 
 class BodyReader:
     def __init__(
-        self, request: web.BaseRequest, connection: Connection, idle_s: float, is_wanted: Callable[[], bool]
+        self,
+        request: web.BaseRequest,
+        connection: Connection,
+        idle_s: float,
+        is_wanted: Callable[[], bool],
+        on_last_byte: Callable[[], None],
     ) -> None:
+        self._on_last_byte = on_last_byte
         self._connection, self._idle_s, self._is_wanted = connection, idle_s, is_wanted
         self._awaits_continue = request.headers.get("Expect", "").lower() == "100-continue"
         self._content = request.content
@@ -49,6 +55,7 @@ class BodyReader:
             raise Refusal(Reason.IDLE_TIMEOUT, f"no byte of the body came for {self._idle_s} s")
         if not self._unread_bytes:
             self._content.feed_eof()
+            self._on_last_byte()
         return count
 
     def _require_alive(self) -> None:

@@ -5,15 +5,20 @@ import contextlib
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from layerfold.aggregator.counting.finder import Finder
 from layerfold.aggregator.state.incarnation import Incarnation
-from layerfold.aggregator.state.tracker import Tracker, now_s
+from layerfold.aggregator.state.tracker import State, Tracker, now_s
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.storage import transactions
+from layerfold.storage.interfaces import Ledger, Span
 from layerfold.support.sharing import Gathering, spawn
 
 _MAX_BATCH = 100
+_CLAIMS_A_SWEEP = 1000
 
 
 class _Batch(NamedTuple):
@@ -28,6 +33,7 @@ class Claims:
     def __init__(self, tracker: Tracker, me: Incarnation, round_number: int, patience_s: float) -> None:
         """A claim waits up to `patience_s` for others to share its transaction."""
         self._tracker, self._me, self._round, self._patience_s = tracker, me, round_number, patience_s
+        self._finder = Finder(tracker)
         self._batch: _Batch | None = None
 
     @property
@@ -56,7 +62,7 @@ class Claims:
         await gathering.wait(now_s())
         if self._batch and self._batch.phones is phones:
             self._batch = None
-        if await self._write((await self._tracker.recent()).view, dict.fromkeys(phones, 0)):
+        if await self._write(await self._tracker.recent(), dict.fromkeys(phones, 0)):
             return set(phones)
         return await self._claim_what_is_free(phones)
 
@@ -64,31 +70,41 @@ class Claims:
         me = self._me
         async for _ in me.attempts("claim"):
             with contextlib.suppress(Unavailable):
-                # In this order: a holder that is fenced in the later view has all its commits in the book.
-                held = await self._tracker.ledger.read(*(records.CLAIM + phone for phone in phones))
-                view, book = await self._tracker.fresh()
+                view, _ = state = await self._tracker.fresh()
                 if me.is_fenced(view):
                     me.retire("fenced")
                 if not self._is_open(view):
                     break
-                holders = held.decoded_under(records.CLAIM, str)
-                uncounted = [phone for phone in phones if phone not in book.receipts]
+                found = await asyncio.gather(*(self._finder.find(state, phone) for phone in phones))
+                fates = {phone: fate for phone, fate in zip(phones, found, strict=True) if fate}
                 free = {
-                    phone: held.revision_of(records.CLAIM + phone)
-                    for phone in uncounted
-                    if holders.get(phone) not in view.members
+                    phone: fate.claim_revision
+                    for phone, fate in fates.items()
+                    if not (fate.receipt or fate.holder)
                 }
-                if not free or await self._write(view, free):
-                    return {phone for phone in uncounted if phone in free or holders[phone] == me.id}
+                if not free or await self._write(state, free):
+                    return {phone for phone, fate in fates.items() if phone in free or fate.holder == me.id}
         return set()
 
     def _is_open(self, view: View) -> bool:
         """A closing round still takes what arrived while it was open."""
         return view.round.number == self._round and view.round.phase != "sealed"
 
-    async def _write(self, view: View, replaces: Mapping[str, int]) -> bool:
+    async def _write(self, state: State, replaces: Mapping[str, int]) -> bool:
         """`replaces` gives the revision of each phone's claim. After False it may still land."""
-        transaction = transactions.claim(view, self._me.guard, self._me.id, replaces)
+        (view, book), me = state, self._me
+        keys = {view.round.claims + phone: revision for phone, revision in replaces.items()}
+        transaction = transactions.claim(view, me.guard, (me.id, book.sequences[me.id] + 1), keys)
         with contextlib.suppress(Unavailable):
             return self._is_open(view) and bool(await self._tracker.ledger.write(transaction))
         return False
+
+
+async def sweep(ledger: Ledger, opened: records.Round, rest_s: float) -> None:
+    """Delete the claims of earlier rounds. All at once, 200,000 would hold the ledger up for two seconds."""
+    current = replace(opened, is_upgraded=False).claims
+    while old := (await ledger.read(Span(records.CLAIMS, current, _CLAIMS_A_SWEEP))).entries:
+        await ledger.write(transactions.sweep(max(old)))
+        if len(old) < _CLAIMS_A_SWEEP:
+            return
+        await asyncio.sleep(rest_s)

@@ -6,12 +6,15 @@ change: the round is sealed without the phone, or other bytes of its were commit
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import AbstractAsyncContextManager
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from layerfold.aggregator import metrics
+from layerfold.aggregator.counting.arrived import Arrived
+from layerfold.aggregator.counting.finder import Finder
 from layerfold.aggregator.counting.log import Checked
 from layerfold.aggregator.counting.seats import maker_full
 from layerfold.aggregator.counting.tally import Tally
@@ -28,10 +31,24 @@ from layerfold.trust.seal import SealKey, sealed_bytes
 RECEIPT_WAIT_S = 30.0
 _RETRY_WAIT_S = 2.0
 """A retry waits this long for the first attempt's commit, which comes sooner than its next try would."""
-
+_OF_THE_UPDATE = (Reason.DIGEST_MISMATCH, Reason.MAKER_FULL, Reason.KEY_REVOKED)
+"""With the final ones, the refusals of a whole body that are no failure of this server's."""
 
 Receive = Callable[[], AbstractAsyncContextManager[names.Bytes]]
 """Gives the whole body, checked against its digest, until the block ends. The call itself may refuse."""
+
+
+class Unsaved(NamedTuple):
+    """What this process has to say about the bodies that arrived in time, and are not counted yet."""
+
+    longest_wait_s: float | None
+    """None if there are none."""
+    lost: list[str]
+    """The phones that must send theirs again."""
+
+
+def _phone(ticket: Ticket) -> str:
+    return phone_key(ticket.maker, ticket.phone)
 
 
 def _with_scores_sealed(receipt: Receipt, key: SealKey) -> Receipt:
@@ -44,10 +61,16 @@ def _with_scores_sealed(receipt: Receipt, key: SealKey) -> Receipt:
 
 class Uploads:
     def __init__(
-        self, tracker: Tracker, archive: Archive, tally_for: Callable[[State], Tally | None], key: SealKey
+        self,
+        tracker: Tracker,
+        archive: Archive,
+        tally_for: Callable[[State], Tally | None],
+        key: SealKey,
+        flush_s: float,
     ) -> None:
-        self._key = key
+        self._key, self._flush_s, self._finder = key, flush_s, Finder(tracker)
         self._tracker, self._archive, self._tally_for = tracker, archive, tally_for
+        self._arrived = 0, Arrived(flush_s)
         self.open = 0
         """Uploads that were let in and have no answer yet."""
         self.received = 0
@@ -60,12 +83,14 @@ class Uploads:
         receiving, received_s = receive(), None
         self.open += 1
         try:
-            async with receiving as body:
-                received_s = now_s()
-                self.received += 1
-                metrics.upload_bytes.inc(size_bytes)
-                await self._fold(ticket, digest, body)
-                del body  # its memory is free while the commit is awaited
+            with self._arrival(ticket):
+                async with receiving as body:
+                    received_s = now_s()
+                    self.received += 1
+                    self.note_whole(ticket)
+                    metrics.upload_bytes.inc(size_bytes)
+                    await self._fold(ticket, digest, body)
+                    del body  # its memory is free while the commit is awaited
             receipt = await self._outcome(ticket, digest)
             metrics.receipt_seconds.observe(now_s() - received_s)
             return receipt
@@ -94,46 +119,98 @@ class Uploads:
 
     async def look_up(self, ticket: Ticket, digest: str) -> Receipt | None:
         """Return the receipt, or None if the round is open to this phone."""
+        phone, arrived = _phone(ticket), self._arrived_in(ticket.round)
+        arrived.heard(phone, now_s())
         if receipt := await self._decided(await self._tracker.recent(), ticket, digest):
             return receipt
-        phone = phone_key(ticket.maker, ticket.phone)
-        state = await self._tracker.fresh_soon(phone)
+        state = await self._tracker.fresh_soon()
         if settled := self._settling(state, ticket):
             await wait_for_event(settled, _RETRY_WAIT_S)
             if phone not in state.book.receipts:
-                state = await self._tracker.fresh_soon(phone)
+                state = await self._tracker.fresh_soon()
         if receipt := await self._decided(state, ticket, digest):
             return receipt
+        holder = None
+        if ticket.round == state.book.number and not self._settling(state, ticket):
+            if (fate := await self._finder.find(state, phone)) is None:
+                return await self._decided(await self._tracker.fresh(), ticket, digest)
+            if fate.receipt:
+                return self._answer(fate.receipt, ticket, digest)
+            holder = fate.holder
         if obstacle := self._obstacle(state, ticket):
+            if obstacle.reason in _OF_THE_UPDATE:
+                arrived.decided(phone)
             raise obstacle
-        if self._is_claimed_elsewhere(state, ticket):
+        # A second body would be thrown away, and when commits are slow every phone would send one.
+        if holder and (tally := self._tally_for(state)) and holder != tally.me.id:
             raise Refusal(Reason.IN_PROGRESS, "another server is saving an attempt by this phone")
         return None
 
-    def _is_claimed_elsewhere(self, state: State, ticket: Ticket) -> bool:
-        """If so a second body would be thrown away, and when commits are slow every phone would send one."""
-        holder, tally = state.view.holders.get(phone_key(ticket.maker, ticket.phone)), self._tally_for(state)
-        return holder in state.view.members and tally is not None and holder != tally.me.id
+    async def is_counted(self, state: State, phone: str) -> bool:
+        """In the round of `state`, when that was read or a little later."""
+        return phone in state.book.receipts
 
-    def is_open(self, round_number: int) -> bool:
+    def is_wanted(self, ticket: Ticket) -> bool:
+        """Whether a body that is still on its way could count. The phone is evidently there."""
+        self._arrived_in(ticket.round).heard(_phone(ticket), now_s())
         state = self._tracker.state
-        return state is not None and state.book.number == round_number and state.view.round.phase == "open"
+        return state is not None and state.book.number == ticket.round and self._is_in_time(state, ticket)
+
+    def note_whole(self, ticket: Ticket) -> None:
+        """Call this at the body's last byte, since it may wait long to be read back and hashed."""
+        if self.is_wanted(ticket):
+            self._arrived_in(ticket.round).came(_phone(ticket), now_s())
+
+    def unsaved(self, state: State) -> Unsaved:
+        view, book = state
+        arrived = self._arrived_in(book.number)
+        for phone in arrived.phones():
+            if phone in book.receipts:
+                arrived.decided(phone)
+        lost = arrived.lost(view.round.phase != "open", now_s())
+        return Unsaved(arrived.longest_wait_s(now_s()), lost)
+
+    def _arrived_in(self, round_number: int) -> Arrived:
+        """Nothing is kept of any round but the one that this server knows as the open one."""
+        state = self._tracker.state
+        if state and state.book.number != self._arrived[0]:
+            self._arrived = state.book.number, Arrived(self._flush_s)
+        return self._arrived[1] if round_number == self._arrived[0] else Arrived(self._flush_s)
+
+    def _is_in_time(self, state: State, ticket: Ticket) -> bool:
+        """A phone that must send again may come to any server, and none but the first knows it."""
+        view = state.view
+        is_awaited = view.awaits_resends or _phone(ticket) in self._arrived_in(ticket.round)
+        return view.round.phase == "open" or (view.round.phase == "closing" and is_awaited)
+
+    @contextlib.contextmanager
+    def _arrival(self, ticket: Ticket) -> Iterator[None]:
+        """Around the time in which a body may be in hand."""
+        arrived, phone = self._arrived_in(ticket.round), _phone(ticket)
+        try:
+            yield
+        except Refusal as refusal:
+            if refusal.reason.final or refusal.reason in _OF_THE_UPDATE:
+                arrived.decided(phone)
+            raise
+        finally:
+            state = self._tracker.state
+            arrived.let_go(phone, self._settling(state, ticket) if state else None, now_s())
 
     async def _fold(self, ticket: Ticket, digest: str, body: names.Bytes) -> None:
         """Check the body and add it to this server's sums if it may be. Afterwards its buffer is free."""
-        view, book = state = await self._tracker.recent()
+        book = (await self._tracker.recent()).book
         if book.number != ticket.round:
             return
-        in_time, tally = view.round.phase == "open", self._tally_for(state)
-        with tally.expecting() if in_time and tally else contextlib.nullcontext():
-            receipt, layers = await asyncio.to_thread(book.check, ticket, digest, body)
-            receipt = _with_scores_sealed(receipt, self._key)
-            if book.private:
-                receipt = blinding.to_store(receipt, self._key)
-            state = await self._tracker.recent()
-            is_wanted = state.book is book and not self._obstacle(state, ticket, in_time)
-            if is_wanted and (tally := self._tally_for(state)):
-                await tally.add(Checked(receipt, layers, body))
+        receipt, layers = await asyncio.to_thread(book.check, ticket, digest, body)
+        receipt = _with_scores_sealed(receipt, self._key)
+        if book.private:
+            receipt = blinding.to_store(receipt, self._key)
+        state = await self._tracker.recent()
+        if state.book is book and not self._obstacle(state, ticket) and (tally := self._tally_for(state)):
+            await tally.add(Checked(receipt, layers, body))
+            if not (tally.settling(_phone(ticket)) or tally.task.done() or tally.me.retired.is_set()):
+                self._arrived_in(ticket.round).decided(_phone(ticket))  # another server has it
 
     async def _outcome(self, ticket: Ticket, digest: str) -> Receipt:
         state = await self._tracker.recent()
@@ -147,7 +224,7 @@ class Uploads:
 
     async def _decided(self, state: State, ticket: Ticket, digest: str) -> Receipt | None:
         """The receipt or the final refusal, if this state settles the matter for good."""
-        phone = phone_key(ticket.maker, ticket.phone)
+        phone = _phone(ticket)
         if ticket.round > state.book.number:
             return None
         if ticket.round < state.book.number:
@@ -158,6 +235,10 @@ class Uploads:
                 return None
         if receipt is None:
             raise Refusal(Reason.STALE, f"round {ticket.round} was sealed without this update")
+        return self._answer(receipt, ticket, digest)
+
+    def _answer(self, receipt: Receipt, ticket: Ticket, digest: str) -> Receipt:
+        self._arrived_in(ticket.round).decided(_phone(ticket))
         receipt = blinding.to_answer(receipt, digest, self._key)
         if receipt.digest != digest:
             raise Refusal(
@@ -167,16 +248,16 @@ class Uploads:
 
     def _settling(self, state: State, ticket: Ticket) -> asyncio.Event | None:
         tally = self._tally_for(state) if ticket.round == state.book.number else None
-        return tally.settling(phone_key(ticket.maker, ticket.phone)) if tally else None
+        return tally.settling(_phone(ticket)) if tally else None
 
-    def _obstacle(self, state: State, ticket: Ticket, in_time: bool = False) -> Refusal | None:
+    def _obstacle(self, state: State, ticket: Ticket) -> Refusal | None:
         """Why a new attempt cannot start now. An earlier one may yet count, so none of these is final."""
         view, book = state
         if ticket.round > book.number:
             return Refusal(Reason.BEHIND, f"this server has not seen round {ticket.round}")
         if self._settling(state, ticket):
             return Refusal(Reason.IN_PROGRESS, "an attempt by this phone is being saved")
-        if view.round.phase == "sealed" or (view.round.phase == "closing" and not in_time):
+        if not self._is_in_time(state, ticket):
             return Refusal(Reason.ROUND_CLOSING, f"round {book.number} takes no new updates")
         if ticket.key_id not in view.config.makers.get(ticket.maker, ()):
             return Refusal(Reason.KEY_REVOKED, "the key that signed this phone's token was revoked", 30)

@@ -18,6 +18,7 @@ from layerfold.aggregator.http.answers import bearer, connection_of, json_answer
 from layerfold.aggregator.http.door import Door
 from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import tickets
+from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal
 
 _DIGEST = re.compile(r"[0-9a-f]{32}|[0-9a-f]{64}")
@@ -41,8 +42,8 @@ class UploadRoutes:
 
     async def get(self, request: web.Request) -> web.Response:
         ticket, digest, key = await self._identify(request)
-        await self._arrivals.make_way(key)
-        if receipt := await self._uploads.look_up(ticket, digest):
+        receipt = await self._make_way(ticket, digest, key) or await self._uploads.look_up(ticket, digest)
+        if receipt:
             return json_answer(self._aggregator.notary.receipt(receipt))
         answer = problem_answer(
             request, Refusal(Reason.NOT_RECEIVED, "the round does not have this update", 0)
@@ -63,8 +64,11 @@ class UploadRoutes:
         async def take_body() -> AsyncIterator[memoryview]:
             if (connection := connection_of(request)) is None:
                 raise Refusal(Reason.SHORT_BODY, "the connection has ended")
-            is_wanted = functools.partial(self._uploads.is_open, ticket.round)
-            reader = BodyReader(request, connection, self._aggregator.settings.idle_s, is_wanted)
+            is_wanted = functools.partial(self._uploads.is_wanted, ticket)
+            on_last_byte = functools.partial(self._uploads.note_whole, ticket)
+            reader = BodyReader(
+                request, connection, self._aggregator.settings.idle_s, is_wanted, on_last_byte
+            )
             async with contextlib.AsyncExitStack() as stack:
                 with self._arrivals.arriving(key, connection):
                     receiving = self._bodies.receive(reader, key, offset_bytes, total_bytes)
@@ -75,9 +79,19 @@ class UploadRoutes:
             self._make_room(key)
             return take_body()
 
-        await self._arrivals.make_way(key)
-        receipt = await self._uploads.submit(ticket, digest, total_bytes, receive)
+        receipt = await self._make_way(ticket, digest, key)
+        receipt = receipt or await self._uploads.submit(ticket, digest, total_bytes, receive)
         return json_answer(self._aggregator.notary.receipt(receipt))
+
+    async def _make_way(self, ticket: tickets.Ticket, digest: str, key: UploadKey) -> Receipt | None:
+        """An earlier upload that is still arriving does not hide an answer that is already certain."""
+        try:
+            await self._arrivals.make_way(key)
+        except Refusal:
+            if receipt := await self._uploads.look_up(ticket, digest):
+                return receipt
+            raise
+        return None
 
     def _make_room(self, key: UploadKey) -> None:
         aggregator = self._aggregator

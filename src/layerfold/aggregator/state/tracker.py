@@ -22,7 +22,6 @@ from layerfold.support.sharing import SharedRead
 from layerfold.support.tasks import each
 
 _COMMITS_A_READ = 32
-_CLAIMS_A_READ = 90
 _ATTEMPTS = 5
 _PROMPT_READS, _POLLS_A_PROMPT_READ = 8, 20
 """On a quiet server, a command that makes a few calls in a row should not wait a poll for each."""
@@ -47,17 +46,11 @@ class Tracker:
         self.state: State | None = None
         self.read_at_s = 0.0
         self._prompt_spent_s = -math.inf
-        self._claims_asked: list[str] = []
         self.fresh = SharedRead(self._refresh, poll_s / 4)
         """A linearizable read."""
 
-    async def fresh_soon(self, phone: str | None = None) -> State:
-        """The same for a phone, which can wait for the next poll. Its cost does not grow with their number.
-
-        The view then also says who has claimed `phone`, unless too many asked at once.
-        """
-        if phone and len(self._claims_asked) < _CLAIMS_A_READ:
-            self._claims_asked.append(records.CLAIM + phone)
+    async def fresh_soon(self) -> State:
+        """The same for a phone, which can wait for the next poll, so that any number share it."""
         return await self.fresh(0.0 if self._take_prompt_read() else self._poll_s)
 
     def _take_prompt_read(self) -> bool:
@@ -72,9 +65,8 @@ class Tracker:
         return self.state or await self.fresh()
 
     async def _refresh(self) -> State:
-        claims, self._claims_asked = self._claims_asked, []
         for _ in range(_ATTEMPTS):
-            extras = claims + self._next_commits()
+            extras = self._next_commits()
             snapshot = await self.ledger.read(under(records.LIVE), *extras, after=self.take_beat())
             view = View(snapshot)
             self.blobs.use(view.storage)

@@ -25,8 +25,9 @@ class View:
         self.members = snapshot.decoded_under(records.MEMBER, records.Member)
         self.beats = snapshot.decoded_under(records.BEAT, records.Beat)
         self.sequences = snapshot.decoded_under(records.SEQUENCE, int)
-        self.holders = snapshot.decoded_under(records.CLAIM, str)
-        """Of the few claims that were read along with the live keys."""
+        self.awaits_resends = any(
+            beat.awaits_resends and beat.round == self.round.number for beat in self.beats.values()
+        )
         self.seal = snapshot.decoded(records.SEAL, str)
         clock = snapshot.decoded(records.CLOCK, records.Clock)
         self.round_age_s = clock.age_s if clock and clock.round == self.round.number else 0.0

@@ -1,0 +1,76 @@
+"""The bodies that reached this process whole while their round was open. The close waits for them.
+
+Such a body is in hand, or folded and waiting for its commit, or lost: its incarnation gave up, or had no
+room. Sums cannot give a body back, so that phone must send again, and a closing round lets it.
+"""
+
+import asyncio
+from dataclasses import dataclass
+
+_PATIENCE_IN_FLUSHES = 4
+"""A phone whose body was lost is given up when it has not asked for this long."""
+_LONGEST_IN_FLUSHES = 12
+"""Or after this much of the close, even if it keeps asking."""
+
+
+@dataclass
+class _Body:
+    whole_s: float
+    heard_s: float
+    settled: asyncio.Event | None = None
+    """Set when the attempt that folded it has ended."""
+    lost_s: float | None = None
+
+
+class Arrived:
+    """Of one round. The caller supplies the times."""
+
+    def __init__(self, flush_s: float) -> None:
+        self._flush_s = flush_s
+        self._bodies: dict[str, _Body] = {}
+        self._closing_s: float | None = None
+
+    def __contains__(self, phone: str) -> bool:
+        return phone in self._bodies
+
+    def came(self, phone: str, now_s: float) -> None:
+        body = self._bodies.setdefault(phone, _Body(now_s, now_s))
+        body.settled, body.heard_s = asyncio.Event(), now_s
+
+    def let_go(self, phone: str, settled: asyncio.Event | None, now_s: float) -> None:
+        """The body is no longer in hand. `settled` marks the end of the attempt that has folded it."""
+        if body := self._bodies.get(phone):
+            body.settled, body.heard_s = settled, now_s
+
+    def heard(self, phone: str, now_s: float) -> None:
+        if body := self._bodies.get(phone):
+            body.heard_s = now_s
+
+    def decided(self, phone: str) -> None:
+        """It was counted, or refused for what it is, or another server has it."""
+        self._bodies.pop(phone, None)
+
+    def phones(self) -> list[str]:
+        return list(self._bodies)
+
+    def lost(self, is_closing: bool, now_s: float) -> list[str]:
+        """The phones that are expected to send again. This gives up those that have had their time."""
+        if is_closing and self._closing_s is None:
+            self._closing_s = now_s
+        lost = []
+        for phone, body in list(self._bodies.items()):
+            if body.settled and not body.settled.is_set():
+                body.heard_s = now_s
+                continue
+            body.lost_s = now_s if body.lost_s is None else body.lost_s
+            late_s = 0.0 if self._closing_s is None else now_s - max(self._closing_s, body.lost_s)
+            is_gone = now_s - body.heard_s > _PATIENCE_IN_FLUSHES * self._flush_s
+            if is_gone or late_s > _LONGEST_IN_FLUSHES * self._flush_s:
+                del self._bodies[phone]
+            else:
+                lost.append(phone)
+        return lost
+
+    def longest_wait_s(self, now_s: float) -> float | None:
+        """None if the close has nothing to wait for."""
+        return now_s - next(iter(self._bodies.values())).whole_s if self._bodies else None

@@ -1,0 +1,103 @@
+"""Finds what became of a phone in the open round, from its claim and the commits of the claim's holder."""
+
+import functools
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
+
+from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.protocol import records
+from layerfold.protocol.messages import Receipt
+from layerfold.protocol.tickets import phone_key
+from layerfold.storage.interfaces import Snapshot
+from layerfold.support.sharing import SharedRead
+from layerfold.support.tasks import each
+
+_CLAIMS_A_READ = 120
+_HOLDERS_A_READ = 16
+_COMMITS_A_HOLDER = 2
+_CLAIM: Any = tuple[str, int] | str
+"""The holder and its first commit that may list the phone. Format 2 had only the holder."""
+
+
+class Fate(NamedTuple):
+    receipt: Receipt | None = None
+    holder: str | None = None
+    """Without a receipt, the incarnation that may yet commit the phone. None means that none can."""
+    claim_revision: int = 0
+
+
+class _Published(Exception):
+    """The round's claims and commits may be gone."""
+
+
+class Finder:
+    def __init__(self, tracker: Tracker) -> None:
+        self._ledger = tracker.ledger
+        self._asked: dict[int, tuple[State, set[str]]] = {}
+        self._shared = SharedRead(self._find_asked, 0.0)
+
+    async def find(self, state: State, phone: str) -> Fate | None:
+        """As of a moment after this call and after `state`. None if its round has been published by then."""
+        number = state.book.number
+        self._asked.setdefault(number, (state, set()))[1].add(phone)
+        return (await self._shared()).get((number, phone))
+
+    async def _find_asked(self) -> dict[tuple[int, str], Fate]:
+        """All who asked during one search share the next, however many they are."""
+        asked, self._asked = self._asked, {}
+        fates = dict[tuple[int, str], Fate]()
+        for number, (state, wanted) in asked.items():
+            phones = sorted(wanted)
+            batches = [phones[at : at + _CLAIMS_A_READ] for at in range(0, len(phones), _CLAIMS_A_READ)]
+            try:
+                for found in await each(batches, functools.partial(self._search, state)):
+                    fates |= {(number, phone): fate for phone, fate in found.items()}
+            except _Published:
+                continue
+        return fates
+
+    async def _read(self, state: State, keys: Sequence[str]) -> Snapshot:
+        seen = await self._ledger.read(*keys, records.ROUND)
+        if records.decode_round(seen.entries[records.ROUND].value).number != state.book.number:
+            raise _Published
+        return seen
+
+    async def _search(self, state: State, phones: Sequence[str]) -> dict[str, Fate]:
+        book, prefix = state.book, state.view.round.claims
+        claims = await self._read(state, [prefix + phone for phone in phones])
+        fates = {phone: Fate(claim_revision=claims.revision_of(prefix + phone)) for phone in phones}
+        places: dict[str, tuple[str, int]] = {}
+        for phone, claim in claims.decoded_under(prefix, _CLAIM).items():
+            holder, first = (claim, 1) if isinstance(claim, str) else claim
+            if receipt := book.receipts.get(phone):
+                fates[phone] = Fate(receipt)
+            else:
+                places[phone] = holder, max(first, book.sequences[holder] + 1)
+        while places:
+            some = sorted(set(places.values()))[:_HOLDERS_A_READ]
+            seen, receipts = await self._commits(state, some)
+            for phone, (holder, first) in [item for item in places.items() if item[1] in some]:
+                del places[phone]
+                if phone in receipts:
+                    fates[phone] = Fate(replace(receipts[phone], scores=b""))
+                elif (seen.decoded(records.SEQUENCE + holder, int) or 0) >= first + _COMMITS_A_HOLDER:
+                    places[phone] = holder, first + _COMMITS_A_HOLDER
+                elif records.MEMBER + holder in seen.entries:
+                    fates[phone] = fates[phone]._replace(holder=holder)
+        return fates
+
+    async def _commits(
+        self, state: State, places: Sequence[tuple[str, int]]
+    ) -> tuple[Snapshot, dict[str, Receipt]]:
+        """At one point, so a holder that is fenced in this snapshot has no commit beyond its sequence."""
+        commits = {
+            records.commit_key(state.book.number, holder, first + later)
+            for holder, first in places
+            for later in range(_COMMITS_A_HOLDER)
+        }
+        holders = {prefix + holder for holder, _ in places for prefix in (records.MEMBER, records.SEQUENCE)}
+        seen = await self._read(state, sorted(holders | commits))
+        listed = seen.decoded_under(records.COMMIT, list[Receipt]).values()
+        return seen, {phone_key(one.maker, one.phone): one for commit in listed for one in commit}

@@ -1,0 +1,104 @@
+"""A body that was whole on a server before closing began is counted, and the close is still bounded."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from layerfold.aggregator.state.tracker import now_s
+from layerfold.protocol.messages import Receipt
+from tests.simulation.loop import watched
+from tests.simulation.world import counted, simulated
+
+
+async def close_round(world, leader):
+    await counted(leader, world.update("reaches the goal"))
+    await world.until(lambda: world.history.round.phase == "closing")
+
+
+async def lose_a_folded_body(world, leader, other):
+    """Its aggregator cannot store it, gives up during the close, and joins again."""
+    update, incarnation = world.update("arrived"), other.core.me
+    other.link.refuses = lambda label: label == "put"
+    assert await other.upload(update, patience_s=2) == "no_answer"
+    await close_round(world, leader)
+    await world.until(lambda: other.core.me is not incarnation)
+    other.link.refuses = lambda label: False
+    return update
+
+
+@simulated
+async def test_a_first_commit_that_outlasts_the_request_is_waited_for(world):
+    leader, other = await world.start(goal=1)
+    storing, update = other.link.trap("put"), world.update("arrived")
+    sending = watched(other.upload(update))
+    await storing.sprung.wait()
+    await close_round(world, leader)
+    assert await sending == "in_progress"
+    await asyncio.sleep(20)
+    await storing.release()
+    assert (await world.published(1)).round.phones == 2
+    assert isinstance(await leader.look_up(update), Receipt)
+
+
+@simulated
+async def test_a_body_that_waits_to_be_read_back_and_hashed_is_in_time(world):
+    leader, other = await world.start(goal=1)
+    update, uploads = world.update("arrived"), other.core.uploads
+
+    @contextlib.asynccontextmanager
+    async def receive():
+        uploads.note_whole(update.ticket)
+        await asyncio.sleep(20)
+        yield update.body
+
+    sending = other.process.start(uploads.submit(update.ticket, update.digest, len(update.body), receive))
+    await close_round(world, leader)
+    assert isinstance(await sending, Receipt)
+    assert (await world.published(1)).round.phones == 2
+
+
+@pytest.mark.parametrize("goes_to", [0, 1], ids=["another server", "the same server"])
+@simulated
+async def test_a_phone_whose_aggregator_gave_up_may_send_again_during_the_close(world, goes_to):
+    servers = await world.start(goal=1)
+    update = await lose_a_folded_body(world, *servers)
+    await asyncio.sleep(8)
+    assert isinstance(await servers[goes_to].upload(update, sending_s=5), Receipt)
+    assert (await world.published(1, within_s=5)).round.phones == 2
+
+
+@simulated
+async def test_a_phone_that_does_not_send_again_holds_the_close_for_a_bounded_time(world):
+    servers = await world.start(goal=1)
+    update = await lose_a_folded_body(world, *servers)
+    assert (await world.published(1, within_s=25)).round.phones == 1
+    assert await servers[1].look_up(update) == "stale"
+
+
+@simulated
+async def test_a_phone_that_only_keeps_asking_holds_the_close_for_a_bounded_time(world):
+    servers = await world.start(goal=1)
+    update, lost_s = await lose_a_folded_body(world, *servers), now_s()
+    while await servers[1].look_up(update) != "stale":
+        await asyncio.sleep(1)
+        assert now_s() - lost_s < 70
+
+
+@simulated
+async def test_a_commit_that_never_ends_holds_the_close_for_a_bounded_time(world):
+    leader, other = await world.start(goal=1)
+    storing = other.link.trap("put")
+    watched(other.upload(world.update("arrived")))
+    await storing.sprung.wait()
+    await close_round(world, leader)
+    await world.until(lambda: world.history.round.phase != "closing", within_s=70)
+
+
+@simulated
+async def test_a_body_that_ends_after_closing_began_does_not_hold_it(world):
+    leader, other = await world.start(goal=1)
+    sending = watched(other.upload(world.update("late"), sending_s=10))
+    await counted(leader, world.update("reaches the goal"))
+    assert (await world.published(1, within_s=5)).round.phones == 1
+    assert await sending == "stale"
