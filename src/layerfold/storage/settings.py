@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.records import StorageMap
 from layerfold.support import tls
+from layerfold.support.serving import hosts_to_bind
 
 Port = Annotated[int, Meta(ge=1, le=65_535)]
 
@@ -76,7 +77,8 @@ class StorageSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     @property
     def listen_address(self) -> tuple[str, int]:
         try:
-            return address(f"http://{self.listen}" if self.listen else self.url)
+            host, port = address(f"http://{self.listen}" if self.listen else self.url)
+            return hosts_to_bind(host)[-1], port  # Its sockets on `::` take IPv4 too.
         except LayerfoldError:
             raise LayerfoldError(f"listen looks like HOST:PORT, not {self.listen!r}") from None
 
