@@ -64,6 +64,12 @@ async def test_the_page_follows_a_round(start_cluster, page):
     await expect(page.locator("#loss-makers tr", has_text="maker-0").locator("td")).to_have_text(
         ["maker-0", "4.500", "−0.500", "25.0%", "50.0%", "1", "0"]
     )
+    await expect(page.locator("#loss-baseline")).to_have_text("Changes are from version 0, the first.")
+    await cluster.operator.release(1)
+    await cluster.operator.release(0, share=0.5)
+    await expect(page.locator("#versions")).to_contain_text("release 2 is version 1 · version 0 on trial")
+    await expect(page.locator("#loss-makers")).to_contain_text("Since 1")
+    await expect(page.locator("#loss-makers tr", has_text="maker-0")).to_contain_text("+0.000")
     await page.locator("#coverage").focus()
     for key in ("ArrowLeft", "ArrowUp"):
         await page.keyboard.press(key)
@@ -75,6 +81,7 @@ async def test_the_page_follows_a_round(start_cluster, page):
     await cluster.aggregators[0].kill()
     await expect(page.get_by_role("alert")).to_contain_text("does not answer")
     await expect(page.locator("main.old #round-number")).to_have_text("Round 2")
+    await expect(page.locator("#versions")).to_have_text("Current version and release unknown")
     await cluster.aggregators[0].start()
     await expect(page.locator("#link")).to_have_text("paused")
 
@@ -99,13 +106,23 @@ async def test_charts_survive_a_restore_and_a_huge_loss_and_old_scores_say_so(st
         ]
         for index, past in enumerate(status["history"][:24]):
             score = {"loss": 3e30 if index == 9 else 4 - index / 100, "top1": 0, "top3": 0}
-            past["evaluation"] = {"version": past["version"], "overall": score, "makers": {}}
+            if index not in (4, 6):
+                past["evaluation"] = {"version": past["version"], "overall": score, "makers": {}}
+        status["next_settings"]["privacy"] = {"epsilon": 8, "delta": 1e-7, "rounds": 9}
+        trial = {"target": {"version": 3}, "audience": {"share": 0.1}}
+        status["shipping"] |= {"number": 1, "trial": trial}
         await route.fulfill(json=status)
 
     await page.route("**/v1/admin/status*", with_a_past)
     await page.set_viewport_size({"width": 360, "height": 700})
     await page.goto(f"{cluster.urls[0]}/#token={cluster.operator_token}")
     await expect(page.locator("#loss-age")).to_contain_text("6 versions ago")
+    await expect(page.locator("#versions")).to_have_text("Version 0 published · version 3 on trial")
+    await expect(page.locator("#loss-baseline")).to_contain_text("which has no such score")
+    await expect(page.locator('#coverage rect[data-layer="0"]')).to_have_count(31)
+    await expect(page.locator("#facts .caution")).to_have_text("From the next round: ε = 8, δ = 1e-7")
+    joined = await page.locator("#loss polyline").evaluate_all("all => all.map(one => one.points.length)")
+    assert joined == [4, 17] and await page.locator("#loss circle").count() == 2
     assert await page.evaluate("document.documentElement.scrollWidth") == 360
     for chart in ("coverage", "loss", "rate"):
         await expect(page.locator(f"#{chart}")).to_contain_text("restore")

@@ -97,6 +97,14 @@ class VersionSummary(Struct, frozen=True, kw_only=True):
     """What its weights added to each storage node."""
 
 
+class Baseline(Struct, frozen=True):
+    """What changes in the loss are measured from: the release, or version 0 while there is none."""
+
+    version: int
+    scores: VersionScores | None
+    evaluation: Evaluation | None
+
+
 class Deletions(Struct, frozen=True):
     versions: int
     """How many would lose their weights."""
@@ -126,6 +134,7 @@ class Status(Struct, frozen=True, kw_only=True):
     """The newest versions, oldest first."""
     scores: list[VersionScores] = []
     """From the phones, oldest first. A version is scored by the round that trains from it."""
+    baseline: Baseline | None = None
     rises: list[Rise] = []
     comparison: ComparisonResult | None = None
     privacy: Spending | None = None

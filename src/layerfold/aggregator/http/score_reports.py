@@ -10,6 +10,7 @@ from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.errors import Unavailable
 from layerfold.learning import scoring, trends
 from layerfold.protocol import records
+from layerfold.protocol.operator import Baseline, Evaluation
 from layerfold.protocol.scores import ComparisonResult, Rise, RoundScores, VersionScores
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage.interfaces import Span
@@ -39,6 +40,12 @@ class ScoreReports:
         entries = (await self._tracker.ledger.read(span)).decoded_under(records.VERSION, records.VersionEntry)
         found = await asyncio.gather(*(self._of(entries[key].ref.manifest) for key in sorted(entries)))
         return [each.base for each in found if each.base]
+
+    async def baseline(self, state: State) -> Baseline:
+        version = target.version if (target := state.view.shipping.target) else 0
+        key = records.version_key(version, records.EVALUATION)
+        curves, found = await asyncio.gather(self.curves([version + 1]), self._tracker.ledger.read(key))
+        return Baseline(version, curves[0] if curves else None, found.decoded(key, Evaluation))
 
     async def alerts(self, state: State) -> Alerts:
         view, book = state

@@ -148,6 +148,7 @@ class Reporter:
             makers={maker: sorted(keys) for maker, keys in view.config.makers.items()},
             history=shown,
             scores=curves,
+            baseline=await self._scores.baseline(state) if shown else None,
             rises=alerts.rises,
             comparison=comparison,
             privacy=_spending(book),

@@ -75,17 +75,28 @@ export function lines(label, series, history, width, height) {
   const places = new Map(history.map(({ version }, i) => [version, slot(i)]));
   const y = (value) => bottom - 8 - Math.max(0, share(value)) * (bottom - 14 - top);
 
+  // A line joins only versions that follow each other, so that one with no value leaves a gap.
+  const order = new Map(history.map(({ version }, i) => [version, i]));
+  const runsOf = (points) =>
+    points.reduce((runs, point, i) => {
+      if (i && order.get(point.version) === order.get(points[i - 1].version) + 1) runs.at(-1).push(point);
+      else runs.push([point]);
+      return runs;
+    }, []);
+
   const line = ({ name, colour, points }, index) => {
     const aside = (index / series.length - 0.5) * Math.min(10, (slot(1) - slot(0)) / 2); // So that bars do not hide each other.
     const x = ({ version, high }) => places.get(version) + (high === undefined ? 0 : aside);
+    const runs = runsOf(points);
+    const dot = (point, r) => svg("circle", { cx: x(point), cy: y(point.value), r });
     const bars = points.filter((point) => point.high !== undefined);
     return svg(
       "g",
       { class: `series ${colour}` },
       svg("title", {}, name),
       bars.length ? svg("path", { d: bars.map((point) => `M${x(point)},${y(point.low)}V${y(point.high)}`).join("") }) : [],
-      svg("polyline", { points: points.map((point) => `${x(point)},${y(point.value)}`).join(" ") }),
-      points.slice(-1).map((point) => svg("circle", { cx: x(point), cy: y(point.value), r: 3 })),
+      runs.map((run) => (run.length > 1 ? svg("polyline", { points: run.map((point) => `${x(point)},${y(point.value)}`).join(" ") }) : dot(run[0], 2))),
+      points.slice(-1).map((point) => dot(point, 3)),
     );
   };
   return svg(

@@ -6,6 +6,7 @@ import { byId, count, fill, html, svg, widthOf } from "./dom.js";
 const LEVELS = [1, 2, 4, 8, 16]; // Multiples of Q at which the colour deepens.
 const MOST_CELLS = 4000; // A very deep model shows fewer rounds, so that drawing keeps up with polling.
 const LINE_PX = 15;
+const NARROW_PX = 500;
 const MOVES = {
   ArrowLeft: [-1, 0],
   ArrowRight: [1, 0],
@@ -36,12 +37,12 @@ function key(quorum) {
 
 export function drawCoverage({ layers, round, history }) {
   const width = widthOf("coverage");
-  const labels = layers.map((name) => (name.length > 20 ? `…${name.slice(-19)}` : name));
+  const [longest, openWidth] = width < NARROW_PX ? [10, 42] : [20, 56];
+  const labels = layers.map((name) => (name.length > longest ? `…${name.slice(1 - longest)}` : name));
   const left = 10 + CHARACTER_PX * Math.max(...labels.map((label) => label.length));
-  const openWidth = 56;
   const room = width - left - openWidth - 8;
-  const columns = Math.max(1, Math.floor(Math.min(room / 7, MOST_CELLS / layers.length)));
-  const past = history.filter((version) => version.by_layer.length).slice(-columns);
+  const trained = history.filter((version) => version.by_layer.length);
+  const past = trained.slice(-Math.max(1, Math.floor(MOST_CELLS / layers.length)));
   const cell = room / Math.max(past.length, 8);
   const row = Math.max(4, Math.min(30, 460 / layers.length));
   const top = 14;
@@ -50,7 +51,7 @@ export function drawCoverage({ layers, round, history }) {
 
   const column = (number, { by_layer, first_layer }, quorum, x, size, open) =>
     by_layer.map((phones, layer) => {
-      const box = { x, y: y(layer), width: size - 1.5, height: row - 1.5, rx: 2 };
+      const box = { x, y: y(layer), width: size - Math.min(1.5, size / 6), height: row - 1.5, rx: Math.min(2, size / 4) };
       const closed = layer < first_layer;
       const said = closed ? "not trained under privacy" : `${count(phones)} phones, Q = ${count(quorum)}`;
       return svg(
@@ -78,6 +79,7 @@ export function drawCoverage({ layers, round, history }) {
   );
   shown = { rounds: [...past.map((v) => v.version), round.number], layers: layers.length };
   fill("coverage", map);
+  fill("coverage-span", past.length < trained.length ? `With so many layers, only the last ${past.length} rounds are drawn.` : "");
   fill("coverage-key", key(round.settings.quorum));
   choose(chosen);
 }

@@ -1,7 +1,7 @@
 // Holds the viewer's token, polls the status, and says so plainly when what is shown is old.
 
 import { byId, fill, prose } from "./dom.js";
-import { draw, storageRows, verdict } from "./view.js";
+import { draw, headline, storageRows, verdict } from "./view.js";
 
 const POLL_MS = 2000;
 const PATIENCE_MS = 10000;
@@ -23,7 +23,8 @@ function show({ link, colour = "bad", trouble = "", storage = [] }) {
   fill("outage", storageRows(storage));
   fill("as-of", trouble && shown ? `What follows is old: the state at ${shown.at.toLocaleTimeString()}.` : "");
   document.title = signedIn && link !== "live" ? `Layerfold: ${link}` : "Layerfold";
-  main.hidden = byId("versions").hidden = !shown;
+  main.hidden = !shown;
+  fill("versions", shown ? (trouble ? "Current version and release unknown" : headline(shown.status)) : "");
   main.classList.toggle("old", Boolean(trouble));
 }
 

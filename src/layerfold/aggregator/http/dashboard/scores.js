@@ -11,7 +11,7 @@ const empty = (...words) => html("p", { class: "empty" }, words);
 const own = (makers, name) => (Object.hasOwn(makers, name) ? makers[name] : undefined);
 
 export function drawScores(status) {
-  const { history, makers, round, scores } = status;
+  const { baseline, history, makers, round, scores } = status;
   const scored = history.flatMap((version) => version.evaluation ?? []);
   const evaluations = scored.filter((each) => each.text === scored.at(-1).text); // Other text has other losses.
   const known = [makers, round.by_maker, ...[...evaluations, ...scores].map((each) => each.makers)];
@@ -25,16 +25,17 @@ export function drawScores(status) {
   };
   byId("phones-card").hidden = !scores.length;
   byId("loss-card").hidden = scores.length > 0 && !evaluations.length;
-  drawCard(status, "phones", names, scores, withBar, ["Median", (each) => plain(each.median)]);
-  drawCard(status, "loss", names, evaluations, plain, ["All makers", (each) => plain(each.overall)]);
+  drawCard(status, "phones", names, scores, baseline?.scores, withBar, ["Median", (each) => plain(each.median)]);
+  const base = baseline?.evaluation?.text === scored.at(-1)?.text ? baseline?.evaluation : undefined;
+  drawCard(status, "loss", names, evaluations, base, plain, ["All makers", (each) => plain(each.overall)]);
   drawRate(history);
 }
 
-function drawCard({ history, round, rises }, id, names, versions, pointOf, [summaryName, summaryOf]) {
+function drawCard({ history, round, rises, shipping }, id, names, versions, base, pointOf, [summaryName, summaryOf]) {
   const ages = new Map(history.map(({ version }, i) => [version, history.length - 1 - i]));
   const line = (name, colour, counted, pointIn) => {
     const points = versions.map((each) => ({ version: each.version, ...pointIn(each) }));
-    return { name, colour, counted, points: points.filter((p) => Number.isFinite(p.value) && ages.has(p.version)) };
+    return { name, colour, counted, from: base ? pointIn(base) : undefined, points: points.filter((p) => Number.isFinite(p.value) && ages.has(p.version)) };
   };
   const series = names.map((name, i) =>
     line(name, `colour-${i % COLOURS}`, own(round.by_maker, name) ?? 0, (each) => pointOf(own(each.makers, name))),
@@ -42,12 +43,12 @@ function drawCard({ history, round, rises }, id, names, versions, pointOf, [summ
   series.push(line(summaryName, "overall", round.counted, summaryOf));
 
   const isOld = (point) => ages.get(point.version) > OLD_AFTER_VERSIONS;
-  const makerRow = ({ name, colour, counted, points: { 0: first, length, [length - 1]: last } }) => {
+  const makerRow = ({ name, colour, counted, from, points: { length, [length - 1]: last } }) => {
     const rising = id === "phones" && rises.some((rise) => rise.maker === name);
     const label = [html("i", { class: `swatch ${colour}` }), name, rising ? [" ", pill("bad", "rising")] : []].flat();
     if (!last) return row(label, "–", "–", "–", "–", "–", count(counted));
-    const change = last.value - first.value;
-    const signed = `${change < 0 ? "−" : "+"}${figure(Math.abs(change), 3)}`;
+    const change = last.value - from?.value;
+    const signed = Number.isFinite(change) ? `${change < 0 ? "−" : "+"}${figure(Math.abs(change), 3)}` : "–";
     const made = row(
       label,
       [figure(last.value, 3), last.margin === undefined ? "" : html("small", { class: "quiet" }, ` ±${figure(last.margin, 3)}`)],
@@ -69,7 +70,10 @@ function drawCard({ history, round, rises }, id, names, versions, pointOf, [summ
       ? lines("Loss for each maker and version", series, history, widthOf(id), 250)
       : empty("No scores yet for these versions. Phones send them with their updates, or run ", html("code", {}, "layerfold evaluate"), "."),
   );
-  fill(`${id}-makers`, heading("Maker", "Loss", "Change", "Top 1", "Top 3", "Version", "Counted now"), series.map(makerRow));
+  const [number, role] = shipping.target ? [shipping.target.version, "the release"] : [0, "the first"];
+  const lack = base ? "" : ", which has no such score";
+  fill(`${id}-baseline`, versions.length ? `Changes are from version ${number}, ${role}${lack}.` : "");
+  fill(`${id}-makers`, heading("Maker", "Loss", `Since ${brief(number)}`, "Top 1", "Top 3", "Version", "Counted now"), series.map(makerRow));
 }
 
 function drawRate(history) {

@@ -1,11 +1,13 @@
 // Draws one answer of GET /v1/admin/status.
 
+import { brief } from "./axes.js";
 import { drawCoverage } from "./coverage.js";
 import { byId, count, date, fill, html, pill, prose, row } from "./dom.js";
 import { drawScores } from "./scores.js";
 import { drawShipping } from "./shipping.js";
 
 const DAY_S = 86400;
+const SYMBOLS = { epsilon: "ε", delta: "δ" };
 const FAULTS = { down: "down", stranger: "stranger", empty: "empty", disk: "disk", ledger_full: "ledger full" };
 
 const clock = (seconds) => `${Math.floor(seconds / 60)}:${`${Math.floor(seconds % 60)}`.padStart(2, "0")}`;
@@ -16,10 +18,12 @@ function span(seconds) {
   return new Intl.NumberFormat("en", { style: "unit", unit, unitDisplay: "long" }).format(Math.round(Math.max(0, seconds) / size));
 }
 
+export function headline({ version, shipping: { number, target, trial } }) {
+  const released = target ? `release ${number} is version ${target.version}` : trial ? [] : "nothing released";
+  return [`Version ${version} published`, released, trial ? `version ${trial.target.version} on trial` : []].flat().join(" · ");
+}
+
 export function draw(status) {
-  const { release } = status;
-  const released = release ? `release ${release.number} is version ${release.target.version}` : "nothing released";
-  fill("versions", `Version ${status.version} published · ${released}`);
   fill("warnings", status.warnings.map((warning) => html("p", { class: "banner" }, prose(warning))));
   drawRound(status);
   drawFacts(status);
@@ -64,12 +68,25 @@ function drawRound({ round, paused, stalled, waiting_for }) {
   );
 }
 
-function privacyFact({ privacy, round }) {
+function pendingPrivacy(now, next) {
+  if (JSON.stringify(now) === JSON.stringify(next)) return "";
+  if (next === "off") return "From the next round: off, with no noise";
+  const changed = Object.keys(next).filter((name) => (now === "off" ? name in SYMBOLS : next[name] !== now[name]));
+  return `From the next round: ${changed.map((name) => `${SYMBOLS[name] ?? name} = ${next[name]}`).join(", ")}`;
+}
+
+function privacyFact({ privacy, round, next_settings, unprotected = [], unsettled }) {
   const budget = round.settings.privacy;
   const spent = `ε = ${+(privacy?.epsilon ?? 0).toFixed(2)}`;
-  if (budget === "off") return ["Off", privacy ? `earlier private rounds spent ${spent}` : "no noise is added"];
+  const bare = unprotected.map(([first, last]) => (first === last ? brief(first) : `${brief(first)} to ${brief(last)}`));
+  const cautions = [
+    pendingPrivacy(budget, next_settings.privacy),
+    unsettled ? "Unsettled since a recovery: more may have been spent" : "",
+    budget !== "off" && bare.length ? `Trained without privacy: rounds ${bare.join(", ")}` : "",
+  ].flatMap((words) => (words ? html("span", { class: "caution warn" }, words) : []));
+  if (budget === "off") return ["Off", [privacy ? `earlier private rounds spent ${spent}` : "no noise is added", ...cautions]];
   const rounds = `${count(privacy?.rounds ?? 0)} of ${count(budget.rounds)} rounds, δ = ${budget.delta}`;
-  return [`${spent} of ${budget.epsilon}`, [rounds, html("progress", { value: privacy?.epsilon ?? 0, max: budget.epsilon })]];
+  return [`${spent} of ${budget.epsilon}`, [rounds, html("progress", { value: privacy?.epsilon ?? 0, max: budget.epsilon }), ...cautions]];
 }
 
 function drawFacts(status) {
