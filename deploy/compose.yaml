@@ -3,7 +3,7 @@
 #
 #   docker compose run --rm --build certs
 #   docker compose up --detach
-#   docker compose run --rm operator init tallow
+#   docker compose run --rm operator init tallow --set privacy=off
 #   docker compose run --rm operator status
 name: layerfold
 

@@ -33,7 +33,7 @@ def certs(
         str | None, typer.Option(help="Where new hosts keep their data.", show_default="/var/lib/layerfold")
     ] = None,
     new_authority: Annotated[
-        bool, typer.Option("--new-authority", help="After a leak: replace the authority and every TLS key.")
+        bool, typer.Option("--new-authority", help="Replace every TLS key. After a leak: `keys replace-all`.")
     ] = False,
 ) -> None:
     """Make certificates, keys and settings for a list of hosts, one folder a host.
