@@ -16,7 +16,7 @@ MANIFEST_FORMAT = 1
 Index = Annotated[int, Meta(ge=0, le=65_535)]
 
 
-class Profile(Struct, frozen=True):
+class Profile(Struct, frozen=True, gc=False):
     """What a phone says that it can afford."""
 
     budget: Annotated[int, Meta(ge=1, le=65_535)]
@@ -82,7 +82,7 @@ class Invitation(Struct, frozen=True, tag_field="status", tag="invited"):
     """None unless the round is private."""
 
 
-class CountedLayer(Struct, frozen=True):
+class CountedLayer(Struct, frozen=True, gc=False):
     """How one layer of an update entered the total: `rint(value * multiplier) << shift`."""
 
     layer: int
@@ -92,7 +92,9 @@ class CountedLayer(Struct, frozen=True):
     shift: int
 
 
-class Receipt(Struct, frozen=True, omit_defaults=True):
+class Receipt(Struct, frozen=True, omit_defaults=True, gc=False):
+    """A bookkeeper holds a round's worth, which the collector of cycles would walk with the loop stopped."""
+
     round: int
     maker: str
     phone: str
