@@ -34,6 +34,9 @@ With unchanged settings the lost rounds follow from the plan, so `--last-version
 After `declare-lost` the open round may have been published already, and it holds receipts that must be honoured. Its second filling gets fresh noise, since the noise's key includes the receipts. It is one more
 discrete Gaussian, whose shift is at most `C / (1 - λ^gap) + sqrt(D) / (1 - λ)` by step 4 of [the proof](privacy-accounting.md), and one more turn of scores. `--spent` adds the same bound for the round that was open.
 
+A second reading found that paying is not enough, because some secrets are keyed by the round's number. A phone with no text sends the same bytes in both rounds of one number, so its two blinded digests were equal, and
+with an unchanged cohort so was the noise. Likewise the scores' noise is keyed by their sums, so equal figures showed that the phones that differed had no scores. A settlement now adds a salt to both, and the round that runs again keys its scores by its receipts.
+
 The cost is recorded by ending the open round, as a revert is. A floor in the settings was rejected: `spent_at_least` vanishes with `privacy=off`, and changes meaning with δ. Ending the round also disposes of a
 restored round that opened without a budget. `resume` waits for that version, or a phone could be invited in between.
 

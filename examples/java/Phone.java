@@ -21,6 +21,7 @@ import javax.net.ssl.X509TrustManager;
 /** Takes part in one round and prints the receipt. */
 public final class Phone {
     private static final int BUDGET_LAYERS = 2, EXAMPLES = 12;
+    private static final double MAX_DELTA = 1e-7;
 
     public static void main(String[] args) throws InterruptedException {
         String token = System.getenv("LAYERFOLD_TOKEN");
@@ -45,6 +46,7 @@ public final class Phone {
             throws IOException, InterruptedException, Client.Refusal, GeneralSecurityException {
         Json invitation = client.invitation(BUDGET_LAYERS);
         System.err.println("the next check-in is due at " + client.nextCheckIn);
+        requirePrivacy(invitation.get("budget"));
         Json manifest = client.manifest(invitation);
         System.err.println("training version " + manifest.get("version").whole());
         List<Safetensors.Tensor> deltas = new ArrayList<>();
@@ -55,7 +57,17 @@ public final class Phone {
             for (var weights : Safetensors.read(client.download(invitation, file), tensors)) deltas.add(train(weights));
         }
         boolean int4 = "int4".equals(recipe.get("wire").text());
-        return client.upload(invitation, Safetensors.write(deltas, Map.of("examples", "" + EXAMPLES), int4));
+        int examples = invitation.get("budget").isNull() ? EXAMPLES : 1; // Its digits would show in the size.
+        return client.upload(invitation, Safetensors.write(deltas, Map.of("examples", "" + examples), int4));
+    }
+
+    /** With -Dlayerfold.maxEpsilon, the phone takes part in no round whose privacy budget is looser or missing. */
+    private static void requirePrivacy(Json budget) throws GeneralSecurityException {
+        String most = System.getProperty("layerfold.maxEpsilon");
+        if (most == null) return;
+        if (budget.isNull() || !(budget.get("epsilon").number() <= Double.parseDouble(most) && budget.get("delta").number() <= MAX_DELTA)) {
+            throw new GeneralSecurityException("the round has no privacy budget within epsilon " + most + " at delta " + MAX_DELTA);
+        }
     }
 
     /** A layer that an older release stored has no 6-bit file, and an older server sends no recipe. */

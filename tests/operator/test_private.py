@@ -118,7 +118,9 @@ async def test_declaring_disks_lost_gives_no_budget_back(cli, start_cluster, tin
     await cluster.ready()
     assert (await cluster.status()).version == 0 and "--last-version" in await cli.error("resume")
     await cli.text("resume", "--last-version", 2)
-    assert (await private_round(cluster, key, "abcd")).privacy.period.rho_before > spent.rho
+    after = (await private_round(cluster, key, "efgh")).privacy
+    assert after.period.rho_before > spent.rho
+    assert after.noise_id != spent.noise_id  # It is round 2 again, with the same phones and bytes.
 
 
 async def test_a_backups_reader_learns_nothing_by_forging_tickets(cli, start_cluster, tiny_settings):

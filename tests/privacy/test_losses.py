@@ -2,16 +2,21 @@
 
 import itertools
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
 from layerfold.learning.state import initial_state
-from layerfold.privacy import accounting, record
+from layerfold.privacy import accounting, blinding, record
 from layerfold.privacy.losses import Word, settle
 from layerfold.privacy.rounds import PrivateRound
+from layerfold.protocol.messages import Profile
 from layerfold.protocol.privacy import BudgetSettings, Loss, Spending
-from tests.privacy.test_rounds import BASE, LAYOUT
+from layerfold.protocol.tickets import Ticket
+from layerfold.protocol.update import UpdateFormat, encode_update
+from layerfold.trust.seal import SealKey
+from tests.privacy.test_rounds import BASE, LAYOUT, SIZE
 
 BUDGET = BudgetSettings(epsilon=8, rounds=12, turns=3)
 OTHER = BudgetSettings(epsilon=10, rounds=5, turns=1)
@@ -87,3 +92,26 @@ def test_manifests_list_the_rounds_without_privacy():
     assert record.unprotected(run([None, None, BUDGET, None, None, BUDGET])) == ((1, 2), (4, 5))
     older = replace(BASE, version=9, privacy=Spending(epsilon=1, delta=1e-7, rho=0.1, private_since=7))
     assert record.unprotected(run([BUDGET, None], older)) == ((1, 6), (11, 11))
+
+
+def test_a_number_that_is_used_again_does_not_show_that_a_phone_sent_the_same_bytes():
+    """Only a phone with no text would."""
+    known, key = run([BUDGET]), SealKey(bytes(32))
+    loss = loss_at(known, BUDGET, BUDGET, repeats_numbers=True)
+    loss = replace(loss, settlement=settle(loss, known, Word(4), 2, BUDGET, BUDGET))
+    body = encode_update(LAYOUT, {2: np.zeros(SIZE, np.float32)}, 1)
+
+    def shown(base):
+        private = PrivateRound(BUDGET, base, initial_state(LAYOUT), {})
+        ticket = Ticket(4, "acme", "p", "", Profile(1), (2,))
+        stored = blinding.to_store(
+            private.count(ticket, "zeros", UpdateFormat(LAYOUT, 3).parse(body))[0], key
+        )
+        assert [blinding.to_answer(stored, each, key).digest == each for each in ("zeros", "x")] == [
+            True,
+            False,
+        ]
+        return stored.blinded[16:64], private.noised_sums(key, np.zeros(5000, np.int64), 1000, "acme")[0]
+
+    first, again = shown(run([BUDGET] * 2, known)), shown(run([BUDGET], run([BUDGET], known, loss)))
+    assert first[0] != again[0] and abs(np.corrcoef(first[1], again[1])[0, 1]) < 0.1

@@ -27,7 +27,7 @@ from layerfold.protocol.recipe import RecipeSettings
 from layerfold.trust.authority import Authority
 from layerfold.trust.keys import create_key
 from tests.learning.test_codes import documented
-from tests.trust.callers import call, layerfold, model_of, run
+from tests.trust.callers import call, layerfold, model_of, published, run
 
 pytestmark = pytest.mark.skipif(not shutil.which("javac"), reason="needs a JDK, 17 or later")
 
@@ -125,6 +125,21 @@ async def test_java_needs_only_the_root_key(classes, start_cluster, tiny_setting
     await check_round(
         cluster, checkpoint, await java_phone(classes, cluster, cluster.urls, f"root:{root_key}")
     )
+
+
+async def test_java_can_require_a_budget(classes, start_cluster, tiny_settings, checkpoint):
+    cluster = await start_cluster(tiny_settings, checkpoint)
+
+    async def requiring(epsilon):
+        return await java_phone(classes, cluster, cluster.urls, flags=[f"-Dlayerfold.maxEpsilon={epsilon}"])
+
+    assert "no privacy budget" in (await requiring(8)).stderr
+    assert (await cluster.status()).round.counted == 0
+    await cluster.operator.change_settings({"privacy": {"epsilon": 8}})
+    await cluster.operator.end_round(1)
+    await published(cluster.operator, 1)
+    assert "no privacy budget" in (await requiring(7)).stderr
+    assert json.loads((await requiring(8)).stdout)["blinded"]
 
 
 async def test_java_takes_part_after_a_restore(classes, start_cluster, tiny_settings, checkpoint, tmp_path):

@@ -6,15 +6,21 @@ from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.trust.seal import SealKey
 
+_SALT_AT = 64
 
-def _blinded(receipt: Receipt, digest: str, key: SealKey) -> str:
-    """It differs between phones and rounds, so equal updates do not show. It starts by naming the key."""
-    keyed = key.derive(f"digest {receipt.round} {receipt.maker} {receipt.phone} {digest}")
-    return key.fingerprint + keyed[:24].hex()
+
+def _blinded(receipt: Receipt, digest: str, salt: str, key: SealKey) -> str:
+    """It differs between phones and rounds, so equal updates do not show.
+
+    It starts by naming the key, and ends in the account's salt.
+    """
+    keyed = key.derive(f"digest{salt} {receipt.round} {receipt.maker} {receipt.phone} {digest}")
+    return key.fingerprint + keyed[:24].hex() + salt
 
 
 def to_store(receipt: Receipt, key: SealKey) -> Receipt:
-    blinded = _blinded(receipt, receipt.digest, key)
+    """Until now its `blinded` holds only the salt."""
+    blinded = _blinded(receipt, receipt.digest, receipt.blinded, key)
     return replace(receipt, digest=blinded, blinded=blinded)
 
 
@@ -25,5 +31,5 @@ def to_answer(stored: Receipt, digest: str, key: SealKey) -> Receipt:
             Reason.NO_LONGER_KNOWN,
             f"this phone was counted in round {stored.round}, under a seal key that is now gone",
         )
-    is_same = stored.blinded and stored.blinded == _blinded(stored, digest, key)
+    is_same = stored.blinded and stored.blinded == _blinded(stored, digest, stored.blinded[_SALT_AT:], key)
     return replace(stored, digest=digest) if is_same else stored

@@ -4,6 +4,7 @@ No record can say what came after it. So the cluster trains no more until an ope
 rounds got, and it then pays the most that those can have cost. `journal/privacy-after-a-loss.md` says why.
 """
 
+import secrets
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -101,7 +102,8 @@ def settle(
         raise LayerfoldError(advice(loss, budget))
     if loss.repeats_numbers:
         rho += (number - known.version) * _dearest_round(known, budgets)
-    return Settlement(number, rho, delta) if budgets or rho > before else None
+    salt = secrets.token_hex(8) if loss.repeats_numbers else ""
+    return Settlement(number, rho, delta, salt) if budgets or rho > before else None
 
 
 def settled(spent: Spending | None, loss: Loss | None, base: Manifest) -> Spending | None:
@@ -109,4 +111,5 @@ def settled(spent: Spending | None, loss: Loss | None, base: Manifest) -> Spendi
     if not (loss and (paid := loss.settlement) and paid.round == base.version + 1):
         return spent
     rho = max(paid.rho, base.privacy.rho if base.privacy else 0.0)
-    return accounting.spending(rho, paid.delta, spent.private_since if spent else None)
+    since = spent.private_since if spent else None
+    return replace(accounting.spending(rho, paid.delta, since), salt=paid.salt)

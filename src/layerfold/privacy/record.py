@@ -24,7 +24,8 @@ def after_round(base: Manifest, private: Spending | None, loss: Loss | None) -> 
         goes_on = runs and runs[-1][1] == base.version
         runs = (*runs[:-1], (runs[-1][0], number)) if goes_on else (*runs, (number, number))
     spent = losses.settled(private or accounting.after_plain_round(base.privacy), loss, base)
-    return spent and replace(spent, unprotected=runs)
+    salt = base.privacy.salt if base.privacy else ""
+    return spent and replace(spent, unprotected=runs, salt=spent.salt or salt)
 
 
 def after_restore(restored: Manifest, newest: Manifest) -> Spending | None:

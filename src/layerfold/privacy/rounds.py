@@ -52,6 +52,7 @@ class PrivateRound:
         """`turns` has the bytes of the base version's files of turns."""
         self.budget, self._base, self._learning, self.turn_data = budget, base, learning, turns
         self._number, spent = base.version + 1, base.privacy
+        self._salt = spent.salt if spent else ""
         self.period = period = accounting.plan(budget, spent, base.layout, self._number)
         """None if the budget is spent. The round then takes no update."""
         going_on = spent if spent and period and spent.period == period else None
@@ -82,7 +83,8 @@ class PrivateRound:
         norm = self.period.norm / math.sqrt(len(update.layers))
         scaled = [_bounded(layer, values, norm, self.period.shift) for layer, values in update.layers.items()]
         shown = tuple(CountedLayer(layer, 0.0, 1, 0.0, 0) for layer in update.layers)
-        return Receipt(self._number, ticket.maker, ticket.phone, digest, 1, ticket.profile, shown), scaled
+        receipt = Receipt(self._number, ticket.maker, ticket.phone, digest, 1, ticket.profile, shown)
+        return replace(receipt, blinded=self._salt), scaled
 
     def noise_id(self, receipts: Iterable[Receipt]) -> str:
         """Should a ledger ever go back and fill this round with other updates, they get other noise."""
@@ -121,7 +123,9 @@ class PrivateRound:
         gain = math.floor(math.sqrt(2 * gaussian.VARIANCE * self.period.score_rho) * _FLOAT32_ROOM / bound)
         if gain == 0:
             return np.zeros_like(sums), math.inf
-        secret = key.derive(f"scores {self._base.previous} {self._number} {label} {sums.tolist()}")
+        secret = key.derive(
+            f"scores {self._base.previous} {self._number} {label}{self._salt} {sums.tolist()}"
+        )
         return (sums * gain + gaussian.draw(secret, len(sums)) + gain // 2) // gain, _DEVIATION / gain
 
     def advance(self, paces: Mapping[int, Pace | None]) -> LearningState:

@@ -85,6 +85,8 @@ class Spending(Struct, frozen=True, kw_only=True):
     """Never served to phones."""
     unprotected: Runs | None = None
     """The rounds that had no budget. None if release 0.2.0 wrote this."""
+    salt: str = ""
+    """Set once round numbers have been used twice, so that nothing keyed by them repeats."""
 
 
 class Settlement(Struct, frozen=True):
@@ -93,6 +95,7 @@ class Settlement(Struct, frozen=True):
     round: int
     rho: float
     delta: float
+    salt: str = ""
 
 
 class Loss(Struct, frozen=True, kw_only=True):

@@ -53,7 +53,9 @@ def summarise(view: View, book: Book, key: SealKey, before: RoundScores) -> Roun
         if len(reports) < quorum:
             continue
         if book.private:
-            noised = partial(book.private.noised_sums, key, label=maker)
+            # If the round ran before with other phones, equal figures would show that those had no scores.
+            again = book.private.noise_id(book.receipts.values()) if view.config.loss else ""
+            noised = partial(book.private.noised_sums, key, label=maker + again)
             within = private_scores.base_range(known.get(maker))
             found = private_scores.figures(reports, comparison, within, quorum, noised)
         else:
