@@ -9,12 +9,14 @@ from msgspec.structs import replace
 from layerfold.client import Client
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator.backup import Backup, back_up
+from layerfold.operator.client import OperatorClient
 from layerfold.operator.restore import fresh_number, restore
 from layerfold.protocol import tokens
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import connect
+from tests.aggregator.phones import until
 
 
 async def manifest_of(cluster, version=None):
@@ -134,3 +136,34 @@ async def test_a_backup_that_retention_overtakes_is_still_whole(start_cluster, t
         summary = await back_up(storage.ledger, Overtaken(), tmp_path / "safe")
     assert (summary.version, summary.versions_with_weights) == (1, 1)
     assert await Backup(tmp_path / "safe").verify() == summary
+
+
+async def test_earlier_backups_lose_their_receipts_when_the_cluster_has(cli, start_cluster, train_round):
+    cli.use(cluster := await start_cluster())
+    await train_round(cluster)
+    first = (await cli.json("backup", "safe"))["index"]
+    await cli.text("backup", "safe")
+    assert len(list(Path("safe/files").glob("v1-receipts.*"))) == 1
+
+    async def has_forgotten():
+        code, _ = await cli.run("receipts", 1, "--maker", "maker-0")
+        return code != 0
+
+    await cli.text("retention", "--receipt-days", 0.000001, "--yes")
+    await until(has_forgotten)
+    await cli.text("retention", "--receipt-days", 7)
+    await train_round(cluster)
+    await cli.text("backup", "safe")
+    assert [path.name.partition(".")[0] for path in Path("safe/files").glob("*-receipts.*")] == [
+        "v2-receipts"
+    ]
+
+    cli.use(restored := await start_cluster(checkpoint=None))
+    await cli.text("restore", first)
+    await restored.ready()
+    assert (await manifest_of(restored, 1)).round.phones == 4
+    maker = OperatorClient(
+        restored.urls, tokens.sign(cluster.maker_keys["maker-0"], "maker", maker="maker-0")
+    )
+    with pytest.raises(Refusal, match="no longer kept"):
+        await maker.receipts(1)

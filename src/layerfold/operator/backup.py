@@ -1,7 +1,8 @@
 """Copies a running cluster to a folder.
 
 The folder holds `files/`, which all backups in it share, and one `backup-TIME.HASH` for each backup.
-That index is written last, so a backup that was cut short is no backup.
+That index is written last, so a backup that was cut short is no backup. `receipts-from` holds the oldest
+version whose receipts the cluster still kept at the last backup. No backup in the folder has older ones.
 """
 
 import asyncio
@@ -28,6 +29,7 @@ from layerfold.support.files import sync_directory as sync_path
 from layerfold.support.tasks import each
 
 BACKUP_FORMAT = 1
+_RECEIPTS_FROM = "receipts-from"
 _ATTEMPTS = 10
 _BATCH_BYTES = 4 << 20
 _BATCH_FILES = 128
@@ -70,6 +72,7 @@ class Backup:
             self.index = formats.decode(data, Index, BACKUP_FORMAT, str(self.path))
         except msgspec.DecodeError as error:
             raise LayerfoldError(f"{self.path} is not a backup's index: {error}") from None
+        self.index = _without_receipts_before(_receipts_from(self.path.parent), self.index)
 
     def read(self, name: str) -> bytes:
         return _read_checked(self.path.parent / "files" / name)
@@ -116,6 +119,7 @@ async def back_up(ledger: Ledger, blobs: Blobs, folder: Path, newest: int | None
         for _ in range(_ATTEMPTS):
             try:
                 summary = await copier.copy(index)
+                await asyncio.to_thread(_expire_receipts, folder, index)
                 with contextlib.suppress(Unavailable):  # The backup is whole without this note.
                     await ledger.write(transactions.backed_up(LastBackup(index.taken_at, summary.version)))
                 return summary
@@ -198,6 +202,39 @@ class _Copier:
             await asyncio.to_thread(files.write, path, data, synced=False)
         self._sizes[name] = len(data)
         return data
+
+
+def _receipts_from(folder: Path) -> int:
+    try:
+        return int((folder / _RECEIPTS_FROM).read_text())
+    except FileNotFoundError:
+        return 0
+    except (OSError, ValueError) as error:
+        raise LayerfoldError(f"cannot read {folder / _RECEIPTS_FROM}: {error}") from None
+
+
+def _is_expired(name: str, first: int) -> bool:
+    file = names.parse(name)
+    return isinstance(file, names.VersionFileName) and file.kind == "receipts" and file.version < first
+
+
+def _without_receipts_before(first: int, index: Index) -> Index:
+    versions = (replace(e, has_receipts=False) if e.ref.version < first else e for e in index.versions)
+    return replace(
+        index,
+        versions=[entry for entry in versions if entry.has_weights or entry.has_receipts],
+        files=[name for name in index.files if not _is_expired(name, first)],
+    )
+
+
+def _expire_receipts(folder: Path, index: Index) -> None:
+    """Receipts name phones, so earlier backups lose theirs when the cluster has. The mark is stored first."""
+    kept = (entry.ref.version for entry in index.versions if entry.has_receipts)
+    first = max(min(kept, default=index.versions[-1].ref.version + 1), _receipts_from(folder))
+    files.write(folder / _RECEIPTS_FROM, b"%d\n" % first)
+    for path in (folder / "files").iterdir():
+        if _is_expired(path.name, first):
+            path.unlink(missing_ok=True)
 
 
 def _indexes(folder: Path) -> list[Path]:
