@@ -33,6 +33,7 @@ def test_the_documented_vectors_hold_for_the_product_and_the_checker():
     assert fixed_point.scale(0, sent, 1, 1.0).counted.norm == vector["norm"] == math.hypot(*vector["values"])
     assert codes.decode_int4(tensors.view(body).tensors["w"].array(), (34,)).tolist() == vector["values"]
     assert arithmetic.read_body(Layout((layer,)), body).layers[0][0].tolist() == vector["values"]
+    assert codes.encode_int4(np.pad(np.float32(vector["values"]), (0, 30))).tobytes().hex() == vector["data"]
     vector, layer, file = documented("int6")
     assert weights.decode_layer(layer, file).tolist() == vector["values"]
     assert arithmetic.read_weights(layer, file).tolist() == vector["values"]

@@ -168,3 +168,22 @@ async def test_a_mistake_in_the_operators_settings_is_named(cli, text, cause):
 async def test_a_tensors_name_cannot_steer_the_terminal(cli):
     save_file({"\x1b[2J[red].0.weight": np.ones(2, np.float32)}, "odd.safetensors")
     assert r"\x1b[2J[red].0" in await cli.text("init", "odd.safetensors", "--dry-run")
+
+
+async def test_makers_come_with_init_and_slips_are_questioned(cli, start_cluster):
+    cli.use(cluster := await start_cluster(checkpoint=None))
+    save_file({f"blocks.{i}.w": np.ones((2, 2), np.float32) for i in range(2)}, "model.safetensors")
+    for name in ("one.pem", "two.pem"):
+        await cli.text("keys", "generate", name)
+    init = ("init", "model.safetensors", "--maker", "acme=one.pem.pub")
+    assert "only in case" in await cli.error(*init, "--maker", "ACME=two.pem.pub")
+    assert "25 times the usual" in await cli.error(*init, "--set", "learning.rate=25")
+    assert "acme" in (await cli.json(*init))["makers"]
+    await cluster.ready()
+    assert "only in case: write acme" in await cli.error("makers", "add", "Acme", "two.pem.pub")
+
+    assert "pass --yes" in await cli.error("settings", "--set", "learning.rate=25")
+    await cli.text("settings", "--set", "learning.rate=25", "--set", "learning.optimiser=mean")
+    assert "pass --yes" in await cli.error("settings", "--set", "learning.optimiser=adam")
+    await cli.text("settings", "--set", "learning.optimiser=adam", "--yes")
+    await cli.text("settings", "--set", "learning.clip_factor=2")

@@ -11,6 +11,7 @@ from layerfold.protocol import names, records, scores
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.protocol.scores import BASE, RoundScores, Score
+from layerfold.protocol.settings import Retention
 from layerfold.protocol.tickets import Ticket
 from layerfold.protocol.update import encode_update
 from tests.simulation.world import KEY_ID, PROFILE, Update, counted, simulate, simulated
@@ -80,7 +81,11 @@ async def test_a_rise_names_one_maker_or_the_model_and_then_clears(world):
     [warning] = await play(9, 5, 4)
     assert "phones of a " in warning and "--against 0" in warning
     [warning] = await play(9, 5, 4)
-    assert "2 of 3 makers" in warning and "revert" in warning
+    assert "2 of 3 makers" in warning and "`layerfold revert 1`" in warning
+    world.configure(retention=Retention(versions=2))
+    await world.until(lambda: not world.ledger.versions()[1].has_weights)
+    [warning] = await play(9, 5, 4)
+    assert "revert" not in warning and "has deleted version 1" in warning
     assert not await play(4, 4, 4)
 
 

@@ -42,6 +42,12 @@ async def test_a_maker_checks_its_receipts_offline_and_sees_no_others(start_clus
     code, found = await check([*own, own[0], others[0]], "utf-16")
     assert (code, found["in_record"], found["of_others"], found["not_held"]) == (0, 2, 1, 0)
 
+    bare = [replace(each, signature="") for each in own]  # As release 0.1.0's client saves them.
+    code, found = await check(bare)
+    assert (code, found["in_record"], found["not_signed"]) == (0, 2, [])
+    code, found = await check([replace(bare[0], phone="invented")])
+    assert (code, found["not_signed"]) == (1, ["invented"])
+
     dropped = receipts.sign(replace(own[0], phone="dropped"), weights.signing_key(secrets))
     code, found = await check([own[0], dropped, replace(own[1], examples=999)])
     assert (code, found["missing"], found["not_signed"], found["not_held"]) == (1, ["dropped"], ["p2"], 1)

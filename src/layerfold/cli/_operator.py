@@ -1,6 +1,7 @@
 """What the operator's commands share. Every server loads the commands too, so imports wait for a call."""
 
 import asyncio
+import sys
 from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
@@ -12,9 +13,11 @@ from layerfold.errors import LayerfoldError
 if TYPE_CHECKING:
     from layerfold.operator.client import OperatorClient
     from layerfold.operator.settings import OperatorSettings
+    from layerfold.protocol.learning_settings import LearningSettings
     from layerfold.storage.interfaces import Blobs, Ledger
 
 T = TypeVar("T")
+_HIGHEST_USUAL_RATE = 10
 _PUBLISH_PATIENCE_S = 120.0
 
 KeyOption = Annotated[
@@ -86,6 +89,25 @@ def round_settings(path: Path | None, pairs: list[str] | None) -> dict[str, Any]
     for part, source in ((written, str(path)), (values, "--set")):
         config.convert(config.merged({"privacy": {"epsilon": 1}}, part), RoundSettings, source)
     return values
+
+
+def confirm(consequence: str, yes: bool) -> None:
+    """On standard error, so that --json stays one line. Where nobody can answer, the answer is no."""
+    if not (yes or sys.stdin.isatty()):
+        raise LayerfoldError(f"nothing was changed. {consequence} To go ahead, pass --yes")
+    print(consequence, file=sys.stderr, flush=True)
+    if not (yes or typer.confirm("Go ahead?", err=True)):
+        raise LayerfoldError("nothing was changed")
+
+
+def question_rate(learning: "LearningSettings", yes: bool) -> None:
+    """Under `mean` the rate multiplies the phones' tiny one, so a large value is usual there."""
+    if learning.optimiser != "mean" and learning.rate > _HIGHEST_USUAL_RATE:
+        confirm(
+            f"learning.rate = {learning.rate:g} makes steps {learning.rate:g} times the usual size, "
+            f"which can wreck a trained model. An untrained one can start at {_HIGHEST_USUAL_RATE}.",
+            yes,
+        )
 
 
 def say(lines: Iterable[str]) -> None:

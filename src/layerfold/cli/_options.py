@@ -15,3 +15,4 @@ ConfigOption = Annotated[
     ),
 ]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as one line of JSON.")]
+YesOption = Annotated[bool, typer.Option("--yes", "-y", help="Go ahead without asking, as a script must.")]

@@ -9,12 +9,13 @@ from layerfold.cli._operator import (
     SettingsOption,
     load,
     published,
+    question_rate,
     round_settings,
     show,
     with_aggregators,
     with_storage,
 )
-from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.cli._options import ConfigOption, JsonOption, YesOption
 from layerfold.errors import LayerfoldError
 
 if TYPE_CHECKING:
@@ -73,6 +74,7 @@ def resume(
 def settings(
     settings_file: SettingsOption = None,
     pairs: SetOption = None,
+    yes: YesOption = False,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -80,7 +82,14 @@ def settings(
     import msgspec
     import tomli_w
 
+    from layerfold.support.config import convert, merged
+
     changes = round_settings(settings_file, pairs)
+    if "learning" in changes:
+        old = with_aggregators(config, lambda client: client.status(history=0)).next_settings.learning
+        new = convert(merged(msgspec.to_builtins(old), changes["learning"]), type(old), "learning")
+        if (new.rate, new.optimiser) != (old.rate, old.optimiser):
+            question_rate(new, yes)
 
     async def work(client: "OperatorClient") -> "Status":
         if changes:

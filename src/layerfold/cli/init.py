@@ -4,8 +4,17 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from layerfold.cli._operator import SetOption, SettingsOption, load, round_settings, say, show, with_storage
-from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.cli._operator import (
+    SetOption,
+    SettingsOption,
+    load,
+    question_rate,
+    round_settings,
+    say,
+    show,
+    with_storage,
+)
+from layerfold.cli._options import ConfigOption, JsonOption, YesOption
 from layerfold.cli._torch import require_torch
 from layerfold.errors import LayerfoldError
 
@@ -41,11 +50,16 @@ def init(
             metavar="GLOB", help="Another file of the model's folder, which phones can then download."
         ),
     ] = None,
+    makers: Annotated[
+        list[str] | None,
+        typer.Option("--maker", metavar="NAME=PUBLIC_KEY", help="Trust this maker from the first round."),
+    ] = None,
     settings_file: SettingsOption = None,
     pairs: SetOption = None,
     dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Check the model and show its layers. Needs no cluster.")
     ] = False,
+    yes: YesOption = False,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -65,11 +79,16 @@ def init(
     given = round_settings(settings_file, pairs)
     settings = convert(given, RoundSettings, "the round settings")
     check_reachable(settings)
+    question_rate(settings.learning, yes or dry_run)
+    named = (_pair(each, "--maker", "NAME=PUBLIC_KEY") for each in makers or ())
+    public_keys = [(name, keys.load_public_key(key)) for name, key in named]
     operator = None if dry_run else load(config)
     is_public = operator is not None and not operator.is_on_loopback
     if model not in _BUILT_IN:
         patterns = Patterns(layers or (), head or (), freeze or ())
-        checkpoint = open_checkpoint(model, patterns, dict(map(_tie, tie or ())), file or ())
+        checkpoint = open_checkpoint(
+            model, patterns, dict(_pair(each, "--tie", "ALIAS=NAME") for each in tie or ()), file or ()
+        )
     elif layers or head or freeze or tie or file:
         raise LayerfoldError(f"the layers of the built-in {model} are fixed. For a folder, write ./{model}")
     else:
@@ -92,7 +111,7 @@ def init(
         checkpoint.check(settings.max_layers)
         show(as_json, result, "The model passes the checks. This was a dry run, so nothing was loaded.")
         return
-    first = first_config(settings, keys.load_key(operator.key_path), operator.load_maker_keys())
+    first = first_config(settings, keys.load_key(operator.key_path), operator.load_maker_keys(), public_keys)
     opened = f"Round 1 is open for {settings.goal:,} phones, with Q = {settings.quorum}."
     if is_public and "privacy" not in given:
         first, opened = replace(first, paused=True, loss=UNCHOSEN), losses.advice(UNCHOSEN, None)
@@ -111,11 +130,11 @@ def init(
     )
 
 
-def _tie(pair: str) -> tuple[str, str]:
-    alias, _, name = (part.strip() for part in pair.partition("="))
-    if not (alias and name):
-        raise LayerfoldError(f"--tie expects ALIAS=NAME, got {pair!r}")
-    return alias, name
+def _pair(text: str, option: str, form: str) -> tuple[str, str]:
+    left, _, right = (part.strip() for part in text.partition("="))
+    if not (left and right):
+        raise LayerfoldError(f"{option} expects {form}, got {text!r}")
+    return left, right
 
 
 def _built_in(name: str) -> "Checkpoint":

@@ -1,13 +1,12 @@
 """The commands that ship, keep and revert versions."""
 
 import asyncio
-import sys
 from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from layerfold.cli._operator import show, with_aggregators
-from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.cli._operator import confirm, show, with_aggregators
+from layerfold.cli._options import ConfigOption, JsonOption, YesOption
 from layerfold.errors import LayerfoldError, Unavailable
 
 if TYPE_CHECKING:
@@ -16,7 +15,6 @@ if TYPE_CHECKING:
     from layerfold.protocol.shipping import Shipping
 
 Version = Annotated[int, typer.Argument(min=0, help="Any kept version.")]
-YesOption = Annotated[bool, typer.Option("--yes", "-y", help="Go ahead without asking, as a script must.")]
 
 
 def register(app: typer.Typer) -> None:
@@ -24,18 +22,9 @@ def register(app: typer.Typer) -> None:
         app.command()(command)
 
 
-def _confirm(consequence: str, yes: bool) -> None:
-    """On standard error, so that --json stays one line. Where nobody can answer, the answer is no."""
-    if not (yes or sys.stdin.isatty()):
-        raise LayerfoldError(f"nothing was changed. {consequence} To go ahead, pass --yes")
-    print(consequence, file=sys.stderr, flush=True)
-    if not (yes or typer.confirm("Go ahead?", err=True)):
-        raise LayerfoldError("nothing was changed")
-
-
 def _confirm_deletions(found: "Deletions", yes: bool) -> None:
     if found.versions or found.receipt_rounds:
-        _confirm(
+        confirm(
             f"This deletes for good the weights of {found.versions:,} versions, leaving {found.kept:,}, "
             f"and the receipts of {found.receipt_rounds:,} rounds.",
             yes,
@@ -69,7 +58,7 @@ def release(
         status = with_aggregators(config, lambda client: client.status(history=0))
         to_everyone = not makers and fraction == 1
         if doubt := score_report.doubt(status.comparison, status.shipping, version, to_everyone):
-            _confirm(doubt, yes)
+            confirm(doubt, yes)
 
     async def work(client: "OperatorClient") -> "Shipping":
         if version is not None:
@@ -98,7 +87,7 @@ def promote(yes: YesOption = False, config: ConfigOption = None, as_json: JsonOp
     status = with_aggregators(config, lambda client: client.status(history=0))
     shipping, trial = status.shipping, status.shipping.trial
     if trial and (doubt := score_report.doubt(status.comparison, shipping, trial.target.version, True)):
-        _confirm(doubt, yes)
+        confirm(doubt, yes)
     _show_shipping(as_json, with_aggregators(config, lambda client: client.promote(shipping.number)))
 
 
@@ -131,7 +120,7 @@ def revert(
 ) -> None:
     """Train on from an older version, whose weights are published again under the next number."""
     with_aggregators(config, lambda client: client.version(version))
-    _confirm(
+    confirm(
         f"This ends the open round without applying its updates, and trains on from version {version}.", yes
     )
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -12,6 +12,7 @@ from layerfold.models import Checkpoint, tensor_files
 from layerfold.operator.first_round import FirstRound
 from layerfold.protocol import names, records, weights
 from layerfold.protocol.layout import Layer
+from layerfold.protocol.maker_keys import with_maker_key
 from layerfold.protocol.messages import FileRef, LayerFiles, Manifest, VersionRef
 from layerfold.protocol.settings import RoundSettings
 from layerfold.storage.interfaces import Blobs, Ledger
@@ -20,10 +21,16 @@ from layerfold.trust.keys import check_name, trusted
 
 
 def first_config(
-    settings: RoundSettings, operator_key: Ed25519PrivateKey, maker_keys: Mapping[str, Ed25519PrivateKey]
+    settings: RoundSettings,
+    operator_key: Ed25519PrivateKey,
+    maker_keys: Mapping[str, Ed25519PrivateKey],
+    public_keys: Iterable[tuple[str, str]] = (),
 ) -> records.Config:
     makers = {check_name("a maker", maker): trusted(key) for maker, key in maker_keys.items()}
-    return records.Config(settings=settings, makers=makers, operators=trusted(operator_key), proofs_from=1)
+    config = records.Config(settings=settings, makers=makers, operators=trusted(operator_key), proofs_from=1)
+    for maker, public in public_keys:
+        config = with_maker_key(config, maker, public)
+    return config
 
 
 async def initialise(

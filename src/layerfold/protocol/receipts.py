@@ -84,7 +84,9 @@ def check(proof: Proof, held: Sequence[Receipt], keyring: Keyring) -> Findings:
     signed: dict[str, str] = {}
     not_signed = []
     for receipt in own:
-        if is_signed(key, receipt.signature, (text := statement(receipt)).encode()):
+        text = statement(receipt)
+        # Release 0.1.0's client drops the signature. The record is signed, so it vouches for such a receipt.
+        if is_signed(key, receipt.signature, text.encode()) if receipt.signature else text in recorded:
             signed[text] = receipt.phone
         else:
             not_signed.append(receipt.phone)

@@ -1,6 +1,5 @@
 """The routes under /v1/admin/. Sending one twice changes nothing more."""
 
-import re
 from collections.abc import Callable
 
 from aiohttp import web
@@ -15,15 +14,13 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.models.checkpoint import check_update_limits
 from layerfold.privacy import losses, worth
 from layerfold.protocol import records, tokens
+from layerfold.protocol.maker_keys import with_maker_key
 from layerfold.protocol.operator import Evaluation
 from layerfold.protocol.privacy import UNCHOSEN
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.settings import RoundSettings, check_reachable
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Transaction
-
-_PUBLIC_KEY = re.compile(r"[0-9a-f]{64}")
-_MAX_KEYS = 1000
 
 
 def _terms(settings: RoundSettings) -> object:
@@ -106,19 +103,7 @@ class OperatorRoutes:
         maker, public = request.match_info["maker"], request.match_info["key"]
 
         def change(state: State) -> records.Config:
-            makers = state.view.config.makers
-            if not tokens.NAME.fullmatch(maker):
-                raise LayerfoldError(f"a maker's name must match {tokens.NAME.pattern}")
-            if not _PUBLIC_KEY.fullmatch(public):
-                raise LayerfoldError("a public key must be 64 lower-case hex digits")
-            if sum(map(len, makers.values())) >= _MAX_KEYS:
-                raise LayerfoldError(f"a cluster holds at most {_MAX_KEYS} makers' keys")
-            keys = makers.get(maker, {}) | {tokens.key_id(public): public}
-            after = makers | {maker: keys}
-            if holders := tokens.shared_keys(after, state.view.config.operators).get(tokens.key_id(public)):
-                others = ", ".join(holder for holder in holders if holder != maker)
-                raise LayerfoldError(f"that key belongs to {others}: each maker needs a key of its own")
-            return replace(state.view.config, makers=after)
+            return with_maker_key(state.view.config, maker, public)
 
         await self._configure(request, change)
         return json_answer({"maker": maker, "key_id": tokens.key_id(public)})

@@ -13,6 +13,7 @@ from layerfold.protocol import records
 from layerfold.protocol.operator import Baseline, Evaluation
 from layerfold.protocol.scores import ComparisonResult, Rise, RoundScores, VersionScores
 from layerfold.protocol.weights import decode_manifest
+from layerfold.storage import paging
 from layerfold.storage.interfaces import Span
 from layerfold.support.sharing import Memo
 
@@ -30,7 +31,7 @@ class ScoreReports:
 
     def __init__(self, tracker: Tracker) -> None:
         self._tracker, self._turns = tracker, asyncio.Semaphore(_READS_AT_ONCE)
-        self._file = Memo(self._load, _KEPT)
+        self._file, self._kept = Memo(self._load, _KEPT), Memo(self._load_kept, 1)
 
     async def curves(self, versions: Sequence[int]) -> list[VersionScores]:
         """`versions` are in rising order, with none left out. Each holds the scores of the one before it."""
@@ -51,9 +52,10 @@ class ScoreReports:
         view, book = state
         known = trends.reporting((await self._of(view.round.base.manifest)).trends, book.base.version)
         rises = trends.rises({maker: trend for maker, trend in known.items() if maker in view.config.makers})
+        kept = await self._kept((book.number, view.revision_of(records.PRUNED))) if rises else []
         if scoring.is_majority(len(rises), len(known), len(view.config.makers)):
-            return Alerts(rises, [_shared_rise(rises, len(known))])
-        return Alerts(rises, list(map(_own_rise, rises)))
+            return Alerts(rises, [_shared_rise(rises, len(known), kept)])
+        return Alerts(rises, [_own_rise(rise, kept) for rise in rises])
 
     async def comparison(self, state: State) -> ComparisonResult | None:
         """The last one that was asked for. None too once retention has taken its round."""
@@ -71,24 +73,40 @@ class ScoreReports:
             return await self._file(manifest)
         return RoundScores()
 
+    async def _load_kept(self, _: tuple[int, int]) -> list[int]:
+        """The versions that have their weights. The key changes whenever those may."""
+        entries = await paging.version_entries(self._tracker.ledger)
+        return [version for version, entry in entries.items() if entry.has_weights]
+
     async def _load(self, manifest: str) -> RoundScores:
         async with self._turns:
             blobs = self._tracker.blobs
             return await summarise.stored(blobs, decode_manifest(await blobs.get(manifest)).round)
 
 
-def _shared_rise(rises: list[Rise], makers: int) -> str:
+def _advice(words: str, best: int, kept: list[int]) -> str:
+    """`words` name the newest kept version from before the rise. One after `best` may be damaged already."""
+    if earlier := [version for version in kept if version <= best]:
+        return words.format(max(earlier))
+    return (
+        f"Retention has deleted version {best} and all before it. `layerfold compare` can judge those that "
+        "are left, and a backup may hold an older one."
+    )
+
+
+def _shared_rise(rises: list[Rise], makers: int, kept: list[int]) -> str:
     best = sorted(rise.best_version for rise in rises)[len(rises) // 2]
     return (
         f"The phones' loss has risen and stayed up for {len(rises)} of {makers} makers, so the model is "
-        f"getting worse. `layerfold scores` shows the curves, and `layerfold revert {best}` goes back to "
-        "about their best."
+        "getting worse. `layerfold scores` shows the curves. "
+    ) + _advice("`layerfold revert {}` goes back to the kept version that is nearest their best.", best, kept)
+
+
+def _own_rise(rise: Rise, kept: list[int]) -> str:
+    words = (
+        "To tell a worse model from a change in its text or app, run `layerfold compare latest --against {}`."
     )
-
-
-def _own_rise(rise: Rise) -> str:
     return (
         f"The loss on the phones of {rise.maker} has stayed up for {trends.SUSTAINED} rounds: "
-        f"{rise.loss:.3f}, from {rise.best_loss:.3f} at version {rise.best_version}. To tell a worse model "
-        f"from a change in its text or app, run `layerfold compare latest --against {rise.best_version}`."
-    )
+        f"{rise.loss:.3f}, from {rise.best_loss:.3f} at version {rise.best_version}. "
+    ) + _advice(words, rise.best_version, kept)

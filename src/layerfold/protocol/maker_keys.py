@@ -1,0 +1,29 @@
+"""Which names and keys may be added to a cluster's makers."""
+
+import re
+
+from msgspec.structs import replace
+
+from layerfold.errors import LayerfoldError
+from layerfold.protocol import records, tokens
+
+_PUBLIC_KEY = re.compile(r"[0-9a-f]{64}")
+_MAX_KEYS = 1000
+
+
+def with_maker_key(config: records.Config, maker: str, public: str) -> records.Config:
+    makers = config.makers
+    if not tokens.NAME.fullmatch(maker):
+        raise LayerfoldError(f"a maker's name must match {tokens.NAME.pattern}")
+    # A slip of case would give one company a second share of every round, and a second vote.
+    if maker not in makers and (twins := [known for known in makers if known.lower() == maker.lower()]):
+        raise LayerfoldError(f"{maker} differs from the maker {twins[0]} only in case: write {twins[0]}")
+    if not _PUBLIC_KEY.fullmatch(public):
+        raise LayerfoldError("a public key must be 64 lower-case hex digits")
+    if sum(map(len, makers.values())) >= _MAX_KEYS:
+        raise LayerfoldError(f"a cluster holds at most {_MAX_KEYS} makers' keys")
+    after = makers | {maker: makers.get(maker, {}) | {tokens.key_id(public): public}}
+    if holders := tokens.shared_keys(after, config.operators).get(tokens.key_id(public)):
+        others = ", ".join(holder for holder in holders if holder != maker)
+        raise LayerfoldError(f"that key belongs to {others}: each maker needs a key of its own")
+    return replace(config, makers=after)
