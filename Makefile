@@ -1,9 +1,10 @@
 PYTHON ?= python3
 # Most tests wait for servers, so there are more workers than cores.
 TEST_WORKERS ?= $(shell echo $$(($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 2)))
+FUZZ_RUNS ?= 300
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 
-.PHONY: setup demo test test-floors lint
+.PHONY: setup demo test test-floors test-sanitized test-newest-tls lint
 
 setup: .venv/.installed
 	@scripts/install-etcd.sh .venv
@@ -24,6 +25,13 @@ test-floors: setup
 	scripts/test-floors.sh tests/trust/test_tokens.py tests/trust/test_tls.py tests/trust/test_certs.py \
 		tests/client/test_client.py tests/aggregator/test_operating.py tests/operator/test_commands.py \
 		tests/learning/test_codes.py tests/models/test_sources.py
+
+test-sanitized: setup
+	LAYERFOLD_FUZZ_RUNS=$(FUZZ_RUNS) scripts/test-sanitized.sh tests/fuzz tests/support/test_wire.py \
+		tests/support/test_hostile_peers.py tests/aggregator/test_door.py
+
+test-newest-tls: setup
+	scripts/test-newest-tls.sh tests/support tests/trust/test_tls.py tests/trust/test_tls_choices.py
 
 lint: setup
 	.venv/bin/ruff check .

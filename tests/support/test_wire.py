@@ -7,15 +7,19 @@ import socket
 import ssl
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
 from subprocess import PIPE
 from unittest import mock
 
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.hashes import SHA256
 
 from layerfold.errors import LayerfoldError
 from layerfold.storage import bulk
 from layerfold.support import tls
-from layerfold.support.wire import credentials
 from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.stream import Stream
 from layerfold.trust.authority import Authority
@@ -202,25 +206,59 @@ def test_a_peer_may_ask_for_new_keys_in_the_middle_of_a_body(identity):
             assert (view, peer.stdout.readline()) == (body, b"received\n")
 
 
-@pytest.mark.parametrize("module", [credentials, tls])
-def test_a_renewal_that_could_not_be_read_at_first_is_tried_again(identity, tmp_path, monkeypatch, module):
-    monkeypatch.setattr(credentials, "_LOOK_EVERY_S", 0)
+def test_a_renewal_that_could_not_be_read_at_first_is_tried_again(identity, tmp_path, monkeypatch):
     monkeypatch.setattr(tls, "LOOK_EVERY_S", 0)
-    kind, load = (Credentials, "_load") if module is credentials else (tls.Reloading, "load")
-    current = (
-        Credentials.client(identity).context
-        if module is credentials
-        else tls.client_context(identity).current
-    )
-    before = current()
+    load = mock.Mock(side_effect=["old", LayerfoldError("too many open files"), "new"])
+    files = tls.Following(identity, load)
     os.replace(shutil.copy(identity.cert, tmp_path / "renewed"), identity.cert)
-    with mock.patch.object(kind, load, side_effect=LayerfoldError("too many open files")):
-        assert current() == before
-    assert before != current() == current()
+    assert [files.current() for _ in range(3)] == ["old", "new", "new"]
+
+
+def lock_the_key(identity):
+    key = serialization.load_pem_private_key(Path(identity.key).read_bytes(), None)
+    form = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
+    Path(identity.key).write_bytes(key.private_bytes(*form, serialization.BestAvailableEncryption(b"x")))
+
+
+def date_the_certificate(days):
+    def spoil(identity):
+        key = serialization.load_pem_private_key(Path(identity.key).read_bytes(), None)
+        name, begins = x509.Name([]), datetime.now(UTC) + timedelta(days)
+        draft = x509.CertificateBuilder(name, name, key.public_key(), 1, begins, begins + timedelta(1))
+        Path(identity.cert).write_bytes(draft.sign(key, SHA256()).public_bytes(serialization.Encoding.PEM))
+
+    return spoil
+
+
+SPOILERS = {
+    "passphrase": lock_the_key,
+    "empty key": lambda identity: Path(identity.key).write_text(""),
+    "no key": lambda identity: os.remove(identity.key),
+    "half a certificate": lambda identity: os.truncate(identity.cert, 300),
+    "expired": date_the_certificate(-2),
+    "not yet valid": date_the_certificate(2),
+}
+
+
+@pytest.mark.parametrize("fault", SPOILERS)
+def test_files_that_could_serve_nobody_leave_the_old_ones_in_use(identity, monkeypatch, caplog, fault):
+    monkeypatch.setattr(tls, "LOOK_EVERY_S", 0)
+    own, context = Credentials.server(identity), tls.client_context(identity)
+    SPOILERS[fault](identity)
+    call = ask(lambda connection: context.wrap_socket(connection, server_hostname="localhost"), b"x")
+    assert [talk(echo(own, 1), call)[0] for _ in range(2)] == [b"x", b"x"]
+    assert [record.message for record in caplog.records] == ["certificate_not_reloaded"] * 2
+
+
+@pytest.mark.parametrize("load", [Credentials.server, tls.client_context])
+def test_a_key_with_a_passphrase_is_named_and_none_is_asked_for(identity, load):
+    lock_the_key(identity)
+    with pytest.raises(LayerfoldError, match="has a passphrase"):
+        load(identity)
 
 
 def test_new_files_are_taken_up_once_they_are_sound(identity, tmp_path, monkeypatch):
-    monkeypatch.setattr(credentials, "_LOOK_EVERY_S", 0)
+    monkeypatch.setattr(tls, "LOOK_EVERY_S", 0)
     renewed = issue(tmp_path / "renewed")
     before, after = Credentials.client(identity), Credentials.client(renewed)
     serve = echo(Credentials.server(tls.Identity(identity.cert, identity.key)), 1)

@@ -34,5 +34,6 @@ round_phones = _gauge("round_phones", "Phones counted in the current round, on a
 round_seconds = _gauge("round_seconds", "Time since the current round opened.")
 starved_layers = _gauge("layers_below_quorum", "Layers of the current round that are below Q.")
 open_uploads = _gauge("open_uploads", "Uploads that are arriving or waiting for a receipt.")
+upload_kernel_bytes = _gauge("upload_kernel_bytes", "The most that the kernel is gathering for uploads.")
 is_leader = _gauge("is_leader", "1 if this aggregator leads.")
 certificate_expiry = _gauge("certificate_expiry_seconds", "In Unix time. Infinite without TLS.")

@@ -55,12 +55,17 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """A phone's small request that waits this long for storage is told to try again."""
     idle_s: Period = 30.0
     max_open_uploads: Positive = 12_000
-    memory_mb: Positive = 1152
-    """For the bodies of uploads. The slowest go to files when it runs short."""
+    memory_mb: Positive = 1296
+    """For the bodies of uploads, in the kernel too. The slowest go to files when it runs short."""
     spool_mb: Positive = 32_768
     """Scratch disk for the bodies of slow and cut uploads."""
     resume_s: Interval = 120.0
     """How long the start of a cut upload is kept."""
+
+    @property
+    def kernel_bytes(self) -> int:
+        """The part of `memory_mb` in which the kernel gathers what slow uploads send."""
+        return (self.memory_mb // 9) << 20
 
     @property
     def cdn(self) -> tuple[str | None, str]:

@@ -7,10 +7,10 @@ import logging
 import os
 import ssl
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Generic, TypeVar
 
 from msgspec import Struct
 
@@ -19,8 +19,11 @@ from layerfold.support import logs
 
 logger = logging.getLogger(__name__)
 
-LOOK_EVERY_S = 1.0
+T = TypeVar("T")
+
+LOOK_EVERY_S = 2.0
 WARN_WITHIN_S = 60 * 86_400
+HAS_PASSPHRASE = "the key has a passphrase; remove it with `openssl pkey -in OLD -out NEW`"
 
 
 class Identity(Struct, frozen=True, forbid_unknown_fields=True):
@@ -31,60 +34,92 @@ class Identity(Struct, frozen=True, forbid_unknown_fields=True):
     ca: str | None = None
 
 
-class Reloading(ssl.SSLContext):
-    """A context that follows its files: each new connection gets the certificate and authority now on disk.
+class Following(Generic[T]):
+    """What `load` makes of an identity's files, made again when they change. The one place that reloads.
 
-    `wrap_socket` and `wrap_bio` do that by themselves, and so asyncio does too. A transport that reaches into
-    OpenSSL must take `current()` for each connection.
+    Files that are half copied, or that no peer would accept, leave the last sound ones in use.
     """
 
-    def load(self, identity: Identity) -> Self:
-        self._identity, self._stamps = identity, _stamps(identity)
+    def __init__(self, identity: Identity, load: Callable[[Identity], T]) -> None:
+        self._identity, self._load = identity, load
+        self._stamps, self._look_at_s = _stamps(identity), time.monotonic() + LOOK_EVERY_S
         self._failed_stamps: object = None
-        self._look_at_s = time.monotonic() + LOOK_EVERY_S
-        self._current: ssl.SSLContext = self
-        if self.protocol == ssl.PROTOCOL_TLS_SERVER:
-            # Of what the system allows, take the caller's first choice. A phone's is cheapest for both ends.
-            self.options &= ~ssl.OP_CIPHER_SERVER_PREFERENCE
-            self.verify_mode = ssl.CERT_REQUIRED if identity.ca else ssl.CERT_NONE
-        elif not identity.ca:
-            self.load_default_certs()
-        try:
-            if identity.ca:
-                self.load_verify_locations(identity.ca)
-            self.load_cert_chain(identity.cert, identity.key)
-        except OSError as error:
-            raise LayerfoldError(f"cannot load the TLS files in {identity}: {error}") from None
-        return self
+        """Those files are tried again, since the cause may be a lack of descriptors, but logged once."""
+        self._loaded = [load(identity)]
+        """Older ones stay, because a native thread may be about to use one."""
 
-    def current(self) -> ssl.SSLContext:
-        """The same object until the files change. Files that are half copied leave the old ones in use."""
+    def current(self) -> T:
         if time.monotonic() >= self._look_at_s:
             self._look_at_s = time.monotonic() + LOOK_EVERY_S
             if (stamps := _stamps(self._identity)) != self._stamps:
                 try:
-                    self._current = type(self)(self.protocol).load(self._identity)
+                    _require_in_date(self._identity)
+                    self._loaded.append(self._load(self._identity))
                     self._stamps = stamps
                     logs.event(logger, "certificate_reloaded", file=self._identity.cert)
                 except LayerfoldError as error:
                     if stamps != self._failed_stamps:
                         logs.event(logger, "certificate_not_reloaded", logging.WARNING, why=str(error))
                     self._failed_stamps = stamps
-        return self._current
+        return self._loaded[-1]
+
+
+def cannot_load(identity: Identity, why: object) -> LayerfoldError:
+    return LayerfoldError(f"cannot load the TLS files in {identity}: {why}")
+
+
+def _require_in_date(identity: Identity) -> None:
+    from cryptography import x509
+
+    try:
+        own = x509.load_pem_x509_certificate(Path(identity.cert).read_bytes())
+    except (OSError, ValueError) as error:
+        raise cannot_load(identity, error) from None
+    begins, ends = own.not_valid_before_utc, own.not_valid_after_utc
+    if not begins <= datetime.now(UTC) <= ends:
+        raise cannot_load(identity, f"the certificate is valid only from {begins} to {ends}")
+
+
+class _ClientContext(ssl.SSLContext):
+    """Each new connection gets the certificate and authority that are now on disk."""
+
+    files: Following[ssl.SSLContext]
 
     def wrap_socket(self, *args: Any, **options: Any) -> ssl.SSLSocket:
-        return ssl.SSLContext.wrap_socket(self.current(), *args, **options)
+        return self.files.current().wrap_socket(*args, **options)
 
     def wrap_bio(self, *args: Any, **options: Any) -> ssl.SSLObject:
-        return ssl.SSLContext.wrap_bio(self.current(), *args, **options)
+        return self.files.current().wrap_bio(*args, **options)
 
 
-def server_context(identity: Identity) -> Reloading:
-    return Reloading(ssl.PROTOCOL_TLS_SERVER).load(identity)
+def _load_client(identity: Identity) -> ssl.SSLContext:
+    def refuse() -> bytes:  # or OpenSSL would ask at the terminal, and wait
+        raise cannot_load(identity, HAS_PASSPHRASE)
+
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    try:
+        if identity.ca:
+            context.load_verify_locations(identity.ca)
+        else:
+            context.load_default_certs()
+        context.load_cert_chain(identity.cert, identity.key, refuse)
+    except OSError as error:
+        raise cannot_load(identity, error) from None
+    return context
 
 
-def client_context(identity: Identity) -> Reloading:
-    return Reloading(ssl.PROTOCOL_TLS_CLIENT).load(identity)
+def client_context(identity: Identity) -> ssl.SSLContext:
+    """For Python's own TLS. It only wraps connections: its own options and certificates are not used."""
+    context = _ClientContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.files = Following(identity, _load_client)
+    return context
+
+
+def server_context(identity: Identity) -> ssl.SSLContext:
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=identity.ca)
+    context.verify_mode = ssl.CERT_REQUIRED if identity.ca else ssl.CERT_NONE
+    context.load_cert_chain(identity.cert, identity.key)
+    return context
 
 
 def _stamps(identity: Identity) -> list[tuple[int, int, int]]:

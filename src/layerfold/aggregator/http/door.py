@@ -76,7 +76,8 @@ class Door:
         threads = settings.threads or max(1, min(16, len(os.sched_getaffinity(0)) // 2))
         # Where cores are short, the loop and the uploads get them first.
         self._greetings = Lane("handshakes", threads, 3, self._on_greeted)
-        self.uploads, self.downloads = Lane("uploads", threads, 0), Lane("downloads", threads, 6)
+        self.uploads = Lane("uploads", threads, 0, gathering_bytes=settings.kernel_bytes)
+        self.downloads = Lane("downloads", threads, 6)
         self._greetings.native.expect(_KINDS, QUEUE_LIMIT, _REFUSAL, settings.idle_s, open_files * 7 // 8)
         self._queues = [deque[Connection]() for _ in range(1 + max(_KINDS.values()))]
         """Of connections that the loop already has."""
@@ -178,6 +179,7 @@ class Door:
             self._load.report("uploads", min(2.0, max(uploading, self.upload_share(), bodies.memory_share())))
             self._load.report("requests", 2.0 if refused else greeting)
             self._load.report("loop", min(2.0, took_s / _TICK_S - 1))
+            metrics.upload_kernel_bytes.set(figures[1].gathering_bytes)
             self._load.trouble = bodies.disk.trouble
             self._use_credentials()
             before, before_s = figures, before_s + took_s

@@ -1,8 +1,8 @@
 /* A lane is a few threads that do the jobs of many links, the oldest first, and never take the GIL.
  *
- * A link in a lane is in one place at a time: `waiting` for its socket, `ready` for a thread, with a thread,
- * or in a queue for Python. A lane that listens also accepts connections, and sees each through its
- * handshake to its first bytes. It refuses what Python has no room for, so a flood costs the loop nothing. */
+ * The first thread does all the work, on a warm cache, and calls on the others only while it is behind. A lane that
+ * listens also accepts connections, and sees each through its handshake to its first bytes. It refuses what Python
+ * has no room for, so a flood costs the loop nothing. wire.h has the places that a link goes through. */
 #include "wire.h"
 
 #ifdef __linux__
@@ -18,7 +18,10 @@
 
 enum { MAX_THREADS = 256, MAX_KINDS = 8, MAX_OPENINGS = 16, EVENTS = 64, CROWD = 256 };
 enum { KICK = 1, LISTENER = 2 }; /* above the descriptor, in an event's data */
+enum { STACK_BYTES = 1 << 20 };
+enum { GATHERING_SHARES = 64 }; /* a link may have this part of what is left, so many come to equal shares */
 static const double SWEEP_S = 0.05, HEARING_S = 0.001;
+static const double BEHIND_S = 0.02; /* the first thread is behind when it has had no rest for this long */
 static const double HANDSHAKE_WAIT_S = 1.0; /* in a crowd, a connection that waits this long is dropped */
 
 typedef struct {
@@ -32,13 +35,15 @@ typedef struct {
     int niceness, poller, kick, news, thread_count;
     pthread_t threads[MAX_THREADS];
     pthread_mutex_t lock;
-    bool is_stopping;
+    pthread_cond_t needed;
+    bool is_stopping, has_first, is_resting;
 
     Link **waiting; /* by descriptor */
     Link **ready;   /* a heap, by rank */
     int capacity, ready_count; /* both arrays have room for every descriptor seen */
-    double heard_s, sweep_s, busy_s;
+    double heard_s, rested_s, sweep_s, busy_s;
     Py_ssize_t moved;
+    Py_ssize_t gathering_bytes, most_gathering_bytes; /* that sockets may hold before they wake a thread */
     Queue finished;
 
     void *context;
@@ -53,6 +58,7 @@ typedef struct {
 /* The functions from here to `work` are called with the lock held, unless they say otherwise. */
 
 static void enqueue(Lane *lane, Queue *queue, Link *link) {
+    link_go(link, queue == &lane->finished ? DONE : GREETED);
     link->next = NULL;
     if (queue->length++) queue->last->next = link;
     else queue->first = link, eventfd_write(lane->news, 1);
@@ -61,7 +67,7 @@ static void enqueue(Lane *lane, Queue *queue, Link *link) {
 
 static Link *dequeue(Queue *queue) {
     Link *link = queue->first;
-    if (link) queue->first = link->next, queue->length--;
+    if (link) queue->first = link->next, queue->length--, link_go(link, IDLE);
     return link;
 }
 
@@ -79,6 +85,9 @@ static bool make_room(Lane *lane, int fd) {
 }
 
 static void make_ready(Lane *lane, Link *link, double at_s) {
+    REQUIRE(link->fd < lane->capacity && lane->ready_count < lane->capacity);
+    REQUIRE(lane->waiting[link->fd] == (link->place == WAITING ? link : NULL));
+    link_go(link, READY);
     int place = lane->ready_count++;
     for (; place && lane->ready[(place - 1) / 2]->rank_s > link->rank_s; place = (place - 1) / 2)
         lane->ready[place] = lane->ready[(place - 1) / 2];
@@ -86,6 +95,7 @@ static void make_ready(Lane *lane, Link *link, double at_s) {
 }
 
 static Link *take_oldest(Lane *lane) {
+    REQUIRE(lane->ready_count > 0);
     Link **heap = lane->ready, *oldest = heap[0], *last = heap[--lane->ready_count];
     int place = 0;
     for (int child; (child = 2 * place + 1) < lane->ready_count; place = child) {
@@ -94,6 +104,7 @@ static Link *take_oldest(Lane *lane) {
         heap[place] = heap[child];
     }
     heap[place] = last;
+    link_go(oldest, RUNNING);
     return oldest;
 }
 
@@ -104,6 +115,7 @@ static bool watch(Lane *lane, int fd, uint32_t events, uint64_t mark) {
 
 static void make_wait(Lane *lane, Link *link, Progress why) {
     if (watch(lane, link->fd, (why == WANTS_READ ? EPOLLIN : EPOLLOUT) | EPOLLONESHOT, 0)) {
+        link_go(link, WAITING);
         lane->waiting[link->fd] = link;
         lane->sweep_s = Py_MIN(lane->sweep_s, link->deadline_s);
     } else {
@@ -140,7 +152,7 @@ static void accept_some(Lane *lane, int listener) {
         bool has_room = fd < lane->ceiling && lane->ready_count < 2 * CROWD * lane->thread_count;
         Link *link = has_room && make_room(lane, fd) ? link_new(fd) : NULL;
         if (link) {
-            link->job = GREET, link->rank_s = now_s(), link->deadline_s = link->rank_s + lane->greeting_s;
+            link->job = GREET, link->wanted = 1, link->rank_s = now_s(), link->deadline_s = link->rank_s + lane->greeting_s;
             make_ready(lane, link, link->rank_s);
         } else lane->refused++;
         pthread_mutex_unlock(&lane->lock);
@@ -150,9 +162,10 @@ static void accept_some(Lane *lane, int listener) {
 }
 
 /* Lets go of the lock meanwhile. An event may be about a link that has left, and then costs at most a step. */
-static void hear(Lane *lane) {
+static void hear(Lane *lane, bool may_rest) {
     struct epoll_event events[EVENTS];
-    double wait_s = lane->ready_count ? 0 : Py_MAX(0, lane->sweep_s - now_s());
+    double wait_s = may_rest ? Py_MAX(0, lane->sweep_s - now_s()) : 0;
+    lane->is_resting |= may_rest;
     pthread_mutex_unlock(&lane->lock);
     int count = epoll_wait(lane->poller, events, EVENTS, isinf(wait_s) ? -1 : (int)ceil(1000 * Py_MIN(wait_s, 3600)));
     for (int i = 0; i < count; i++)
@@ -164,6 +177,7 @@ static void hear(Lane *lane) {
         if (fd < (uint64_t)lane->capacity && lane->waiting[fd]) make_ready(lane, lane->waiting[fd], at_s);
     }
     lane->heard_s = at_s;
+    if (may_rest) lane->is_resting = false, lane->rested_s = at_s;
     if (at_s >= lane->sweep_s) sweep(lane, at_s);
 }
 
@@ -180,6 +194,10 @@ static void serve(Lane *lane, Link *link) {
     bool is_greeting = link->job == GREET, is_new = is_greeting && !link->has_begun;
     bool is_shed = is_new && lane->ready_count > CROWD && began_s - link->ready_s > HANDSHAKE_WAIT_S;
     void *context = lane->context;
+    lane->gathering_bytes -= link->wake_bytes - 1;
+    link->most_wake_bytes = Py_MIN(WAKE_BYTES, 1 + (lane->most_gathering_bytes - lane->gathering_bytes) / GATHERING_SHARES);
+    int reserved_bytes = Py_MAX(link->most_wake_bytes, link->wake_bytes) - 1;
+    lane->gathering_bytes += reserved_bytes;
     pthread_mutex_unlock(&lane->lock);
 
     Py_ssize_t before = link->moved;
@@ -191,17 +209,23 @@ static void serve(Lane *lane, Link *link) {
 
     pthread_mutex_lock(&lane->lock);
     lane->busy_s += ended_s - began_s, lane->moved += link->moved - before;
+    lane->gathering_bytes += link->wake_bytes - 1 - reserved_bytes;
+    REQUIRE(0 <= lane->gathering_bytes && lane->gathering_bytes <= lane->most_gathering_bytes);
     if (why == YIELDED) make_ready(lane, link, ended_s);
     else if (why != FINISHED) make_wait(lane, link, why);
     else if (!is_greeting) enqueue(lane, &lane->finished, link);
-    else if (link->has_spoken && queue_for(lane, link)->length < lane->queue_limit) enqueue(lane, queue_for(lane, link), link);
+    else if (link->moved && queue_for(lane, link)->length < lane->queue_limit) enqueue(lane, queue_for(lane, link), link);
     else {
-        lane->refused += is_shed || link->has_spoken;
+        lane->refused += is_shed || link->moved > 0;
         pthread_mutex_unlock(&lane->lock);
-        if (link->has_spoken) link_say(link, PyBytes_AS_STRING(lane->refusal), PyBytes_GET_SIZE(lane->refusal));
+        if (link->moved) link_say(link, PyBytes_AS_STRING(lane->refusal), PyBytes_GET_SIZE(lane->refusal));
         drop(link);
         pthread_mutex_lock(&lane->lock);
     }
+}
+
+static void rouse(Lane *lane) {
+    if (lane->is_resting) eventfd_write(lane->kick, 1);
 }
 
 static void *work(void *argument) {
@@ -213,14 +237,20 @@ static void *work(void *argument) {
     id_t me = syscall(SYS_gettid);
     setpriority(PRIO_PROCESS, me, getpriority(PRIO_PROCESS, me) + lane->niceness);
     pthread_mutex_lock(&lane->lock);
+    bool is_first = !lane->has_first;
+    lane->has_first = true;
     while (!lane->is_stopping) {
         /* Under a flood of connections, accepting after every step would leave no time for handshakes. */
-        if (!lane->ready_count || now_s() >= lane->heard_s + HEARING_S) hear(lane);
-        if (lane->ready_count > 1 && lane->thread_count > 1) eventfd_write(lane->kick, 1);
-        if (lane->ready_count) serve(lane, take_oldest(lane));
+        if (lane->ready_count ? now_s() >= lane->heard_s + HEARING_S : is_first) hear(lane, !lane->ready_count);
+        if (lane->ready_count > 1 && now_s() > lane->rested_s + BEHIND_S) pthread_cond_signal(&lane->needed);
+        if (lane->ready_count) {
+            serve(lane, take_oldest(lane));
+        } else if (!is_first && !lane->is_stopping) {
+            rouse(lane); /* this thread's links may have deadlines that the first knows nothing of */
+            pthread_cond_wait(&lane->needed, &lane->lock);
+        }
     }
     pthread_mutex_unlock(&lane->lock);
-    eventfd_write(lane->kick, 1);
     return NULL;
 }
 
@@ -228,7 +258,9 @@ static void *work(void *argument) {
 
 /* Returns the token and the bytes moved. */
 static PyObject *hand_back(Link *link) {
-    PyObject *owner = link->owner, *result = Py_BuildValue("Nn", link->token, job_end((LinkObject *)link->owner));
+    PyObject *owner = link->owner, *token = link->token;
+    link->owner = link->token = NULL, link->most_wake_bytes = WAKE_BYTES;
+    PyObject *result = Py_BuildValue("Nn", token, job_end((LinkObject *)owner));
     Py_DECREF(owner);
     return result;
 }
@@ -241,8 +273,9 @@ static void abandon(Lane *lane, Link *link) {
 static PyObject *Lane_stop(Lane *lane, PyObject *unused) {
     pthread_mutex_lock(&lane->lock);
     lane->is_stopping = true;
+    rouse(lane);
+    pthread_cond_broadcast(&lane->needed);
     pthread_mutex_unlock(&lane->lock);
-    eventfd_write(lane->kick, 1);
     while (lane->thread_count) pthread_join(lane->threads[--lane->thread_count], NULL);
     sweep(lane, INFINITY);
     while (lane->ready_count) abandon(lane, take_oldest(lane));
@@ -263,16 +296,21 @@ static void Lane_dealloc(Lane *lane) {
 static PyObject *Lane_create(PyTypeObject *type, PyObject *args, PyObject *keywords) {
     const char *name;
     int threads, niceness;
+    Py_ssize_t gathering_bytes;
     Lane *lane;
-    if (!PyArg_ParseTuple(args, "sii", &name, &threads, &niceness) || !(lane = (Lane *)type->tp_alloc(type, 0))) return NULL;
+    if (!PyArg_ParseTuple(args, "siin", &name, &threads, &niceness, &gathering_bytes)) return NULL;
+    if (!(lane = (Lane *)type->tp_alloc(type, 0))) return NULL;
     snprintf(lane->name, sizeof lane->name, "%s", name);
-    lane->niceness = niceness, lane->sweep_s = INFINITY;
-    pthread_mutex_init(&lane->lock, NULL);
+    lane->niceness = niceness, lane->sweep_s = INFINITY, lane->most_gathering_bytes = Py_MAX(0, gathering_bytes);
+    pthread_mutex_init(&lane->lock, NULL), pthread_cond_init(&lane->needed, NULL);
+    pthread_attr_t attributes;
+    pthread_attr_init(&attributes), pthread_attr_setstacksize(&attributes, STACK_BYTES);
     lane->poller = epoll_create1(EPOLL_CLOEXEC);
     lane->kick = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), lane->news = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
     if (lane->news >= 0 && watch(lane, lane->kick, EPOLLIN | EPOLLET, KICK))
-        while (lane->thread_count < Py_MIN(threads, MAX_THREADS) && !(errno = pthread_create(&lane->threads[lane->thread_count], NULL, work, lane)))
+        while (lane->thread_count < Py_MIN(threads, MAX_THREADS) && !(errno = pthread_create(&lane->threads[lane->thread_count], &attributes, work, lane)))
             lane->thread_count++;
+    pthread_attr_destroy(&attributes);
     if (lane->thread_count) return (PyObject *)lane;
     PyErr_SetFromErrno(PyExc_OSError);
     Py_DECREF(lane);
@@ -294,8 +332,9 @@ static PyObject *Lane_start(Lane *lane, PyObject *args) {
     pthread_mutex_lock(&lane->lock);
     if (!lane->is_stopping && make_room(lane, link->fd)) make_ready(lane, link, now_s());
     else link->has_ended = true, link->error = ECONNABORTED, enqueue(lane, &lane->finished, link);
+    bool is_resting = lane->is_resting;
     pthread_mutex_unlock(&lane->lock);
-    eventfd_write(lane->kick, 1);
+    if (is_resting) eventfd_write(lane->kick, 1);
     Py_RETURN_NONE;
 }
 
@@ -353,9 +392,9 @@ static PyObject *Lane_figures(Lane *lane, PyObject *unused) {
     pthread_mutex_lock(&lane->lock);
     double at_s = now_s(), lag_s = 0, busy_s = lane->busy_s;
     for (int i = 0; i < lane->ready_count; i++) lag_s = Py_MAX(lag_s, at_s - lane->ready[i]->ready_s);
-    Py_ssize_t moved = lane->moved, refused = lane->refused;
+    Py_ssize_t moved = lane->moved, refused = lane->refused, gathering_bytes = lane->gathering_bytes;
     pthread_mutex_unlock(&lane->lock);
-    return Py_BuildValue("ddnn", busy_s / Py_MAX(1, lane->thread_count), lag_s, moved, refused);
+    return Py_BuildValue("ddnnn", busy_s / Py_MAX(1, lane->thread_count), lag_s, moved, refused, gathering_bytes);
 }
 
 static PyObject *Lane_fileno(Lane *lane, PyObject *unused) { return PyLong_FromLong(lane->news); }

@@ -27,15 +27,23 @@ class Figures(NamedTuple):
     """The longest that a job has now been waiting for a thread."""
     moved_bytes: int
     refused: int
+    gathering_bytes: int
+    """How much the kernel may now gather for this lane's links before it wakes a thread."""
 
 
 class Lane:
     """When its threads cannot keep up, the job of the lowest rank goes first."""
 
     def __init__(
-        self, name: str, threads: int, niceness: int, on_news: Callable[[], None] | None = None
+        self,
+        name: str,
+        threads: int,
+        niceness: int,
+        on_news: Callable[[], None] | None = None,
+        gathering_bytes: int = 0,
     ) -> None:
-        self.native, self._on_news = _wire.Lane(name, threads, niceness), on_news
+        """The kernel gathers what slow peers send, which saves wake-ups: `gathering_bytes` for all of them."""
+        self.native, self._on_news = _wire.Lane(name, threads, niceness, gathering_bytes), on_news
         asyncio.get_running_loop().add_reader(self.native.fileno(), self._collect)
 
     def start(

@@ -1,33 +1,38 @@
 /* Moves bytes on one non-blocking socket, through OpenSSL or not.
  *
  * Python's own TLS takes the GIL for every 16 KiB record, which limits a process to one core. The OpenSSL
- * here is the one inside `cryptography`: openssl.py hands over its functions, so nothing is linked. */
+ * here is the one inside `cryptography`: openssl.py hands over its functions, so nothing is linked.
+ *
+ * OpenSSL never sees the socket. It is lent a bounded piece of memory for each call, so no peer can keep it in
+ * one, no write of its own is ever retried, and no error of the socket's spoils its state. */
 #include "wire.h"
 
 #ifdef __linux__
 #include <errno.h>
 #include <linux/sock_diag.h>
 #include <poll.h>
+#include <pthread.h>
 #include <sys/socket.h>
 
 enum {
-    SLICE_BYTES = 2 << 20, /* a step gives way after this much */
-    WAKE_BYTES = 1 << 20,  /* a slow link delivers a few packets at a time; the kernel gathers this much */
+    SLICE_BYTES = 2 << 20,   /* a step gives way after this much */
     PLAIN_BYTES = 16 << 10,  /* in a full record */
-    RECORD_BYTES = 20 << 10, /* more than OpenSSL can have taken from the socket and not yet handed over */
-    BATCH_BYTES = 256 << 10, /* read from the socket at once; it stays in the cache until it is decrypted */
+    RECORD_BYTES = 20 << 10, /* more than OpenSSL can have taken and not yet handed over */
+    BATCH_BYTES = 256 << 10, /* for one system call; it stays in the cache between the cipher and the socket */
     GATHER_MS = 500,
 };
-enum { SSL_ERROR_WANT_READ = 2, SSL_ERROR_WANT_WRITE = 3, SSL_ERROR_SYSCALL = 5, SSL_ERROR_ZERO_RETURN = 6 };
-enum { SSL_MODE_RELEASE_BUFFERS = 0x10 };
+enum { CREDIT_BYTES = 256 << 10, CREDIT_A_BYTE = 4, RECORD_TOLL_BYTES = 128, MESSAGE_TOLL_BYTES = 8 << 10 };
+enum { SSL_ERROR_WANT_READ = 2, SSL_ERROR_ZERO_RETURN = 6 };
+enum { SSL_MODE_AUTO_RETRY = 0x4, SSL_MODE_RELEASE_BUFFERS = 0x10 };
 
 /* In the order of FUNCTIONS in openssl.py. */
 static struct {
     void *(*new)(void *);
     void (*free)(void *);
-    int (*set_fd)(void *, int);
     void (*set_accept_state)(void *);
     void (*set_connect_state)(void *);
+    int (*shake_hands)(void *);
+    int (*pending)(const void *);
     int (*peek)(void *, void *, int);
     int (*read)(void *, void *, int);
     int (*write)(void *, const void *, int);
@@ -40,10 +45,16 @@ static struct {
     void *(*new_bio)(void *);
     int (*read_bio)(void *, void *, int);
     void *(*bio_of_bytes)(const void *, int);
+    long (*bytes_in_bio)(void *, char **);
     long (*set_bio_end)(void *, int);
     unsigned long (*take_error)(void);
     void (*clear_errors)(void);
 } ssl;
+
+void broken(const char *condition, const char *file, int line) {
+    fprintf(stderr, "%s:%d: a fault in Layerfold: %s does not hold\n", file, line, condition);
+    abort();
+}
 
 double now_s(void) {
     struct timespec now;
@@ -51,21 +62,49 @@ double now_s(void) {
     return now.tv_sec + now.tv_nsec * 1e-9;
 }
 
+/* Each thread's own, and not on its stack: musl gives a thread only 128 KiB. */
+static pthread_key_t batches;
+static char *own_batch(void) {
+    char *batch = pthread_getspecific(batches);
+    if (batch || !(batch = aligned_alloc(4096, BATCH_BYTES + RECORD_BYTES))) return batch;
+    return pthread_setspecific(batches, batch) ? free(batch), NULL : batch;
+}
+
 Link *link_new(int fd) {
     Link *link = calloc(1, sizeof(Link));
-    if (link) link->fd = fd, link->wake_bytes = 1;
+    if (link) link->fd = fd, link->wake_bytes = 1, link->most_wake_bytes = WAKE_BYTES, link->credit_bytes = CREDIT_BYTES;
     return link;
 }
 
 bool link_secure(Link *link, void *context, bool is_server) {
-    if (!context) return true;
-    if (!(link->tls = ssl.new(context)) || ssl.set_fd(link->tls, link->fd) != 1) return false;
+    REQUIRE(!link->tls && !link->is_open);
+    if (!context) return link->is_open = true;
+    if (!(link->tls = ssl.new(context))) return false;
+    ssl.clear_mode(link->tls, SSL_MODE_AUTO_RETRY); /* so that each key update ends a call, and can be charged */
     (is_server ? ssl.set_accept_state : ssl.set_connect_state)(link->tls);
     return true;
 }
 
+/* The table in wire.h. */
+void link_go(Link *link, Place to) {
+    static const unsigned may_go[] = {
+        [IDLE] = 1 << CALLED | 1 << READY | 1 << DONE,
+        [CALLED] = 1 << IDLE,
+        [READY] = 1 << RUNNING,
+        [RUNNING] = 1 << READY | 1 << WAITING | 1 << DONE | 1 << GREETED,
+        [WAITING] = 1 << READY,
+        [DONE] = 1 << IDLE,
+        [GREETED] = 1 << IDLE,
+    };
+    REQUIRE(may_go[link->place] & 1 << to);
+    REQUIRE(to != (link->job == GREET ? DONE : GREETED));
+    REQUIRE(to != IDLE || link->wake_bytes == 1); /* or the loop would not hear of a short message */
+    link->place = to;
+}
+
 /* The descriptor stays open. */
 void link_free(Link *link) {
+    REQUIRE(!link->parts && (link->place == IDLE || (link->place == RUNNING && !link->owner)));
     if (link->tls) ssl.free(link->tls);
     free(link->unsent);
     free(link);
@@ -77,104 +116,119 @@ static Progress end(Link *link, int error) {
     return FINISHED;
 }
 
-/* One call. Returns the bytes that it moved, or else 0 and the reason in `why`. */
-static int move(Link *link, Job job, char *at, int size, Progress *why) {
-    int count;
-    errno = 0;
-    if (link->error) {
-        *why = FINISHED;
-    } else if (link->tls && job != DISCARD) {
-        count = job == SEND ? ssl.write(link->tls, at, size) : (job == GREET ? ssl.peek : ssl.read)(link->tls, at, size);
-        if (job == SEND) link->is_mid_record = count <= 0;
-        if (count > 0) return count;
-        int error = errno, kind = ssl.get_error(link->tls, count);
-        if (kind == SSL_ERROR_WANT_READ) *why = WANTS_READ;
-        else if (kind == SSL_ERROR_WANT_WRITE) *why = WANTS_WRITE;
-        else if (kind == SSL_ERROR_ZERO_RETURN) *why = end(link, job == SEND ? EPIPE : 0);
-        else if (kind == SSL_ERROR_SYSCALL) *why = end(link, error ? error : ECONNRESET);
-        else link->tls_error = ssl.take_error(), *why = end(link, EPROTO);
-    } else {
-        int flags = job == GREET ? MSG_PEEK : job == DISCARD ? MSG_TRUNC : 0;
-        count = job == SEND ? send(link->fd, at, size, MSG_NOSIGNAL) : recv(link->fd, at, size, flags);
-        if (count > 0) return count;
-        if (count < 0 && (errno == EAGAIN || errno == EINTR)) *why = job == SEND ? WANTS_WRITE : WANTS_READ;
-        else *why = end(link, errno);
-    }
-    return 0;
-}
+static bool would_block(Py_ssize_t count) { return count < 0 && (errno == EAGAIN || errno == EINTR); }
 
 static void wake_at(Link *link, Py_ssize_t size) {
-    int wake_bytes = Py_MAX(1, Py_MIN(size, WAKE_BYTES));
+    int wake_bytes = Py_MAX(1, Py_MIN(size, link->most_wake_bytes));
     if (wake_bytes != link->wake_bytes) setsockopt(link->fd, SOL_SOCKET, SO_RCVLOWAT, &wake_bytes, sizeof(int));
     link->wake_bytes = wake_bytes;
 }
 
-/* Where the job goes on, and how much lies there in one piece. The job must not be finished. */
-static char *place(Link *link, Py_ssize_t *size) {
-    while (link->offset >= link->parts[link->part].len) link->offset -= link->parts[link->part++].len;
-    *size = link->parts[link->part].len - link->offset;
-    return (char *)link->parts[link->part].buf + link->offset;
-}
-
-/* Moves bytes until `link->moved` reaches `until`, or something stops it. */
-static Progress advance(Link *link, Py_ssize_t until) {
+/* Where the job goes on, and how much lies there in one piece. */
+static char *next_piece(Link *link, Py_ssize_t *size) {
     static char nowhere[SLICE_BYTES]; /* MSG_TRUNC never writes to it */
-    Progress why = YIELDED;
-    while (link->moved < Py_MIN(until, link->wanted)) {
-        Py_ssize_t size = link->wanted - link->moved;
-        char *at = link->job == DISCARD ? nowhere : place(link, &size);
-        int count = move(link, link->job, at, Py_MIN(size, SLICE_BYTES), &why);
-        if (!count) break;
-        link->has_spoken = true, link->moved += count, link->offset += count;
+    REQUIRE(link->moved < link->wanted);
+    if (link->job == GREET) return *size = sizeof link->opening, link->opening;
+    if (link->job == DISCARD) return *size = Py_MIN(link->wanted - link->moved, SLICE_BYTES), nowhere;
+    for (;; link->offset -= link->parts[link->part++].len) {
+        REQUIRE(link->part < link->part_count);
+        if ((*size = Py_MIN(link->parts[link->part].len - link->offset, SLICE_BYTES)) > 0)
+            return (char *)link->parts[link->part].buf + link->offset;
     }
-    return link->moved >= link->wanted ? FINISHED : why;
 }
 
-/* What OpenSSL wrote while it read: an alert, or its answer to a request for new keys. A peer that asks for
- * answers and reads none is cut off. */
-static bool send_answers(Link *link, void *answers, char *space) {
-    int size = ssl.read_bio(answers, space, BATCH_BYTES);
-    return size <= 0 || (!link->unsent && send(link->fd, space, size, MSG_NOSIGNAL) == size);
-}
-
-/* OpenSSL makes two system calls for each record. So this reads many at once, but only as many as are sure to
- * fit in the job, since OpenSSL must use them all up. It leaves the job's end, and any trouble, to `advance`. */
-static Progress receive_in_batches(Link *link, Py_ssize_t until) {
-    char batch[BATCH_BYTES];
-    Progress why = YIELDED;
-    void *answers = NULL; /* once OpenSSL has left the socket */
-    for (Py_ssize_t size, got; link->moved < until && (size = link->wanted - link->moved - RECORD_BYTES) > RECORD_BYTES;) {
-        size = Py_MIN(size, BATCH_BYTES);
-        if ((got = recv(link->fd, batch, size, 0)) <= 0) {
-            if (got < 0 && errno != EAGAIN && errno != EINTR) why = end(link, errno);
-            break;
-        }
-        void *bio = ssl.bio_of_bytes(batch, got);
-        if (!answers) answers = ssl.new_bio(ssl.memory_bio());
-        ssl.set_bio(link->tls, bio, answers); /* which frees them, and takes `answers` only the first time */
-        if (!bio || !answers) return end(link, ENOMEM);
-        ssl.set_bio_end(bio, -1); /* "try again", and not the connection's end */
-        why = advance(link, link->wanted);
-        if (!send_answers(link, answers, batch)) why = end(link, ENOBUFS);
-        if (why != WANTS_READ || got < size) break;
-        why = YIELDED;
+/* This and the two below like it move bytes until `link->moved` reaches `until`, or something stops them. */
+static Progress move_plainly(Link *link, Py_ssize_t until) {
+    int flags = link->job == GREET ? MSG_PEEK : link->job == DISCARD ? MSG_TRUNC : 0;
+    for (Py_ssize_t size, count; link->moved < until; link->moved += count, link->offset += count) {
+        char *at = next_piece(link, &size);
+        count = link->job == SEND ? send(link->fd, at, size, MSG_NOSIGNAL) : recv(link->fd, at, size, flags);
+        if (would_block(count)) return link->job == SEND ? WANTS_WRITE : WANTS_READ;
+        if (count <= 0) return end(link, count ? errno : 0);
     }
-    if (answers && ssl.set_fd(link->tls, link->fd) != 1) return end(link, ENOMEM);
-    return why;
+    return YIELDED;
 }
 
 /* Returns YIELDED if the socket took all the records. Otherwise the link keeps the rest. */
 static Progress send_records(Link *link, char *records, Py_ssize_t size, Py_ssize_t plain_bytes) {
+    REQUIRE(!link->unsent || records == link->unsent);
     Py_ssize_t sent = send(link->fd, records, size, MSG_NOSIGNAL);
-    if (sent < 0 && errno != EAGAIN && errno != EINTR) return end(link, errno);
+    if (sent < 0 && !would_block(sent)) return end(link, errno);
     if ((link->unsent_bytes = size - Py_MAX(0, sent))) {
         if (!link->unsent && !(link->unsent = malloc(link->unsent_bytes))) return end(link, ENOMEM);
         memmove(link->unsent, records + Py_MAX(0, sent), link->unsent_bytes);
         link->unsent_plain_bytes = plain_bytes;
         return WANTS_WRITE;
     }
-    free(link->unsent), link->unsent = NULL;
+    free(link->unsent), link->unsent = NULL, link->unsent_plain_bytes = 0;
     link->moved += plain_bytes, link->offset += plain_bytes;
+    return YIELDED;
+}
+
+/* What OpenSSL wrote of its own accord: a handshake, an alert, or its answer to a request for new keys. After the
+ * handshake, a peer that asks for answers and reads none is cut off. */
+static Progress send_answers(Link *link, void *answers, char *space) {
+    int size = ssl.read_bio(answers, space, BATCH_BYTES);
+    if (size <= 0) return YIELDED;
+    if (link->unsent || size == BATCH_BYTES) return end(link, ENOBUFS);
+    Progress why = send_records(link, space, size, 0);
+    return why == WANTS_WRITE && link->is_open && link->job != SEND ? end(link, ENOBUFS) : why;
+}
+
+/* Key updates, empty records, padding and records of a few bytes all cost time and bring next to no data. So data
+ * earns credit, everything that arrives spends it, and a peer with none left is cut off. It may send 31 key
+ * updates in a row or one for each 3 KB, and records of 50 bytes for ever. journal/one-stranger.md has the costs. */
+static bool charge(Link *link, Py_ssize_t taken_bytes, int plain_bytes, bool was_message) {
+    Py_ssize_t toll_bytes = was_message ? MESSAGE_TOLL_BYTES : taken_bytes && plain_bytes ? RECORD_TOLL_BYTES : 0;
+    link->credit_bytes = Py_MIN(CREDIT_BYTES, link->credit_bytes + CREDIT_A_BYTE * plain_bytes - taken_bytes - toll_bytes);
+    return link->credit_bytes > 0;
+}
+
+static bool needs_records(Link *link, Py_ssize_t until) {
+    return !link->is_open || (link->job != SEND && link->moved < until);
+}
+
+/* Has OpenSSL work through the `left` bytes in `bio`, until it has used them up or the job needs no more. */
+static Progress decrypt(Link *link, void *bio, Py_ssize_t *left) {
+    while (needs_records(link, link->wanted)) {
+        Py_ssize_t size, before = *left;
+        char *at = link->is_open ? next_piece(link, &size) : NULL, *unused;
+        int count = at ? (link->job == GREET ? ssl.peek : ssl.read)(link->tls, at, size) : ssl.shake_hands(link->tls);
+        int kind = count > 0 ? 0 : ssl.get_error(link->tls, count), plain_bytes = at ? Py_MAX(0, count) : 0;
+        *left = ssl.bytes_in_bio(bio, &unused);
+        if (kind == SSL_ERROR_ZERO_RETURN) return end(link, link->job == SEND ? EPIPE : 0);
+        if (kind && kind != SSL_ERROR_WANT_READ) return link->tls_error = ssl.take_error(), end(link, EPROTO);
+        link->is_open |= !kind, link->moved += plain_bytes, link->offset += plain_bytes;
+        if (!charge(link, before - *left, plain_bytes, kind && *left)) return end(link, EBADMSG);
+        if (kind && !*left) return WANTS_READ;
+    }
+    return YIELDED;
+}
+
+/* Records that OpenSSL has not used must stay in the socket, where a poller sees them. So bytes are taken outright
+ * only if they are sure to fit in the job. Otherwise they are looked at first, and taken as far as they were used. */
+static Progress receive_records(Link *link, Py_ssize_t until, char *batch, void *answers) {
+    while (needs_records(link, until)) {
+        Py_ssize_t size = link->wanted - link->moved - RECORD_BYTES;
+        bool must_fit = link->is_open && size > RECORD_BYTES, has_plain = ssl.pending(link->tls);
+        size = must_fit ? Py_MIN(size, BATCH_BYTES) : RECORD_BYTES;
+        Py_ssize_t got = has_plain ? 0 : recv(link->fd, batch, size, must_fit ? 0 : MSG_PEEK);
+        if (would_block(got) && link->is_open) return WANTS_READ;
+        if (would_block(got)) got = 0; /* a caller speaks first */
+        else if (got <= 0 && !has_plain) return end(link, got ? errno : link->job == SEND ? EPIPE : 0);
+
+        Py_ssize_t left = got;
+        void *bio = ssl.bio_of_bytes(batch, got);
+        if (!bio) return end(link, ENOMEM);
+        ssl.set_bio_end(bio, -1);             /* "try again", and not the connection's end */
+        ssl.set_bio(link->tls, bio, answers); /* which frees the last one */
+        Progress why = decrypt(link, bio, &left);
+        REQUIRE(!must_fit || !left || why == FINISHED);
+        if (!must_fit && got > left && recv(link->fd, batch, got - left, MSG_TRUNC) != got - left) return end(link, ECONNRESET);
+        Progress answered = send_answers(link, answers, batch);
+        if (why == FINISHED || answered != YIELDED) return why == FINISHED ? why : answered;
+        if (why == WANTS_READ && got < size && !has_plain) return why;
+    }
     return YIELDED;
 }
 
@@ -185,49 +239,59 @@ static Py_ssize_t room_in_socket(int fd) {
     return (Py_ssize_t)memory[SK_MEMINFO_SNDBUF] - memory[SK_MEMINFO_WMEM_QUEUED];
 }
 
-/* The same for sending. A batch is cut to the room in the socket, so that a waiting link holds little. */
-static Progress send_in_batches(Link *link, Py_ssize_t until) {
-    char batch[BATCH_BYTES + RECORD_BYTES];
+/* A batch is cut to the room in the socket, so that a waiting link holds little. */
+static Progress send_in_batches(Link *link, Py_ssize_t until, char *batch, void *sealed) {
     Progress why = YIELDED;
-    void *bio = ssl.new_bio(ssl.memory_bio());
-    if (!bio) return end(link, ENOMEM);
-    ssl.set_bio(link->tls, bio, bio);
-    for (Py_ssize_t room = 0; why == YIELDED && link->moved < Py_MIN(until, link->wanted);) {
-        if (room < BATCH_BYTES) room = room_in_socket(link->fd);
+    for (Py_ssize_t room = 0; why == YIELDED && link->moved < until;) {
         Py_ssize_t size, plain_bytes = 0, filled = 0;
-        char *at = place(link, &size);
+        char *at = next_piece(link, &size);
+        if (room < BATCH_BYTES && size > PLAIN_BYTES) room = room_in_socket(link->fd);
         do {
-            int count = move(link, SEND, at + plain_bytes, Py_MIN(size - plain_bytes, PLAIN_BYTES), &why);
-            int sealed = count ? ssl.read_bio(bio, batch + filled, RECORD_BYTES) : 0;
-            if (sealed <= 0) why = end(link, EPROTO);
-            plain_bytes += count, filled += sealed;
-        } while (why == YIELDED && plain_bytes < size && filled < Py_MIN(BATCH_BYTES, room));
-        if (why == YIELDED) why = send_records(link, batch, filled, plain_bytes);
+            int count = ssl.write(link->tls, at + plain_bytes, Py_MIN(size - plain_bytes, PLAIN_BYTES));
+            int record_bytes = count > 0 ? ssl.read_bio(sealed, batch + filled, RECORD_BYTES) : 0;
+            if (record_bytes <= 0) return link->tls_error = ssl.take_error(), end(link, EPROTO);
+            REQUIRE(record_bytes < RECORD_BYTES);
+            plain_bytes += count, filled += record_bytes;
+        } while (plain_bytes < size && filled < Py_MIN(BATCH_BYTES, room));
+        why = send_records(link, batch, filled, plain_bytes);
         room -= filled;
     }
-    return ssl.set_fd(link->tls, link->fd) == 1 ? why : end(link, ENOMEM);
+    return why;
+}
+
+/* Gives OpenSSL somewhere to write, until `take_back`. NULL if there is no memory. */
+static void *lend(Link *link) {
+    void *bio = own_batch() ? ssl.new_bio(ssl.memory_bio()) : NULL;
+    ssl.clear_errors();
+    ssl.set_bio(link->tls, NULL, bio);
+    return bio;
+}
+
+static void take_back(Link *link) { ssl.set_bio(link->tls, NULL, NULL); }
+
+static Progress move_securely(Link *link, Py_ssize_t until) {
+    Progress why = YIELDED;
+    if (link->unsent && (link->job == SEND || !link->is_open))
+        why = send_records(link, link->unsent, link->unsent_bytes, link->unsent_plain_bytes);
+    if (why != YIELDED) return why;
+    void *written = lend(link);
+    if (!written) return end(link, ENOMEM);
+    /* Otherwise each record takes malloc's lock twice. */
+    if (link->wanted - link->moved > PLAIN_BYTES) ssl.clear_mode(link->tls, SSL_MODE_RELEASE_BUFFERS);
+    why = receive_records(link, until, own_batch(), written);
+    if (why == YIELDED && link->job == SEND) why = send_in_batches(link, until, own_batch(), written);
+    take_back(link);
+    return why;
 }
 
 /* Goes on with the job for as long as the socket allows, up to a slice. */
 Progress link_step(Link *link) {
-    Progress why = YIELDED;
-    if (link->tls) ssl.clear_errors();
-    if (link->job == GREET) {
-        link->has_spoken = move(link, GREET, link->opening, sizeof link->opening, &why);
-        return link->has_spoken ? FINISHED : why;
-    }
-    Py_ssize_t until = link->moved + SLICE_BYTES;
-    if (link->job == SEND && link->unsent && !link->error)
-        why = send_records(link, link->unsent, link->unsent_bytes, link->unsent_plain_bytes);
-    if (link->job == SEND && link->tls && why == YIELDED && (!link->has_spoken || link->is_mid_record))
-        why = advance(link, link->moved + 1); /* the handshake, or a record that OpenSSL has begun to send */
-    if (why == YIELDED && link->tls && link->has_spoken && !link->error && link->wanted - link->moved > PLAIN_BYTES) {
-        ssl.clear_mode(link->tls, SSL_MODE_RELEASE_BUFFERS); /* or each record takes malloc's lock twice */
-        if (link->job == SEND) why = send_in_batches(link, until);
-        if (link->job == RECEIVE) why = receive_in_batches(link, until);
-    }
-    if (why == YIELDED) why = advance(link, until);
-    if (why == WANTS_READ && link->job != SEND && link->has_spoken) {
+    REQUIRE(link->place == CALLED || link->place == RUNNING);
+    if (link->error || (link->has_ended && link->job != SEND) || link->moved >= link->wanted) return FINISHED;
+    Py_ssize_t until = link->moved + Py_MIN(SLICE_BYTES, link->wanted - link->moved);
+    Progress why = link->tls && link->job != DISCARD ? move_securely(link, until) : move_plainly(link, until);
+    if (link->moved >= link->wanted) return FINISHED;
+    if (why == WANTS_READ && link->is_open) {
         Py_ssize_t slack = link->tls ? RECORD_BYTES : 0;
         wake_at(link, Py_MIN(link->wanted + slack, link->coming - slack) - link->moved);
     }
@@ -242,14 +306,16 @@ void link_rest(Link *link) {
 
 /* A few last words, if the socket has room for them. What has arrived is dropped, or closing would reset. */
 void link_say(Link *link, const char *text, Py_ssize_t size) {
-    Progress why;
-    move(link, SEND, (char *)text, size, &why);
-    link->job = DISCARD, link->moved = 0, link->wanted = SLICE_BYTES;
+    Py_buffer words = {.buf = (char *)text, .len = size};
+    link->job = SEND, link->parts = &words, link->part_count = 1, link->offset = link->moved = 0, link->wanted = size;
+    link_step(link);
+    link->job = DISCARD, link->parts = NULL, link->part_count = link->moved = 0, link->wanted = SLICE_BYTES;
     link_step(link);
 }
 
 Py_ssize_t job_end(LinkObject *self) {
     Link *link = self->link;
+    REQUIRE(link->place == IDLE);
     while (link->part_count) PyBuffer_Release(&link->parts[--link->part_count]);
     PyMem_Free(link->parts);
     link->parts = NULL, self->is_busy = false;
@@ -259,6 +325,7 @@ Py_ssize_t job_end(LinkObject *self) {
 bool job_begin(LinkObject *self, Job job, PyObject *what) {
     Link *link = self->link;
     if (self->is_busy) return PyErr_SetString(PyExc_RuntimeError, "the link is in use"), false;
+    REQUIRE(link->place == IDLE && !link->parts);
     /* A peer that hung up on a send may have said why first. */
     if (job == RECEIVE && link->job == SEND && (link->error == EPIPE || link->error == ECONNRESET))
         link->error = 0, link->has_ended = false;
@@ -301,9 +368,11 @@ static void finish_in_this_thread(Link *link, double silence_s) {
 
 /* A call that cannot wait keeps the GIL: getting it back may take longer than the call. */
 static PyObject *run(LinkObject *self, double silence_s) {
+    link_go(self->link, CALLED);
     PyThreadState *saved = silence_s > 0 ? PyEval_SaveThread() : NULL;
     finish_in_this_thread(self->link, silence_s);
     if (saved) PyEval_RestoreThread(saved);
+    link_go(self->link, IDLE);
     return PyLong_FromSsize_t(job_end(self));
 }
 
@@ -326,10 +395,11 @@ static PyObject *Link_send(LinkObject *self, PyObject *args) {
 
 static PyObject *Link_say_goodbye(LinkObject *self, PyObject *unused) {
     Link *link = self->link;
-    if (!self->is_busy && link->tls && link->has_spoken && !link->has_ended && !link->unsent) {
-        ssl.shutdown(link->tls);
-        ssl.clear_errors();
-    }
+    if (self->is_busy || !link->tls || !link->is_open || link->has_ended || link->unsent) Py_RETURN_NONE;
+    void *written = lend(link);
+    if (written) ssl.shutdown(link->tls), send_answers(link, written, own_batch());
+    take_back(link);
+    ssl.clear_errors();
     Py_RETURN_NONE;
 }
 
@@ -394,6 +464,7 @@ static struct PyModuleDef definition = {
 };
 
 PyMODINIT_FUNC PyInit__wire(void) {
+    if ((errno = pthread_key_create(&batches, free))) return PyErr_SetFromErrno(PyExc_OSError);
     PyObject *module = PyModule_Create(&definition);
     if (module && (PyModule_AddType(module, &LinkType) || PyModule_AddType(module, &LaneType))) Py_CLEAR(module);
     return module;

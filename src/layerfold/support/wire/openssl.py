@@ -4,23 +4,27 @@ Their OpenSSL is used because it is recent on every system. One as old as 3.0, w
 quarter of the speed.
 """
 
+import errno
 import ipaddress
 import os
 import ssl
 import struct
 from typing import Any
 
+import cryptography
 from cryptography.hazmat.bindings.openssl.binding import Binding
 from OpenSSL import SSL
 
+from layerfold.errors import LayerfoldError
 from layerfold.support.wire._wire import Link, use_openssl
 
 FUNCTIONS = (
     "SSL_new",
     "SSL_free",
-    "SSL_set_fd",
     "SSL_set_accept_state",
     "SSL_set_connect_state",
+    "SSL_do_handshake",
+    "SSL_pending",
     "SSL_peek",
     "SSL_read",
     "SSL_write",
@@ -33,9 +37,22 @@ FUNCTIONS = (
     "BIO_new",
     "BIO_read",
     "BIO_new_mem_buf",
+    "BIO_get_mem_data",
     "BIO_set_mem_eof_return",
     "ERR_get_error",
     "ERR_clear_error",
+)
+"""For link.c, in its order."""
+_CALLED_HERE = (
+    "SSL_get0_param",
+    "SSL_set_tlsext_host_name",
+    "SSL_get_peer_certificate",
+    "SSL_get_verify_result",
+    "X509_VERIFY_PARAM_set1_ip",
+    "X509_VERIFY_PARAM_set1_host",
+    "X509_verify_cert_error_string",
+    "X509_free",
+    "ERR_reason_error_string",
 )
 VERSION = SSL.OpenSSL_version(SSL.OPENSSL_VERSION).decode()
 
@@ -50,6 +67,11 @@ def _address(pointer: object) -> int:
 def _functions() -> bytes:
     from cryptography.hazmat.bindings._rust import _openssl
 
+    if missing := [name for name in FUNCTIONS + _CALLED_HERE if not hasattr(_lib, name)]:
+        raise LayerfoldError(
+            f"cryptography {cryptography.__version__} lacks {', '.join(missing)}, which Layerfold needs. "
+            "Install Layerfold again, which brings back a version that has them"
+        )
     addresses = [_address(_ffi.addressof(_openssl.lib, name)) for name in FUNCTIONS]
     return struct.pack(f"{len(addresses)}P", *addresses)
 
@@ -91,6 +113,8 @@ def failure(link: Link) -> OSError:
             texts.append(_lib.X509_verify_cert_error_string(verdict))
         reason = ": ".join(_ffi.string(text).decode() for text in texts if text != _ffi.NULL)
         return ssl.SSLError(ssl.SSL_ERROR_SSL, reason or "TLS failed")
+    if link.error == errno.EBADMSG:
+        return ssl.SSLError(ssl.SSL_ERROR_SSL, "the peer sent too many records with too little data")
     if link.error:
         return OSError(link.error, os.strerror(link.error))
     return ConnectionResetError("the connection ended early") if link.has_ended else TimeoutError("timed out")

@@ -2,6 +2,7 @@
 
 import math
 import socket
+import time
 from typing import TYPE_CHECKING
 
 from layerfold.support.wire import openssl
@@ -11,11 +12,14 @@ from layerfold.support.wire.credentials import Credentials
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
 
+STRANGER_S = 10.0
+
 
 class Stream(socket.socket):
     """Takes over a connected socket. With credentials it speaks TLS, and shakes hands when first used.
 
     Its timeout limits a silence, and not a whole call. Another thread may only call `shutdown`.
+    Where callers have certificates, one that shows none may keep the thread for `STRANGER_S` in all.
     """
 
     def __init__(
@@ -26,6 +30,8 @@ class Stream(socket.socket):
         super().setblocking(False)
         context, is_server = (credentials.context(), credentials.is_server) if credentials else (0, False)
         self._link = Link(self.fileno(), context, is_server)
+        is_stranger = credentials and credentials.checks_callers
+        self._stranger_until_s = time.monotonic() + STRANGER_S if is_stranger else math.inf
         if credentials and not is_server:
             try:
                 openssl.require_peer_name(self._link, server_hostname)
@@ -43,18 +49,29 @@ class Stream(socket.socket):
     def gettimeout(self) -> float | None:
         return None if self._silence_s == math.inf else self._silence_s
 
+    def _patience_s(self) -> float:
+        if self._stranger_until_s < math.inf and self.has_peer_certificate:
+            self._stranger_until_s = math.inf
+        if (left_s := self._stranger_until_s - time.monotonic()) <= 0:
+            raise TimeoutError("a caller without a certificate has had its time")
+        return min(self._silence_s, left_s)
+
     def _open_link(self) -> Link:
         if self.fileno() < 0:  # the number that the link has may now be another connection's
             raise ConnectionAbortedError("the connection is closed")
         return self._link
 
     def fill(self, view: memoryview) -> None:
-        if self._open_link().receive([view], view.nbytes, self._silence_s) < view.nbytes:
+        while view and self._stranger_until_s < math.inf:  # a piece at a time, or a trickle would go on
+            if not (count := self.recv_into(view)):
+                raise openssl.failure(self._link)
+            view = view.cast("B")[count:]
+        if self._open_link().receive([view], view.nbytes, self._patience_s()) < view.nbytes:
             raise openssl.failure(self._link)
 
     def recv_into(self, buffer: "WriteableBuffer", nbytes: int = 0, flags: int = 0) -> int:
         view, link = memoryview(buffer).cast("B")[: nbytes or None], self._open_link()
-        count = link.receive([view], 1, self._silence_s)
+        count = link.receive([view], 1, self._patience_s())
         if view and not count and (link.error or not link.has_ended):
             raise openssl.failure(link)
         return count
@@ -65,7 +82,7 @@ class Stream(socket.socket):
 
     def send(self, data: "ReadableBuffer", flags: int = 0) -> int:
         size_bytes, link = memoryview(data).nbytes, self._open_link()
-        if link.send([data], self._silence_s) < size_bytes:
+        if link.send([data], self._patience_s()) < size_bytes:
             raise openssl.failure(link)
         return size_bytes
 

@@ -1,18 +1,53 @@
-/* What link.c and lane.c share. Neither parses a byte: OpenSSL does TLS, and Python does HTTP. */
+/* What link.c and lane.c share. Neither parses a byte: OpenSSL does TLS, and Python does HTTP.
+ *
+ * A link is one connection. It is always in exactly one place, and only that place's holder may touch it or its
+ * job's buffers. That is the whole theory of this package, and link_go() asserts every move against this table.
+ * The last column says what the link's Connection (connection.py), if it has one, is doing meanwhile.
+ *
+ *   Place     Holder             Goes to   When                              The Connection
+ *   --------  -----------------  --------  --------------------------------  ------------------------------------
+ *   IDLE      Python             CALLED    Link.receive or Link.send         The loop reads for a protocol, or if
+ *                                READY     Lane.start, or a new connection   `_is_taken` a handler starts jobs. Once
+ *                                DONE      Lane.start on a stopped lane      `_is_closing`, it ends `_flushing`, then
+ *                                (freed)   its last reference goes           lingers if asked, then frees the socket.
+ *   CALLED    the calling thread IDLE      the call returns                  It is in `read` or `write`.
+ *   READY     a lane's heap      RUNNING   a thread takes it, oldest first   From here on `_is_in_lane` is set. The
+ *   RUNNING   a lane's thread    READY     it has moved a slice              loop neither reads nor closes, and
+ *                                WAITING   the socket is empty or full       ends a job early only by shutting the
+ *                                DONE      the job, its time or lane ends    socket down.
+ *                                GREETED   a new peer's first bytes came
+ *                                (freed)   a new peer failed or is refused
+ *   WAITING   a lane's poller    READY     the socket is ready, time is up
+ *   DONE      a lane's queue     IDLE      Lane.take_finished
+ *   GREETED   a lane's queue     IDLE      Lane.take_greeted                 There is none yet.
+ *
+ * Wherever it is, a link goes through its life one way: shaking hands, `is_open`, `has_ended` (the peer sends no
+ * more, though it may listen), `error` (nothing moves). The one way back is that a send's error is forgotten for a
+ * receive, since the peer may have said why it hung up. `unsent` is records that must leave before any other. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <stdbool.h>
 
+/* Always on. A server that stops is replaced and loses nothing, which is not true of one that goes on wrongly. */
+#define REQUIRE(condition) ((condition) ? (void)0 : broken(#condition, __FILE__, __LINE__))
+_Noreturn void broken(const char *condition, const char *file, int line);
+
+typedef enum { IDLE, CALLED, READY, RUNNING, WAITING, DONE, GREETED } Place;
 typedef enum { GREET, RECEIVE, SEND, DISCARD } Job;
 typedef enum { FINISHED, YIELDED, WANTS_READ, WANTS_WRITE } Progress;
 
-/* One connection, and the job that it is doing. One thread at a time may use it. */
+/* A slow link delivers a few packets at a time. The kernel gathers up to this much before it wakes a thread. */
+enum { WAKE_BYTES = 1 << 20 };
+
 typedef struct Link {
+    Place place;
     int fd;
     void *tls; /* NULL on a plain connection */
-    bool has_spoken, has_ended, is_mid_record;
-    int wake_bytes, error;
+    bool is_open, has_ended;
+    int error;
     unsigned long tls_error;
+    int wake_bytes, most_wake_bytes;
+    Py_ssize_t credit_bytes; /* what the peer may still waste: see `charge` */
 
     /* Records that the socket had no room for. Their plain bytes count as moved once all have gone. */
     char *unsent;
@@ -35,7 +70,7 @@ typedef struct Link {
 typedef struct {
     PyObject_HEAD
     Link *link;
-    bool is_busy;
+    bool is_busy; /* Python's own note that the link is not IDLE, which it can read without a lane's lock */
 } LinkObject;
 
 extern PyTypeObject LinkType, LaneType;
@@ -43,6 +78,7 @@ extern PyTypeObject LinkType, LaneType;
 double now_s(void);
 Link *link_new(int fd);
 bool link_secure(Link *link, void *context, bool is_server);
+void link_go(Link *link, Place to);
 void link_free(Link *link);
 PyObject *link_wrap(Link *link);
 Progress link_step(Link *link);

@@ -1,0 +1,83 @@
+"""Seeded odd sizes and hostile bytes, through the C that packs, measures and folds."""
+
+import contextlib
+import os
+
+import numpy as np
+import pytest
+
+from layerfold.learning import _kernel, fixed_point
+from layerfold.learning.sums import RunningSum
+from layerfold.learning.total import Total
+from layerfold.protocol import _codes, codes
+from layerfold.protocol.reasons import Refusal
+
+RUNS = int(os.environ.get("LAYERFOLD_FUZZ_RUNS", 40))
+
+
+def odd_size(rng):
+    return int(rng.choice([1, 31, 32, 33, 127, 128, 129, 511, 513, rng.integers(1, 3000)]))
+
+
+def tensor(rng, size):
+    """In any wire type, and not aligned."""
+    kind, magnitude = rng.integers(4), 10.0 ** rng.uniform(-45, 37)
+    if kind == 0:
+        groups = rng.integers(0, 256, codes.int4_shape(size), np.uint8)
+        if rng.random() < 0.8:  # finite scales
+            groups[:, 1] = groups[:, 1] & 0x80 | rng.integers(0, 127)
+        return memoryview(groups.tobytes()), size, None
+    values = (rng.standard_normal(size) * (rng.random(size) < rng.choice([0.01, 1])) * magnitude).astype("f4")
+    data = [values.tobytes(), (values.view("u4") >> 16).astype("u2").tobytes(), rng.bytes(size)][kind - 1]
+    return memoryview(b"x" + data)[1:], size, magnitude if kind == 3 else 1.0
+
+
+def total_of(batches, size):
+    total = Total(size)
+    for batch in batches:
+        running = RunningSum(size)
+        running.add(*batch)
+        for part in running.parts().values():
+            total.add(part)
+    return total.digest()
+
+
+@np.errstate(all="ignore")
+def test_every_width_of_vector_folds_to_the_same_total():
+    for seed in range(RUNS):
+        rng, updates, totals = np.random.default_rng(seed), [], set()
+        sizes, clip = [odd_size(rng), odd_size(rng)], 10.0 ** rng.uniform(-8, 4)
+        for _ in range(rng.integers(1, 20)):
+            with contextlib.suppress(Refusal):
+                values = [tensor(rng, size) for size in sizes]
+                updates.append(fixed_point.scale(0, values, int(rng.integers(1, 2**20)), clip))
+        for bits in (0, 256, 512):
+            _kernel.limit_vectors(bits)
+            totals |= {total_of([updates], sum(sizes)), total_of([[one] for one in updates], sum(sizes))}
+        assert len(totals) == 1, seed
+
+
+@np.errstate(all="ignore")
+def test_the_codes_take_any_bits():
+    for seed in range(RUNS):
+        rng = np.random.default_rng(seed)
+        size = odd_size(rng)
+        bits, finite = (
+            np.frombuffer(rng.bytes(4 * size), "f4"),
+            rng.random(size, "f4") * 2 ** rng.uniform(-149, 99),
+        )
+        for weights in (bits, finite):
+            four, six = codes.encode_int4(weights), codes.encode_int6(weights, seed, "w")
+            assert weights is bits or (four.shape, six.shape) == (
+                codes.int4_shape(size),
+                codes.int6_shape(size),
+            )
+        assert codes.decode_int6(rng.integers(0, 256, codes.int6_shape(size), np.uint8), (size,)).size == size
+
+
+@pytest.mark.parametrize("count", [-1, 33, 2**62, 2**63 - 1])
+def test_a_count_that_does_not_fit_the_bytes_is_refused(count):
+    with pytest.raises(ValueError):
+        _kernel.measure([(b"x" * 18, count, None)])
+    with pytest.raises(ValueError):
+        _codes.pack(bytearray(18), bytes(4 * (33 + count % 999)), 4, 0)
