@@ -1,6 +1,6 @@
 """A server's processor time for a GB over TLS, received and sent, by what drives OpenSSL. Needs uvloop.
 
-    python tls_bodies.py [WAY...]
+    PYTHONPATH=. python journal/experiments/tls_bodies.py [WAY...]
 
 "socket" is OpenSSL on a blocking socket, with no event loop. "memory" is OpenSSL alone, between two buffers.
 """
@@ -18,8 +18,9 @@ from pathlib import Path
 import uvloop
 from layerfold.support.sockets import unpace_loopback
 
-from layerfold.support.tls import client_context, server_context
+from layerfold.support.tls import client_context
 from layerfold.trust.authority import Authority
+from tests.support.python_tls import server_context
 
 BODY, BODIES = memoryview(bytearray(os.urandom(1 << 20) * 30)), 24
 GB = len(BODY) * BODIES / 1e9

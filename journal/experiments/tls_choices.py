@@ -8,8 +8,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from layerfold.support.tls import server_context
 from layerfold.trust.authority import Authority
+from tests.support.python_tls import server_context
 
 AES_FIRST = "-ciphersuites TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384 -cipher ECDHE+AES128:ECDHE+AES256"
 PHONES = {

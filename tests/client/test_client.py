@@ -18,9 +18,10 @@ from layerfold.client import Body, Client, Timeouts, open_session
 from layerfold.client.body import Piece
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol.reasons import Reason, Refusal
-from layerfold.support import files, tls
+from layerfold.support import files
 from layerfold.trust.authority import Authority
 from tests.client.fake_aggregator import MANIFEST_KEY, FakeAggregator
+from tests.support.python_tls import server_context
 
 BODY = np.random.default_rng(0).bytes(3_000_000)
 IMPATIENT = Timeouts(call_patience_s=0, transfer_patience_s=0)
@@ -270,7 +271,7 @@ async def test_giving_up_names_the_server(dead_url, fake):
 
 async def test_tls_trusts_the_given_ca_and_no_other(serve, tmp_path):
     authority = Authority.open_or_create(tmp_path)
-    fake = await serve(tls.server_context(authority.issue("fake", ["127.0.0.1"], for_phones=True)))
+    fake = await serve(server_context(authority.issue("fake", ["127.0.0.1"], for_phones=True)))
     async with Client(fake.url, "token", ca=authority.ca) as client:
         assert (await client.upload("ticket", BODY)).digest == xxh3_128_hexdigest(BODY)
     async with Client(fake.url, "token") as client:

@@ -39,7 +39,7 @@ def records_of(peer, request, rng):
 
 
 def play(address, seed):
-    """The server echoes a body. Returns the body's hash if the server may have it, and None if it must not."""
+    """The server echoes a body. Returns its hash if the server must have it, and otherwise None."""
     rng = random.Random(seed)
     size = rng.choice([1, 16_384, 20_480, 40_961, 262_144, rng.randrange(1, 700_000)]) + rng.randrange(3)
     body, fault, peer = rng.randbytes(size), rng.choice(FAULTS), ByHand(address)
@@ -75,7 +75,7 @@ async def test_exactly_the_sound_bodies_arrive(tmp_path):
         with contextlib.suppress(Refusal):
             if connection := connection_of(request):
                 reader, body = (
-                    BodyReader(request, connection, 60, lambda: True),
+                    BodyReader(request, connection, 60, lambda: True, lambda: None),
                     bytearray(request.content_length),
                 )
                 space = memoryview(body)

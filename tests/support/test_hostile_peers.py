@@ -154,7 +154,8 @@ async def main(identity):
     caller = Stream(far, Credentials.client(identity), "localhost")
     threading.Thread(target=caller.sendall, args=[bytes(1 << 20)]).start()
     own, done, lane = Credentials.server(identity), asyncio.Future(), Lane("uploads", 1, 0)
-    lane.start(Link(near.fileno(), own.context(), True), Job.RECEIVE, [bytearray(1 << 20)], 0, 60, done.set_result)
+    link = Link(near.fileno(), own.context(), True)
+    lane.start(link, Job.RECEIVE, [bytearray(1 << 20)], 0, 60, done.set_result)
     assert await done == 1 << 20
 
 asyncio.run(main({identity!r}))

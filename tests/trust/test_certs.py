@@ -18,6 +18,7 @@ from layerfold.support import tls
 from layerfold.trust import authority
 from layerfold.trust.authority import Authority
 from layerfold.trust.hosts import Hosts
+from tests.support.python_tls import server_context
 
 
 def certs(folder, **changes):
@@ -38,7 +39,7 @@ def identity(place, name="cluster"):
 
 
 def handshake(server, client, host):
-    contexts = tls.server_context(server), tls.client_context(client)
+    contexts = server_context(server), tls.client_context(client)
     for context in contexts:
         context.verify_flags |= ssl.VERIFY_X509_STRICT  # The default from Python 3.13.
     up, down = ssl.MemoryBIO(), ssl.MemoryBIO()

@@ -115,13 +115,6 @@ def client_context(identity: Identity) -> ssl.SSLContext:
     return context
 
 
-def server_context(identity: Identity) -> ssl.SSLContext:
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=identity.ca)
-    context.verify_mode = ssl.CERT_REQUIRED if identity.ca else ssl.CERT_NONE
-    context.load_cert_chain(identity.cert, identity.key)
-    return context
-
-
 def _stamps(identity: Identity) -> list[tuple[int, int, int]]:
     try:
         found = [os.stat(path) for path in (identity.cert, identity.key, identity.ca) if path]

@@ -42,7 +42,7 @@ class Lane:
         on_news: Callable[[], None] | None = None,
         gathering_bytes: int = 0,
     ) -> None:
-        """The kernel gathers what slow peers send, which saves wake-ups: `gathering_bytes` for all of them."""
+        """The kernel gathers what slow peers send, which saves wake-ups: `gathering_bytes` in all."""
         self.native, self._on_news = _wire.Lane(name, threads, niceness, gathering_bytes), on_news
         asyncio.get_running_loop().add_reader(self.native.fileno(), self._collect)
 
