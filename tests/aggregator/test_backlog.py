@@ -21,7 +21,7 @@ def test_every_update_is_in_exactly_one_of_a_stored_sum_and_a_replay(history):
         logs = set(filter(owed.needs, logs | ({sequence} if log_bytes else set())))
         for layer, made in updates:
             in_a_sum = made <= stored.get(layer, 0)
-            assert in_a_sum != (made in logs and backlog.is_owed(layer, made, stored))
+            assert in_a_sum != (made in logs and backlog.is_owed(stored.get(layer, 0), made))
         assert sequence - min(logs, default=sequence) <= backlog.COMMITS_A_CHECKPOINT
     assert not logs
 

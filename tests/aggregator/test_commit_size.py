@@ -1,3 +1,5 @@
+import dataclasses
+
 import msgspec
 import pytest
 
@@ -7,12 +9,13 @@ from layerfold.protocol import names, records
 from layerfold.protocol.learning_settings import MAX_WEIGHT
 from layerfold.protocol.messages import CountedLayer, Profile, Receipt
 from layerfold.protocol.update import MAX_EXAMPLES
-from layerfold.storage.interfaces import Transaction
+from layerfold.storage import transactions
+from layerfold.storage.interfaces import Snapshot
 from tests.storage.rig import Rig
 
 COMMIT = names.SumName(10**7, "f" * 16, 10**6)
 PART = records.Part(MAX_LAYERS, names.sum_file(COMMIT, MAX_LAYERS, 9999, b""), "<i4", 60, sealed=True)
-LOGS = [names.log_file(COMMIT, 999, b"")] * 500
+COUNT = records.Count(10**7, 10**7 * MAX_WEIGHT)
 
 
 def longest_receipt(layers):
@@ -32,10 +35,10 @@ async def test_the_largest_commit_that_a_tally_admits_fits_the_ledger(tmp_path, 
             parts = [PART] * (
                 tally.MAX_PARTS + 3 * MAX_LAYERS + sum(len(each.layers) for each in receipts) // 2
             )
-            puts = {
-                records.commit_key(*COMMIT): msgspec.json.encode(receipts),
-                records.SUMS + COMMIT.incarnation: msgspec.json.encode(parts),
-                records.LOG + COMMIT.incarnation: msgspec.json.encode(LOGS),
-                records.SEQUENCE + COMMIT.incarnation: msgspec.json.encode(COMMIT.sequence),
-            }
-            assert await rig.ledger.write(Transaction("commit", {}, puts))
+            share = records.Share(COMMIT.incarnation, MAX_LAYERS, COMMIT.sequence, COUNT, (PART,))
+            shares = dict.fromkeys(range(MAX_LAYERS), share)
+            shares[0] = msgspec.structs.replace(share, parts=tuple(parts[MAX_LAYERS - 1 :]))
+            stored = transactions.holds(COMMIT.incarnation, [COUNT] * MAX_LAYERS, shares, shares, 1)
+            log = names.log_file(COMMIT, 0, b"")
+            commit = transactions.commit(Snapshot(0, {}), {}, COMMIT, 0, receipts, stored, log)
+            assert await rig.ledger.write(dataclasses.replace(commit, guards={}))

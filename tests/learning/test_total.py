@@ -27,3 +27,18 @@ def test_a_total_is_exact_on_both_sides_of_64_bits(given_parts):
     exact = [sum(values[i] << shift for values, _, shift in given_parts) for i in range(3)]
     assert total.digest() == names.digest(b"".join((value % 2**64).to_bytes(8, "little") for value in exact))
     assert total.mean(-40, 7).tolist() == [np.float32(value * (2.0**-40 / 7)) for value in exact]
+
+
+@settings(deadline=None, max_examples=300, derandomize=True)
+@given(st.lists(st.lists(parts(), max_size=4), max_size=3), st.booleans())
+def test_totals_that_are_passed_on_add_up_to_the_same_bits(groups, may_narrow):
+    whole, relayed = Total(3), Total(3)
+    for group in groups:
+        helper = Total(3)
+        for values, dtype, shift in group:
+            for total in (whole, helper):
+                total.add(SumPart(np.array(values, dtype).data.cast("B"), dtype, shift))
+        for part in helper.parts(may_narrow):
+            assert may_narrow or part.dtype == "<i8"
+            relayed.add(part)
+    assert (relayed.digest(), relayed.mean(0, 1).tolist()) == (whole.digest(), whole.mean(0, 1).tolist())

@@ -22,12 +22,13 @@ from layerfold.protocol.settings import Retention
 from layerfold.storage.interfaces import under
 from layerfold.support.sharing import wait_for_event
 from tests.simulation.loop import watched
+from tests.simulation.peers import LABELS, QUESTIONS
 from tests.simulation.world import UNDECIDED, simulate
 
 STORM_S = 30
 HEAL_S = 90
 MAKERS = ("acme", "bolt", "core")
-STEPS = ("seats", "claim", "commit", "replay", "close", "seal", "reduce", "publish")
+STEPS = ("seats", "claim", "commit", "replay", "close", "seal", "reduce", "publish", *QUESTIONS)
 LINK_FAULTS = ("slow", "lost", "reply_lost", "late", "resent")
 
 
@@ -60,6 +61,8 @@ class Storm:
             setattr(world.weather, fault, 0)
         await self._check_recovery()
         landed = world.history.landed
+        for server in world.servers:
+            self.counts.update({f"asked_{label}": server.link.calls[label] for label in QUESTIONS})
         return self.counts + Counter(
             versions=landed["publish"],
             commits=landed["commit"],
@@ -70,8 +73,9 @@ class Storm:
 
     async def _start(self):
         rng = self.rng
+        self.world.is_firewalled = rng.random() < 0.15
         await self.world.start(
-            servers=rng.choice([1, 2, 2, 3, 4]),
+            servers=rng.choice([1, 2, 2, 3, 4, 7]),
             storage_nodes=rng.choice([3, 3, 5, 5, 9, 15]),
             aggregator={
                 "commit_interval_s": rng.choice([0, 0.1, 1.5]),
@@ -172,7 +176,7 @@ class Storm:
 
     async def _partition(self):
         server, cut_s = self._victim()
-        cut = self.rng.choice([None, ("put", "get"), ("beat",), ("read",), ("commit", "publish")])
+        cut = self.rng.choice([None, ("put", "get"), ("beat",), ("read",), ("commit", "publish"), LABELS])
         server.link.refuses = lambda label: cut is None or label in cut
         await asyncio.sleep(cut_s)
         server.link.refuses = lambda label: False

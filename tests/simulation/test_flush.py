@@ -67,18 +67,18 @@ async def test_a_leaders_wrong_date_moves_no_deadline(world, error_s):
 @simulated
 async def test_a_node_that_keeps_restarting_costs_no_finished_layer(world):
     [server] = await world.start(servers=1, layers=40, goal=1, max_layers=40)
-    real_get = server.link.get
+    real_put = server.link.put
 
-    async def slow_get(name):
-        await asyncio.sleep(1.5 * name.startswith("sum-"))
-        return await real_get(name)
+    async def slow_put(blobs, storage):
+        await asyncio.sleep(2.5 * (len(blobs) > 1 and all("-weights." in name for name in blobs)))
+        return await real_put(blobs, storage)
 
     async def flap():
         while True:
             await asyncio.sleep(1)
             world.storage.nodes[0].wipe(down_s=0.2)
 
-    with mock.patch.object(server.link, "get", slow_get):
+    with mock.patch.object(server.link, "put", slow_put):
         watched(flap())
         await counted(server, world.update("a", range(40)))
         await world.published(1, within_s=15)

@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import weakref
+from functools import partial
 from unittest import mock
 
 import numpy as np
@@ -31,14 +32,22 @@ async def log_some(world, server, count=3):
     assert logs(world)
 
 
+async def start_firewalled(world, **settings):
+    """Once they know that they cannot reach each other, aggregators store their sums as a round closes."""
+    world.is_firewalled = True
+    servers = await world.start(**settings)
+    await asyncio.sleep(10)
+    return servers
+
+
 @simulated
-async def test_a_live_aggregator_flushes_its_sums_and_nothing_is_replayed(world):
+async def test_a_live_aggregator_stores_no_sums_for_the_close_and_nothing_is_replayed(world):
     [server] = await world.start(servers=1, goal=4)
     await log_some(world, server)
     assert not garbage.live_sums(world.ledger.read(under(records.SUMS)))
     await counted(server, world.update("last"))
     assert (await world.published(1)).round.phones == 4
-    assert not world.history.landed["replay"]
+    assert (world.history.landed["replay"], world.history.landed["commit"]) == (0, 4)
 
 
 @simulated
@@ -55,13 +64,13 @@ async def test_a_dead_aggregators_log_is_replayed_before_the_close(world):
 
 @simulated
 async def test_an_aggregator_that_misses_the_flush_has_its_log_replayed(world):
-    leader, slow = await world.start(goal=4)
+    leader, slow = await start_firewalled(world, goal=4)
     await log_some(world, slow)
     flush = slow.link.trap("commit")
     await counted(leader, world.update("last"))
     assert (await world.published(1)).round.phones == 4
     assert await flush.release() is None
-    assert world.history.landed["replay"] == 1
+    assert leader.link.logs_read
 
 
 @pytest.mark.parametrize("how", ["before", "after", "late", "reply_lost"])
@@ -86,7 +95,7 @@ async def test_a_replayer_can_crash_at_any_step(world, step, how):
 @pytest.mark.parametrize("step", ["put", "commit", "delete"])
 @simulated
 async def test_an_aggregator_can_crash_at_any_step_of_its_flush(world, step, how):
-    leader, victim = await world.start(goal=4)
+    leader, victim = await start_firewalled(world, goal=4)
     await log_some(world, victim)
     await asyncio.sleep(1)
     trap = victim.link.trap(step, how)
@@ -96,51 +105,51 @@ async def test_an_aggregator_can_crash_at_any_step_of_its_flush(world, step, how
     assert (await world.published(1)).round.phones == 4
 
 
-async def crash_after_a_partial_checkpoint(world):
-    survivor, victim = await world.start(goal=5)
+async def finish_without(world, victim, survivor, layer, when):
+    """The layer gets one more logged update, so that its stored sum is not all of it."""
+    world.log_chance = 1
+    with mock.patch.object(backlog, "COMMITS_A_CHECKPOINT", 10**6):
+        await counted(victim, world.update("later", (layer,)))
+    victim.crash()
+    if when == "open":
+        await world.until(lambda: not logs(world), what="the replay")
+    else:
+        survivor.link.refuses = lambda label: label == "replay"
+    await counted(survivor, world.update("last"))
+    assert (await world.published(1)).round.phones == world.history.round.settings.goal
+    assert world.history.landed["replay"] == (when == "open")
+
+
+async def crash_after_a_partial_checkpoint(world, when):
+    survivor, victim = await world.start(goal=6)
     await log_some(world, victim)
     world.log_chance = 0
     await counted(victim, world.update("summed", (2,)))  # the logs still hold layer 2's earlier updates
-    victim.crash()
-    await counted(survivor, world.update("last"))
-    assert (await world.published(1)).round.phones == 5
+    await finish_without(world, victim, survivor, 2, when)
 
 
-@simulated
-async def test_a_replay_skips_the_layers_that_a_later_sum_holds(world):
-    await crash_after_a_partial_checkpoint(world)
-    assert world.history.landed["replay"] == 1
-
-
-async def crash_after_a_commit_with_a_log_and_a_checkpoint(world):
-    survivor, victim = await world.start(goal=2)
+async def crash_after_a_commit_with_a_log_and_a_checkpoint(world, when):
+    survivor, victim = await world.start(goal=3)
     world.log_chance = 1
     with mock.patch.object(backlog, "COMMITS_A_CHECKPOINT", 3):  # one of the three layers a commit
         await counted(victim, world.update("both", (0, 1)))
     assert logs(world) and garbage.live_sums(world.ledger.read(under(records.SUMS)))
-    victim.crash()
-    await counted(survivor, world.update("last"))
-    assert (await world.published(1)).round.phones == 2
+    await finish_without(world, victim, survivor, 0, when)
 
 
-@simulated
-async def test_a_replay_skips_the_layers_whose_sums_were_stored_with_the_log(world):
-    await crash_after_a_commit_with_a_log_and_a_checkpoint(world)
-
-
+@pytest.mark.parametrize("when", ["open", "sealed"])
 @pytest.mark.parametrize(
-    ("is_owed", "story"),
+    ("story", "planted"),
     [
-        (lambda *_: True, crash_after_a_partial_checkpoint),
-        (
-            lambda layer, log, stored: stored.get(layer, 0) <= log,
-            crash_after_a_commit_with_a_log_and_a_checkpoint,
-        ),
+        (crash_after_a_partial_checkpoint, lambda through, log: True),
+        (crash_after_a_commit_with_a_log_and_a_checkpoint, lambda through, log: through <= log),
     ],
 )
-def test_a_planted_double_replay_is_caught(is_owed, story):
-    with mock.patch.object(backlog, "is_owed", is_owed), pytest.raises(AssertionError):
-        simulate(story)
+def test_a_replay_skips_what_a_stored_sum_holds_and_a_double_one_is_refused(story, planted, when):
+    for seed in range(3):
+        simulate(partial(story, when=when), seed)
+    with mock.patch.object(backlog, "is_owed", planted), pytest.raises(AssertionError, match="miscounted"):
+        simulate(partial(story, when=when))
 
 
 def test_the_storms_catch_a_double_replay_too():
@@ -154,10 +163,11 @@ async def test_checkpoints_bound_the_log_and_old_logs_are_deleted(world):
     [server] = await world.start(servers=1, goal=200)
     world.log_chance, longest = 1, 0
     for number in range(200):
-        await counted(server, world.update(f"p{number}", (number % 3,)))
+        with mock.patch.object(backlog, "COMMITS_A_CHECKPOINT", 64):
+            await counted(server, world.update(f"p{number}", (number % 3,)))
         held = {name for node in world.storage.nodes for name in node.disk if name.startswith("log-")}
         longest = max(longest, len(held))
-    assert 0 < longest <= backlog.COMMITS_A_CHECKPOINT + 2
+    assert 0 < longest <= 64 + 2
     await world.published(1)
 
 
@@ -232,7 +242,7 @@ async def test_a_replay_that_another_finished_first_changes_nothing_and_raises_n
     )
     quick.link.disarm(unused)
     tracker = quick.core.tracker
-    await Replayer(tracker, quick.core.me, SEAL_KEY).replay(await tracker.fresh(), owner)
+    await Replayer(tracker, quick.core.me, SEAL_KEY).store(await tracker.fresh(), owner)
     await asyncio.sleep(10)
     assert await trap.release() is None, "the log is swept"
     for _ in range(30):

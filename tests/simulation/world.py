@@ -36,6 +36,7 @@ from layerfold.trust.seal import SealKey
 from tests.simulation.history import History
 from tests.simulation.link import Link, Weather
 from tests.simulation.loop import PROCESS, Process, VirtualLoop
+from tests.simulation.peers import PeerLink
 from tests.simulation.storage import Storage
 
 KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
@@ -76,8 +77,9 @@ class Server:
     def __init__(self, world, settings):
         self._world, self._history = world, world.history
         self._crashed = False
-        self.process, self.link = Process(), Link(world.storage, world.weather)
-        self.core = Aggregator(settings, self.link, self.link, SEAL_KEY, lambda: f"{next(world.ids):04x}")
+        self.process = Process()
+        self.link = link = PeerLink(world, self.process, SEAL_KEY)
+        self.core = Aggregator(settings, link, link, link, SEAL_KEY, lambda: f"{next(world.ids):04x}")
         self._running = self.process.start(self.core.run())
 
     @property
@@ -170,7 +172,8 @@ async def _reason_if_refused(handler):
 class World:
     def __init__(self, rng):
         self.rng, self.weather, self.ids = rng, Weather(), itertools.count(1)
-        self.servers = []
+        self.servers, self.listeners = [], {}
+        self.is_firewalled = False
         self.date_error_s = 0.0
         self.log_chance = 0.0
         """Bodies are never smaller than these layers' sums, so the choice of a log is forced."""

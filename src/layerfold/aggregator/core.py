@@ -6,7 +6,7 @@ import logging
 import secrets
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -14,11 +14,14 @@ from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.closing import rules
 from layerfold.aggregator.closing.closer import Closer
+from layerfold.aggregator.closing.losses import Losses
 from layerfold.aggregator.closing.retention import Pruner
 from layerfold.aggregator.counting import claims
+from layerfold.aggregator.counting.layer_sums import Sums
 from layerfold.aggregator.counting.tally import Tally
 from layerfold.aggregator.counting.uploads import Uploads
 from layerfold.aggregator.load import Load
+from layerfold.aggregator.peers.exchange import Exchange, Transport
 from layerfold.aggregator.presence import Presence
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.archive import Archive
@@ -26,8 +29,9 @@ from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.notary import Notary
 from layerfold.aggregator.state.tracker import State, Tracker, now_s
 from layerfold.aggregator.state.view import View
-from layerfold.errors import LayerfoldError, Lost, Unavailable
+from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import records
+from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.storage.client.monotonic import GONE_BACK, MonotonicLedger
 from layerfold.storage.interfaces import Blobs, Ledger
@@ -61,6 +65,7 @@ class Aggregator:
         settings: AggregatorSettings,
         ledger: Ledger,
         blobs: Blobs,
+        peers: Transport,
         seal_key: SealKey,
         new_id: Callable[[], str] = lambda: secrets.token_hex(8),
     ) -> None:
@@ -81,8 +86,9 @@ class Aggregator:
         self.draining = False
         self.refusals: Counter[str] = Counter()
         self._tally: Tally | None = None
-        self._lost_blob: tuple[int, str] = (0, "")
-        """A round, and what storage said of a blob that it needs."""
+        self._peers = peers
+        self._closing: tuple[Exchange, Closer] | None = None
+        self._losses = Losses(2 * settings.poll_s)
         self._news = asyncio.Event()
 
     @property
@@ -97,7 +103,8 @@ class Aggregator:
         """Serve as one incarnation after another, until cancelled."""
         while not self._ledger.has_gone_back:
             try:
-                await self._live(await self._presence.join(self._seal_key.fingerprint))
+                member = await self._peers.listen(self.settings.name, self._answer_peer)
+                await self._live(await self._presence.join(self._seal_key.fingerprint, member))
             except Unavailable as error:
                 self._report(str(error))
             await asyncio.sleep(self.settings.poll_s / 2)
@@ -126,14 +133,17 @@ class Aggregator:
 
     async def _live(self, me: Incarnation) -> None:
         _keep_time(await self.tracker.recent(), was_absent=True)
-        closer = Closer(self.tracker, me, self.settings, self._seal_key)
+        exchange = Exchange(self.tracker, me, self._peers, self._seal_key)
+        closer = Closer(self.tracker, me, self.settings, self._seal_key, exchange, self._own_sums)
+        self._closing = exchange, closer
         try:
             async with asyncio.TaskGroup() as group:
                 work = (
                     self._poll(me),
                     self._presence.beat(me),
                     self._close(me, closer),
-                    self._replay(me, closer),
+                    closer.replayer.run(self.settings.poll_s, self._losses),
+                    exchange.greet_forever(self.settings.poll_s),
                     self._prune(me),
                 )
                 loops = list(map(group.create_task, work))
@@ -143,7 +153,20 @@ class Aggregator:
         finally:
             me.retired.set()
             self.trouble = "joining the cluster again"
+            self._closing = None
             self._end_tally()
+
+    async def _answer_peer(self, request: Bytes) -> list[Bytes]:
+        if self._closing is None:
+            return []
+        exchange, closer = self._closing
+        return await exchange.answer(request, closer.answer)
+
+    def _own_sums(self, state: State) -> Sums | None:
+        return self._tally.sums if self._tally and self._tally.book is state.book else None
+
+    def _cut_off_from(self, view: View) -> list[str]:
+        return self._closing[0].cut_off_from(view) if self._closing else []
 
     def _tally_for(self, state: State) -> Tally | None:
         if (
@@ -185,8 +208,8 @@ class Aggregator:
         self._report(None)
         self._news.set()
         tally = self._tally_for(state)
-        if tally and (view.round.phase != "open" or self.draining):
-            tally.hurry(flush=view.round.phase != "open")
+        if tally and self.draining:
+            tally.hurry()
         if tally and view.round.phase == "sealed":
             tally.task.cancel()
         if view.round.phase == "closing":
@@ -195,8 +218,10 @@ class Aggregator:
                 self._presence.beat_now.set()
 
     def _flushing(self, state: State) -> records.Beat:
-        """The part of a beat that the close rests on."""
+        """The part of a beat that the close rests on. Sums that not everyone can fetch are stored first."""
         tally, (waited_s, lost) = self._tally_for(state), self.uploads.unsaved(state)
+        if tally and state.view.round.phase == "closing":
+            tally.hurry(flush=bool(self._cut_off_from(state.view)))
         is_flushed = waited_s is None and bool(tally and tally.is_flushed)
         return records.Beat(
             round=state.book.number,
@@ -213,7 +238,8 @@ class Aggregator:
             flushed=flushing.flushed,
             commit_s=flushing.commit_s,
             awaits_resends=flushing.awaits_resends,
-            lost_blob=self._lost_blob[1] if self._lost_blob[0] == state.book.number else "",
+            cut_off_from=tuple(self._cut_off_from(state.view)[:3]),
+            lost_blob=self._losses.of(state.book.number),
             open_uploads=self.uploads.open,
             refusals=self.refusals,
             trouble=self.load.trouble or "",
@@ -228,36 +254,9 @@ class Aggregator:
                 async for attempt in me.attempts("close"):
                     with contextlib.suppress(Unavailable):
                         state = await (self.tracker.fresh() if attempt else self.tracker.recent())
-                        if await self._unless_lost(state, closer.step(state)):
+                        if await self._losses.noting(state.book.number, closer.step(state)):
                             self._react(me, await self.tracker.fresh())
                         break
-
-    async def _replay(self, me: Incarnation, closer: Closer) -> None:
-        """A fenced incarnation's logs become sums at once, so that the close need not wait for that."""
-        done = set[str]()
-        while True:
-            await asyncio.sleep(self.settings.poll_s)
-            view, _ = state = await self.tracker.recent()
-            done &= view.sequences.keys()
-            if view.round.phase != "sealed" and (
-                fenced := view.sequences.keys() - view.members.keys() - done
-            ):
-                with contextlib.suppress(Unavailable):
-                    owners = await closer.replayer.owners()
-                    done |= fenced.difference(owners)
-                    if fenced <= done:
-                        self._lost_blob = 0, ""  # Before the seal only a log can be missed, and none is.
-                    for owner in rules.logs_to_replay(view, owners, me.id):
-                        await self._unless_lost(state, closer.replayer.replay(state, owner))
-
-    async def _unless_lost(self, state: State, work: Awaitable[bool | None]) -> bool:
-        """No other aggregator would do better with a lost blob, so this one stays, and tells the operator."""
-        try:
-            return bool(await work)
-        except Lost as error:
-            self._lost_blob = state.book.number, str(error)[:300]
-            await asyncio.sleep(2 * self.settings.poll_s)
-            return False
 
     async def _prune(self, me: Incarnation) -> None:
         pruner, swept_round = Pruner(self.tracker.ledger), 0

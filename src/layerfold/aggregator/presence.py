@@ -81,7 +81,7 @@ class Presence:
         self._excuse_at_s = 0.0
         tracker.take_beat = self._take_beat
 
-    async def join(self, fingerprint: str) -> Incarnation:
+    async def join(self, fingerprint: str, member: records.Member) -> Incarnation:
         """Register a new id and fence the former ones. An id gets one try, whatever its outcome."""
         settings, view = self._settings, (await self._tracker.fresh()).view
         if view.seal not in (None, fingerprint):
@@ -103,7 +103,7 @@ class Presence:
         former, new_id = [known for known in self._former_ids if known in view.members], self._new_id()
         self._former_ids = [*former, new_id]
         said = self._describe(await self._tracker.recent())
-        joining = transactions.join(view, new_id, settings.name, former, fingerprint, said)
+        joining = transactions.join(view, new_id, member, former, fingerprint, said)
         if (revision := await self._tracker.ledger.write(joining)) is None:
             raise Unavailable("the ledger did not confirm this server's registration")
         self.barred = None

@@ -19,6 +19,7 @@ from layerfold.aggregator.bodies.scratch import ScratchDisk
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.app import make_app
 from layerfold.aggregator.http.door import Door
+from layerfold.aggregator.peers.sockets import Sockets
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import Tracker, now_s
 from layerfold.errors import LayerfoldError
@@ -135,8 +136,9 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     require_safe(settings)
     host, port = _address(settings.listen)
     open_files = descriptors.raise_limit()
+    peers = Sockets(settings)
     aggregator = Aggregator(
-        _fitted(settings, port, open_files), cluster.ledger, cluster.blobs, _seal_key(settings)
+        _fitted(settings, port, open_files), cluster.ledger, cluster.blobs, peers, _seal_key(settings)
     )
     door = Door(settings, aggregator.load, open_files)
     bodies = Bodies(settings, ScratchDisk(_scratch_folder(settings)), lambda: door.upload_share() > 0.1)
@@ -178,5 +180,6 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
         for task in (watching, tidying, collecting):
             task.cancel()
         door.stop_listening()
+        peers.close()
         await asyncio.gather(aggregator.leave(), runner.cleanup())
         door.close()

@@ -23,9 +23,12 @@ def blocks(size: int) -> Iterator[slice]:
     return (slice(start, start + _BLOCK) for start in range(0, size, _BLOCK))
 
 
+Dtype = Literal["<i4", "<i8"]
+
+
 class SumPart(NamedTuple):
     data: memoryview
-    dtype: Literal["<i4", "<i8"]
+    dtype: Dtype
     shift: int
 
 
@@ -40,10 +43,9 @@ class RunningSum:
         self._narrow = np.frombuffer(huge_buffer(4 * size), np.int32)
         self._shift = 0
         self._narrow_bound = 0
-        self._wide = np.zeros(0, np.int64)
-        self._wide_number = 0
+        self._wide: list[NDArray[np.int64]] = []
         self._wide_bound = _WIDE_LIMIT
-        self._unsaved_wide: dict[int, NDArray[np.int64]] = {}
+        self._unsaved = {0}
 
     def add(self, *updates: Scaled) -> None:
         """Several at once cost less than each alone."""
@@ -76,19 +78,20 @@ class RunningSum:
     def _empty_narrow(self) -> None:
         bound, narrow = self._narrow_bound << self._shift, self._narrow
         if self._wide_bound + bound >= _WIDE_LIMIT:
-            self._wide = np.zeros(len(narrow), np.int64)
-            self._wide_number += 1
+            self._wide.append(np.zeros(len(narrow), np.int64))
             self._wide_bound = 0
         for block in blocks(len(narrow)):
-            self._wide[block] += narrow[block].astype(np.int64) << self._shift
+            self._wide[-1][block] += narrow[block].astype(np.int64) << self._shift
         self._wide_bound += bound
-        self._unsaved_wide[self._wide_number] = self._wide
+        self._unsaved.add(len(self._wide))
         self._narrow[:] = 0
 
+    def whole(self) -> list[SumPart]:
+        """Every part, in the order of their numbers. The next `add` changes them."""
+        wide = (SumPart(each.data.cast("B"), "<i8", 0) for each in self._wide)
+        return [SumPart(self._narrow.data.cast("B"), "<i4", self._shift), *wide]
+
     def parts(self) -> dict[int, SumPart]:
-        """Those that may have changed since the last call, by number. The next `add` changes them."""
-        parts = {0: SumPart(self._narrow.data.cast("B"), "<i4", self._shift)}
-        for number, wide in self._unsaved_wide.items():
-            parts[number] = SumPart(wide.data.cast("B"), "<i8", 0)
-        self._unsaved_wide = {}
-        return parts
+        """Those that may have changed since the last call, by number."""
+        whole, unsaved, self._unsaved = self.whole(), self._unsaved, {0}
+        return {number: whole[number] for number in sorted(unsaved)}

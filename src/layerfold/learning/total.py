@@ -25,12 +25,29 @@ class Total:
         self._plain_bound += max(int(values.max()), -int(values.min())) << part.shift
         if self._high is None and self._plain_bound > _PLAIN_LIMIT:
             self._high = np.zeros_like(self._low)
+        if self._high is not None and part.shift == 32:  # such as another total's high half
+            self._high += values
+            return
         for block in blocks(len(values)):
             shifted = np.left_shift(values[block], part.shift, dtype=np.int64)
             if self._high is not None:
                 self._high[block] += shifted >> 32
                 shifted &= _LOW_BITS
             self._low[block] += shifted
+
+    def parts(self, may_narrow: bool) -> list[SumPart]:
+        """To pass on. With `may_narrow`, their length depends on the values, and is nearly always halved."""
+        low = self._low
+        if self._high is not None:
+            return [SumPart(low.data.cast("B"), "<i8", 0), SumPart(self._high.data.cast("B"), "<i8", 32)]
+        if may_narrow:
+            bits = int(np.bitwise_or.reduce(low))
+            shift = max(0, (bits & -bits).bit_length() - 1)
+            if max(int(low.max()), -int(low.min())) >> shift < 1 << 31:
+                narrow = np.empty(len(low), np.int32)
+                np.right_shift(low, shift, out=narrow, casting="unsafe")
+                return [SumPart(narrow.data.cast("B"), "<i4", shift)]
+        return [SumPart(low.data.cast("B"), "<i8", 0)]
 
     def digest(self) -> str:
         wrapped = self._low if self._high is None else (self._high << 32) + self._low

@@ -17,11 +17,23 @@ SUM_KEYS = (
 )
 
 
+class _Named(msgspec.Struct):
+    """A share, or a part as format 2 listed them. Nodes are upgraded first, so they meet both."""
+
+    name: str = ""
+    parts: list[records.Part] = []
+
+    @property
+    def names(self) -> list[str]:
+        return [self.name] if self.name else [part.name for part in self.parts]
+
+
 def live_sums(snapshot: Snapshot) -> set[str]:
     """The sums and the logs that the open round needs."""
-    listed = snapshot.decoded_under(records.SUMS, list[records.Part])
+    listed = snapshot.decoded_under(records.SUMS, list[_Named]).values()
     logs = snapshot.decoded_under(records.LOG, list[str])
-    return {part.name for parts in listed.values() for part in parts}.union(*logs.values())
+    sums = (share.names for slot in listed for share in slot)
+    return set[str]().union(*sums, *logs.values())
 
 
 class _RoundNumber(msgspec.Struct):

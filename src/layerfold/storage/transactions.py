@@ -12,8 +12,8 @@
 | seats | me; round; my request | how many of a maker's phones I may count |
 | claim | me; round; each claim | claims |
 | sweep | | deletes some claims of published rounds |
-| commit | me; round; storage; my sequence | receipts, sums, logs, sequence |
-| replay | me; round; storage; the owner's logs | the owner's sums; deletes its logs |
+| commit | me; round; storage; my sequence | receipts, counts, new shares, log, sequence; deletes old logs |
+| replay | me; round; storage; the owner's last log | the owner's shares; deletes its logs |
 | close, seal | round; config | the round's phase |
 | final | round | the sealed round's exact counts and rules |
 | reduce, redo | round; the layer's result | or deletes that result |
@@ -35,7 +35,7 @@ so a copy that arrives late does nothing. Whatever adds or deletes a member also
 
 import dataclasses
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Literal, Protocol
+from typing import Literal, NamedTuple, Protocol
 
 from msgspec.json import encode
 from msgspec.structs import replace
@@ -47,6 +47,8 @@ from layerfold.protocol.shipping import Shipping
 from layerfold.storage.interfaces import Snapshot, Span, Transaction, under
 
 Guards = dict[str, int]
+
+SHARE_SLOTS = 32
 
 _NEW_ROSTER = {records.ROSTER: b""}
 _NEVER_WRITTEN = "none"
@@ -85,10 +87,15 @@ def upgrade(seen: Seen, opened: records.Round) -> Transaction:
 
 
 def join(
-    seen: Seen, new_id: str, name: str, former_ids: Iterable[str], fingerprint: str, said: records.Beat
+    seen: Seen,
+    new_id: str,
+    me: records.Member,
+    former_ids: Iterable[str],
+    fingerprint: str,
+    said: records.Beat,
 ) -> Transaction:
     """A close must go on waiting for what the former ids had, so the first beat is a real one."""
-    puts = {records.MEMBER + new_id: encode(records.Member(name)), records.BEAT + new_id: encode(said)}
+    puts = {records.MEMBER + new_id: encode(me), records.BEAT + new_id: encode(said)}
     if not seen.revision_of(records.SEAL):
         puts[records.SEAL] = encode(fingerprint)
     guards = unchanged(seen, records.SEAL) | {records.MEMBER + new_id: 0}
@@ -148,33 +155,49 @@ def sweep(through: str) -> Transaction:
     return Transaction("sweep", {}, {}, [Span(records.CLAIMS, through + "\0")])
 
 
+class Holds(NamedTuple):
+    """A change to the records of what an incarnation has stored."""
+
+    puts: dict[str, bytes]
+    old_logs: Span
+
+
+def holds(
+    owner: str,
+    counted: Sequence[records.Count],
+    shares: Mapping[int, records.Share],
+    changed_layers: Iterable[int],
+    oldest_log: int,
+) -> Holds:
+    """Layers share a key only in a model that has more of them than a transaction may have keys."""
+    puts = {records.COUNTED + owner: encode(counted)}
+    for slot in {layer % SHARE_SLOTS for layer in changed_layers}:
+        listed = [shares[layer] for layer in range(slot, len(counted), SHARE_SLOTS) if layer in shares]
+        puts[f"{records.SUMS}{owner}/{slot}"] = encode(listed)
+    return Holds(puts, Span(records.LOG + owner, records.log_key(owner, oldest_log)))
+
+
 def commit(
     seen: Seen,
     me: Guards,
     name: names.SumName,
     sequence_revision: int,
     receipts: Sequence[Receipt],
-    parts: Sequence[records.Part],
-    logs: Sequence[str],
+    stored: Holds,
+    log: str | None,
 ) -> Transaction:
-    sequence_key, log_key = records.SEQUENCE + name.incarnation, records.LOG + name.incarnation
+    sequence_key = records.SEQUENCE + name.incarnation
     guards = me | unchanged(seen, records.ROUND, records.STORAGE) | {sequence_key: sequence_revision}
-    puts = {
-        records.commit_key(*name): encode(receipts),
-        records.SUMS + name.incarnation: encode(parts),
-        sequence_key: encode(name.sequence),
-    }
-    if logs:
-        return Transaction("commit", guards, puts | {log_key: encode(logs)})
-    return Transaction("commit", guards, puts, [log_key])
+    puts = stored.puts | {records.commit_key(*name): encode(receipts), sequence_key: encode(name.sequence)}
+    if log:
+        puts[records.log_key(name.incarnation, name.sequence)] = encode([log])
+    return Transaction("commit", guards, puts, [stored.old_logs])
 
 
-def replay(
-    seen: Seen, me: Guards, replayed: Seen, owner: str, parts: Sequence[records.Part], lost: Sequence[int]
-) -> Transaction:
-    guards = me | unchanged(seen, records.ROUND, records.STORAGE) | unchanged(replayed, records.LOG + owner)
-    puts = {records.SUMS + owner: encode(parts)} | ({records.LOST + owner: encode(lost)} if lost else {})
-    return Transaction("replay", guards, puts, [records.LOG + owner])
+def replay(seen: Seen, me: Guards, logs: Guards, owner: str, stored: Holds) -> Transaction:
+    """`logs` has the revisions of the owner's logs, which all go together. So do format 2's records."""
+    guards = me | unchanged(seen, records.ROUND, records.STORAGE) | {max(logs): logs[max(logs)]}
+    return Transaction("replay", guards, stored.puts, [stored.old_logs, records.SUMS + owner])
 
 
 def move(seen: Seen, label: Literal["close", "seal"], to: records.Round) -> Transaction:

@@ -74,6 +74,11 @@ def address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
+def peer_port(phones_port: int) -> int:
+    """Where an aggregator listens for the others. The next ports may be other servers' on the same host."""
+    return phones_port + 1000 if phones_port <= 64_535 else phones_port - 1000
+
+
 def listen_address(host: str, port: int) -> str:
     """A name may stand for any of its host's addresses, so its server listens on all of them."""
     if host == "localhost":

@@ -14,7 +14,7 @@ _LAYERS_AT_ONCE = 4
 
 
 class Bases:
-    """While a round is closing, links carry sums out and nothing in. So this begins then."""
+    """While a round is closing, links carry the last commits out and nothing in. So this begins then."""
 
     def __init__(self, blobs: Blobs, base: Manifest, likely_layers: Iterable[int]) -> None:
         self.base, self._blobs = base, blobs

@@ -4,20 +4,28 @@ Each step starts from a fresh view and ends in one guarded transaction. So any a
 any point, and two that both believe they lead can waste work but cannot disagree.
 """
 
+import asyncio
 import logging
+from collections.abc import Callable, Collection
 from typing import Literal
 
 from msgspec.structs import replace
 
-from layerfold.aggregator.closing import rules
+from layerfold.aggregator.closing import holdings, rules
 from layerfold.aggregator.closing.bases import Bases
 from layerfold.aggregator.closing.publish import publish
 from layerfold.aggregator.closing.reduce import Reducer
 from layerfold.aggregator.closing.replay import Replayer
+from layerfold.aggregator.closing.shares import Shares
+from layerfold.aggregator.counting.layer_sums import Sums
+from layerfold.aggregator.peers.exchange import Exchange
+from layerfold.aggregator.peers.messages import Question, Tagged
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import State, Tracker, now_s
+from layerfold.aggregator.state.view import View
 from layerfold.aggregator.state.workers import compute
+from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import under
@@ -40,9 +48,21 @@ class _Stopwatch:
 
 
 class Closer:
-    def __init__(self, tracker: Tracker, me: Incarnation, settings: AggregatorSettings, key: SealKey) -> None:
-        self._tracker, self._me, self._flush_s, self._key = tracker, me, settings.flush_s, key
+    def __init__(
+        self,
+        tracker: Tracker,
+        me: Incarnation,
+        settings: AggregatorSettings,
+        key: SealKey,
+        exchange: Exchange,
+        own_sums: Callable[[State], Sums | None],
+    ) -> None:
+        self._tracker, self._me, self._settings, self._key = tracker, me, settings, key
+        self._flush_s, self._exchange, self._own_sums = settings.flush_s, exchange, own_sums
         self.replayer = Replayer(tracker, me, key)
+        self._shares: Shares | None = None
+        self._opening_shares = asyncio.Lock()
+        self._is_storing_replays = False
         self._reducer: Reducer | None = None
         self._bases: Bases | None = None
         self._progress, self._sealed = _Stopwatch(), _Stopwatch()
@@ -59,15 +79,15 @@ class Closer:
         if view.round.phase == "sealed":
             self._sealed.unchanged_s(book.number)
             return await self._finish(state)
-        self._reducer = None
+        if self._shares and self._shares.book.number < book.number:
+            self._reducer = self._shares = None
         if view.round.phase == "closing":
             quiet_s = self._progress.unchanged_s(book.number, "closing", view.sequences)
-            sealed = replace(view.round, phase="sealed", reducers=tuple(sorted(view.members)))
-            return (
-                leads
-                and rules.may_seal(view, quiet_s, self._flush_s)
-                and await self._move(state, "seal", sealed)
-            )
+            if not (leads and rules.may_seal(view, quiet_s, self._flush_s)):
+                return False
+            reducers, unsettled = tuple(sorted(view.members)), tuple(sorted(rules.unflushed(view)))
+            sealed = replace(view.round, phase="sealed", reducers=reducers, unsettled=unsettled)
+            return await self._move(state, "seal", sealed)
         mark = book.number, "due", view.config.paused  # A pause does not use up the wait for a quorum.
         due_for_s = self._progress.unchanged_s(*mark) if book.is_due(now_s()) else None
         if not leads or rules.hold(view, book, due_for_s):
@@ -87,27 +107,62 @@ class Closer:
             logs.event(logger, to.phase, round=to.number, phones=len(state.book.receipts))
         return True
 
+    async def answer(self, asks: Question) -> Tagged:
+        """What another reducer wants. It may have heard of the seal first."""
+        state = await self._tracker.recent()
+        if (state.book.number, state.view.round.phase) != (asks.round, "sealed"):
+            state = await self._tracker.fresh()
+        if (state.book.number, state.view.round.phase) != (asks.round, "sealed"):
+            raise Unavailable(f"round {asks.round} is not the sealed one")
+        return await (await self._shares_of(state)).answer(asks)
+
+    async def _shares_of(self, state: State) -> Shares:
+        async with self._opening_shares:
+            if self._shares is None or self._shares.book is not state.book:
+                counted = await holdings.counted_by_owner(self._tracker.ledger, state.book)
+                seal, own = self._key.for_round(state.book.number), self._own_sums(state)
+                reaching = self._exchange, self.replayer, seal, self._settings
+                self._shares = Shares(self._tracker, self._me, state, counted, own, *reaching)
+                self._is_storing_replays = False
+            return self._shares
+
+    async def _to_replay(self, view: View, owners: Collection[str]) -> list[str]:
+        """Those whose logs must become stored sums first, because they are too many to share."""
+        doubtful = rules.out_of_reach(view, owners)
+        if len(doubtful) <= rules.MOST_SHARED_REPLAYS:
+            return []
+        found = await holdings.with_logs(self._tracker.ledger, doubtful)
+        self._is_storing_replays |= len(found) > rules.MOST_SHARED_REPLAYS
+        return found if self._is_storing_replays else []
+
     async def _finish(self, state: State) -> bool:
         (view, book), me = state, self._me
-        work = await self._tracker.ledger.read(under(records.LOG), under(records.REDUCED))
-        owners = list(work.decoded_under(records.LOG, list))
+        source = await self._shares_of(state)
+        owners = await self._to_replay(view, source.counted)
+        work = await self._tracker.ledger.read(records.ROUND, under(records.REDUCED))
+        if work.revision_of(records.ROUND) != view.revision_of(records.ROUND):
+            return True  # Published since, which deleted the results.
         results = {int(i): done for i, done in work.decoded_under(records.REDUCED, records.Reduced).items()}
         quiet_s = self._progress.unchanged_s(book.number, "sealed", len(owners), len(results))
         sizes = [layer.size for layer in book.base.layout.layers]
         if owners:
             stuck = rules.is_stuck(view, sum(sizes), quiet_s, self._flush_s)
             for owner in (replays := rules.logs_to_replay(view, owners, me.id, stuck)):
-                await self.replayer.replay(state, owner)
+                await self.replayer.store(state, owner)
             return bool(replays)
         if self._reducer is None or self._reducer.book is not book:
-            self._reducer = await compute(
-                me, 0, Reducer, self._tracker, me, book, self._key, self._fetch_bases(state)
-            )
+            bases = self._fetch_bases(state)
+            self._reducer = await compute(me, 0, Reducer, self._tracker, source, self._key, bases)
         shares = rules.assignments(book, view.round.reducers)
         left = {layer: owner for layer, owner in shares.items() if layer not in results}
         stuck = rules.is_stuck(view, max((sizes[layer] for layer in left), default=0), quiet_s, self._flush_s)
         if mine := rules.layers_to_reduce(view, left, me.id, stuck):
-            await self._reducer.reduce(state, mine)
+            began_s = now_s()
+            await self._reducer.reduce(view, mine)
+            took_s = round(now_s() - began_s, 3)
+            logs.event(
+                logger, "reduced", round=book.number, layers=len(mine), took_s=took_s, **source.sources
+            )
         elif view.leader == me.id and not left:
             if await self._reducer.keep_copies(view, work, results):
                 await publish(self._tracker, me, state, results, self._sealed.since_s, self._key)

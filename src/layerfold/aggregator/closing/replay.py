@@ -1,15 +1,24 @@
-"""Turns the logs of an incarnation that can commit no more into sums.
+"""Folds again the logs of an incarnation whose live sums cannot be had.
 
-Why only once: one transaction adds the new sums and deletes the list of logs, and it compares that list.
-Why only what is missing: a layer's stored sum holds every update up to the commit in its name.
+While the round is open, one survivor does all of it and stores the result, so that the close need not wait.
+Why only once: one transaction adds the new sums and deletes the logs, and it compares the last of them.
+After the seal the survivors share the logs, and what they fold stays in memory.
+
+Why only what is missing: a stored share holds every update through the commit that its record names.
 """
 
 import asyncio
+import contextlib
 import logging
-from collections.abc import Sequence
+from collections.abc import Callable, Collection
+from typing import NamedTuple
 
-from layerfold.aggregator.counting import backlog, log
-from layerfold.aggregator.counting.layer_sums import Sums
+from layerfold.aggregator.closing import holdings, rules
+from layerfold.aggregator.closing.holdings import Holding
+from layerfold.aggregator.closing.losses import Losses
+from layerfold.aggregator.counting import log
+from layerfold.aggregator.counting.layer_sums import Sums, by_layer
+from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.durable import DurableBlobs
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import State, Tracker
@@ -17,9 +26,7 @@ from layerfold.aggregator.state.view import View
 from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Lost, Unavailable
 from layerfold.protocol import names, records
-from layerfold.protocol.messages import Receipt
 from layerfold.storage import transactions
-from layerfold.storage.interfaces import under
 from layerfold.support import logs
 from layerfold.support.pages import huge_buffer
 from layerfold.support.tasks import each
@@ -27,14 +34,20 @@ from layerfold.trust.seal import SealKey
 
 logger = logging.getLogger(__name__)
 
-_SEGMENTS_AT_ONCE = 4
+_LOGS_AT_ONCE = 3
 _ATTEMPTS = 20
 
 
-def _sequence(name: str) -> int:
-    commit = names.parse(name)
-    assert isinstance(commit, names.SumName)
-    return commit.sequence
+class Replayed(NamedTuple):
+    sums: Sums
+    lost: Lost | None
+    """A log was on no node. The layers that it had will count too few."""
+
+
+def miscount(what: str, found: records.Count, counted: records.Count) -> Lost:
+    why = f"{what} holds {found}, where the receipts add up to {counted}"
+    logs.event(logger, "miscounted", logging.ERROR, why=why)
+    return Lost(why)
 
 
 class Replayer:
@@ -42,68 +55,99 @@ class Replayer:
         self._tracker, self._me, self._key = tracker, me, key
         self._turn = asyncio.Lock()
 
-    async def owners(self) -> list[str]:
-        """The incarnations that have logs."""
-        return list((await self._tracker.ledger.read(under(records.LOG))).decoded_under(records.LOG, list))
+    async def run(self, poll_s: float, losses: Losses) -> None:
+        """Replay each incarnation that is fenced while its round is open, if it falls to this one."""
+        done = set[str]()
+        while True:
+            await asyncio.sleep(poll_s)
+            view, book = state = await self._tracker.recent()
+            done &= view.sequences.keys()
+            fenced = view.sequences.keys() - view.members.keys() - done
+            if fenced and view.round.phase != "sealed":
+                with contextlib.suppress(Unavailable):
+                    owners = await holdings.with_logs(self._tracker.ledger, sorted(fenced))
+                    done |= fenced.difference(owners)
+                    if not owners:
+                        losses.forget()  # Before the seal only a log can be missed, and none is.
+                    for owner in rules.logs_to_replay(view, owners, self._me.id):
+                        await losses.noting(book.number, self.store(state, owner))
 
-    async def replay(self, state: State, owner: str) -> None:
-        """Do nothing if the owner could still commit, or if another has been first."""
-        async with self._turn:
-            ledger, book = self._tracker.ledger, state.book
-            seen = await ledger.read(under(records.LIVE), records.LOG + owner, records.SUMS + owner)
-            view, segments = View(seen), seen.decoded(records.LOG + owner, list[str])
-            may_commit = owner in view.members and view.round.phase != "sealed"
-            if view.round.number != book.number or may_commit or not segments:
+    async def fold(
+        self,
+        book: Book,
+        holding: Holding,
+        sequences: Collection[int],
+        layers: Collection[int],
+        is_wanted: Callable[[], bool] = lambda: True,
+    ) -> Replayed:
+        """What these commits' logs add to the stored shares of these layers."""
+        seal, turn, lost = self._key.for_round(book.number), asyncio.Lock(), list[Lost]()
+        sums = Sums(self._me, book.base.layout, seal)
+
+        async def fold(blob: tuple[int, str]) -> None:
+            sequence, name = blob
+            if not is_wanted():
+                raise Unavailable("the round was sealed during a replay")
+            if not (owed := {layer for layer in layers if holding.is_owed(layer, sequence)}):
                 return
-            parts = seen.decoded(records.SUMS + owner, list[records.Part]) or []
-            sums = Sums(self._me, book.base.layout, self._key.for_round(book.number))
             try:
-                lost = await self._fold(State(view, book), owner, segments, parts, sums)
-            except Lost:
-                if (await ledger.read(records.LOG + owner)).entries:
-                    raise
+                data = await self._tracker.blobs.get(name)
+                found = await compute(self._me, len(data), list, log.read(data, seal, book.format))
+            except Lost as error:
+                return lost.append(error)
+            del data
+            async with turn:
+                await sums.fold([scaled for scaled in found if scaled.counted.layer in owed], {})
+
+        await each([(one, name) for one in sequences for name in holding.logs[one]], fold, _LOGS_AT_ONCE)
+        return Replayed(sums, lost[0] if lost else None)
+
+    async def store(self, state: State, owner: str) -> None:
+        """`state` must show that the owner can commit no more. Do nothing if another has been first."""
+        (view, book), tracker = state, self._tracker
+
+        def is_wanted(now: View) -> bool:
+            """Once the round is sealed, it is quicker to share what was begun before."""
+            is_overtaken = now.round.phase == "sealed" and view.round.phase != "sealed"
+            return now.round.number == book.number and not is_overtaken
+
+        async with self._turn:
+            holding = await holdings.read(tracker.ledger, book, owner)
+            if not holding.logs:
+                return
+            every_layer = range(len(holding.counted))
+            sums, lost = await self.fold(
+                book, holding, holding.logs, every_layer, lambda: is_wanted((tracker.state or state).view)
+            )
+            if lost and not await holdings.with_logs(tracker.ledger, [owner]):
                 return  # Another has been first, and the logs were swept.
-            name = names.SumName(book.number, self._me.id, names.REPLAY_SEQUENCE)
-            written = (await sums.sealed(sorted(sums.layers), name, huge_buffer)).values()
+            if lost and not view.is_ended:
+                raise lost
+            shares, blobs = await self._with_replay(book, holding, sums, may_lack=bool(lost))
             del sums
-            parts += [sealed.part for sealed in written]
-            blobs = DurableBlobs(self._tracker.blobs, {part.name: data for part, data in written})
+            holds = transactions.holds(owner, holding.counted, shares, shares, max(holding.logs) + 1)
             for _ in range(_ATTEMPTS):
-                view = (await self._tracker.fresh()).view
-                if view.round.number != book.number:
+                if not is_wanted(now := (await tracker.fresh()).view):
                     return
-                await blobs.store(view)
-                if await ledger.write(transactions.replay(view, self._me.guard, seen, owner, parts, lost)):
-                    return logs.event(logger, "replayed", round=book.number, of=owner, logs=len(segments))
-                if not (await ledger.read(records.LOG + owner)).entries:
+                await blobs.store(now)
+                replay = transactions.replay(now, self._me.guard, holding.log_revisions, owner, holds)
+                if await tracker.ledger.write(replay):
+                    return logs.event(logger, "replayed", round=book.number, of=owner, logs=len(holding.logs))
+                if not await holdings.with_logs(tracker.ledger, [owner]):
                     return
             raise Unavailable("the ledger kept changing during a replay")
 
-    async def _fold(
-        self, state: State, owner: str, segments: Sequence[str], parts: Sequence[records.Part], sums: Sums
-    ) -> list[int]:
-        """Return the layers that are incomplete, which only a round that an operator has ended allows."""
-        view, book = state
-        stored: dict[int, int] = {}
-        for part in parts:
-            stored[part.layer] = max(stored.get(part.layer, 0), _sequence(part.name))
-        seal, turn, lost = self._key.for_round(book.number), asyncio.Lock(), set[int]()
-
-        async def fold(name: str) -> None:
-            def is_owed(layer: int) -> bool:
-                return backlog.is_owed(layer, _sequence(name), stored)
-
-            try:
-                data = await self._tracker.blobs.get(name)
-                layers = await compute(self._me, len(data), list, log.read(data, seal, book.format))
-            except Lost:
-                if not view.is_ended:
-                    raise
-                key = records.commit_key(book.number, owner, _sequence(name))
-                receipts = (await self._tracker.ledger.read(key)).decoded(key, list[Receipt]) or []
-                return lost.update(filter(is_owed, (one.layer for each in receipts for one in each.layers)))
-            async with turn:
-                await sums.fold([scaled for scaled in layers if is_owed(scaled.counted.layer)], {})
-
-        await each(segments, fold, _SEGMENTS_AT_ONCE)
-        return sorted(lost)
+    async def _with_replay(
+        self, book: Book, holding: Holding, sums: Sums, may_lack: bool
+    ) -> tuple[dict[int, records.Share], DurableBlobs]:
+        name = names.SumName(book.number, self._me.id, names.REPLAY_SEQUENCE)
+        written = (await sums.sealed(sorted(sums.layers), name, huge_buffer)).values()
+        shares, added = {}, by_layer(sealed.part for sealed in written)
+        for layer, counted in enumerate(holding.counted):
+            old = holding.share(layer)
+            if (count := old.count + sums.counts[layer]) != counted and not may_lack:
+                raise miscount(f"the replay of layer {layer} of {holding.owner}", count, counted)
+            if parts := (*old.parts, *added[layer]):
+                through = max(old.through, *holding.logs)
+                shares[layer] = records.Share(holding.owner, layer, through, count, parts)
+        return shares, DurableBlobs(self._tracker.blobs, {part.name: data for part, data in written})

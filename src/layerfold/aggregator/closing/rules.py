@@ -1,6 +1,8 @@
 """The decisions of a close. The caller supplies the times, and does the I/O."""
 
-from collections.abc import Collection, Sequence
+import itertools
+import math
+from collections.abc import Collection, Mapping, Sequence
 from typing import Literal
 
 from layerfold.aggregator.state.book import Book
@@ -12,6 +14,10 @@ _COMMITS_A_FLUSH = 3
 _LONGEST_FLUSH_S = 60.0
 _REDUCERS_A_FLUSH = 4
 _VALUES_A_FLUSH = 4_000_000
+_LEAST_EXCESS = 2
+"""Handing over fewer fetches saves less than the second hop takes."""
+MOST_SHARED_REPLAYS = 2
+"""Each takes a model's worth of memory and of sending from every reducer. More are replayed one each."""
 
 
 def hold(view: View, book: Book, due_for_s: float | None) -> Hold | None:
@@ -43,15 +49,18 @@ def may_seal(view: View, quiet_s: float, flush_s: float) -> bool:
     return not commits_s or quiet_s >= flush_s + min(_LONGEST_FLUSH_S, _COMMITS_A_FLUSH * max(commits_s))
 
 
+def patience_s(largest_values: int, flush_s: float) -> float:
+    return flush_s * max(1.0, largest_values / _VALUES_A_FLUSH)
+
+
 def is_stuck(view: View, largest_values: int, quiet_s: float, flush_s: float) -> bool:
     """Whether the leader should do the others' work, `quiet_s` after they last finished any.
 
-    Redoing the layers of reducers that are only slow would slow them further. Each of them stored a sum of
-    the whole model, so the bytes to fetch grow with their number. And nothing is heard from a reducer until
-    it has finished a whole layer.
+    Redoing the layers of reducers that are only slow would slow them further, and nothing is heard from one
+    until it has finished a whole layer. In a crowd, that is nearly all of its work.
     """
-    crowd = max(1.0, len(view.round.reducers) / _REDUCERS_A_FLUSH)
-    return quiet_s >= flush_s * crowd * max(1.0, largest_values / _VALUES_A_FLUSH)
+    crowd = 2 if len(view.round.reducers) > _REDUCERS_A_FLUSH else 1
+    return quiet_s >= crowd * patience_s(largest_values, flush_s)
 
 
 def assignments(book: Book, reducers: Sequence[str]) -> dict[int, str]:
@@ -64,6 +73,45 @@ def assignments(book: Book, reducers: Sequence[str]) -> dict[int, str]:
         shares[layer] = min(load, key=load.__getitem__)
         load[shares[layer]] += layers[layer].size
     return shares
+
+
+def groups(
+    layers: Mapping[int, str], sizes: Sequence[int], reducers: Sequence[str], owners: Sequence[str]
+) -> dict[int, dict[str, tuple[str, ...]]]:
+    """Layer -> helper -> the owners whose shares it adds up for that layer's reducer.
+
+    Whole layers do not divide evenly among reducers. So those with more than the mean to fetch hand shares to
+    those with less. A group of the helper and n others moves n fetches.
+    """
+    fetches, load = max(0, len(owners) - 1), dict.fromkeys(reducers, 0)
+    for layer, reducer in layers.items():
+        load[reducer] += sizes[layer] * fetches
+    mean, found = sum(load.values()) / len(load), {}
+    for layer, reducer in layers.items():
+        size, left, wanted = sizes[layer], [one for one in owners if one != reducer], dict[str, int]()
+        for helper in sorted(load, key=load.__getitem__):
+            free = len(left) - sum(wanted.values()) - len(wanted) - 1
+            moved = min(free, int((load[reducer] - mean) / size), math.ceil((mean - load[helper]) / size))
+            if moved > 0 and load[reducer] - mean >= _LEAST_EXCESS * size:
+                wanted[helper] = moved
+                load[helper], load[reducer] = load[helper] + moved * size, load[reducer] - moved * size
+        others = (one for one in left if one not in wanted)
+        found[layer] = {
+            helper: (*[helper] * (helper in owners), *itertools.islice(others, moved))
+            for helper, moved in wanted.items()
+        }
+    return found
+
+
+def runs(sequences: Collection[int], helpers: Sequence[str]) -> dict[str, tuple[int, ...]]:
+    """Helper -> the logs that it replays. They are dealt in turn, since the oldest have few layers owed."""
+    ordered = tuple(sorted(sequences))
+    return {helper: ordered[i :: len(helpers)] for i, helper in enumerate(helpers[: len(ordered)])}
+
+
+def out_of_reach(view: View, owners: Collection[str]) -> list[str]:
+    """The owners of a sealed round whose live sums are gone, or may hold what no commit lists."""
+    return [one for one in owners if one not in view.members or one in view.round.unsettled]
 
 
 def layers_to_reduce(view: View, left: dict[int, str], me: str, stuck: bool) -> list[int]:

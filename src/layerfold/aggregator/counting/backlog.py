@@ -5,12 +5,12 @@ has had its sum stored by that commit or a later one. Every commit stores a few 
 is no pause for a checkpoint. See journal/commit-log.md.
 """
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Sequence
 
 LOG_OVER_SUMS = 8
 """The logs that a crash leaves to replay are at most about this many times the model's sums."""
-COMMITS_A_CHECKPOINT = 64
-"""And they are of at most about this many commits."""
+COMMITS_A_CHECKPOINT = 256
+"""And they are of at most about this many commits, which bounds a quiet server's records."""
 
 
 def is_worth_logging(bodies_bytes: int, sums_bytes: int) -> bool:
@@ -18,9 +18,9 @@ def is_worth_logging(bodies_bytes: int, sums_bytes: int) -> bool:
     return bodies_bytes * (1 + 1 / LOG_OVER_SUMS) < sums_bytes
 
 
-def is_owed(layer: int, log_sequence: int, stored: Mapping[int, int]) -> bool:
-    """Whether a replay must fold this layer of that log. `stored` has the commit of each layer's sum."""
-    return stored.get(layer, 0) < log_sequence
+def is_owed(through: int, log_sequence: int) -> bool:
+    """Whether a replay must fold a layer of that log, if the layer's sum was stored by commit `through`."""
+    return through < log_sequence
 
 
 class Backlog:

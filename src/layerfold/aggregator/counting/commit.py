@@ -3,12 +3,12 @@
 import contextlib
 from collections.abc import Callable, Mapping, Sequence
 
-from layerfold.aggregator.counting.layer_sums import PartKey, SealedPart
+from layerfold.aggregator.counting.layer_sums import PartKey, SealedPart, by_layer
 from layerfold.aggregator.state.durable import DurableBlobs
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.view import View
-from layerfold.aggregator.state.workers import compute_each
+from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Unavailable
 from layerfold.protocol import names, records
 from layerfold.protocol.messages import Receipt
@@ -19,12 +19,14 @@ from layerfold.storage.interfaces import Transaction
 class Committer:
     """The commits of one incarnation in one round, one after another."""
 
-    def __init__(self, tracker: Tracker, me: Incarnation, round_number: int) -> None:
+    def __init__(self, tracker: Tracker, me: Incarnation, round_number: int, layers: int) -> None:
         self._tracker, self._me, self._round = tracker, me, round_number
         self.sequence = 0
         self.parts: dict[PartKey, records.Part] = {}
-        self.logs: dict[str, int] = {}
-        """Each segment that a replay would need, with the commit that stored it."""
+        self.logs: dict[int, str] = {}
+        """Those that a replay would need, by their commit."""
+        self._shares: dict[int, records.Share] = {}
+        self._counted = [records.Count()] * layers
         self._sequence_revision = 0
 
     @property
@@ -35,31 +37,42 @@ class Committer:
         self,
         receipts: Sequence[Receipt],
         sums: Mapping[PartKey, SealedPart],
-        log: Sequence[memoryview],
+        folded: Sequence[records.Count],
+        log: memoryview,
         needs_log: Callable[[int], bool],
     ) -> list[str] | None:
         """Return the names of the blobs that this commit made needless, once it is known to have landed.
 
-        None means that no commit can land any more. This one may have: only the round's record can say.
+        `folded` is what each layer's sum held when `sums` were copied. None means that no commit can land any
+        more. This one may have: only the round's record can say.
         """
         name, me = self.next_name, self._me
-        sizes_bytes = dict(enumerate(map(len, log)))
-        named = await compute_each(me, sizes_bytes, lambda i: names.log_file(name, i, log[i]))
-        blobs = {named[i]: log[i] for i in named} | {part.name: data for part, data in sums.values()}
+        blobs = {part.name: data for part, data in sums.values()}
+        log_name = await compute(me, len(log) // 100, names.log_file, name, 0, log) if log else None
+        logs = {sequence: kept for sequence, kept in self.logs.items() if needs_log(sequence)}
+        if log_name:
+            blobs[log_name], logs[name.sequence] = log, log_name
         parts = self.parts | {key: sealed.part for key, sealed in sums.items()}
-        logs = {kept: sequence for kept, sequence in self.logs.items() if needs_log(sequence)}
-        logs |= dict.fromkeys(named.values(), name.sequence)
+        stored = {
+            layer: records.Share(me.id, layer, name.sequence, folded[layer], tuple(listed))
+            for layer, listed in by_layer(parts.values()).items()
+            if (layer, 0) in sums
+        }
+        shares, counted = self._shares | stored, records.with_receipts(self._counted, receipts)
+        holds = transactions.holds(me.id, counted, shares, stored, min(logs, default=name.sequence + 1))
 
         def transaction(view: View) -> Transaction:
-            listed = receipts, list(parts.values()), list(logs)
-            return transactions.commit(view, me.guard, name, self._sequence_revision, *listed)
+            return transactions.commit(
+                view, me.guard, name, self._sequence_revision, receipts, holds, log_name
+            )
 
         revision = await self._land(DurableBlobs(self._tracker.blobs, blobs), transaction)
         if revision is None:
             return None
         needless = [self.parts[key].name for key in sums if key in self.parts]
-        needless += [old for old in self.logs if old not in logs]
+        needless += [old for sequence, old in self.logs.items() if sequence not in logs]
         self.sequence, self.parts, self.logs, self._sequence_revision = name.sequence, parts, logs, revision
+        self._shares, self._counted = shares, counted
         return needless
 
     async def _land(self, blobs: DurableBlobs, transaction: Callable[[View], Transaction]) -> int | None:

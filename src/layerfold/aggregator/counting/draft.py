@@ -9,36 +9,29 @@ from layerfold.protocol.messages import Receipt
 from layerfold.support.pages import huge_buffer
 from layerfold.trust.seal import Seal
 
-_SEGMENT_BYTES = 12 << 20
-_SEGMENTS_A_MODEL = 16
-"""A large model's segments are larger, so that their list stays short."""
-
 
 class Draft:
     """Its memory holds the log and the sealed sums. It is used again, because fresh pages are slow."""
 
     def __init__(self, sums_bytes: Sequence[int], seal: Seal) -> None:
         self._sums_bytes, self._seal = sums_bytes, seal
-        self._segment_bytes = max(_SEGMENT_BYTES, sum(sums_bytes) // _SEGMENTS_A_MODEL)
         self._memory = huge_buffer(2 * sum(sums_bytes) + (1 << 19))
         self.clear()
 
     def clear(self) -> None:
         self.receipts: list[Receipt] = []
         self.touched: set[int] = set()
-        self._used_bytes = 0
+        self._used_bytes = self._log_bytes = 0
         self._is_logged = True
-        self._segment_ends: list[int] = []
 
     def release(self) -> None:
         """Give the memory back before the close needs its own."""
         self._memory = memoryview(b"")
 
     @property
-    def log(self) -> list[memoryview]:
-        """In segments of whole records, which travel side by side. Empty if the sums are smaller."""
-        ends = self._segment_ends
-        return [self._memory[start:end] for start, end in zip([0, *ends], ends, strict=False)]
+    def log(self) -> memoryview:
+        """Empty if the sums are smaller."""
+        return self._memory[: self._log_bytes]
 
     def add(self, updates: Sequence[Checked]) -> dict[Callable[[], None], int]:
         """Return the work that writes them into the log, with its bytes."""
@@ -48,15 +41,13 @@ class Draft:
         log_bytes = self._used_bytes + sum(record.size_bytes for record in records)
         sums_bytes = sum(self._sums_bytes[layer] for layer in self.touched)
         if log_bytes > len(self._memory) or not backlog.is_worth_logging(log_bytes, sums_bytes):
-            self._is_logged, self._used_bytes, self._segment_ends, records = False, 0, [], []
-        return {self._place(record): record.size_bytes for record in records}
-
-    def _place(self, record: Record) -> Callable[[], None]:
-        space, ends = self.space(record.size_bytes), self._segment_ends
-        if ends and self._used_bytes - [0, *ends][-2] <= self._segment_bytes:
-            ends.pop()
-        ends.append(self._used_bytes)
-        return functools.partial(record.write, self._seal, space)
+            self._is_logged, self._used_bytes, records = False, 0, []
+        work: dict[Callable[[], None], int] = {
+            functools.partial(record.write, self._seal, self.space(record.size_bytes)): record.size_bytes
+            for record in records
+        }
+        self._log_bytes = self._used_bytes
+        return work
 
     def space(self, size_bytes: int) -> memoryview:
         if self._used_bytes + size_bytes > len(self._memory):

@@ -6,8 +6,10 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
+from layerfold.aggregator.peers.messages import Tagged
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.workers import compute_each
+from layerfold.errors import Unavailable
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.sums import RunningSum
 from layerfold.protocol import names, records
@@ -23,20 +25,41 @@ class SealedPart(NamedTuple):
     data: memoryview
 
 
+def by_layer(parts: Iterable[records.Part]) -> dict[int, list[records.Part]]:
+    found = defaultdict[int, list[records.Part]](list)
+    for part in parts:
+        found[part.layer].append(part)
+    return found
+
+
 class Sums:
-    """One call at a time. After one that failed or was cancelled, the sums are unknown."""
+    """One call at a time. After one that failed or was cancelled, the sums are unknown.
+
+    An update is in `counts` before any of it is in a sum. So a layer whose count is what the ledger lists
+    holds exactly those updates, whatever was interrupted, and `freeze` keeps it so.
+    """
 
     def __init__(self, me: Incarnation, layout: Layout, seal: Seal) -> None:
         self._me, self._layout, self._seal = me, layout, seal
         self.sizes_bytes = [4 * layer.size for layer in layout.layers]
         self.layers: dict[int, RunningSum] = {}
+        self.counts = [records.Count()] * len(layout.layers)
+        self.is_frozen = False
+
+    def freeze(self, layer: int) -> Tagged:
+        """Nothing is folded after this, so the parts need no copy."""
+        self.is_frozen = True
+        return Tagged(self.counts[layer], self.layers[layer].whole() if layer in self.layers else [])
 
     async def fold(self, layers: Iterable[Scaled], beside: Mapping[Callable[[], None], int]) -> None:
         """`beside` is other work on the same bodies, with its bytes, to share the threads."""
-        by_layer, jobs = defaultdict[int, list[Scaled]](list), dict(beside)
+        if self.is_frozen:
+            raise Unavailable("the round is sealed")
+        arrived, jobs = defaultdict[int, list[Scaled]](list), dict(beside)
         for scaled in layers:
-            by_layer[scaled.counted.layer].append(scaled)
-        for layer, updates in by_layer.items():
+            arrived[scaled.counted.layer].append(scaled)
+        for layer, updates in arrived.items():
+            self.counts[layer] += records.Count(len(updates), sum(one.counted.weight for one in updates))
             if layer not in self.layers:
                 self.layers[layer] = RunningSum(self._layout.layers[layer].size)
             jobs[functools.partial(self.layers[layer].add, *updates)] = self.sizes_bytes[layer] * len(updates)

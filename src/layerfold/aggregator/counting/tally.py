@@ -6,10 +6,8 @@ the updates that were folded into it, and an incarnation that loses track of eit
 """
 
 import asyncio
-import contextlib
 import itertools
 import logging
-from collections.abc import Iterator
 
 import msgspec
 
@@ -36,7 +34,7 @@ from layerfold.trust.seal import Seal
 logger = logging.getLogger(__name__)
 
 # A folded batch cannot be split, so these keep a commit inside the ledger's 1.5 MiB before folding.
-MAX_PENDING_BYTES = 560_000
+MAX_PENDING_BYTES = 480_000
 MAX_PARTS = 2000
 _ROOM_PATIENCE_S = 3.0
 """A sound commit makes room sooner. After this, storage is in trouble and the phone should go elsewhere."""
@@ -64,7 +62,7 @@ class Tally:
         self._tracker, self._settings = tracker, settings
         self._claims = Claims(tracker, me, book.number, settings.commit_interval_s)
         self._seats = Seats(tracker, me, book)
-        self._committer = Committer(tracker, me, book.number)
+        self._committer = Committer(tracker, me, book.number, len(book.base.layers))
         self._pending: dict[str, asyncio.Event] = {}
         self._unlisted: dict[str, int] = {}
         """The pending updates that no commit has taken yet, with their `_listed_bytes`."""
@@ -73,13 +71,13 @@ class Tally:
 
         self._arriving: dict[asyncio.Future[None], int] = {}
         """The updates that are being claimed and folded, with the bytes that their bodies hold."""
-        self._expected = 0
         self._unfolded: list[Checked] = []
         self._next_fold: asyncio.Task[None]
         self._sums_lock = asyncio.Lock()
-        self._sums = Sums(me, book.base.layout, seal)
-        self._backlog = Backlog(self._sums.sizes_bytes)
-        self._drafts = [Draft(self._sums.sizes_bytes, seal) for _ in range(2)]
+        self.sums = Sums(me, book.base.layout, seal)
+        """They outlast the commits, since the close reads them."""
+        self._backlog = Backlog(self.sums.sizes_bytes)
+        self._drafts = [Draft(self.sums.sizes_bytes, seal) for _ in range(2)]
         """The first gathers updates. The second may be on its way to storage."""
 
         self._deleting: list[asyncio.Task[None]] = []
@@ -89,29 +87,18 @@ class Tally:
 
     @property
     def is_flushed(self) -> bool:
-        return not (self._pending or self._expected or self._committer.logs)
+        return not (self._pending or (self._flush and self._committer.logs))
 
     @property
     def commit_s(self) -> float:
-        """How long the next commit may take if it stores every owed sum, judged by the last one."""
+        """How long the next commit may take, judged by the last one."""
         seconds, size_bytes = self.me.last_commit
-        return seconds * (1 + self._backlog.owed_bytes / max(size_bytes, _LATENCY_BYTES))
+        return seconds * (1 + self._flush * self._backlog.owed_bytes / max(size_bytes, _LATENCY_BYTES))
 
     def hurry(self, flush: bool = False) -> None:
-        """Commit without waiting, from now on. A `flush` also leaves no log behind."""
+        """Commit without waiting, from now on. A `flush` also leaves no log to be replayed."""
         self._hurry, self._flush = True, self._flush or flush
         self._nudge.set()
-
-    @contextlib.contextmanager
-    def expecting(self) -> Iterator[None]:
-        """A body has arrived in time and is being checked, so the round must not be sealed yet."""
-        self._expected += 1
-        try:
-            yield
-        finally:
-            self._expected -= 1
-            if self._flush:
-                self._nudge.set()
 
     def settling(self, phone: str) -> asyncio.Event | None:
         """If this phone has an attempt under way here, the event that marks its end."""
@@ -149,7 +136,8 @@ class Tally:
                 self._settle(phone)
         except BaseException:
             self.task.cancel()  # before it can take the lock and store half an update
-            self.me.retire("a claim or a fold was interrupted")
+            if not self.sums.is_frozen:
+                self.me.retire("a claim or a fold was interrupted")
             raise
         finally:
             del self._arriving[arrived]
@@ -177,7 +165,7 @@ class Tally:
             batch, self._unfolded = self._unfolded, []
             try:
                 logging_work = self._drafts[0].add(batch)
-                await self._sums.fold([scaled for each in batch for scaled in each.layers], logging_work)
+                await self.sums.fold([scaled for each in batch for scaled in each.layers], logging_work)
             except BaseException:
                 self.task.cancel()  # before it can take the lock and store half an update
                 raise
@@ -186,6 +174,8 @@ class Tally:
         if phone in self._pending:
             self._pending.pop(phone).set()
             self._make_room(phone)
+            if self._flush:
+                self._nudge.set()
 
     def _make_room(self, phone: str) -> None:
         self._pending_bytes -= self._unlisted.pop(phone, 0)
@@ -203,7 +193,7 @@ class Tally:
 
     def _has_work(self) -> bool:
         """Receipts come first. The flush's sums wait for them, and so are stored once."""
-        is_last = self._flush and not (self._pending or self._expected)
+        is_last = self._flush and not self._pending
         return bool(self._drafts[0].receipts or (is_last and self._committer.logs))
 
     def _wait_s(self, last_started_s: float) -> float:
@@ -232,7 +222,6 @@ class Tally:
             if not isinstance(error, Unavailable):
                 logger.exception("commit_failed")
         finally:
-            self._sums.layers.clear()
             for draft in self._drafts:
                 draft.release()
             for phone in list(self._pending):
@@ -244,12 +233,13 @@ class Tally:
             self._drafts.reverse()
             draft, name, began_s = self._drafts[1], committer.next_name, now_s()
             log = draft.log
-            layers = backlog.next_commit(name.sequence, draft.touched, sum(map(len, log)), self._flush)
-            sums = await self._sums.sealed(layers, name, draft.space)
-        receipts, log = draft.receipts, log if backlog.needs(name.sequence) else []
+            layers = backlog.next_commit(name.sequence, draft.touched, len(log), self._flush)
+            sums = await self.sums.sealed(layers, name, draft.space)
+            folded = list(self.sums.counts)
+        receipts, log = draft.receipts, log if backlog.needs(name.sequence) else log[:0]
         for receipt in receipts:
             self._make_room(phone_key(receipt.maker, receipt.phone))
-        needless = await committer.commit(receipts, sums, log, backlog.needs)
+        needless = await committer.commit(receipts, sums, folded, log, backlog.needs)
         if needless is None:
             return False
         draft.clear()
@@ -258,7 +248,7 @@ class Tally:
         self.book.record(self.me.id, name.sequence, receipts)
         for receipt in receipts:
             self._settle(phone_key(receipt.maker, receipt.phone))
-        log_bytes, sums_bytes = sum(map(len, log)), sum(len(part.data) for part in sums.values())
+        log_bytes, sums_bytes = len(log), sum(len(part.data) for part in sums.values())
         self.me.last_commit = now_s() - began_s, log_bytes + sums_bytes
         metrics.updates.inc(len(receipts))
         metrics.commit_bytes.inc(log_bytes + sums_bytes)

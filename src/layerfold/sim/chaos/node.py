@@ -90,12 +90,31 @@ class Wrapper:
 
         patch.object(Disk, "write", write).start()
 
+    def _wrap_peers(self) -> None:
+        from layerfold.aggregator.closing.closer import Closer
+        from layerfold.aggregator.peers.exchange import Exchange
+
+        real_ask, real_answer = Exchange.ask, Closer.answer
+        kinds = {"Live": "live", "Logs": "replay"}
+
+        async def ask(exchange: Exchange, member: str, asks: Any, is_late: Any) -> Any:
+            step = f"ask_{kinds.get(type(asks).__name__, 'other')}"
+            return await self.step(step, partial(real_ask, exchange, member, asks, is_late))
+
+        async def answer(closer: Closer, asks: Any) -> Any:
+            step = f"answer_{kinds.get(type(asks).__name__, 'other')}"
+            return await self.step(step, partial(real_answer, closer, asks))
+
+        patch.object(Exchange, "ask", ask).start()
+        patch.object(Closer, "answer", answer).start()
+
     def wrap_aggregator(self) -> None:
         import layerfold.aggregator.server as server
         from layerfold.aggregator.counting import backlog
         from layerfold.sim.chaos.planted import plant
 
         real_serve = server.serve
+        self._wrap_peers()
         patch("layerfold.storage.client.spread.WHOLE_BYTES", _WHOLE_BYTES).start()
         if self.read(switches.LOGS) is not None:
             patch.multiple(

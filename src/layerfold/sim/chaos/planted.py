@@ -9,6 +9,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from layerfold.aggregator.counting import log
+from layerfold.aggregator.counting.tally import Tally
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.sums import RunningSum
 from layerfold.protocol import records, tickets
@@ -20,6 +21,7 @@ Switch = Callable[[str], str | None]
 BUGS = {
     "double_count": "counted_once",
     "double_replay": "counted_once",
+    "zombie_live_sum": "counted_once",
     "dropped_update": "counted_once",
     "stale_update": "stale_refused",
     "skipped_quorum": "quorum",
@@ -33,6 +35,7 @@ PIECE_TOO_FEW = "piece_too_few"
 def plant(ledger: Ledger, is_on: Switch, once: Switch) -> None:
     _miscount_one_layer(once)
     _replay_twice(is_on)
+    _serve_uncommitted_updates(once)
     _misread_the_round(ledger, is_on)
     _cache_latest(is_on)
     _store_a_piece_too_few(is_on)
@@ -52,12 +55,32 @@ def _miscount_one_layer(once: Switch) -> None:
 
 
 def _replay_twice(is_on: Switch) -> None:
+    """The counts stay right. Otherwise the close itself would refuse the total."""
     real_read = log.read
 
     def read(*arguments: Any) -> list[Scaled]:
-        return list(real_read(*arguments)) * (2 if is_on("double_replay") else 1)
+        more_bits = 1 if is_on("double_replay") else 0
+        return [
+            one._replace(counted=replace(one.counted, shift=one.counted.shift + more_bits))
+            for one in real_read(*arguments)
+        ]
 
     patch.object(log, "read", read).start()
+
+
+def _serve_uncommitted_updates(once: Switch) -> None:
+    """One commit never lands, and the live sums that hold its updates are tagged as of the one before."""
+    real_commit = Tally._commit
+
+    async def commit(self: Tally) -> bool:
+        counted = self._committer._counted
+        async with self._sums_lock:
+            if any(counted[layer].phones for layer in self._drafts[0].touched) and once("zombie_live_sum"):
+                self.sums.counts, self.sums.is_frozen = list(counted), True
+                return False
+        return await real_commit(self)
+
+    patch.object(Tally, "_commit", commit).start()
 
 
 def _store_a_piece_too_few(is_on: Switch) -> None:

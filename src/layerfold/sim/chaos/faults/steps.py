@@ -5,6 +5,7 @@ from contextlib import suppress
 from functools import partial
 from random import Random
 
+from layerfold.local import Node
 from layerfold.sim.chaos.bare_http import Stall
 from layerfold.sim.chaos.faults.processes import hold, is_frozen
 from layerfold.sim.chaos.stage import Fault, Role, Stage
@@ -12,6 +13,20 @@ from layerfold.sim.chaos.stage import Fault, Role, Stage
 _WRITES = ("join", "seats", "claim", "commit", "replay", "close", "seal", "reduce", "publish")
 _KILLS_FOR_A_REPLAY = 10
 _PUTS = ("put_log", "put_sums", "put_replay", "put_layer", "put_manifest")
+_EXCHANGES = ("ask_live", "answer_live", "ask_replay", "answer_replay")
+_STEPS = _WRITES + _PUTS + _EXCHANGES
+_FENCED_AND_REPLAYED_S = 4.0
+
+
+async def _kill_in_a_paused_round(stage: Stage, victim: Node, switch: str) -> None:
+    """A replay is stored only while its round is open, and these rounds close before a fence."""
+    await stage.cluster.operator.pause()
+    await stage.kill([victim])
+    await stage.start([victim])
+    with suppress(TimeoutError, Stall):
+        async with asyncio.timeout(_FENCED_AND_REPLAYED_S):
+            await stage.load.until(lambda: stage.switches.felt_by(switch), "no replay")
+    await stage.cluster.operator.resume()
 
 
 async def cause_replays(stage: Stage, rng: Random, switch: str) -> None:
@@ -19,8 +34,11 @@ async def cause_replays(stage: Stage, rng: Random, switch: str) -> None:
     for _ in range(_KILLS_FOR_A_REPLAY):
         victim, version = rng.choice(stage.aggregators), stage.load.reader.seen_version
         await asyncio.sleep(rng.uniform(0.4, 0.9))
-        await stage.kill([victim])
-        await stage.start([victim])
+        if switch.endswith(_EXCHANGES):
+            await stage.kill([victim])
+            await stage.start([victim])
+        else:
+            await _kill_in_a_paused_round(stage, victim, switch)
         await stage.load.until(
             lambda: stage.switches.felt_by(switch) or stage.load.reader.seen_version > version + 1,  # noqa: B023
             "no round was published after a kill",
@@ -62,9 +80,9 @@ def _fault(action: str, point: str, role: Role = "aggregator") -> Fault:
 
 
 FAULTS = (
-    *(_fault("crash", f"{when}_{step}") for step in _WRITES + _PUTS for when in ("before", "after")),
-    *(_fault("freeze", f"before_{step}") for step in _WRITES + _PUTS),
-    *(_fault("lose_reply", f"after_{step}") for step in _WRITES + _PUTS),
+    *(_fault("crash", f"{when}_{step}") for step in _STEPS for when in ("before", "after")),
+    *(_fault("freeze", f"before_{step}") for step in _STEPS),
+    *(_fault("lose_reply", f"after_{step}") for step in _STEPS),
     *(_fault("delay", f"before_{step}") for step in _WRITES),
     *(_fault("crash", f"{when}_disk_write", "storage") for when in ("before", "after")),
 )

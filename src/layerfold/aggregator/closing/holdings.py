@@ -1,0 +1,94 @@
+"""What the ledger says that one incarnation has committed, and where that lies."""
+
+from collections.abc import Collection
+from typing import NamedTuple
+
+from layerfold.aggregator.counting import backlog
+from layerfold.aggregator.counting.layer_sums import by_layer
+from layerfold.aggregator.state.book import Book
+from layerfold.errors import Unavailable
+from layerfold.protocol import names, records
+from layerfold.protocol.messages import Receipt
+from layerfold.protocol.records import Count, Share
+from layerfold.storage.interfaces import Ledger, Snapshot, under
+
+_KEYS_A_READ = 100
+
+
+class Holding(NamedTuple):
+    owner: str
+    counted: list[Count]
+    """What its receipts add up to, by layer."""
+    shares: dict[int, Share]
+    logs: dict[int, list[str]]
+    """By commit. Only format 2 cut one into several blobs."""
+    log_revisions: dict[str, int]
+
+    def share(self, layer: int) -> Share:
+        return self.shares.get(layer) or Share(self.owner, layer, 0, Count(), ())
+
+    def is_owed(self, layer: int, log_sequence: int) -> bool:
+        return backlog.is_owed(self.share(layer).through, log_sequence)
+
+
+async def _read(ledger: Ledger, book: Book, *prefixes: str) -> Snapshot:
+    snapshot = await ledger.read(records.ROUND, *map(under, prefixes))
+    if records.decode_round(snapshot.entries[records.ROUND].value).number != book.number:
+        raise Unavailable(f"round {book.number} is published")
+    return snapshot
+
+
+async def read(ledger: Ledger, book: Book, owner: str) -> Holding:
+    keys = (prefix + owner for prefix in (records.COUNTED, records.SUMS, records.LOG, records.LOST))
+    seen = await _read(ledger, book, *keys)
+    revisions = {key: entry.revision for key, entry in seen.entries.items() if key.startswith(records.LOG)}
+    if (counted := seen.decoded(records.COUNTED + owner, list[Count])) is None:
+        return await _from_format_2(ledger, book, owner, seen, revisions)
+    slots = seen.decoded_under(f"{records.SUMS}{owner}/", list[Share]).values()
+    logs = {int(key): one for key, one in seen.decoded_under(f"{records.LOG}{owner}/", list[str]).items()}
+    return Holding(owner, counted, {share.layer: share for slot in slots for share in slot}, logs, revisions)
+
+
+async def counted_by_owner(ledger: Ledger, book: Book) -> dict[str, list[Count]]:
+    """Of every incarnation that has committed anything. It cannot change once the round is sealed."""
+    seen = await _read(ledger, book, records.SEQUENCE, records.COUNTED)
+    counted = seen.decoded_under(records.COUNTED, list[Count])
+    return {
+        owner: counted.get(owner) or (await read(ledger, book, owner)).counted
+        for owner in sorted(seen.decoded_under(records.SEQUENCE, int))
+    }
+
+
+async def with_logs(ledger: Ledger, owners: Collection[str]) -> list[str]:
+    spans, keys = [under(records.LOG + owner, 1) for owner in owners], set[str]()
+    for start in range(0, len(spans), _KEYS_A_READ):
+        keys.update((await ledger.read(*spans[start:][:_KEYS_A_READ])).entries)
+    return sorted(key.removeprefix(records.LOG).partition("/")[0] for key in keys)
+
+
+async def _from_format_2(
+    ledger: Ledger, book: Book, owner: str, seen: Snapshot, revisions: dict[str, int]
+) -> Holding:
+    """For the round that was open at an upgrade. Formats 1 and 2 kept a blob's commit only in its name."""
+
+    def sequence_of(name: str) -> int:
+        commit = names.parse(name)
+        assert isinstance(commit, names.SumName)
+        return commit.sequence
+
+    prefix = records.commit_key(book.number, owner, 0).removesuffix("0")
+    commits = (await _read(ledger, book, prefix)).decoded_under(prefix, list[Receipt])
+    nothing, shares, logs = [Count()] * len(book.base.layers), {}, dict[int, list[str]]()
+
+    def counted(through: int) -> list[Count]:
+        listed = (receipts for sequence, receipts in commits.items() if int(sequence) <= through)
+        return records.with_receipts(nothing, (receipt for receipts in listed for receipt in receipts))
+
+    lost = seen.decoded(records.LOST + owner, list[int]) or []
+    for layer, parts in by_layer(seen.decoded(records.SUMS + owner, list[records.Part]) or []).items():
+        through = max(sequence_of(part.name) for part in parts)
+        if layer not in lost:
+            shares[layer] = Share(owner, layer, through, counted(through)[layer], tuple(parts))
+    for name in seen.decoded(records.LOG + owner, list[str]) or []:
+        logs.setdefault(sequence_of(name), []).append(name)
+    return Holding(owner, counted(names.REPLAY_SEQUENCE), shares, logs, revisions)

@@ -1,0 +1,290 @@
+"""Reads the shares of a sealed round: from their owners' memory, or else from storage and the logs.
+
+Wherever a share comes from, it is taken only if its count is what its owner's receipts add up to. An owner
+folds an update before it commits it, so a live sum with that count holds the committed updates and no others.
+"""
+
+import asyncio
+import logging
+import threading
+from collections import Counter
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from functools import partial
+from typing import TypeVar, TypeVarTuple
+
+from layerfold.aggregator.closing import holdings, rules
+from layerfold.aggregator.closing.holdings import Holding
+from layerfold.aggregator.closing.replay import Replayed, Replayer, miscount
+from layerfold.aggregator.counting.layer_sums import Sums
+from layerfold.aggregator.peers.exchange import Exchange
+from layerfold.aggregator.peers.messages import Group, Live, Logs, Question, Tagged
+from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.aggregator.state.incarnation import Incarnation
+from layerfold.aggregator.state.tracker import State, Tracker, now_s
+from layerfold.aggregator.state.workers import CORES, compute
+from layerfold.errors import Lost, Unavailable
+from layerfold.learning.sums import SumPart
+from layerfold.learning.total import Total
+from layerfold.protocol import records
+from layerfold.protocol.records import Count
+from layerfold.support import logs
+from layerfold.support.sharing import Memo
+from layerfold.support.tasks import each
+from layerfold.trust.seal import Seal
+
+T = TypeVar("T")
+Ts = TypeVarTuple("Ts")
+logger = logging.getLogger(__name__)
+
+_FETCHES_AT_ONCE = range(4, 17)
+_BYTES_AT_ONCE = 300 << 20
+_LONGEST_WAIT = 12
+"""In `rules.patience_s`. When everyone is slow, going by storage would only add bytes."""
+_LATE_TIMES = 3
+
+
+class LostShare(Lost):
+    def __init__(self, message: str, owners: set[str]) -> None:
+        super().__init__(message)
+        self.owners = owners
+
+
+def is_exact(found: Count, counted: Count) -> bool:
+    return found == counted
+
+
+class Shares:
+    def __init__(
+        self,
+        tracker: Tracker,
+        me: Incarnation,
+        state: State,
+        counted: Mapping[str, Sequence[Count]],
+        own: Sums | None,
+        exchange: Exchange,
+        replayer: Replayer,
+        seal: Seal,
+        settings: AggregatorSettings,
+    ) -> None:
+        self._tracker, self._me, self._own, self._seal = tracker, me, own, seal
+        self._exchange, self._replayer = exchange, replayer
+        self.book, self.counted, self._reducers = state.book, counted, state.view.round.reducers
+        self._sizes = sizes = [layer.size for layer in self.book.base.layout.layers]
+        self._patience_s = rules.patience_s(max(sizes), settings.flush_s)
+        layers = rules.assignments(self.book, self._reducers)
+        self._my_layers = frozenset(layer for layer, reducer in layers.items() if reducer == me.id)
+        self._groups = rules.groups(layers, sizes, self._reducers, list(counted))
+        at_once = min(max(_BYTES_AT_ONCE // (4 * max(sizes)), _FETCHES_AT_ONCE[0]), _FETCHES_AT_ONCE[-1])
+        # One that waits for a helper holds no turn that the helper could be waiting for.
+        self._fetches, self._replays = asyncio.Semaphore(at_once), asyncio.Semaphore(at_once)
+        self._cores = asyncio.Semaphore(CORES)
+        self._awaited: Counter[str] = Counter()
+        self._longest_s: dict[str, float] = {}
+        self.sources: Counter[str] = Counter()
+        self.start_afresh()
+
+    def start_afresh(self) -> None:
+        """Forget what was read and who failed: a stored replay changes the records, and disks come back."""
+        book, replayer, every_layer = self.book, self._replayer, range(len(self._sizes))
+        self._failed: set[str] = set()
+        # Neither refers to `self`, so that a round's sums are freed without a collection.
+        self._holding = holding_of = Memo(
+            partial(holdings.read, self._tracker.ledger, book), len(self.counted)
+        )
+
+        async def replay(wanted: tuple[str, tuple[int, ...], frozenset[int] | None]) -> Replayed:
+            owner, sequences, layers = wanted
+            if not (holding := await holding_of(owner)).logs.keys() >= set(sequences):
+                raise Unavailable("those logs were replayed")
+            return await replayer.fold(book, holding, sequences, layers or every_layer)
+
+        self._replayed = Memo(replay, 2 * rules.MOST_SHARED_REPLAYS)
+
+    def owners(self, layer: int) -> list[str]:
+        """Each aggregator begins after itself, so that they do not all ask the same one first."""
+        found = (owner for owner, counts in self.counted.items() if counts[layer].phones)
+        return sorted(found, key=lambda owner: (owner <= self._me.id, owner))
+
+    async def compute(self, work: Callable[[*Ts], T], *arguments: *Ts) -> T:
+        async with self._cores:
+            return await compute(self._me, 4 * max(self._sizes), work, *arguments)
+
+    async def total(
+        self, layer: int, owners: Sequence[str], may_delegate: bool = True
+    ) -> tuple[Count, Total]:
+        """Raises `LostShare` if one of them is on no disk."""
+        total, turn, counts = Total(self._sizes[layer]), threading.Lock(), list[Count]()
+
+        def add_parts(parts: Sequence[SumPart]) -> None:
+            with turn:
+                for part in parts:
+                    total.add(part)
+
+        async def add(found: Tagged) -> None:
+            counts.append(found.count)
+            await self.compute(add_parts, found.parts)
+
+        async def add_group(group: tuple[str, Sequence[str]]) -> None:
+            helper, members = group
+            asks = Group(self.book.number, layer, tuple(members))
+            counted = sum((self.counted[one][layer] for one in members), Count())
+            if (
+                len(members) > 1
+                and (found := await self._ask(helper, asks))
+                and is_exact(found.count, counted)
+            ):
+                return await add(found)
+            await each(members, lambda owner: self.read_share(owner, layer, add), len(members))
+
+        planned = self._groups[layer] if may_delegate and layer in self._my_layers else {}
+        groups = [(helper, [one for one in group if one in owners]) for helper, group in planned.items()]
+        groups += [(one, [one]) for one in owners if not any(one in group for group in planned.values())]
+        await each(groups, add_group, len(groups))
+        return sum(counts, Count()), total
+
+    async def read_share(self, owner: str, layer: int, take: Callable[[Tagged], Awaitable[None]]) -> None:
+        """Hand over one incarnation's share of a layer, in one piece or in several."""
+        counted = self.counted[owner][layer]
+        async with self._fetches:
+            live = await self._live(owner, layer)
+            if live and is_exact(live.count, counted):
+                self.sources["live"] += 1
+                return await take(live)
+        del live
+        holding = await self._holding(owner)
+        try:
+            await self._from_storage(holding, layer, take)
+        except Lost as error:
+            if await holdings.read(self._tracker.ledger, self.book, owner) != holding:
+                raise Unavailable("a replay replaced a share while it was being read") from None
+            raise LostShare(str(error), {owner}) from None
+
+    async def answer(self, asks: Question) -> Tagged:
+        match asks:
+            case Live() if self._own:
+                found = self._own.freeze(asks.layer)
+            case Logs():
+                sums, lost = await self._replayed((asks.owner, asks.sequences, None))
+                if lost:
+                    raise Unavailable(str(lost))
+                found = sums.freeze(asks.layer)
+            case Group():
+                count, total = await self.total(asks.layer, asks.owners, may_delegate=False)
+                return Tagged(count, await self.compute(total.parts, not self.book.private))
+            case _:
+                raise Unavailable("it has no sums of that round")
+        if len(found.parts) > 1:
+            return Tagged(found.count, await self.compute(self._merged, asks.layer, found.parts))
+        return found
+
+    def _merged(self, layer: int, parts: Sequence[SumPart]) -> list[SumPart]:
+        """In a private round not even a length may depend on what phones sent."""
+        total = Total(self._sizes[layer])
+        for part in parts:
+            total.add(part)
+        return total.parts(not self.book.private)
+
+    async def _live(self, owner: str, layer: int) -> Tagged | None:
+        if owner == self._me.id:
+            return self._own.freeze(layer) if self._own else None
+        if owner in self._exchange.unreachable:
+            holding = await self._holding(owner)
+            if holding.share(layer).count == holding.counted[layer]:
+                return None
+        began_s = now_s()
+        self._awaited[owner] += 1
+        try:
+            found = await self._ask(owner, Live(self.book.number, layer), lambda: self._late_after_s(owner))
+        finally:
+            self._awaited -= Counter([owner])
+        if found:
+            self._longest_s[owner] = max(self._longest_s.get(owner, 0.0), now_s() - began_s)
+        return found
+
+    def _late_after_s(self, owner: str) -> float:
+        """An owner is slow if it alone is awaited, and for several times as long as any other took."""
+        others_s = [seconds for other, seconds in self._longest_s.items() if other != owner]
+        if others_s and len(self._awaited) == 1:
+            return self._patience_s / 2 + _LATE_TIMES * max(others_s)
+        return _LONGEST_WAIT * self._patience_s
+
+    async def _ask(
+        self, member: str, asks: Question, limit_s: Callable[[], float] | None = None
+    ) -> Tagged | None:
+        def is_late(waited_s: float) -> bool:
+            return member in self._failed or waited_s > (
+                limit_s() if limit_s else _LONGEST_WAIT * self._patience_s
+            )
+
+        members = (await self._tracker.recent()).view.members
+        is_avoided = member in self._exchange.unreachable and not isinstance(asks, Live)
+        if member in self._failed or member not in members or is_avoided:
+            return None
+        try:
+            return await self._exchange.ask(member, asks, is_late)
+        except Unavailable as error:
+            if member not in self._failed:
+                logs.event(logger, "peer_failed", logging.WARNING, round=asks.round, why=str(error))
+            if isinstance(asks, Live):  # A helper may have failed for another's fault.
+                self._failed.add(member)
+            return None
+
+    async def _from_storage(
+        self, holding: Holding, layer: int, take: Callable[[Tagged], Awaitable[None]]
+    ) -> None:
+        share, counted = holding.share(layer), holding.counted[layer]
+        found, lost = share.count, None
+
+        async def stored() -> None:
+            async with self._fetches:
+                await take(Tagged(share.count, await each(share.parts, self._open)))
+
+        async def replayed() -> None:
+            nonlocal found, lost
+            if any(holding.is_owed(layer, sequence) for sequence in holding.logs) and share.count != counted:
+                self.sources["replayed"] += 1
+                count, lost = await self._from_logs(holding, layer, take)
+                found += count
+            else:
+                self.sources["stored"] += 1
+
+        await each([stored, replayed], lambda source: source())
+        if found != counted:
+            is_given_up = found.phones < counted.phones and (await self._tracker.recent()).view.is_ended
+            what = f"the share of layer {layer} of {holding.owner}"
+            raise lost or (Lost(f"{what} lacks updates") if is_given_up else miscount(what, found, counted))
+
+    async def _from_logs(
+        self, holding: Holding, layer: int, take: Callable[[Tagged], Awaitable[None]]
+    ) -> tuple[Count, Lost | None]:
+        """Each reducer folds some of the logs once, for all who ask. The asker does those of any who fail."""
+        owner, counts, left = holding.owner, list[Count](), list[int]()
+
+        async def fetch(run: tuple[str, tuple[int, ...]]) -> None:
+            helper, sequences = run
+            asks = Logs(self.book.number, layer, owner, sequences)
+            async with self._replays:
+                if helper == self._me.id:
+                    sums, lost = await self._replayed((owner, sequences, None))
+                    found = None if lost else sums.freeze(layer)
+                else:
+                    found = await self._ask(helper, asks)
+                if found is None:
+                    return left.extend(sequences)
+                counts.append(found.count)
+                await take(found)
+
+        runs = rules.runs(holding.logs, [one for one in self._reducers if one != owner] or [self._me.id])
+        await each(sorted(runs.items(), key=lambda run: run[0] < self._me.id), fetch, len(runs))
+        lost = None
+        if left:
+            layers = self._my_layers if layer in self._my_layers else None
+            sums, lost = await self._replayed((owner, tuple(sorted(left)), layers))
+            counts.append(sums.counts[layer])
+            await take(sums.freeze(layer))
+        return sum(counts, Count()), lost
+
+    async def _open(self, part: records.Part) -> SumPart:
+        data = await self._tracker.blobs.get(part.name)
+        plain = await self.compute(self._seal.open, data) if part.sealed else memoryview(data)
+        return SumPart(plain, part.dtype, part.shift)

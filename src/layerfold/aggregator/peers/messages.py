@@ -1,0 +1,98 @@
+"""What one aggregator asks of another, and the answer. Both travel sealed."""
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from layerfold.errors import Unavailable
+from layerfold.learning.sums import Dtype, SumPart
+from layerfold.protocol.names import Bytes
+from layerfold.protocol.records import Count
+from layerfold.trust.seal import Seal, SealKey, sealed_bytes
+
+
+class Greeting(Struct, frozen=True, tag=True):
+    """Shows that the sender can reach the receiver."""
+
+
+class Live(Struct, frozen=True, tag=True):
+    """The receiver's own share, from its memory."""
+
+    round: int
+    layer: int
+
+
+class Group(Struct, frozen=True, tag=True):
+    """These incarnations' shares, added up."""
+
+    round: int
+    layer: int
+    owners: tuple[str, ...]
+
+
+class Logs(Struct, frozen=True, tag=True):
+    """What the logs of these commits add to the owner's stored share."""
+
+    round: int
+    layer: int
+    owner: str
+    sequences: tuple[int, ...]
+
+
+Question = Live | Group | Logs
+
+
+class Request(Struct, frozen=True):
+    sender: str
+    receiver: str
+    asks: Greeting | Question
+
+
+class Tagged(Struct, frozen=True):
+    """A sum, and what was folded into it. The taker judges whether that is what the ledger counted."""
+
+    count: Count
+    parts: list[SumPart]
+
+
+class _Head(Struct, frozen=True):
+    count: Count
+    parts: list[tuple[Dtype, int]]
+    refusal: str = ""
+
+
+def seal_of_requests(key: SealKey) -> Seal:
+    return Seal(key.derive("requests between aggregators"))
+
+
+def _closed(seal: Seal, plain: Bytes) -> memoryview:
+    sealed = np.empty(sealed_bytes(len(plain)), np.uint8).data
+    seal.close(plain, sealed)
+    return sealed
+
+
+def encode_request(request: Request, seal: Seal) -> Bytes:
+    return _closed(seal, msgspec.json.encode(request))
+
+
+def decode_request(data: Bytes, seal: Seal) -> Request:
+    return msgspec.json.decode(seal.open(data), type=Request)
+
+
+def encode_answer(answer: Tagged, seal: Seal) -> list[Bytes]:
+    head = _Head(answer.count, [(part.dtype, part.shift) for part in answer.parts])
+    return [_closed(seal, msgspec.json.encode(head)), *(_closed(seal, part.data) for part in answer.parts)]
+
+
+def encode_refusal(why: str, seal: Seal) -> list[Bytes]:
+    return [_closed(seal, msgspec.json.encode(_Head(Count(), [], why)))]
+
+
+def decode_answer(frames: list[Bytes], seal: Seal) -> Tagged:
+    if not frames:
+        raise Unavailable("it is not serving, or has another seal key")
+    head = msgspec.json.decode(seal.open(frames[0]), type=_Head)
+    if head.refusal:
+        raise Unavailable(head.refusal)
+    described = zip(frames[1:], head.parts, strict=True)
+    return Tagged(head.count, [SumPart(seal.open(data), *form) for data, form in described])

@@ -1,0 +1,150 @@
+"""Carries one request and its answer on each connection, in threads, under the cluster's mutual TLS.
+
+A message is a count of frames, their lengths, and their bytes. A close makes a few dozen requests, and a
+connection that lay idle for a round would have to find its speed again anyway, so none is kept.
+"""
+
+import asyncio
+import contextlib
+import logging
+import socket
+import struct
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+import numpy as np
+
+from layerfold.aggregator.peers import addresses
+from layerfold.aggregator.peers.exchange import Answerer
+from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.errors import Unavailable
+from layerfold.protocol.names import Bytes
+from layerfold.protocol.records import Member
+from layerfold.storage import pacing
+from layerfold.support import logs
+from layerfold.support.sharing import spawn
+from layerfold.support.wire.credentials import Credentials
+from layerfold.support.wire.stream import Stream
+
+T = TypeVar("T")
+logger = logging.getLogger(__name__)
+
+MAX_CONNECTIONS = 256
+CONNECT_S = 3.0
+REQUEST_S = 5.0
+"""For a handshake and a whole request."""
+_SILENCE_S = 30.0
+_MAX_FRAMES = 16
+_MAX_REQUEST_BYTES = 1 << 16
+_MAX_ANSWER_BYTES = 1 << 36
+
+
+def _send(stream: Stream, frames: Sequence[Bytes]) -> None:
+    stream.sendall(struct.pack(f"<{1 + len(frames)}Q", len(frames), *map(len, frames)))
+    for frame in frames:
+        stream.sendall(frame)
+
+
+def _receive(stream: Stream, most_bytes: int) -> list[Bytes]:
+    def take(size_bytes: int) -> memoryview:
+        if data := np.empty(size_bytes, np.uint8).data:
+            stream.fill(data)
+        return data
+
+    [count] = struct.unpack("<Q", take(8))
+    if count > _MAX_FRAMES or sum(lengths := struct.unpack(f"<{count}Q", take(8 * count))) > most_bytes:
+        raise ConnectionError("the other end is no aggregator")
+    return [take(length) for length in lengths]
+
+
+async def _on_thread(threads: ThreadPoolExecutor, stream: Stream, work: Callable[[], T]) -> T:
+    """If it fails or is cancelled, the stream is closed as soon as the thread has let go of it."""
+    job = threads.submit(work)
+    try:
+        return await asyncio.wrap_future(job)
+    except BaseException:
+        with contextlib.suppress(OSError):
+            stream.shutdown(socket.SHUT_RDWR)  # wakes the thread
+        job.add_done_callback(lambda _: stream.close())
+        raise
+
+
+class Sockets:
+    def __init__(self, settings: AggregatorSettings) -> None:
+        self._settings, identity = settings, settings.cluster_tls
+        self._as_server = Credentials.server(identity) if identity else None
+        self._as_client = Credentials.client(identity) if identity else None
+        self._calling = ThreadPoolExecutor(MAX_CONNECTIONS, "peer-call")
+        self._serving = ThreadPoolExecutor(MAX_CONNECTIONS, "peer-serve")
+        self._address = ""
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    async def listen(self, name: str, answer: Answerer) -> Member:
+        if not self._address:
+            try:
+                listener, self._address = await asyncio.to_thread(addresses.open_listener, self._settings)
+            except OSError as error:
+                logs.event(logger, "not_listening_for_peers", logging.WARNING, why=str(error))
+                return Member(name)
+            self._keep(spawn(self._accept_forever(listener, answer)))
+        return Member(name, self._address, addresses.certified_name(self._settings.cluster_tls))
+
+    def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+
+    def _keep(self, task: asyncio.Task[None]) -> None:
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def call(self, member: Member, request: Bytes) -> list[Bytes]:
+        def exchange() -> list[Bytes]:
+            _send(stream, [request])
+            return _receive(stream, _MAX_ANSWER_BYTES)
+
+        try:
+            connected = await asyncio.wrap_future(
+                self._calling.submit(socket.create_connection, addresses.split(member.address), CONNECT_S)
+            )
+            connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            stream = Stream(connected, self._as_client, member.certified_name)
+            stream.settimeout(None)
+            frames = await _on_thread(self._calling, stream, exchange)
+        except OSError as error:
+            raise Unavailable(str(error) or type(error).__name__) from None
+        stream.close()
+        return frames
+
+    async def _accept_forever(self, listener: socket.socket, answer: Answerer) -> None:
+        with listener:
+            listener.setblocking(False)
+            while True:
+                try:
+                    accepted, _ = await asyncio.get_running_loop().sock_accept(listener)
+                except OSError:  # out of descriptors
+                    await asyncio.sleep(0.1)
+                    continue
+                if len(self._tasks) > MAX_CONNECTIONS:
+                    accepted.close()
+                    await asyncio.sleep(0.01)
+                else:
+                    self._keep(spawn(self._serve(accepted, answer)))
+
+    async def _serve(self, accepted: socket.socket, answer: Answerer) -> None:
+        with contextlib.suppress(OSError):  # The caller hears of it, and says so.
+            accepted.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            stream = Stream(accepted, self._as_server)
+            stream.settimeout(_SILENCE_S)
+            async with asyncio.timeout(REQUEST_S):
+                request = await _on_thread(
+                    self._serving, stream, lambda: _receive(stream, _MAX_REQUEST_BYTES)
+                )
+            try:
+                frames = await answer(b"".join(request))
+                pacing.pace(stream)
+            except BaseException:
+                stream.close()
+                raise
+            await _on_thread(self._serving, stream, lambda: _send(stream, frames))
+            stream.close()

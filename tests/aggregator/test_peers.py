@@ -1,0 +1,57 @@
+"""Real aggregators hand each other their sums, and close as surely when they cannot."""
+
+import asyncio
+import contextlib
+import ssl
+
+import pytest
+
+from layerfold.aggregator.peers import addresses
+from layerfold.aggregator.peers.sockets import Sockets
+from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.errors import Unavailable
+from layerfold.trust.authority import Authority
+
+
+@contextlib.asynccontextmanager
+async def listening(identity, **settings):
+    async def echo(request):
+        return [request, b"", bytes(3 << 20)]
+
+    sockets = Sockets(AggregatorSettings(storage=["127.0.0.1:1"], cluster_tls=identity, **settings))
+    try:
+        yield sockets, await sockets.listen("a", echo)
+    finally:
+        sockets.close()
+
+
+@pytest.mark.parametrize("with_tls", [False, True])
+async def test_frames_come_back_whole_whatever_host_the_certificate_names(tmp_path, with_tls):
+    identity = Authority.open_or_create(tmp_path).issue("a", ["agg.example"]) if with_tls else None
+    async with listening(identity) as (sockets, member):
+        assert member.certified_name == "agg.example" * with_tls
+        assert list(map(bytes, await sockets.call(member, b"hello"))) == [b"hello", b"", bytes(3 << 20)]
+
+
+async def test_a_caller_needs_the_clusters_certificate_and_checks_the_others(tmp_path):
+    ours, theirs = (Authority.open_or_create(tmp_path / name).issue("a", []) for name in "xy")
+    async with listening(ours) as (sockets, member), listening(theirs) as (stranger, other):
+        for caller, called in ((stranger, member), (sockets, other)):
+            with pytest.raises(Unavailable):
+                await caller.call(called, b"hello")
+        anonymous = ssl.create_default_context(cafile=ours.ca)
+        with contextlib.suppress(OSError):
+            reader, writer = await asyncio.open_connection(*addresses.split(member.address), ssl=anonymous)
+            with contextlib.closing(writer):
+                writer.write((1).to_bytes(8, "little") * 2 + b"x")
+                assert await reader.read() == b""
+        assert await sockets.call(member, b"still serving")
+
+
+@pytest.mark.parametrize("sent", [b"GET / HTTP/1.1\r\n\r\n", (1).to_bytes(8, "little") + b"\xff" * 8])
+async def test_what_is_no_request_is_hung_up_on(sent):
+    async with listening(None) as (_, member):
+        reader, writer = await asyncio.open_connection(*addresses.split(member.address))
+        with contextlib.closing(writer), contextlib.suppress(ConnectionResetError):
+            writer.write(sent)
+            assert await reader.read() == b""

@@ -1,0 +1,271 @@
+"""A close takes its sums from the aggregators' memory, and from storage when those fail it."""
+
+import asyncio
+from collections import Counter
+from functools import partial
+from unittest import mock
+
+import pytest
+
+from layerfold.aggregator.closing import replay, rules, shares
+from layerfold.aggregator.counting.layer_sums import Sums
+from layerfold.aggregator.state.tracker import now_s
+from layerfold.protocol import records
+from layerfold.protocol.privacy import BudgetSettings
+from layerfold.storage import garbage
+from layerfold.storage.interfaces import under
+from tests.simulation.loop import watched
+from tests.simulation.world import counted, simulate, simulated, why_late
+
+
+async def fill(world, servers, each=2, log_chance=1):
+    """Every server commits to every layer, in a paused round that has then reached its goal."""
+    world.log_chance = log_chance
+    world.configure(paused=True)
+    for number in range(each):
+        updates = (
+            world.update(f"p{number}-{i}", range(len(world.layout.layers))) for i in range(len(servers))
+        )
+        await asyncio.gather(*map(counted, servers, updates))
+
+
+async def close(world, phones, within_s=60.0):
+    """Return how long it took."""
+    world.configure(paused=False)
+    began_s = now_s()
+    assert (await world.published(1, within_s)).round.phones == phones
+    return now_s() - began_s
+
+
+def asked(servers, label):
+    return sum(server.link.calls[label] for server in servers)
+
+
+@pytest.mark.parametrize("log_chance", [0, 1])
+@pytest.mark.parametrize("count", [2, 3, 9])
+@simulated
+async def test_a_close_neither_stores_nor_reads_a_sum(world, count, log_chance):
+    servers = await world.start(count)
+    await fill(world, servers, log_chance=log_chance)
+    commits, world.history.allows_loss = world.history.landed["commit"], True
+    for node in world.storage.nodes:
+        world.storage.remove(node, garbage.live_sums(world.ledger.read(*garbage.SUM_KEYS)))
+    assert await close(world, 2 * count) < 3
+    assert world.history.manifests[1].round.unhonoured is None
+    assert world.history.landed["commit"] == commits
+    assert (asked(servers, "live") + asked(servers, "group"), bool(asked(servers, "group"))) == (
+        3 * (count - 1),
+        count == 9,
+    )
+
+
+@pytest.mark.parametrize("owner_dies", [False, True])
+@simulated
+async def test_a_private_round_closes_from_live_sums_too(world, owner_dies):
+    servers = await world.start(3, goal=3, privacy=BudgetSettings(epsilon=8, turns=1000, layers=3))
+    await fill(world, servers, each=1)
+    if owner_dies:
+        world.configure(paused=False)
+        await world.until(lambda: world.history.round.phase == "sealed")
+        servers[2].crash()
+    await close(world, 3)
+    assert asked(servers, "live")
+
+
+@simulated
+async def test_aggregators_that_cannot_reach_each_other_store_their_sums_and_say_so(world):
+    world.is_firewalled = True
+    servers = await world.start(3)
+    await fill(world, servers)
+    await asyncio.sleep(10)
+    beats = world.ledger.read(under(records.BEAT)).decoded_under(records.BEAT, records.Beat)
+    assert [len(beat.cut_off_from) for beat in beats.values()] == [2, 2, 2]
+    assert await close(world, 6) < 3
+    assert not any(server.link.logs_read for server in servers)
+    for server in servers:
+        server.link.is_firewalled = False
+    await asyncio.sleep(15)
+    beats = world.ledger.read(under(records.BEAT)).decoded_under(records.BEAT, records.Beat)
+    assert not any(beat.cut_off_from for beat in beats.values())
+
+
+@simulated
+async def test_a_firewall_that_nobody_has_noticed_yet_is_got_round_by_replays(world):
+    servers = await world.start(3)
+    await fill(world, servers)
+    for server in servers:
+        server.link.is_firewalled = True
+    await close(world, 6)
+    assert all(server.link.logs_read for server in servers)
+
+
+@simulated
+async def test_survivors_share_the_logs_of_one_that_dies_at_the_seal(world):
+    *survivors, victim = servers = await world.start(4)
+    await fill(world, servers, each=6)
+    sealing, owner = survivors[0].link.trap("seal"), victim.core.me.id
+    world.configure(paused=False)
+    await sealing.sprung.wait()
+    victim.crash()
+    await sealing.release()
+    await close(world, 24)
+    read = [server.link.logs_read for server in survivors]
+    assert [len(names) for names in read] == [2, 2, 2]
+    assert len({name for names in read for name in names if owner in name}) == 6
+    assert not world.history.landed["replay"]
+
+
+@simulated
+async def test_too_many_to_share_are_replayed_one_each(world):
+    servers = await world.start(6)
+    await fill(world, servers)
+    sealing = servers[0].link.trap("seal")
+    world.configure(paused=False)
+    await sealing.sprung.wait()
+    for server in servers:
+        server.crash()
+    await sealing.release()
+    world.new_server(6)
+    await close(world, 12)
+    assert world.history.landed["replay"] == 6
+
+
+@simulated
+async def test_one_slow_owner_is_not_waited_for(world):
+    *others, slow = servers = await world.start(3)
+    await fill(world, servers)
+
+    async def crawl(request):
+        await asyncio.sleep(1000)
+
+    slow.link._answer, incarnation = crawl, slow.core.me
+    await close(world, 6, within_s=20)
+    assert slow.core.me is incarnation and any(server.link.logs_read for server in others)
+
+
+@simulated
+async def test_owners_that_are_all_slow_are_waited_for(world):
+    servers = await world.start(3)
+    await fill(world, servers)
+    with mock.patch.object(rules, "is_stuck", lambda *_: False):
+        traps = [server.link.trap("live_answer") for server in servers for _ in range(2)]
+        world.configure(paused=False)
+        await asyncio.sleep(20)
+        await asyncio.gather(*(trap.release() for trap in traps))
+        await close(world, 6)
+    assert not any(server.link.logs_read for server in servers)
+
+
+@pytest.mark.parametrize("who", ["asker", "asked"])
+@pytest.mark.parametrize("step", ["live", "live_answer", "group", "group_answer", "logs", "logs_answer"])
+@simulated
+async def test_either_end_can_crash_at_any_step(world, step, who):
+    servers = await world.start(7, layers=2)
+    await fill(world, servers, each=4)
+    traps = {server: server.link.trap(step) for server in servers}
+    sealing = servers[0].link.trap("seal")
+    world.configure(paused=False)
+    await sealing.sprung.wait()
+    if step.startswith("logs"):
+        servers[-1].crash()
+    await sealing.release()
+    await world.until(lambda: any(trap.sprung.is_set() for trap in traps.values()), what=step)
+    asker = next(server for server, trap in traps.items() if trap.sprung.is_set())
+    receiver = next(server for server in servers if server.link is asker.link.receivers[traps[asker]])
+    (asker if who == "asker" else receiver).crash()
+    for server, trap in traps.items():
+        if not server.link.disarm(trap):
+            await trap.release()
+    await close(world, 28)
+
+
+async def seal_over_an_uncommitted_update(world, log_chance):
+    leader, zombie = servers = await world.start()
+    await fill(world, servers, log_chance=log_chance)
+    committing = zombie.link.trap("commit")
+    late = watched(zombie.deliver(world.update("folded and never committed", (0, 1, 2))))
+    await committing.sprung.wait()
+    await close(world, 4, within_s=90)
+    assert leader.link.calls["live_answer"], "its live sum was offered"
+    assert await committing.release() is None
+    assert await late == "stale"
+
+
+@pytest.mark.parametrize("log_chance", [0, 1])
+@simulated
+async def test_a_live_sum_that_holds_an_uncommitted_update_is_refused(world, log_chance):
+    await seal_over_an_uncommitted_update(world, log_chance)
+
+
+def test_a_planted_trust_in_live_sums_is_stopped_by_the_check_of_the_total():
+    with (
+        mock.patch.object(shares, "is_exact", lambda *_: True),
+        pytest.raises(AssertionError, match="miscount"),
+    ):
+        simulate(partial(seal_over_an_uncommitted_update, log_chance=1))
+
+
+def test_a_planted_live_sum_with_a_false_tag_is_caught_by_the_history():
+    real = Sums.freeze
+
+    def as_committed(self, layer):
+        """As if tagged with the last commit, and not with everything folded."""
+        return shares.Tagged(committed[self._me.id][layer], real(self, layer).parts)
+
+    async def story(world):
+        def note(transaction):
+            found = world.ledger.read(under(records.COUNTED))
+            committed.update(found.decoded_under(records.COUNTED, list[records.Count]))
+
+        start = world.start
+
+        async def start_and_watch():
+            servers = await start()
+            world.ledger.watchers.append(note)
+            return servers
+
+        world.start = start_and_watch
+        await seal_over_an_uncommitted_update(world, 1)
+
+    committed = {}
+    with mock.patch.object(Sums, "freeze", as_committed), pytest.raises(AssertionError, match="total"):
+        simulate(story)
+
+
+@pytest.mark.parametrize("field", ["phones", "weight"])
+@simulated
+async def test_a_total_that_is_not_the_receipts_is_never_published(world, field):
+    [server] = servers = await world.start(1)
+    await fill(world, servers)
+    real = shares.Shares.total
+
+    async def off_by_one(self, layer, owners):
+        count, total = await real(self, layer, owners)
+        return count + records.Count(**{field: layer == 1 and bool(owners)}), total
+
+    with mock.patch.object(replay, "logs"):  # which would fail the simulation
+        with mock.patch.object(shares.Shares, "total", off_by_one):
+            world.configure(paused=False)
+            await asyncio.sleep(30)
+            assert world.history.round.number == 1
+            assert "the total of layer 1 holds" in await why_late(server)
+        await close(world, 2)
+
+
+@pytest.mark.parametrize("dead", [0, 3])
+def test_no_reducer_fetches_much_more_than_the_mean(dead):
+    for count in range(1, 65):
+        check_groups(count, dead)
+
+
+def check_groups(count, dead):
+    reducers, sizes = [f"{i:02x}" for i in range(count)], [100] * 24
+    owners = reducers + [f"dead-{i}" for i in range(dead)]
+    layers, fetches = {layer: reducers[layer % count] for layer in range(24)}, Counter()
+    for layer, groups in rules.groups(layers, sizes, reducers, owners).items():
+        grouped = [owner for group in groups.values() for owner in group]
+        assert len(grouped) == len(set(grouped)) and layers[layer] not in {*grouped, *groups}
+        fetches[layers[layer]] += len(owners) - 1 - len(grouped) + len(groups)
+        fetches.update({helper: len(group) - 1 for helper, group in groups.items()})
+    assert fetches.total() == 24 * (len(owners) - 1)
+    assert max(fetches.values()) <= fetches.total() / count + 2
