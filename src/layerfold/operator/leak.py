@@ -64,7 +64,9 @@ async def replace_all(
 
     async def replace_signing_keys(cluster: Cluster) -> None:
         nodes, found = await membership.survey(cluster)
-        if behind := sorted(name for name in nodes if name not in found or not found[name].serving):
+        voters = cluster.peers.map.voters
+        done = {name for name, info in found.items() if info.serving or name not in voters}
+        if behind := sorted(nodes.keys() - done):
             raise Unavailable(f"{', '.join(behind)} does not serve under the new authority")
         # The thief could write until now.
         await _reseal(cluster.ledger, await cluster.ledger.read(under(records.LIVE)), notes)
