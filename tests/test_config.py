@@ -42,3 +42,9 @@ def test_a_file_may_hold_what_a_program_writes_but_no_round_thousands(tmp_path):
         path.write_text(line)
         with pytest.raises(LayerfoldError, match=r"settings.toml.* is ambiguous"):
             config.load(RoundSettings, path, {})
+
+
+def test_a_line_that_is_not_toml_is_shown_with_its_hidden_characters(tmp_path):
+    (tmp_path / "round.toml").write_text("quorum = 2\r\ngoal =\xa05\r\n", "utf-8")
+    with pytest.raises(LayerfoldError, match=r"line 2.*'goal =\\xa05'"):
+        config.read_toml(tmp_path / "round.toml")

@@ -20,7 +20,13 @@ _NUMBERS = msgspec.inspect.IntType | msgspec.inspect.FloatType
 
 def read_toml(path: Path) -> dict[str, Any]:
     try:
-        return tomllib.loads(path.read_text(encoding="utf-8-sig"), parse_float=numbers.from_file)
+        text = path.read_text(encoding="utf-8-sig")
+        return tomllib.loads(text, parse_float=numbers.from_file)
+    except tomllib.TOMLDecodeError as error:
+        # Escaped, the line shows what an editor hides, such as a pasted no-break space.
+        place = re.search(r"at line (\d+)", str(error))
+        line = text.split("\n")[int(place[1]) - 1] if place else text.rpartition("\n")[2]
+        raise LayerfoldError(f"cannot read {path}: {error}: {line!a:.120}") from None
     except (OSError, ValueError, LayerfoldError) as error:
         raise LayerfoldError(f"cannot read {path}: {error}") from None
 
