@@ -17,5 +17,5 @@ COPY --from=build /opt/layerfold /opt/layerfold
 ENV PATH=/opt/layerfold/bin:$PATH
 USER 10001
 WORKDIR /etc/layerfold
-EXPOSE 7400 7401 7402 8443
+EXPOSE 7400 7401 7402 8443 9443
 ENTRYPOINT ["layerfold"]

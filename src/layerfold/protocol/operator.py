@@ -53,6 +53,9 @@ class AggregatorHealth(Struct, frozen=True):
     open_uploads: int
     trouble: str = ""
     clock_ahead_s: float | None = None
+    peer_address: str = ""
+    cut_off_from: tuple[str, ...] = ()
+    """A few of the aggregators that cannot reach it there."""
 
 
 class Absence(Struct, frozen=True):

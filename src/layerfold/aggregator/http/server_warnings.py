@@ -36,7 +36,19 @@ def warnings(
         )
     elif {"both", "ledger"} <= {node.holds for node in storage}:
         found.append("The ledger is half moved. Run `layerfold nodes move-ledger` again to finish.")
-    return [*found, *_wrong_clocks(aggregators, storage)]
+    return [*found, *_cut_off(aggregators), *_wrong_clocks(aggregators, storage)]
+
+
+def _cut_off(aggregators: Sequence[AggregatorHealth]) -> Iterator[str]:
+    """One warning, since one firewall rule is the usual cause for all."""
+    if found := [one for one in aggregators if one.cut_off_from]:
+        first, more = found[0], f" and {len(found) - 1} more" if found[1:] else ""
+        where = f"at {first.peer_address}" if first.peer_address else "because it could not open its port"
+        yield (
+            f"Rounds close more slowly, because the sums of aggregator {first.name}{more} go through "
+            f"storage: {first.cut_off_from[0]} cannot reach it {where}. Open that port between "
+            "aggregators, or set `peer_address`. The log's `peer_unreachable` has the cause."
+        )
 
 
 def _wrong_clocks(aggregators: Sequence[AggregatorHealth], storage: Sequence[NodeHealth]) -> Iterator[str]:
