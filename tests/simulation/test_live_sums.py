@@ -47,6 +47,7 @@ def asked(servers, label):
 async def test_a_close_neither_stores_nor_reads_a_sum(world, count, log_chance):
     servers = await world.start(count)
     await fill(world, servers, log_chance=log_chance)
+    await asyncio.sleep(10)  # for any greeting to be missed
     commits, world.history.allows_loss = world.history.landed["commit"], True
     for node in world.storage.nodes:
         world.storage.remove(node, garbage.live_sums(world.ledger.read(*garbage.SUM_KEYS)))

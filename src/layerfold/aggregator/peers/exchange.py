@@ -59,10 +59,10 @@ class Exchange:
     async def greet_forever(self, poll_s: float) -> None:
         async with asyncio.TaskGroup() as group:
             while True:
-                others = (
-                    self._tracker.state.view.members.keys() - {self._me.id} if self._tracker.state else set()
-                )
-                self._greeted_by = {one: self._greeted_by.get(one, now_s() + GREET_AGAIN_S) for one in others}
+                others = (await self._tracker.recent()).view.members.keys() - {self._me.id}
+                # A newcomer's greeting may come before this server has read that it joined.
+                kept = {one: s for one, s in self._greeted_by.items() if one in others or s > now_s()}
+                self._greeted_by = dict.fromkeys(others, now_s() + GREET_AGAIN_S) | kept
                 self._greet_at_s = {one: self._greet_at_s.get(one, 0.0) for one in others}
                 self.unreachable &= others
                 for member in sorted(one for one in others if self._greet_at_s[one] <= now_s()):
