@@ -1,4 +1,4 @@
-"""Times storage nodes alone: `python -m benchmarks.storage [blobs|tls|failover|idle|refill|versions]`."""
+"""Times storage nodes alone: `python -m benchmarks.storage [blobs|tls|logs|failover|idle|refill|versions]`."""
 
 import asyncio
 import os
@@ -12,8 +12,8 @@ from pathlib import Path
 
 import psutil
 
+from layerfold.protocol import names
 from layerfold.storage.interfaces import Transaction
-from layerfold.storage.messages import majority
 from layerfold.support.pages import huge_buffer
 from layerfold.trust.authority import Authority
 from tests.storage.rig import Rig, a_sum, until
@@ -49,10 +49,10 @@ async def blobs(directory, identity=None, commits=25, warm_up=5, sums=9, every_s
             await rig.blobs.delete([live[n] for n in batch if n in live])
             live |= batch
             await asyncio.sleep(began + every_s - time.monotonic())
-        gb = commits * sums * LAYER_BYTES * majority(5) / 1e9
+        gb = commits * sums * LAYER_BYTES / 1e9
         print(
             f"a commit takes {statistics.median(waits_s):.3f} s (at worst {max(waits_s):.3f}), "
-            f"core-s per stored GB: sender {(time.process_time() - sender) / gb:.2f}, "
+            f"core-s per GB of sums: sender {(time.process_time() - sender) / gb:.2f}, "
             f"nodes {(core_seconds(rig.nodes) - nodes) / gb:.2f}"
         )
         began, sender, nodes = time.monotonic(), time.process_time(), core_seconds(rig.nodes)
@@ -68,6 +68,33 @@ async def blobs(directory, identity=None, commits=25, warm_up=5, sums=9, every_s
 
 async def tls(directory):
     await blobs(directory, Authority.open_or_create(directory / "tls").issue("node", ["127.0.0.1"]))
+
+
+async def logs(directory, commits=30, warm_up=8, every_s=0.75, segment_bytes=1 << 30):
+    """A lean round's 800 commits, with TLS: a log of about 26 MB and one layer's sum, kept for a while."""
+    identity = Authority.open_or_create(directory / "tls").issue("node", ["127.0.0.1"])
+    rng, memory, batches = random.Random(0), huge_buffer(32_000_000), []
+    memory[:] = os.urandom(len(memory))
+    for sequence in range(warm_up + commits):
+        log, commit = memory[: rng.randint(20_000_000, len(memory))], names.SumName(1, "aa", sequence)
+        segments = [log[start:][:segment_bytes] for start in range(0, len(log), segment_bytes)]
+        batches.append({names.log_file(commit, *segment): segment[1] for segment in enumerate(segments)})
+        batches[-1][a_sum(memory[:LAYER_BYTES], sequence)] = memory[:LAYER_BYTES]
+    async with Rig(directory, 5, identity) as rig:
+        storage = await rig.storage()
+        for sequence, batch in enumerate(batches):
+            if sequence in (0, warm_up):
+                waits_s, sender, nodes = [], time.process_time(), core_seconds(rig.nodes)
+            began = time.monotonic()
+            await rig.blobs.put(batch, storage)
+            waits_s.append(time.monotonic() - began)
+            await rig.blobs.delete(batches[sequence - 4] if sequence >= 4 else [])
+            await asyncio.sleep(began + every_s - time.monotonic())
+        sender, nodes = time.process_time() - sender, core_seconds(rig.nodes) - nodes
+        print(
+            f"a commit takes {statistics.median(waits_s):.3f} s, core-s for 800: "
+            f"sender {sender * 800 / commits:.0f}, nodes {nodes * 800 / commits:.0f}"
+        )
 
 
 async def failover(directory):
@@ -127,7 +154,7 @@ async def versions(directory):
 
 
 if __name__ == "__main__":
-    known = {run.__name__: run for run in (blobs, tls, failover, idle, refill, versions)}
+    known = {run.__name__: run for run in (blobs, tls, logs, failover, idle, refill, versions)}
     for name in sys.argv[1:] or known:
         with tempfile.TemporaryDirectory() as directory:
             asyncio.run(known[name](Path(directory)))
