@@ -1,4 +1,4 @@
-"""Times storage nodes alone: `python -m benchmarks.storage [blobs|tls|logs|failover|idle|refill|versions]`."""
+"""Times storage alone: `python -m benchmarks.storage [blobs|tls|logs|failover|idle|refill|versions]`."""
 
 import asyncio
 import os

@@ -115,8 +115,21 @@ async def test_a_node_that_refuses_a_large_write_is_heard(tmp_path, is_secure):
             await rig.blobs.put({"unsound": bytes(64 << 20)}, await rig.storage())
 
 
+async def test_a_deletion_goes_with_the_next_write(tmp_path, monkeypatch):
+    monkeypatch.setattr("layerfold.storage.client.blobs.DELETE_WITHIN_S", 600)
+    monkeypatch.setattr(spread, "PATIENCE_S", 600)
+    async with Rig(tmp_path, 3) as rig:
+        old, new, storage = sums(5, spread.WHOLE_BYTES), sums(spread.WHOLE_BYTES), await rig.storage()
+        await rig.blobs.put(old, storage)
+        await until(lambda: all(len(node.blobs()) == 2 for node in rig.nodes))
+        await rig.blobs.delete(old)
+        await rig.blobs.put(new, storage)
+        await until(lambda: all(len(node.blobs()) == 1 and node.files(*new) for node in rig.nodes))
+
+
 async def test_only_a_sound_copy_written_since_its_node_started_is_counted(tmp_path, monkeypatch):
     monkeypatch.setattr("layerfold.storage.client.blobs.PATIENCE_S", 60)
+    monkeypatch.setattr("layerfold.storage.client.blobs.DELETE_WITHIN_S", 0)
     async with Rig(tmp_path, 1) as rig:
         [node], blobs, storage = rig.nodes, sums(5, 6, 7), await rig.storage()
         sound, deleted, damaged = blobs
@@ -126,6 +139,7 @@ async def test_only_a_sound_copy_written_since_its_node_started_is_counted(tmp_p
 
         await rig.blobs.put(blobs, storage)
         await rig.blobs.delete([deleted])
+        await until(lambda: not node.files(deleted))
         node.blobs()[damaged].write_bytes(b"rot")
         await rig.peers.call(node.url + messages.CHECK, [damaged], bool, 60)
         assert await short() == [deleted, damaged]

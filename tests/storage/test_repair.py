@@ -82,7 +82,8 @@ async def test_every_node_ends_up_with_what_the_ledger_needs_and_nothing_else(tm
         await until(lambda: node.blobs().keys() == history.needed() and all_sound(node))
 
         receipts_only = replace(history.entries[1], has_weights=False)
-        await rig.set({records.version_key(1): encode(receipts_only)}, [records.version_key(0)])
+        pruned = {records.version_key(1): encode(receipts_only), records.PRUNED: b""}
+        await rig.set(pruned, [records.version_key(0)])
         first = carried.layers[0]
         from_0 = (first.float32, first.bfloat16, first.state, carried.frozen, *carried.assets.values())
         from_1 = {

@@ -32,13 +32,14 @@ class Node:
         if self.fault == "silent":
             raise Unavailable("timed out")
 
-    async def put(self, files):
+    async def put(self, files, doomed):
         self.writes, self.open = self.writes + 1, self.open + 1
         self.most_open = max(self.most_open, self.open)
         try:
             await self._wait()
         finally:
             self.open -= 1
+        self.files = {name: data for name, data in self.files.items() if pieces.blob_of(name) not in doomed}
         self.files |= {name: bytes(data) for name, data in files.items()}
 
     async def get(self, blob, may_be_whole, on_listing):

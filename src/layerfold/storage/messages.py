@@ -23,6 +23,8 @@ CLUSTER_HEADER = "Layerfold-Cluster"
 STRANGER = "that node belongs to another cluster: stop it, or if it is the right one, restart this program"
 BATCH_HEADER = "Layerfold-Blobs"
 """NAME:SIZE,NAME:SIZE,... in the order of the body."""
+DELETE_HEADER = "Layerfold-Delete"
+"""NAME,NAME,... with a write: blobs to delete after it, which saves each commit a request a node."""
 WANT_HEADER = "Layerfold-Want"
 """With "any", a node sends the blob or else all its pieces of it. With "pieces" it answers HAS_WHOLE for a
 blob that it has whole. Older releases send no such header, and get only whole blobs."""

@@ -18,6 +18,8 @@ from layerfold.storage.coding.census import Census
 from layerfold.support.tasks import each
 
 NAMES_PER_REQUEST = 2000
+DELETE_WITHIN_S = 3.0
+"""Longer than a commit's interval."""
 
 
 class BlobClient:
@@ -48,10 +50,11 @@ class BlobClient:
 
         async def ask(node: str, url: str) -> None:
             with contextlib.suppress(Unavailable):
-                for some in _in_requests(blobs):
+                for start in range(0, len(listed), NAMES_PER_REQUEST):
+                    some = listed[start : start + NAMES_PER_REQUEST]
                     census.add(node, await self._peers.call(url + messages.HELD, some, list[str], patience_s))
 
-        census = Census(storage.nodes)
+        census, listed = Census(storage.nodes), list(blobs)
         asking = [asyncio.create_task(ask(node, url)) for node, url in storage.nodes.items()]
         try:
             for answer in asyncio.as_completed(asking):
@@ -86,14 +89,19 @@ class BlobClient:
         return {name: data for name, data in found.items() if names.matches(name, data)}
 
     async def delete(self, names: Collection[str]) -> None:
-        await asyncio.gather(
-            *(
-                self._tell(peer, messages.DELETE, some)
-                for peer in map(self._peers.at, self._peers.urls)
-                for some in _in_requests(names)
-                if not peer.avoided
-            )
-        )
+        """The names go with the next write to each node, or by themselves if none comes."""
+        peers = list(map(self._peers.at, self._peers.urls))
+
+        async def send_the_rest() -> None:
+            await asyncio.sleep(DELETE_WITHIN_S)
+            able = (peer for peer in peers if peer.doomed and not peer.avoided)
+            await asyncio.gather(*(self._tell(peer, messages.DELETE, peer.take_doomed()) for peer in able))
+
+        for peer in peers:
+            peer.doomed.extend(names)
+        if self._peers.deleting:
+            self._peers.deleting.cancel()
+        self._peers.deleting = asyncio.create_task(send_the_rest())
 
     async def health(self) -> list[NodeHealth]:
         return await health(self._peers)
@@ -101,8 +109,3 @@ class BlobClient:
     async def _tell(self, peer: Peer, path: str, listed: list[str]) -> None:
         with contextlib.suppress(Unavailable):
             await self._peers.call(peer.url + path, listed, bool, PATIENCE_S)
-
-
-def _in_requests(blobs: Collection[str]) -> list[list[str]]:
-    listed = list(blobs)
-    return [listed[start : start + NAMES_PER_REQUEST] for start in range(0, len(listed), NAMES_PER_REQUEST)]

@@ -12,6 +12,8 @@ from layerfold.storage.client.transfer import Link
 
 PATIENCE_S = 1.0
 """No read is late sooner."""
+MAX_DOOMED = 2000
+"""A node sweeps for itself whatever it is not told of."""
 RETRY_REFUSED_S = 1.0
 RETRY_SLOW_S = (2.0, 60.0)
 """The first and the longest time for which a slow node is avoided."""
@@ -61,6 +63,8 @@ class Peer:
         self.link = link
         self.transfers: list[Transfer] = []
         self.writes: set[asyncio.Task[None]] = set()
+        self.doomed: deque[str] = deque(maxlen=MAX_DOOMED)
+        """Blobs that it has yet to be told to delete."""
         self.is_older = False
         """It runs a release that knows no pieces."""
         self.is_silent = False
@@ -100,6 +104,9 @@ class Peer:
     @property
     def pace_now(self) -> float:
         return max([self.pace, *(transfer.pace for transfer in self.transfers)])
+
+    def take_doomed(self, most: int = MAX_DOOMED) -> list[str]:
+        return [self.doomed.popleft() for _ in range(min(most, len(self.doomed)))]
 
     def begin(self, size_bytes: int = 0, is_write: bool = False) -> Transfer:
         self.transfers.append(Transfer(self, size_bytes, len(self.transfers) + 1, is_write, time.monotonic()))

@@ -85,6 +85,7 @@ class Peers:
         """Empty until the ledger's lists have been seen."""
         self.ledger_wait_s = 0.0
         """How long the last call to the ledger took."""
+        self.deleting: asyncio.Task[None] | None = None
         self._own_cluster, self._chosen_cluster = own_cluster, ""
         self._owners = {url: url for url in self._seeds}
         """Each known port, as a URL -> the node that answers for it."""
@@ -180,11 +181,9 @@ class Peers:
             self._sounding = asyncio.gather(*(self._sound(self.at(url)) for url in self.all_urls))
 
     async def close(self) -> None:
-        if self._sounding:
-            self._sounding.cancel()
-            await asyncio.gather(self._sounding, return_exceptions=True)
-        stragglers = [write for peer in self._peers.values() for write in peer.writes if write.cancel()]
-        await asyncio.gather(*stragglers, return_exceptions=True)
+        stragglers = (write for peer in self._peers.values() for write in peer.writes)
+        chores = [chore for chore in (self._sounding, self.deleting, *stragglers) if chore and chore.cancel()]
+        await asyncio.gather(*chores, return_exceptions=True)
         for peer in self._peers.values():
             peer.link.close()
         await self._session.close()

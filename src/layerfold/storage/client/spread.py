@@ -24,6 +24,7 @@ PATIENCE_S = 0.7
 LATE = 6
 """Times what a sound node took. At 3, TCP's unfairness on full links shrinks k, which fills them further."""
 LOOK_EVERY_S = 0.1
+DOOMED_A_WRITE = 100
 
 Batch = dict[str, memoryview]
 
@@ -128,7 +129,8 @@ class _Spread:
         for peer, count in Counter(plan).items():
             mine = dict(piece for cut in cuts for piece, to in zip(cut, plan, strict=True) if to is peer)
             transfer = peer.begin(sum(map(len, mine.values())), is_write=True)
-            self._watch(_Write(transfer, count, asyncio.create_task(peer.link.put(mine))))
+            task = asyncio.create_task(peer.link.put(mine, peer.take_doomed(DOOMED_A_WRITE)))
+            self._watch(_Write(transfer, count, task))
 
     def _cut(self, numbers: range) -> list[list[tuple[str, memoryview]]]:
         cuts = [pieces.cut(name, data, self._k, numbers) for name, data in self._batch.items()]

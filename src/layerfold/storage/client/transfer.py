@@ -5,7 +5,7 @@ import contextlib
 import socket
 import struct
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 from typing import Any, NamedTuple, TypeVar, cast
@@ -56,7 +56,7 @@ class Link:
         self._idle: list[HTTPConnection] = []
         self._threads = ThreadPoolExecutor(MAX_TRANSFERS, "blob-link")
 
-    async def put(self, blobs: Mapping[str, memoryview]) -> None:
+    async def put(self, blobs: Mapping[str, memoryview], doomed: Sequence[str]) -> None:
         def send(connection: HTTPConnection) -> None:
             listed = list(blobs)
             for start in range(0, len(listed), messages.MAX_BATCH_BLOBS):
@@ -65,6 +65,8 @@ class Link:
                     messages.BATCH_HEADER: messages.describe_batch(sizes),
                     "Content-Length": str(sum(sizes.values())),
                 }
+                if doomed and not start:
+                    described[messages.DELETE_HEADER] = ",".join(doomed)
                 connection.request("POST", messages.BLOBS, headers={**self._headers(), **described})
                 # A node that refuses hangs up at once. Its reason is still there to read.
                 with contextlib.suppress(ConnectionError):

@@ -24,11 +24,16 @@ from layerfold.storage.node.state import NodeState
 
 POLL_S = 1.0
 IDLE_POLL_S = 3.0
-"""Each read wakes every etcd member. Between publications there is little to learn from it."""
+"""Of a few small keys. That read also tells a node that the ledger has a majority and a quick leader."""
 BUSY_S = 8.0
+"""After one change another is likely: a close follows its beginning."""
+SWEEP_S = 30.0
+"""Writers delete what they replace, and a publication ends the rest, so this is for what a crash leaves."""
+NEWS = (records.STORAGE, records.RESHAPED, records.ROUND, records.PRUNED)
 CENSUS_S = 2.0
+REREAD_S = 600.0
 REREAD_S_PER_VERSION = 0.02
-"""Retention shows only in a read of every entry. The more there are, the less often it is made."""
+"""Retention shows only in a read of every entry. The more there are, the longer it is put off."""
 
 
 async def keep(state: NodeState, peers: Peers) -> None:
@@ -52,8 +57,8 @@ class Keeper:
         self._catalogue = Catalogue(state.data.path / "catalogue.sqlite")
         self._catalogue.changed.update(self._disk.versions())
         self._reread_at = 0.0
-        self._round_revision = 0
-        self._news, self._busy_until = 0, 0.0
+        self._round_revision, self._pruned_revision = 0, -1
+        self._news, self._busy_until, self._sweep_at = 0, 0.0, 0.0
         self._wanted: set[str] = set()
         """Version files that are needed and not here."""
         self._renewal = Renewal(state.settings.name)
@@ -68,8 +73,10 @@ class Keeper:
             try:
                 if state.has_ledger and not state.takes_writes:
                     await self._enrolment.bump_epoch()
-                if state.has_ledger and state.takes_writes and not await self._turn():
-                    pause_s = POLL_S
+                if state.has_ledger and state.takes_writes:
+                    has_more = await self._is_due() and await self._turn()
+                    is_idle = state.is_settled and time.monotonic() > self._busy_until
+                    pause_s = pause_s if has_more else IDLE_POLL_S if is_idle else POLL_S
                 state.say("ledger", "")
             except Unavailable as error:
                 state.say("ledger", await self._enrolment.explain(error))
@@ -80,19 +87,19 @@ class Keeper:
                 state.disk_failed(str(error))
                 pause_s = POLL_S
             await asyncio.sleep(pause_s)
-            idle_until = time.monotonic() + IDLE_POLL_S - pause_s
-            while self._busy_until < time.monotonic() < idle_until and state.is_settled:
-                await asyncio.sleep(POLL_S)
+
+    async def _is_due(self) -> bool:
+        """A turn lists the disk and reads every share's record, so it waits until something has changed."""
+        is_due = time.monotonic() >= self._sweep_at or not self._state.is_settled
+        return is_due or max(map((await self._ledger.read(*NEWS)).revision_of, NEWS)) != self._news
 
     async def _turn(self) -> bool:
         """Return whether there is more to do at once."""
+        self._sweep_at = 0.0  # Until a turn has ended well, and left nothing to do.
         catalogue = self._catalogue
         sums = await asyncio.to_thread(self._disk.names, None)
-        snapshot = await self._ledger.read(
-            records.STORAGE, records.CONFIG, records.RESHAPED, *garbage.SUM_KEYS
-        )
-        news = max(map(snapshot.revision_of, (records.STORAGE, records.CONFIG, records.ROUND)))
-        if news != self._news or self._renewal.owed or self._wanted or catalogue.unread:
+        snapshot = await self._ledger.read(*NEWS, *garbage.SUM_KEYS)
+        if (news := max(map(snapshot.revision_of, NEWS))) != self._news:
             self._news, self._busy_until = news, time.monotonic() + BUSY_S
         self._enrolment.follow(snapshot)
         if dead := garbage.garbage_sums(set(map(pieces.blob_of, sums)), snapshot):
@@ -100,7 +107,9 @@ class Keeper:
             dead = garbage.garbage_sums(dead, await self._ledger.read(*garbage.SUM_KEYS))
             await asyncio.to_thread(self._sweep, _files_of(set(dead), sums))
         if records.ROUND in snapshot.entries:
-            await self._read_entries(snapshot.revision_of(records.ROUND))
+            await self._read_entries(
+                snapshot.revision_of(records.ROUND), snapshot.revision_of(records.PRUNED)
+            )
 
         live = garbage.live_sums(snapshot)
         if (epoch := snapshot.revision_of(records.STORAGE)) != self._epoch:
@@ -112,7 +121,11 @@ class Keeper:
         if records.ROUND in snapshot.entries:
             progress |= await self._match_versions()
         self._report()
-        return bool(progress and (self._renewal.owed or self._wanted or catalogue.unread))
+        if has_work := self._renewal.owed or self._wanted or catalogue.unread:
+            self._busy_until = time.monotonic() + BUSY_S
+        elif self._pruned_revision == snapshot.revision_of(records.PRUNED) or not catalogue.entries:
+            self._sweep_at = time.monotonic() + SWEEP_S
+        return bool(progress and has_work)
 
     async def _renew(self, live: set[str], snapshot: Snapshot) -> set[str]:
         state, renewal = self._state, self._renewal
@@ -125,16 +138,18 @@ class Keeper:
         renewal.copied(stored := await self._refill.copy(wanted, {}, hurries=False))
         return stored
 
-    async def _read_entries(self, round_revision: int) -> None:
-        catalogue, complete = self._catalogue, time.monotonic() >= self._reread_at
+    async def _read_entries(self, round_revision: int, pruned_revision: int) -> None:
+        catalogue = self._catalogue
+        is_pruned = pruned_revision != self._pruned_revision
+        complete = time.monotonic() >= self._reread_at + (0.0 if is_pruned else REREAD_S)
         if not complete and round_revision == self._round_revision:
             return
         entries = await paging.version_entries(self._ledger, 0 if complete else catalogue.latest + 1)
         catalogue.update(entries, complete)
         self._round_revision = round_revision
         if complete:
-            least_s = 3 * (POLL_S if time.monotonic() < self._busy_until else IDLE_POLL_S)
-            self._reread_at = time.monotonic() + max(least_s, len(entries) * REREAD_S_PER_VERSION)
+            self._pruned_revision = pruned_revision
+            self._reread_at = time.monotonic() + len(entries) * REREAD_S_PER_VERSION
 
     async def _match_versions(self) -> set[str]:
         catalogue, stored = self._catalogue, set[str]()

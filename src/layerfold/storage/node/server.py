@@ -30,6 +30,7 @@ log = logging.getLogger(__name__)
 
 MAX_CONNECTIONS = 1024
 MAX_JSON_BYTES = 4 << 20
+STOP_S = 10.0
 SILENCE_TIMEOUT_S = 60
 IDLE_TIMEOUT_S = 900
 """Longer than a round. Between sites, a new connection takes most of a second to reach its speed."""
@@ -112,8 +113,8 @@ class _Handler(BaseHTTPRequestHandler):
         if self.path == messages.SMALL:
             return self._send_small(state, self._json(list[str])[: messages.MAX_BATCH_BLOBS])
         if self.path == messages.BLOBS:
-            self._store(state)
-        elif self.path == messages.DELETE:
+            return self._store(state)
+        if self.path == messages.DELETE:
             state.disk.delete(self._json(list[str]))
         elif self.path == messages.CHECK:
             for name in state.disk.stored(self._json(list[str])):
@@ -137,6 +138,11 @@ class _Handler(BaseHTTPRequestHandler):
             state.disk.write(sizes, lambda view: bulk.receive(self.connection, self.rfile, view))
         state.metrics.stored_bytes.inc(total)
         state.stored([name for name, _ in sizes])
+        self._reply_json(True)
+        if doomed := self.headers.get(messages.DELETE_HEADER):
+            self.wfile.flush()
+            with contextlib.suppress(OSError, BadBlob):  # The answer has gone.
+                state.disk.delete(doomed.split(","))
 
     def _send_blob(self, state: NodeState, blob: str) -> None:
         disk, want = state.disk, self.headers.get(messages.WANT_HEADER)
@@ -239,10 +245,12 @@ class _Server(socketserver.ThreadingTCPServer):
 @contextlib.contextmanager
 def listening(state: NodeState, ledger: SqliteLedger | None) -> Iterator[None]:
     with _Server(state, ledger) as server:
-        threading.Thread(target=server.serve_forever, name="storage-http", daemon=True).start()
+        threading.Thread(target=server.serve_forever, args=[STOP_S], name="storage-http", daemon=True).start()
         try:
             yield
         finally:
+            with contextlib.suppress(OSError):
+                server.socket.shutdown(socket.SHUT_RDWR)  # On Linux this wakes the thread at once.
             server.shutdown()
             for connection in list(server.connections):
                 with contextlib.suppress(OSError):
