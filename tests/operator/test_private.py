@@ -180,7 +180,7 @@ async def test_status_states_what_is_spent_at_the_budgets_own_delta(cli, start_c
 def off_loopback(cli, monkeypatch):
     monkeypatch.setattr(OperatorSettings, "is_on_loopback", False)
     save_file({f"blocks.{i}.weight": np.ones((8, 9), np.float32) for i in range(4)}, "m.safetensors")
-    return "init", "m.safetensors", "--set=quorum=2", "--set=invite_s=0", "--set=goal=200"
+    return "init", "m.safetensors", "--set=quorum=2", "--set=invite_s=0", "--set=goal=500"
 
 
 @pytest.mark.parametrize("is_private", [True, False])
@@ -208,6 +208,19 @@ async def test_a_model_takes_what_it_spent_into_a_new_cluster(cli, start_cluster
     cli.use(cluster := await start_cluster(replace(tiny_settings, privacy=BUDGET)))
     await cli.text("end-round")
     await cli.text("export", "out")
-    loaded = await cli.json("init", "out", "--dry-run", *SET_BUDGET)
-    spent = (await cluster.status()).privacy.epsilon
-    assert spent > 1 and loaded["settings"]["privacy"]["spent_at_least"] == pytest.approx(spent)
+    spent = (await cluster.status()).privacy.rho
+    cli.use(cluster := await start_cluster(checkpoint=None))
+    assert "counts against any budget" in await cli.text("init", "out")
+    await cluster.ready()
+    await cli.text("settings", *SET_BUDGET)
+    for _ in range(2):
+        await cli.text("end-round")
+    assert (await cluster.status()).privacy.period.rho_before == spent > 0
+
+
+async def test_a_saved_settings_file_does_not_switch_privacy_off(cli, start_cluster):
+    cli.use(await start_cluster())
+    Path("saved.toml").write_text(await cli.text("settings"))
+    await cli.text("settings", *SET_BUDGET)
+    assert "would switch privacy off" in await cli.error("settings", "--settings", "saved.toml")
+    assert (await cli.json("settings", "--settings", "saved.toml", "--set=privacy=off"))["privacy"] == "off"

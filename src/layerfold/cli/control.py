@@ -92,6 +92,13 @@ def settings(
             question_rate(new, yes)
 
     async def work(client: "OperatorClient") -> "Status":
+        # This command's own output, saved before a budget was set, says "off".
+        is_off_unasked = changes.get("privacy") == "off" and "privacy" not in round_settings(None, pairs)
+        if is_off_unasked and (await client.status(history=0)).next_settings.budget:
+            raise LayerfoldError(
+                f"{settings_file} would switch privacy off, so nothing changed: take that line out, or add "
+                "--set privacy=off"
+            )
         if changes:
             await client.change_settings(changes)
         return await client.status(history=0)

@@ -1,5 +1,6 @@
 """`layerfold init`."""
 
+import dataclasses
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -69,9 +70,9 @@ def init(
     from layerfold.models.layers import Patterns
     from layerfold.models.sources import open_checkpoint
     from layerfold.operator import report
-    from layerfold.operator.initialise import first_config, initialise
-    from layerfold.privacy import accounting, losses, worth
-    from layerfold.protocol.privacy import MAX_EPSILON, UNCHOSEN
+    from layerfold.operator.initialise import first_config, first_spending, initialise
+    from layerfold.privacy import losses, worth
+    from layerfold.protocol.privacy import UNCHOSEN
     from layerfold.protocol.settings import RoundSettings, check_reachable
     from layerfold.support.config import convert
     from layerfold.trust import keys
@@ -93,15 +94,14 @@ def init(
         raise LayerfoldError(f"the layers of the built-in {model} are fixed. For a folder, write ./{model}")
     else:
         checkpoint = _built_in(model)
-    if (budget := settings.budget) and checkpoint.spent_rho and "spent_at_least" not in given["privacy"]:
-        spent = min(accounting.epsilon_of(checkpoint.spent_rho, budget.delta), MAX_EPSILON)
-        settings = replace(settings, privacy=replace(budget, spent_at_least=spent))
-        if not as_json:
-            say([f"This model was exported with epsilon {spent:.2f} spent, which counts against the budget."])
-    if is_public and (why := worth.refusal(settings, None, checkpoint.layout)):
+    if settings.budget and "spent_at_least" in given["privacy"]:
+        checkpoint = dataclasses.replace(checkpoint, spent_rho=0.0)
+    if (spent := first_spending(checkpoint)) and not as_json:
+        say([f"This model had spent epsilon {spent.epsilon:.2f}, which counts against any budget."])
+    if is_public and (why := worth.refusal(settings, spent, checkpoint.layout)):
         raise LayerfoldError(why)
     if not as_json:
-        if why := worth.objection(settings, None, checkpoint.layout):
+        if why := worth.objection(settings, spent, checkpoint.layout):
             say([f"Warning: {why}"])
         say(report.layout_lines(checkpoint.layout, checkpoint.assets))
         if checkpoint.left_behind:

@@ -10,10 +10,12 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from layerfold.learning.state import initial_state
 from layerfold.models import Checkpoint, tensor_files
 from layerfold.operator.first_round import FirstRound
+from layerfold.privacy import accounting
 from layerfold.protocol import names, records, weights
 from layerfold.protocol.layout import Layer
 from layerfold.protocol.maker_keys import with_maker_key
 from layerfold.protocol.messages import FileRef, LayerFiles, Manifest, VersionRef
+from layerfold.protocol.privacy import DEFAULT_DELTA, Spending
 from layerfold.protocol.settings import RoundSettings
 from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support.tasks import each
@@ -31,6 +33,11 @@ def first_config(
     for maker, public in public_keys:
         config = with_maker_key(config, maker, public)
     return config
+
+
+def first_spending(checkpoint: Checkpoint) -> Spending | None:
+    """An export and a new cluster must not be a way to a fresh budget."""
+    return accounting.spending(checkpoint.spent_rho, DEFAULT_DELTA, None) if checkpoint.spent_rho else None
 
 
 async def initialise(
@@ -80,4 +87,5 @@ async def write_version_0(blobs: Blobs, storage: records.StorageMap, checkpoint:
         assets={name: await write("asset", data) for name, data in sorted(checkpoint.assets.items())},
         learning=await write("learning", msgspec.json.encode(initial_state(layout))),
         round=None,
+        privacy=first_spending(checkpoint),
     )

@@ -7,7 +7,7 @@ from layerfold.protocol.layout import Layout
 from layerfold.protocol.privacy import Spending
 from layerfold.protocol.settings import RoundSettings
 
-LEAST_PHONES_A_DEVIATION = 20
+LEAST_PHONES_A_DEVIATION = 100
 """A round's updates, end to end, over the deviation of its noise: `journal/useless-budgets.md`."""
 
 
