@@ -29,4 +29,4 @@ The rule ignores the model's size and the period's length, so it catches only th
 A phone counts once in `gap` rounds, so a fleet fills at most `fleet / gap` places a round. Admission's own estimate of the fleet was rejected as the source: it is 0 at `init`, and takes a day to settle on 2 million phones.
 So the operator states `fleet`. The same number shows a δ that is too large.
 
-On loopback these are warnings, because tests and first trials run private rounds with a handful of phones on purpose.
+On loopback these are warnings, because tests and first trials run private rounds with a handful of phones on purpose. The audit does so across network namespaces, which is why `simulated_phones` exists.

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from layerfold.learning.state import initial_state
 from layerfold.learning.sums import RunningSum
@@ -94,3 +95,4 @@ def test_a_budget_must_suit_the_cohort_and_the_fleet(goal, fleet, cause):
     settings = RoundSettings(goal=goal, fleet=fleet, privacy=BudgetSettings(epsilon=8))
     why = worth.refusal(settings, None, LAYOUT)
     assert cause in why if cause else why is None
+    assert worth.refusal(replace(settings, simulated_phones=True), None, LAYOUT) is None

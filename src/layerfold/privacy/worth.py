@@ -40,6 +40,8 @@ def objection(settings: RoundSettings, spent: Spending | None, layout: Layout) -
 
 def refusal(settings: RoundSettings, spent: Spending | None, layout: Layout) -> str | None:
     """For a cluster that real phones can reach. A trial on loopback is only warned."""
+    if settings.simulated_phones:
+        return None
     if settings.budget and not settings.fleet:
         return "A privacy budget must suit the fleet: give the number of enrolled phones with --set fleet=N."
     return objection(settings, spent, layout)

@@ -35,6 +35,9 @@ class RoundSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """The most that one maker may have of the goal, and of the weight in a layer's step."""
     fleet: Annotated[int, Meta(ge=0, le=10**10)] = 0
     """About how many phones are enrolled, for judging a privacy budget. 0 if nobody has said."""
+    simulated_phones: bool = False
+    """Lets a test cluster off loopback take a budget that is useless. Off, because real phones would spend
+    theirs for nothing: journal/useless-budgets.md."""
     learning: LearningSettings = field(default_factory=LearningSettings)
     recipe: RecipeSettings = field(default_factory=RecipeSettings)
     privacy: BudgetSettings | Literal["off"] = "off"

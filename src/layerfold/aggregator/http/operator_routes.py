@@ -25,7 +25,7 @@ from layerfold.storage.interfaces import Transaction
 
 def _terms(settings: RoundSettings) -> object:
     """What decides whether a budget is worth spending."""
-    return settings.privacy, settings.goal, settings.fleet
+    return settings.privacy, settings.goal, settings.fleet, settings.simulated_phones
 
 
 class OperatorRoutes:
