@@ -6,7 +6,7 @@ import dataclasses
 from collections import Counter
 
 from layerfold.errors import Lost, Missing, Unavailable
-from layerfold.protocol import names
+from layerfold.protocol import names, records
 from tests.simulation.loop import watched
 
 
@@ -121,21 +121,32 @@ class Link:
         raise Unavailable(f"no answer to the {label}")
 
     async def read(self, *keys, after=None):
-        def effect():
-            if after and not self.refuses(after.label):
-                self._storage.ledger.write(after)
-            return self._storage.ledger.read(*keys)
+        """With a beat or nothing before it, it is a read. With more, it goes by that transaction's label."""
+        ledger, snapshots = self._storage.ledger, []
 
-        return await self._call("read", keys, effect, writes=bool(after))
+        def effect():
+            applied = after and self._apply(after, rides=True)
+            snapshots.append(ledger.read(*keys)._replace(applied=bool(applied)))
+            return snapshots[-1] if is_read else applied or None
+
+        is_read = after is None or after.label in ("beat", "read")
+        if is_read:
+            return await self._call("read", keys, effect, writes=bool(after and after.puts))
+        revision = await self._call(after.label, after, effect)
+        return next(one for one in reversed(snapshots) if one.applied == bool(revision))
 
     async def write(self, transaction):
+        return await self._call(transaction.label, transaction, lambda: self._apply(transaction))
+
+    def _apply(self, transaction, rides=False):
         label, prefix = self._weather.ignored_guard or (None, "")
         if transaction.label == label:
             guards = {key: value for key, value in transaction.guards.items() if not key.startswith(prefix)}
             transaction = dataclasses.replace(transaction, guards=guards)
-        return await self._call(
-            transaction.label, transaction, lambda: self._storage.ledger.write(transaction)
-        )
+        if rides and self.refuses("beat"):
+            puts = {key: value for key, value in transaction.puts.items() if not key.startswith(records.BEAT)}
+            transaction = dataclasses.replace(transaction, puts=puts)
+        return transaction.label == "read" or self._storage.ledger.write(transaction)
 
     def use(self, storage):
         assert storage == self._storage.map

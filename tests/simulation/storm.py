@@ -28,7 +28,7 @@ from tests.simulation.world import UNDECIDED, simulate
 STORM_S = 30
 HEAL_S = 90
 MAKERS = ("acme", "bolt", "core")
-STEPS = ("seats", "claim", "commit", "replay", "close", "seal", "reduce", "publish", *QUESTIONS)
+STEPS = ("seats", "claim", "commit", "replay", "close", "seal", "final", "reduce", "publish", *QUESTIONS)
 LINK_FAULTS = ("slow", "lost", "reply_lost", "late", "resent")
 
 
@@ -81,6 +81,7 @@ class Storm:
                 "commit_interval_s": rng.choice([0, 0.1, 1.5]),
                 "fence_after_s": rng.choice([1.0, 2.5]),
                 "flush_s": rng.choice([0.1, 1.0, 5.0]),
+                "bookkeepers": rng.choice([1, 1, 2, 3]),
                 "give_up_s": rng.choice([3.0, 15.0]),
             },
             goal=rng.choice([1, 2, 4, 12]),

@@ -10,9 +10,9 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from layerfold.aggregator import polling
 from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.admission.gate import Admission
-from layerfold.aggregator.closing import rules
 from layerfold.aggregator.closing.closer import Closer
 from layerfold.aggregator.closing.losses import Losses
 from layerfold.aggregator.closing.retention import Pruner
@@ -40,15 +40,7 @@ from layerfold.trust.seal import SealKey
 
 logger = logging.getLogger(__name__)
 
-_CLOSING_SPEED_UP = 8
 _PRUNE_EVERY_POLLS = 10
-
-
-def _is_ending(state: State) -> bool:
-    """Whether the round is closing, or only the leader's word is missing."""
-    view, book = state
-    due_for_s = 0.0 if book.is_due(now_s()) else None
-    return view.round.phase != "open" or rules.hold(view, book, due_for_s) is None
 
 
 def _for_the_leader(beat: records.Beat) -> tuple[int, bool, bool]:
@@ -71,16 +63,17 @@ class Aggregator:
     ) -> None:
         self.settings, self._seal_key = settings, seal_key
         self._ledger = MonotonicLedger(ledger)
-        self.tracker = Tracker(self._ledger, blobs, settings.poll_s)
+        process = secrets.token_hex(4)
+        self.tracker = Tracker(self._ledger, blobs, settings, process)
         self._presence = Presence(settings, self.tracker, new_id, self._describe)
         self.archive = Archive(self._ledger, blobs)
         self.notary = Notary(self.tracker, seal_key)
         self.uploads = Uploads(self.tracker, self.archive, self._tally_for, seal_key, settings.flush_s)
         self.load = Load()
-        self.admission = Admission(
-            secrets.token_hex(4), self._presence.beat_s + 2 * settings.poll_s, self.load
+        self.admission = Admission(process, self._presence.beat_s + 2 * settings.poll_s, self.load)
+        self.desk = Desk(
+            settings, self.tracker, self.notary, self.admission, self._require_fit, self.uploads.is_counted
         )
-        self.desk = Desk(settings, self.tracker, self.notary, self.admission, self._require_fit)
         self.trouble: str | None = "starting"
         """Why this aggregator cannot serve, if it cannot."""
         self.draining = False
@@ -194,7 +187,9 @@ class Aggregator:
                 state = await self.tracker.fresh(spacing_s)
                 self._react(me, state)
                 await self._presence.police(me, state.view, may_lead=not self.draining)
-                spacing_s = self.settings.poll_s / (_CLOSING_SPEED_UP if _is_ending(state) else 1)
+                spacing_s = polling.spacing_s(self.settings, state, now_s())
+                self.tracker.spacing_s = spacing_s
+                spacing_s = min(spacing_s, self._presence.next_look_s)
             except Unavailable as error:
                 self._report(str(error))
                 spacing_s = self.settings.poll_s

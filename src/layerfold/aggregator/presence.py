@@ -38,19 +38,22 @@ class Silences:
     so such a gap also starts each silence afresh, but only once.
     """
 
-    def __init__(self, longest_step_s: float) -> None:
-        self._longest_step_s = longest_step_s
+    def __init__(self, poll_s: float) -> None:
+        self._poll_s = poll_s
         self._observed_s = 0.0
         self._members: dict[str, tuple[int, float, bool]] = {}
         """The revision of its beat, its silence, and whether a gap has been forgiven."""
 
-    def observe(self, view: View, at_s: float) -> dict[str, float]:
-        step_s, is_gap = (
-            min(self._longest_step_s, at_s - self._observed_s),
-            at_s - self._observed_s > 2 * self._longest_step_s,
-        )
+    @property
+    def longest_s(self) -> float:
+        return max((silent_s for _, silent_s, _ in self._members.values()), default=0.0)
+
+    def observe(self, view: View, at_s: float, spacing_s: float) -> dict[str, float]:
+        """`spacing_s` is the time that was meant to pass since the last view."""
+        passed_s, meant_s = at_s - self._observed_s, max(spacing_s, self._poll_s)
+        step_s, is_gap = min(meant_s + self._poll_s, passed_s), passed_s > meant_s + 3 * self._poll_s
         before, self._members, self._observed_s = self._members, {}, at_s
-        for member in view.members:
+        for member in sorted(view.members.keys() & view.beats.keys()):
             revision = view.revision_of(records.BEAT + member)
             last_revision, silent_s, forgiven = before.get(member, (None, 0.0, False))
             if revision != last_revision or (is_gap and not forgiven):
@@ -75,11 +78,11 @@ class Presence:
         """Why it cannot join until an operator acts."""
         self.beat_now = asyncio.Event()
         self._former_ids: list[str] = []
-        self._silences = Silences(2 * settings.poll_s)
+        self._silences = Silences(settings.poll_s)
         self._leads_after_s = 0.0
         self._beaten_s = 0.0
         self._excuse_at_s = 0.0
-        tracker.take_beat = self._take_beat
+        tracker.take_beat, tracker.on_beat_lost = self._take_beat, self.beat_now.set
 
     async def join(self, fingerprint: str, member: records.Member) -> Incarnation:
         """Register a new id and fence the former ones. An id gets one try, whatever its outcome."""
@@ -102,11 +105,11 @@ class Presence:
                 raise Unavailable("the settings changed while their format was being raised")
         former, new_id = [known for known in self._former_ids if known in view.members], self._new_id()
         self._former_ids = [*former, new_id]
-        said = self._describe(await self._tracker.recent())
+        said = self._describe(await self._tracker.recent()) if self.me else records.Beat()
         joining = transactions.join(view, new_id, member, former, fingerprint, said)
         if (revision := await self._tracker.ledger.write(joining)) is None:
             raise Unavailable("the ledger did not confirm this server's registration")
-        self.barred = None
+        self.barred, self._tracker.my_id = None, new_id
         metrics.incarnations.inc()
         logs.event(logger, "joined", incarnation=new_id)
         if self.me:
@@ -114,7 +117,7 @@ class Presence:
             self._leads_after_s = now_s() + _POLLS_BEFORE_LEADING_AGAIN * settings.poll_s
         self.me, self._silences = (
             Incarnation(new_id, revision, settings.give_up_s),
-            Silences(2 * settings.poll_s),
+            Silences(settings.poll_s),
         )
         return self.me
 
@@ -136,15 +139,23 @@ class Presence:
     async def police(self, me: Incarnation, view: View, may_lead: bool) -> None:
         """Fence the silent, and lead if nobody does."""
         ledger = self._tracker.ledger
-        for member, silent_s in self._silences.observe(view, now_s()).items():
+        for member, silent_s in self._silences.observe(view, now_s(), self._tracker.spacing_s).items():
             if silent_s >= self._settings.fence_after_s and member != me.id:
                 name = view.members[member].name
                 absence = Absence(name, time.time(), "it fell silent, so look at its log and start it")
                 if await ledger.write(transactions.fence(view, me.guard, member, absence)):
                     logs.event(logger, "fenced", logging.WARNING, incarnation=member, name=name)
+        if view.leader and not self._tracker.is_bookkeeper(view):
+            # It would have to read every commit first, so the bookkeepers get the first chance.
+            self._leads_after_s = now_s() + self._settings.fence_after_s
         should_lead = view.leader is None and may_lead and now_s() >= self._leads_after_s
         if should_lead and await ledger.write(transactions.lead(view, me.guard, me.id)):
             logs.event(logger, "leading", incarnation=me.id)
+
+    @property
+    def next_look_s(self) -> float:
+        """How soon a member that is silent now could be fenced."""
+        return max(self._settings.poll_s / 2, self._settings.fence_after_s - self._silences.longest_s)
 
     def _take_beat(self) -> Transaction | None:
         """A beat to send at once, if one is nearly due."""
@@ -155,19 +166,23 @@ class Presence:
         self.beat_now.clear()
         self._beaten_s = now_s()
         # One that cannot follow the round falls silent, or it would keep the lead and its claims.
-        if now_s() - self._tracker.read_at_s >= self._settings.poll_s + self._settings.give_up_s:
+        if now_s() - self._tracker.read_at_s >= self._tracker.spacing_s + self._settings.give_up_s:
             return None
+        if state.view.leader != me.id:
+            return transactions.beat(me.guard, me.id, self._describe(state), None)
         clock = records.Clock(state.book.number, state.book.elapsed_s(now_s()))
-        return transactions.beat(
-            me.guard, me.id, self._describe(state), clock if state.view.leader == me.id else None
-        )
+        return transactions.beat(me.guard, me.id, self._describe(state), clock, self._tracker.digests(state))
+
+    @property
+    def _latest_beat_s(self) -> float:
+        spacing_s = min(self._tracker.spacing_s, self._settings.fence_after_s / 2)
+        return self._beaten_s + max(self.beat_s * _LATEST_BEAT, spacing_s + self.beat_s * _EARLIEST_BEAT)
 
     async def beat(self, me: Incarnation) -> None:
-        """Beats ride on reads. This sends one alone if it is urgent, or if reads are slow or far apart."""
-        latest_s = self.beat_s * _LATEST_BEAT
+        """Beats ride on other calls. One goes alone if it is urgent, or if those are slow or far apart."""
         while not me.retired.is_set():
-            await wait_for_event(self.beat_now, max(0.001, self._beaten_s + latest_s - now_s()))
-            is_late = now_s() >= self._beaten_s + latest_s
+            await wait_for_event(self.beat_now, max(0.001, self._latest_beat_s - now_s()))
+            is_late = now_s() >= self._latest_beat_s
             if (is_late or self.beat_now.is_set()) and (beat := self._take_beat()):
                 with contextlib.suppress(Unavailable):
                     await self._tracker.ledger.write(beat)

@@ -39,8 +39,10 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """The same once `busy_updates` are waiting. Never less than `commit_interval_s`."""
     busy_updates: Positive = 48
     poll_s: Period = 0.5
-    """How often the ledger is read. Phones wait for that read, or for a quarter of this in a crowd."""
-    fence_after_s: Period = 2.5
+    """How often the ledger is read, or a third as often in the middle of a long round."""
+    bookkeepers: Positive = 256
+    """This many aggregators read every beat and commit. The others read the leader's digest."""
+    fence_after_s: Period = 3.0
     """An aggregator that is silent this long is fenced, and its claims pass to others."""
     give_up_s: Period = 15.0
     """An aggregator that cannot finish a claim, commit or close for this long fences itself."""

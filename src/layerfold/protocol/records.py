@@ -14,7 +14,7 @@ from layerfold.protocol.settings import Retention, RoundSettings
 
 LEDGER_FORMAT = 3
 
-# Small keys that every aggregator polls with one read.
+# Small keys that a bookkeeper polls with one read. Other aggregators skip most of those of each incarnation.
 LIVE = "live/"
 ROUND = "live/round"  # Round
 CONFIG = "live/config"  # Config
@@ -40,7 +40,7 @@ COUNTED = "work/counted/"  # + incarnation: list[Count], what its receipts add u
 SUMS = "work/sums/"  # + incarnation/slot: list[Share]. Format 2 had + incarnation: list[Part]
 LOG = "work/log/"  # + incarnation/sequence: the names of a commit's log. Format 2 had + incarnation
 LOST = "work/lost/"  # only in format 2. + incarnation: the layers that its replayed sums lack updates of
-HOLDINGS = "work/holdings"  # digest.Holdings
+SEATED = "work/seated"  # digest.Seated
 FINAL = "work/final"  # digest.Final, once the round is sealed
 REDUCED = "work/reduced/"  # + layer: Reduced
 
@@ -99,7 +99,7 @@ class Round(Struct, frozen=True, kw_only=True):
     @property
     def claims(self) -> str:
         """The start of its claims' keys."""
-        return CLAIM if self.is_upgraded else f"{CLAIMS}{self.number:018d}/"
+        return CLAIM if self.is_upgraded or self.format < 3 else f"{CLAIMS}{self.number:018d}/"
 
 
 def decode_round(data: bytes) -> Round:

@@ -64,7 +64,8 @@ class Reply(Struct):
 
     def snapshot(self) -> Snapshot:
         found = (item for result in self.responses for item in result.response_range.kvs)
-        return Snapshot(self.header.revision, {i.key.decode(): Entry(i.value, i.mod_revision) for i in found})
+        entries = {item.key.decode(): Entry(item.value, item.mod_revision) for item in found}
+        return Snapshot(self.header.revision, entries, self.succeeded)
 
 
 def _range(key: str | Span) -> Range:

@@ -34,6 +34,8 @@ def under(prefix: str, limit: int = 0) -> Span:
 class Snapshot(NamedTuple):
     revision: int
     entries: dict[str, Entry]
+    applied: bool = False
+    """The transaction that the read came after was applied. False may also mean that an earlier copy was."""
 
     def revision_of(self, key: str) -> int:
         """The guard that says "as it was in this snapshot". 0 means absent."""

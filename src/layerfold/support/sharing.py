@@ -11,6 +11,7 @@ K = TypeVar("K")
 T = TypeVar("T")
 
 _CROWD = 12
+_TICK_S = 0.001
 
 
 def spawn(work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
@@ -51,36 +52,80 @@ class Gathering:
                 return
 
 
+class _Callers(Generic[T]):
+    """Those who came between the starts of two reads."""
+
+    def __init__(self) -> None:
+        self.count, self.patience_s = 0, math.inf
+        self.result: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+        self.result.add_done_callback(lambda done: done.cancelled() or done.exception())
+
+
 class SharedRead(Generic[T]):
-    """Each caller gets the result of a read that began after its call. One read runs at a time."""
+    """Each caller gets the result of a read that began after its call. One read of its own runs at a time."""
 
     def __init__(self, read: Callable[[], Coroutine[Any, Any, T]], crowd_spacing_s: float) -> None:
         self._read, self._crowd_spacing_s = read, crowd_spacing_s
-        self._turn = asyncio.Lock()
-        self._next: tuple[Gathering, asyncio.Task[T]] | None = None
+        self._waiting: list[_Callers[T]] = []
+        self._newest: _Callers[T] | None = None
+        """The group that callers may still join."""
+        self._runner: asyncio.Task[None] | None = None
+        self._changed = asyncio.Event()
         self._ended_s = -math.inf
 
     async def __call__(self, spacing_s: float = 0.0) -> T:
         """Let up to `spacing_s` pass since the last read, so that more callers share this one."""
-        if self._next is None:
-            gathering = Gathering(self._crowd_spacing_s)
-            self._next = gathering, spawn(self._run(gathering))
-        self._next[0].join(spacing_s)
-        return await asyncio.shield(self._next[1])
+        if self._newest is None:
+            self._newest = _Callers()
+            self._waiting.append(self._newest)
+        callers = self._newest
+        callers.count += 1
+        self._shorten(
+            callers, min(spacing_s, self._crowd_spacing_s) if callers.count >= _CROWD else spacing_s
+        )
+        if self._runner is None or self._runner.done():
+            self._runner = spawn(self._run())
+        return await asyncio.shield(callers.result)
 
     def hasten(self) -> None:
         """Begin the read that callers are waiting for, if there is one."""
-        if self._next:
-            self._next[0].shorten(0.0)
+        if self._waiting:
+            self._shorten(self._waiting[-1], 0.0)
 
-    async def _run(self, gathering: Gathering) -> T:
-        async with self._turn:
-            await gathering.wait(self._ended_s)
-            self._next = None
+    def beside(self) -> Callable[[T], None]:
+        """Call this as a read begins elsewhere. Give its result, if any, to what this returns."""
+        served, self._newest = list(self._waiting), None
+
+        def serve(result: T) -> None:
+            for waiting in self._end(served):
+                waiting.set_result(result)
+
+        return serve
+
+    def _end(self, served: list[_Callers[T]]) -> list[asyncio.Future[T]]:
+        self._ended_s = asyncio.get_running_loop().time()
+        self._waiting = [callers for callers in self._waiting if callers not in served]
+        return [callers.result for callers in served if not callers.result.done()]
+
+    def _shorten(self, callers: _Callers[T], patience_s: float) -> None:
+        if patience_s < callers.patience_s:
+            callers.patience_s = patience_s
+            self._changed.set()
+
+    async def _run(self) -> None:
+        loop = asyncio.get_running_loop()
+        while self._waiting:
+            patience_s = min(callers.patience_s for callers in self._waiting)
+            if (left_s := self._ended_s + patience_s - loop.time()) > _TICK_S:
+                self._changed.clear()
+                await wait_for_event(self._changed, left_s)
+                continue
+            serve, served = self.beside(), list(self._waiting)
             try:
-                return await self._read()
-            finally:
-                self._ended_s = asyncio.get_running_loop().time()
+                serve(await self._read())
+            except Exception as error:
+                for result in self._end(served):
+                    result.set_exception(error)
 
 
 class Memo(Generic[K, T]):

@@ -5,7 +5,7 @@ answer must tell a stranger nothing of the phone that he names. It never depends
 whether a forged token is called bad does not depend on the name's lot.
 """
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from layerfold.aggregator import metrics
@@ -68,10 +68,11 @@ class Desk:
         notary: Notary,
         admission: Admission,
         require_fit: Callable[[View], None],
+        is_counted: Callable[[State, str], Awaitable[bool]],
     ) -> None:
         """`require_fit` refuses unless this server could count an update."""
         self._settings, self._tracker, self._notary = settings, tracker, notary
-        self._admission, self._require_fit = admission, require_fit
+        self._admission, self._require_fit, self._is_counted = admission, require_fit, is_counted
         self._round, self._invited_tokens = 0, set[int]()
         """Their hashes. Only the phone has its token, so one that lost its answer may be let through."""
 
@@ -104,7 +105,7 @@ class Desk:
     async def invite(self, candidate: Candidate) -> Invitation | ComeBack:
         admission, (token, request, caller) = self._admission, candidate
         # An invitation names a version, so it needs a read that cannot be behind any earlier answer.
-        view, book = state = await self._tracker.fresh_soon()
+        view, book = state = await self._tracker.fresh_in_time()
         self._require_fit(view)
         if caller is None or caller.key_id not in view.config.makers.get(caller.maker, ()):
             caller = authenticate(state, token, "phone")
@@ -112,7 +113,7 @@ class Desk:
         applicant = Applicant.of(view, caller.maker, caller.subject, request.profile, is_proven=True)
         resting_rounds = book.private.turns.rounds_to_wait(applicant.phone) if book.private else 0
         reason: ComeBackReason | None
-        if applicant.phone in book.receipts or resting_rounds:
+        if resting_rounds or await self._is_counted(state, applicant.phone):
             reason = "already_counted"
         elif book.maker_is_full(caller.maker, now_s()):
             reason = "maker_full"

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.closing import holdings, rules
 from layerfold.aggregator.closing.bases import Bases
+from layerfold.aggregator.closing.final import Finaliser
 from layerfold.aggregator.closing.publish import publish
 from layerfold.aggregator.closing.reduce import Reducer
 from layerfold.aggregator.closing.replay import Replayer
@@ -60,6 +61,8 @@ class Closer:
         self._tracker, self._me, self._settings, self._key = tracker, me, settings, key
         self._flush_s, self._exchange, self._own_sums = settings.flush_s, exchange, own_sums
         self.replayer = Replayer(tracker, me, key)
+        self._finaliser = Finaliser(tracker, me, settings)
+        self._idle_until: tuple[object, float] = None, 0.0
         self._shares: Shares | None = None
         self._opening_shares = asyncio.Lock()
         self._is_storing_replays = False
@@ -78,7 +81,7 @@ class Closer:
             self._fetch_bases(state)
         if view.round.phase == "sealed":
             self._sealed.unchanged_s(book.number)
-            return await self._finish(state)
+            return await self._finaliser.is_ready(state) and await self._finish_unless_idle(state)
         if self._shares and self._shares.book.number < book.number:
             self._reducer = self._shares = None
         if view.round.phase == "closing":
@@ -104,7 +107,7 @@ class Closer:
 
     async def _move(self, state: State, label: Literal["close", "seal"], to: records.Round) -> bool:
         if await self._tracker.ledger.write(transactions.move(state.view, label, to)):
-            logs.event(logger, to.phase, round=to.number, phones=len(state.book.receipts))
+            logs.event(logger, to.phase, round=to.number, phones=state.book.counted)
         return True
 
     async def answer(self, asks: Question) -> Tagged:
@@ -114,6 +117,8 @@ class Closer:
             state = await self._tracker.fresh()
         if (state.book.number, state.view.round.phase) != (asks.round, "sealed"):
             raise Unavailable(f"round {asks.round} is not the sealed one")
+        if not await self._finaliser.has_counts(state):
+            raise Unavailable(f"the leader has not given the counts of round {asks.round}")
         return await (await self._shares_of(state)).answer(asks)
 
     async def _shares_of(self, state: State) -> Shares:
@@ -134,6 +139,16 @@ class Closer:
         found = await holdings.with_logs(self._tracker.ledger, doubtful)
         self._is_storing_replays |= len(found) > rules.MOST_SHARED_REPLAYS
         return found if self._is_storing_replays else []
+
+    async def _finish_unless_idle(self, state: State) -> bool:
+        """Every look reads all the layers' results. So most aggregators, once they are done, look seldom."""
+        view, (mark, until_s) = state.view, self._idle_until
+        now = view.round.number, view.revision_of(records.ROSTER)
+        if not view.is_booked and mark == now and now_s() < until_s:
+            return False
+        if not (has_worked := await self._finish(state)):
+            self._idle_until = now, now_s() + self._flush_s / 2
+        return has_worked
 
     async def _finish(self, state: State) -> bool:
         (view, book), me = state, self._me

@@ -19,6 +19,7 @@ from layerfold.protocol import names, records
 from layerfold.protocol.messages import FileRef, LayerOutcome, Manifest, RoundRecord, Unhonoured, VersionRef
 from layerfold.protocol.receipts import list_hashes
 from layerfold.protocol.scores import RoundScores
+from layerfold.protocol.tickets import phone_key
 from layerfold.protocol.weights import sign_manifest
 from layerfold.storage import transactions
 from layerfold.support import logs
@@ -28,11 +29,13 @@ logger = logging.getLogger(__name__)
 
 
 def _unhonoured(book: Book, lost: Mapping[int, tuple[str, ...]]) -> list[Unhonoured]:
-    return [
+    found = (
         Unhonoured(receipt.maker, receipt.phone, receipt.digest, layers)
-        for phone, receipt in sorted(book.receipts.items())
-        if (layers := [one.layer for one in receipt.layers if book.holders[phone] in lost.get(one.layer, ())])
-    ]
+        for owner in set().union(*lost.values())
+        for receipt in book.committed_by.get(owner, ())
+        if (layers := [one.layer for one in receipt.layers if owner in lost.get(one.layer, ())])
+    )
+    return sorted(found, key=lambda one: phone_key(one.maker, one.phone))
 
 
 def version_files(
@@ -106,6 +109,7 @@ async def publish(
     key: SealKey,
 ) -> None:
     view, book = state
+    assert view.is_booked
     older = await revert.wanted(view, tracker.blobs)
     before, size_bytes = await summarise.stored(tracker.blobs, book.base.round), 400 * len(book.receipts)
     scored = await compute(me, size_bytes, summarise.summarise, view, book, key, before)

@@ -10,6 +10,7 @@ from collections.abc import Iterable, Mapping
 import msgspec
 
 from layerfold.aggregator.closing.bases import Bases
+from layerfold.aggregator.closing.final import rules_of
 from layerfold.aggregator.closing.replay import miscount
 from layerfold.aggregator.closing.shares import LostShare, Shares
 from layerfold.aggregator.state.tracker import Tracker
@@ -31,15 +32,15 @@ _VALUES_AT_ONCE = 80_000_000
 
 
 class Reducer:
-    """For one sealed round, whose book is therefore complete."""
+    """For one sealed round, whose book has its final counts."""
 
     def __init__(self, tracker: Tracker, shares: Shares, key: SealKey, bases: Bases) -> None:
         self._bases, self._key, self._shares, self._compute = bases, key, shares, shares.compute
         self.book = book = shares.book
         self._ledger, self._blobs = tracker.ledger, tracker.blobs
         self._weights = book.layer_weights()
-        self._noise_id = book.private.noise_id(book.receipts.values()) if book.private else ""
-        self._rules = [] if book.private else book.policy.rules(list(book.receipts.values()))
+        assert book.final
+        self._noise_id, self._rules = book.final.noise_id, rules_of(book, book.final)
         largest = max(layer.size for layer in book.base.layout.layers)
         self._slots = asyncio.Semaphore(max(1, min(_LAYERS_AT_ONCE, _VALUES_AT_ONCE // largest)))
 

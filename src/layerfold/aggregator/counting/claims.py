@@ -96,13 +96,13 @@ class Claims:
         keys = {view.round.claims + phone: revision for phone, revision in replaces.items()}
         transaction = transactions.claim(view, me.guard, (me.id, book.sequences[me.id] + 1), keys)
         with contextlib.suppress(Unavailable):
-            return self._is_open(view) and bool(await self._tracker.ledger.write(transaction))
+            return self._is_open(view) and bool(await self._tracker.write(transaction))
         return False
 
 
 async def sweep(ledger: Ledger, opened: records.Round, rest_s: float) -> None:
     """Delete the claims of earlier rounds. All at once, 200,000 would hold the ledger up for two seconds."""
-    current = replace(opened, is_upgraded=False).claims
+    current = replace(opened, is_upgraded=False).claims  # also if its own are where format 2 kept them
     while old := (await ledger.read(Span(records.CLAIMS, current, _CLAIMS_A_SWEEP))).entries:
         await ledger.write(transactions.sweep(max(old)))
         if len(old) < _CLAIMS_A_SWEEP:

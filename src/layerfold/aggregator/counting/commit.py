@@ -88,6 +88,6 @@ class Committer:
                 if view.round.phase == "sealed" or self._me.is_fenced(view):
                     break
                 await blobs.store(view)
-                if revision := await tracker.ledger.write(transaction(view)):
+                if revision := await tracker.write(transaction(view)):
                     return revision
         return None

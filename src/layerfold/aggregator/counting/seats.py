@@ -9,10 +9,11 @@ Blocks shrink as the share fills, so few are left unused. A fenced incarnation's
 import asyncio
 from collections import Counter, defaultdict
 
+from layerfold.aggregator.state import digest
 from layerfold.aggregator.state.book import Book
+from layerfold.aggregator.state.digest import Seated
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import Tracker
-from layerfold.aggregator.state.view import View
 from layerfold.protocol import records
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.storage import transactions
@@ -52,29 +53,39 @@ class Seats:
     async def _ask_for_block(self, maker: str, limit: int) -> None:
         ledger, held = self._tracker.ledger, self._held[maker]
         requests, key = under(_prefix(maker)), _prefix(maker) + self._me.id
-        before = await ledger.read(requests)
-        view, book = await self._tracker.fresh()
+        view, book = await self._tracker.recent()
+        before = await ledger.read(requests, *(() if view.is_booked else [records.SEATED]))
         if book is not self._book or view.round.phase == "sealed":
             raise Refusal(Reason.ROUND_CLOSING, f"round {self._book.number} takes no new updates")
-        free = limit - held - self._others(before, view, maker)
+        seated = book.seated(view) if view.is_booked else self._told(before)
+        free = limit - held - self._others(before, seated, maker)
         wanted = held + max(1, free // (_BLOCKS_A_MEMBER * max(1, len(view.members)))) if free > 0 else held
         # With none free, this withdraws a request that did not fit.
-        asks = free > 0 or (before.decoded(key, int) or 0) > held
-        if asks and not await ledger.write(transactions.seats(view, self._me.guard, before, key, wanted)):
-            return
+        if free > 0 or (before.decoded(key, int) or 0) > held:
+            after = await ledger.read(
+                requests, after=transactions.seats(view, self._me.guard, before, key, wanted)
+            )
+            if not after.applied:
+                await self._tracker.fresh()
+                return
+            if wanted + self._others(after, seated, maker) <= limit:
+                self._held[maker] = wanted
         if free <= 0:
             raise maker_full()
-        if wanted + self._others(await ledger.read(requests), view, maker) <= limit:
-            self._held[maker] = wanted
 
-    def _others(self, requests: Snapshot, view: View, maker: str) -> int:
-        """The most of the maker's phones that other incarnations have counted or may yet count."""
-        book, prefix = self._book, _prefix(maker)
-        empty = sum(
-            max(0, wanted - book.by_holder[holder, maker])
-            for holder, wanted in requests.decoded_under(prefix, int).items()
-            # One that asked after the view was read may have joined since.
-            if holder != self._me.id
-            and (holder in view.members or requests.revision_of(prefix + holder) > view.revision)
-        )
-        return book.by_maker[maker] - book.by_holder[self._me.id, maker] + empty
+    def _told(self, snapshot: Snapshot) -> Seated:
+        told = digest.decoded(snapshot, records.SEATED, Seated)
+        return told if told and told.round == self._book.number else Seated()
+
+    def _others(self, requests: Snapshot, seated: Seated, maker: str) -> int:
+        """The most of the maker's phones that other incarnations have counted or may yet count.
+
+        An old `seated` only overstates it: it keeps the empty seats of one that has been fenced since.
+        """
+        prefix, most = _prefix(maker), dict(seated.by_maker.get(maker, {}))
+        for holder, wanted in requests.decoded_under(prefix, int).items():
+            # One that asked after `seated` was read may have joined since.
+            if holder in seated.members or requests.revision_of(prefix + holder) > seated.revision:
+                most[holder] = max(wanted, most.get(holder, 0))
+        most.pop(self._me.id, None)
+        return sum(most.values())

@@ -183,7 +183,7 @@ class Tally:
 
     def _interval_s(self) -> float:
         """The least time between the starts of two commits, given what is waiting."""
-        settings, counted, waiting = self._settings, len(self.book.receipts), len(self._pending)
+        settings, counted, waiting = self._settings, self.book.counted, len(self._pending)
         reaches_goal = counted < self.book.settings.goal <= counted + waiting
         if self._hurry or reaches_goal or self._pending_bytes > MAX_PENDING_BYTES * 2 / 3:
             return 0.0

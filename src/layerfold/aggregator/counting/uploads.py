@@ -6,6 +6,7 @@ change: the round is sealed without the phone, or other bytes of its were commit
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import Callable, Iterator
 from contextlib import AbstractAsyncContextManager
 from typing import NamedTuple
@@ -25,7 +26,7 @@ from layerfold.protocol import names
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.tickets import Ticket, phone_key
-from layerfold.support.sharing import wait_for_event
+from layerfold.support.sharing import spawn, wait_for_event
 from layerfold.trust.seal import SealKey, sealed_bytes
 
 RECEIPT_WAIT_S = 30.0
@@ -51,6 +52,10 @@ def _phone(ticket: Ticket) -> str:
     return phone_key(ticket.maker, ticket.phone)
 
 
+def _stale(ticket: Ticket) -> Refusal:
+    return Refusal(Reason.STALE, f"round {ticket.round} was sealed without this update")
+
+
 def _with_scores_sealed(receipt: Receipt, key: SealKey) -> Receipt:
     if not receipt.scores:
         return receipt
@@ -71,6 +76,7 @@ class Uploads:
         self._key, self._flush_s, self._finder = key, flush_s, Finder(tracker)
         self._tracker, self._archive, self._tally_for = tracker, archive, tally_for
         self._arrived = 0, Arrived(flush_s)
+        self._search: asyncio.Task[None] | None = None
         self.open = 0
         """Uploads that were let in and have no answer yet."""
         self.received = 0
@@ -94,6 +100,11 @@ class Uploads:
             receipt = await self._outcome(ticket, digest)
             metrics.receipt_seconds.observe(now_s() - received_s)
             return receipt
+        except Refusal as refusal:
+            # Seats know nothing of phones, and this one may have been counted by another server.
+            if refusal.reason is Reason.MAKER_FULL and (receipt := await self.look_up(ticket, digest)):
+                return receipt
+            raise
         finally:
             self.open -= 1
             self.received -= received_s is not None
@@ -136,6 +147,8 @@ class Uploads:
                 return await self._decided(await self._tracker.fresh(), ticket, digest)
             if fate.receipt:
                 return self._answer(fate.receipt, ticket, digest)
+            if state.view.round.phase == "sealed":
+                raise _stale(ticket)
             holder = fate.holder
         if obstacle := self._obstacle(state, ticket):
             if obstacle.reason in _OF_THE_UPDATE:
@@ -148,7 +161,10 @@ class Uploads:
 
     async def is_counted(self, state: State, phone: str) -> bool:
         """In the round of `state`, when that was read or a little later."""
-        return phone in state.book.receipts
+        if phone in state.book.receipts or state.view.is_booked:
+            return phone in state.book.receipts
+        fate = await self._finder.find(state, phone)
+        return bool(fate and fate.receipt)
 
     def is_wanted(self, ticket: Ticket) -> bool:
         """Whether a body that is still on its way could count. The phone is evidently there."""
@@ -168,7 +184,16 @@ class Uploads:
             if phone in book.receipts:
                 arrived.decided(phone)
         lost = arrived.lost(view.round.phase != "open", now_s())
+        if lost and view.round.phase == "closing" and not (self._search and not self._search.done()):
+            self._search = spawn(self._forget_the_counted(state, lost))
         return Unsaved(arrived.longest_wait_s(now_s()), lost)
+
+    async def _forget_the_counted(self, state: State, phones: list[str]) -> None:
+        """They may have sent again to another server."""
+        arrived = self._arrived_in(state.book.number)
+        found = await asyncio.gather(*(self.is_counted(state, phone) for phone in phones))
+        for phone in itertools.compress(phones, found):
+            arrived.decided(phone)
 
     def _arrived_in(self, round_number: int) -> Arrived:
         """Nothing is kept of any round but the one that this server knows as the open one."""
@@ -231,10 +256,10 @@ class Uploads:
             receipt = await self._archive.receipt(state.view, ticket.round, phone)
         else:
             receipt = state.book.receipts.get(phone)
-            if receipt is None and state.view.round.phase != "sealed":
+            if receipt is None and not (state.view.round.phase == "sealed" and state.view.is_booked):
                 return None
         if receipt is None:
-            raise Refusal(Reason.STALE, f"round {ticket.round} was sealed without this update")
+            raise _stale(ticket)
         return self._answer(receipt, ticket, digest)
 
     def _answer(self, receipt: Receipt, ticket: Ticket, digest: str) -> Receipt:

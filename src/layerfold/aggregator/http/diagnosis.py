@@ -66,7 +66,7 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
             full = [maker for maker in sorted(book.by_maker) if book.maker_is_full(maker, now_s)]
             why = "Overloaded, so phones are held back" if limits.warnings(view) else "Waiting for phones"
             return (
-                f"{why}: {len(book.receipts)} of {settings.goal} counted, {invited} invited, "
+                f"{why}: {book.counted} of {settings.goal} counted, {invited} invited, "
                 f"{settings.deadline_s - book.elapsed_s(now_s):.0f} s to the deadline."
             ) + (f" At max_maker_share: {_listed(full)}." if full else "")
         case "any_quorum" if book.private and book.private.period and book.private.place:

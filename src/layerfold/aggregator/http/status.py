@@ -89,7 +89,7 @@ class Reporter:
         self._turns = asyncio.Semaphore(_READS_AT_ONCE)
 
     async def status(self, state: State, history_length: int) -> Status:
-        view, book = state
+        view, book = state = await self._tracker.with_every_beat(state)
         history_length, date_s = min(history_length, MAX_HISTORY), time.time()
         notes = await self._tracker.ledger.read(absences.KEYS, under(records.STARTS), records.BACKUP)
         members, absent = _members(view, date_s), absences.current(notes, view, date_s)
@@ -123,7 +123,7 @@ class Reporter:
                 phase=view.round.phase,
                 elapsed_s=book.elapsed_s(now_s()),
                 invited=invited,
-                counted=len(book.receipts),
+                counted=book.counted,
                 by_layer=book.by_layer,
                 by_maker=dict(book.by_maker),
                 settings=book.settings,

@@ -165,7 +165,7 @@ class VersionRoutes:
                 raise LayerfoldError(
                     "the privacy budget is spent, so no phone can score: raise privacy.epsilon"
                 )
-            is_late = bool(book.receipts or self._admission.invited(view, book, now_s()))
+            is_late = bool(book.counted or self._admission.invited(view, book, now_s()))
             is_late |= view.round.phase != "open"
             settings = view.config.settings if is_late else book.settings
             kept = [await self._archive.kept(version) for version in (asked.candidate, asked.against)]

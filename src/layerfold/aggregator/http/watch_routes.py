@@ -82,7 +82,7 @@ class WatchRoutes:
         if self._tracker.state:
             view, book = self._tracker.state
             metrics.version.set(book.base.version)
-            metrics.round_phones.set(len(book.receipts))
+            metrics.round_phones.set(book.counted)
             metrics.round_seconds.set(book.elapsed_s(now_s()))
             metrics.starved_layers.set(len(book.shortfalls()))
             metrics.is_leader.set(aggregator.me is not None and view.leader == aggregator.me.id)

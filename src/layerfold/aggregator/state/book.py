@@ -1,13 +1,15 @@
-"""What one aggregator knows of the current round: its rules, and every update committed so far."""
+"""What one aggregator knows of the current round: its rules, its counts, and the commits that it has read."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
 from layerfold.aggregator.state import maker_caps
+from layerfold.aggregator.state.digest import Counts, Digest, Final, Seated
 from layerfold.aggregator.state.round_clock import RoundClock
+from layerfold.aggregator.state.view import View
 from layerfold.learning import fixed_point
 from layerfold.learning.policy import Policy
 from layerfold.learning.state import LearningState
@@ -39,49 +41,89 @@ class Book:
         self._expected_makers, self._first_update_s = opened.maker_count, math.inf
 
         self.receipts: dict[str, Receipt] = {}
+        """Only a bookkeeper has those that others committed."""
         self.sealed_scores: dict[str, bytes] = {}
-        self.holders: dict[str, str] = {}
-        """Phone -> the incarnation that committed it."""
-        self.by_layer = [0] * len(base.layers)
-        self.by_maker: Counter[str] = Counter()
-        self.by_holder: Counter[tuple[str, str]] = Counter()
-        """By incarnation and maker."""
+        self.committed_by: dict[str, list[Receipt]] = defaultdict(list)
+        self._by_holder: dict[str, dict[str, int]] = defaultdict(Counter)
+        """Maker -> incarnation -> phones."""
         self.sequences: Counter[str] = Counter()
         """Incarnation -> how many of its commits are in here."""
+        self._listed = self._told = Counts(
+            [0] * len(base.layers), [0] * len(base.layers), 0, Counter(), Counter()
+        )
+        self.is_informed = False
+        """The counts have been the whole cluster's at some time."""
+        self.final: Final | None = None
+
+    @property
+    def counts(self) -> Counts:
+        """They may be a few seconds behind the ledger, until `final` is set."""
+        return self._told if self._told.phones > self._listed.phones else self._listed
+
+    @property
+    def counted(self) -> int:
+        return self.counts.phones
+
+    @property
+    def by_layer(self) -> list[int]:
+        return self.counts.by_layer
+
+    @property
+    def by_maker(self) -> dict[str, int]:
+        """A missing maker gives 0, as in `by_reach`."""
+        return self.counts.by_maker
+
+    @property
+    def by_reach(self) -> dict[int, int]:
+        return self.counts.by_reach
+
+    def layer_weights(self) -> list[int]:
+        return self.counts.weights
+
+    def hear(self, digest: Digest | None, final: Final | None) -> None:
+        if final and final.round == self.number:
+            self.final = self.final or final
+        for counts in [told.counts for told in (digest, self.final) if told]:
+            self.is_informed = True
+            if counts.phones > self.counted:
+                self._told = replace(
+                    counts, by_maker=Counter(counts.by_maker), by_reach=Counter(counts.by_reach)
+                )
+
+    def seated(self, view: View) -> Seated:
+        """`view` must be booked."""
+        return Seated(self.number, view.revision, frozenset(view.members), self._by_holder)
 
     def record(self, incarnation: str, sequence: int, receipts: Iterable[Receipt]) -> None:
         """Take a commit that is known to have landed. Seeing it twice changes nothing."""
         if sequence != self.sequences[incarnation] + 1:
             return
-        self.sequences[incarnation] = sequence
+        self.sequences[incarnation], counts = sequence, self._listed
         for receipt in receipts:
             phone = phone_key(receipt.maker, receipt.phone)
             if receipt.scores:
                 self.sealed_scores[phone], receipt = receipt.scores, replace(receipt, scores=b"")
-            self.receipts[phone], self.holders[phone] = receipt, incarnation
-            self.by_maker[receipt.maker] += 1
-            self.by_holder[incarnation, receipt.maker] += 1
+            self.receipts[phone] = receipt
+            self.committed_by[incarnation].append(receipt)
+            counts.phones += 1
+            counts.by_maker[receipt.maker] += 1
+            counts.by_reach[min(receipt.profile.reach, len(counts.by_layer))] += 1
+            self._by_holder[receipt.maker][incarnation] += 1
             for counted in receipt.layers:
-                self.by_layer[counted.layer] += 1
-
-    def layer_weights(self) -> list[int]:
-        totals = [0] * len(self.by_layer)
-        for receipt in self.receipts.values():
-            for counted in receipt.layers:
-                totals[counted.layer] += counted.weight
-        return totals
+                counts.by_layer[counted.layer] += 1
+                counts.weights[counted.layer] += counted.weight
 
     def honoured(self, layer: int, lost: Collection[str]) -> tuple[int, int]:
         """A layer's phones and their weight, without those that these incarnations committed."""
-        kept = (receipt for phone, receipt in self.receipts.items() if self.holders[phone] not in lost)
-        weights = [counted.weight for receipt in kept for counted in receipt.layers if counted.layer == layer]
-        return len(weights), sum(weights)
+        gone = (receipt for owner in set(lost) for receipt in self.committed_by.get(owner, ()))
+        weights = [counted.weight for receipt in gone for counted in receipt.layers if counted.layer == layer]
+        return self.by_layer[layer] - len(weights), self.layer_weights()[layer] - sum(weights)
 
     def elapsed_s(self, now_s: float) -> float:
         return self.clock.elapsed_s(now_s)
 
     def is_due(self, now_s: float) -> bool:
-        return len(self.receipts) >= self.settings.goal or self.elapsed_s(now_s) >= self.settings.deadline_s
+        return self.counted >= self.settings.goal or self.elapsed_s(now_s) >= self.settings.deadline_s
 
     def shortfalls(self) -> dict[int, int]:
         """Layer -> how many more phones it needs to reach Q."""
@@ -96,9 +138,9 @@ class Book:
     def maker_limit(self, now_s: float) -> int | None:
         """The most phones of one maker. None also while a limit could keep the round open for ever."""
         elapsed_s = self.elapsed_s(now_s)
-        if self.receipts:
+        if self.counted:
             self._first_update_s = min(self._first_update_s, elapsed_s)
-        if self.is_due(now_s) and max(self.by_layer) < self.settings.quorum:
+        if self.is_informed and self.is_due(now_s) and max(self.by_layer) < self.settings.quorum:
             return None
         return maker_caps.maker_limit(
             self.settings, len(self.by_maker), self._expected_makers, elapsed_s - self._first_update_s

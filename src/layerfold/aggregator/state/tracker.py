@@ -1,14 +1,23 @@
-"""Follows the ledger: the newest view, and a book that holds every commit in that view."""
+"""Follows the ledger: the newest view, and the book of its round.
+
+A bookkeeper reads all the live keys and every commit. Any other aggregator reads a fixed few keys, with the
+leader's digest among them, and the list of members only when that has changed.
+"""
 
 import asyncio
+import contextlib
+import copy
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
 
+from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.aggregator.state import digest
 from layerfold.aggregator.state.book import Book
-from layerfold.aggregator.state.view import View
+from layerfold.aggregator.state.pooling import Pooling
+from layerfold.aggregator.state.view import SHARED_KEYS, View, keys_of
 from layerfold.errors import Unavailable
 from layerfold.learning.state import decode_state
 from layerfold.privacy.rounds import PrivateRound
@@ -17,21 +26,30 @@ from layerfold.protocol.messages import Manifest, Receipt
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import commit_key
 from layerfold.protocol.weights import decode_manifest
-from layerfold.storage.interfaces import Blobs, Entry, Ledger, Transaction, under
-from layerfold.support.sharing import SharedRead
+from layerfold.storage import transactions
+from layerfold.storage.gateway import MAX_OPERATIONS
+from layerfold.storage.interfaces import Blobs, Entry, Ledger, Snapshot, Span, Transaction, under
+from layerfold.support.sharing import SharedRead, spawn
 from layerfold.support.tasks import each
 
 _COMMITS_A_READ = 32
+_READS_A_STEP = 8
+"""A bookkeeper that is further behind goes on serving from the digest while it catches up."""
 _ATTEMPTS = 5
 _PROMPT_READS, _POLLS_A_PROMPT_READ = 8, 20
 """On a quiet server, a command that makes a few calls in a row should not wait a poll for each."""
 
 
 class State(NamedTuple):
-    """The book is of the view's round. It may be ahead of the view, and is never behind it."""
+    """The book is of the view's round. If `view.is_booked` it has at least the commits in the view."""
 
     view: View
     book: Book
+
+
+class _Reply(NamedTuple):
+    asked: Sequence[str | Span]
+    snapshot: Snapshot
 
 
 def now_s() -> float:
@@ -39,22 +57,35 @@ def now_s() -> float:
 
 
 class Tracker:
-    def __init__(self, ledger: Ledger, blobs: Blobs, poll_s: float) -> None:
-        self.ledger, self.blobs, self._poll_s = ledger, blobs, poll_s
+    def __init__(self, ledger: Ledger, blobs: Blobs, settings: AggregatorSettings, process: str) -> None:
+        self.ledger, self.blobs, self._settings = ledger, blobs, settings
+        self._pooling = Pooling(process)
+        self.my_id = ""
         self.take_beat: Callable[[], Transaction | None] = lambda: None
-        """A read goes through the ledger's log anyway, so it carries a beat if this has one."""
+        """Each call goes through the ledger's log anyway, so it carries a beat if this has one."""
+        self.on_beat_lost: Callable[[], None] = lambda: None
         self.state: State | None = None
         self.read_at_s = 0.0
+        self.spacing_s = settings.poll_s
+        """How long the next poll waits."""
         self._prompt_spent_s = -math.inf
-        self.fresh = SharedRead(self._refresh, poll_s / 4)
+        self._roster: Snapshot | None = None
+        self._taking_in = asyncio.Lock()
+        self._beside: set[asyncio.Task[None]] = set()
+        self.fresh = SharedRead(self._refresh, settings.poll_s / 4)
         """A linearizable read."""
 
     async def fresh_soon(self) -> State:
-        """The same for a phone, which can wait for the next poll, so that any number share it."""
-        return await self.fresh(0.0 if self._take_prompt_read() else self._poll_s)
+        """The same for a request, which can wait `poll_s`, so that any number share it."""
+        return await self.fresh(0.0 if self._take_prompt_read() else self._settings.poll_s)
+
+    async def fresh_in_time(self) -> State:
+        """The same for a phone that has minutes of work ahead. In a long round it causes no read."""
+        is_long = self.spacing_s > self._settings.poll_s
+        return await (self.fresh(self.spacing_s) if is_long else self.fresh_soon())
 
     def _take_prompt_read(self) -> bool:
-        price_s = _POLLS_A_PROMPT_READ * self._poll_s
+        price_s = _POLLS_A_PROMPT_READ * self._settings.poll_s
         spent_s = max(self._prompt_spent_s + price_s, now_s() - (_PROMPT_READS - 1) * price_s)
         if is_allowed := spent_s <= now_s():
             self._prompt_spent_s = spent_s
@@ -64,26 +95,112 @@ class Tracker:
         """The last state read. Good for what the ledger will check again, and for what cannot be undone."""
         return self.state or await self.fresh()
 
+    async def with_every_beat(self, state: State) -> State:
+        """For an operator's eyes. Nothing that runs all the time may ask for this."""
+        if state.view.is_whole:
+            return state
+        view, seen = copy.copy(state.view), await self.ledger.read(under(records.MEMBER), under(records.BEAT))
+        view.members = seen.decoded_under(records.MEMBER, records.Member)
+        view.beats = seen.decoded_under(records.BEAT, records.Beat)
+        return State(view, state.book)
+
+    def digests(self, state: State) -> dict[str, bytes]:
+        """What the leader writes with its beat, by key."""
+        view, book = state
+        if len(view.members) <= self._settings.bookkeepers:
+            return {}
+        written = {records.DIGEST: digest.encode(self._pooling.digest(view, book.counts))}
+        if view.is_booked and book.settings.max_maker_share < 1:
+            written[records.SEATED] = digest.encode(book.seated(view))
+        return written
+
+    async def write(self, transaction: Transaction) -> int | None:
+        """As `Ledger.write`, for one that compares this incarnation. It is a beat and a poll as well."""
+        beat, serve = self.take_beat(), self.fresh.beside()
+        reply = await self._call(transactions.together(transaction, beat) if beat else transaction)
+        if beat and not reply.snapshot.applied:
+            self.on_beat_lost()
+        if not self._taking_in.locked():
+            self._beside.add(task := spawn(self._take_in_beside(reply, serve)))
+            task.add_done_callback(self._beside.discard)
+        return reply.snapshot.revision if reply.snapshot.applied else None
+
+    async def _take_in_beside(self, reply: _Reply, serve: Callable[[State], None]) -> None:
+        with contextlib.suppress(Unavailable):
+            if state := await self._take_in(reply):
+                serve(state)
+
     async def _refresh(self) -> State:
         for _ in range(_ATTEMPTS):
-            extras = self._next_commits()
-            snapshot = await self.ledger.read(under(records.LIVE), *extras, after=self.take_beat())
-            view = View(snapshot)
+            if state := await self._take_in(await self._call(self.take_beat())):
+                return state
+        raise Unavailable("rounds are being published faster than this server can read them")
+
+    def is_bookkeeper(self, view: View) -> bool:
+        """One that has yet to join is, if there is room for it."""
+        most = self._settings.bookkeepers
+        return self.my_id in view.seniors[:most] or len(view.members) < most
+
+    async def _call(self, transaction: Transaction | None, whole: bool = False) -> _Reply:
+        transaction, asked = transaction or transactions.nothing(), list[str | Span]([under(records.LIVE)])
+        if self.state and not whole:
+            view, book = self.state
+            if self.is_bookkeeper(view):
+                room = MAX_OPERATIONS - len(transaction.puts) - len(transaction.deletes) - 2
+                asked += self._next_commits(self.state)[: min(room, _COMMITS_A_READ)]
+            else:
+                watched = (records.BEAT + one for one in view.seniors[: self._settings.bookkeepers])
+                asked = [*SHARED_KEYS, *keys_of(self.my_id), *watched]
+            if view.round.phase != "open" and not (view.is_booked or book.final):
+                asked.append(records.FINAL)
+        return _Reply(asked, await self.ledger.read(*asked, after=transaction))
+
+    def _next_commits(self, state: State) -> list[str]:
+        """Asking for these before they are known to exist spares most polls a second read."""
+        view, book = state
+        busy = [one for one in view.sequences if one in view.members and one != self.my_id]
+        return [commit_key(book.number, one, book.sequences[one] + 1) for one in busy]
+
+    async def _take_in(self, reply: _Reply) -> State | None:
+        """None if the round was published before all of it was read."""
+        async with self._taking_in:
+            if self.state and self.state.view.revision > reply.snapshot.revision:
+                return self.state
+            if (view := self._view_of(reply)) is None:
+                reply = await self._call(None, whole=True)
+                view = self._whole_view(reply.snapshot)
             self.blobs.use(view.storage)
             same_round = self.state and self.state.book.number == view.round.number
             book = self.state.book if self.state and same_round else await self._open(view)
-            if await self._catch_up(book, view, snapshot.entries):
-                self.state, self.read_at_s = State(view, book), now_s()
-                return self.state
-        raise Unavailable("rounds are being published faster than this server can read them")
+            if self.is_bookkeeper(view) and not await self._catch_up(book, view, reply.snapshot.entries):
+                return None
+            book.is_informed |= view.is_booked
+            book.hear(view.digest, digest.decoded(reply.snapshot, records.FINAL, digest.Final))
+            view.others = self._pooling.others(view)
+            self.state, self.read_at_s = State(view, book), now_s()
+            return self.state
 
-    def _next_commits(self) -> list[str]:
-        """Asking for these before they are known to exist spares most polls a second read."""
-        if self.state is None:
-            return []
-        view, book = self.state
-        busy = [incarnation for incarnation in view.sequences if incarnation in view.members]
-        return [commit_key(book.number, one, book.sequences[one] + 1) for one in busy[:_COMMITS_A_READ]]
+    def _view_of(self, reply: _Reply) -> View | None:
+        """None if the members have changed, or if this aggregator has become a bookkeeper."""
+        (asked, snapshot), roster = reply, self._roster
+        if under(records.LIVE) in asked:
+            return self._whole_view(snapshot)
+        if roster is None or any(
+            roster.revision_of(key) != snapshot.revision_of(key) for key in (records.ROSTER, records.ROUND)
+        ):
+            return None
+        kept = {key: entry for key, entry in roster.entries.items() if key not in asked}
+        view = View(Snapshot(snapshot.revision, kept | snapshot.entries), is_whole=False)
+        return None if self.is_bookkeeper(view) or records.MEMBER + self.my_id not in asked else view
+
+    def _whole_view(self, snapshot: Snapshot) -> View:
+        """It keeps what cannot change while the roster and the round stay as they are."""
+        view = View(snapshot)
+        keys = [records.ROSTER, records.ROUND, *(records.MEMBER + one for one in view.members)]
+        keys += (records.SEQUENCE + one for one in view.sequences if one not in view.members)
+        entries = snapshot.entries
+        self._roster = Snapshot(snapshot.revision, {key: entries[key] for key in keys if key in entries})
+        return view
 
     async def _open(self, view: View) -> Book:
         opened = view.round
@@ -111,15 +228,18 @@ class Tracker:
             for incarnation, last in view.sequences.items()
             for sequence in range(book.sequences[incarnation] + 1, last + 1)
         ]
-        for start in range(0, len(unread), _COMMITS_A_READ):
-            commits = {
-                commit_key(book.number, *commit): commit for commit in unread[start:][:_COMMITS_A_READ]
-            }
-            entries = {key: at_hand[key] for key in commits if key in at_hand}
-            if missing := [key for key in commits if key not in entries]:
-                entries |= (await self.ledger.read(*missing)).entries
-            if len(entries) < len(commits):
+        step = {
+            commit_key(book.number, *commit): commit for commit in unread[: _READS_A_STEP * _COMMITS_A_READ]
+        }
+        missing, entries = [key for key in step if key not in at_hand], dict(at_hand)
+        batches = [missing[at : at + _COMMITS_A_READ] for at in range(0, len(missing), _COMMITS_A_READ)]
+        for snapshot in await each(batches, lambda keys: self.ledger.read(*keys), 2) if batches else ():
+            entries |= snapshot.entries
+        for number, (key, commit) in enumerate(step.items(), 1):
+            if key not in entries:
                 return False
-            for key, commit in commits.items():
-                book.record(*commit, msgspec.json.decode(entries[key].value, type=list[Receipt]))
+            book.record(*commit, msgspec.json.decode(entries[key].value, type=list[Receipt]))
+            if number % _COMMITS_A_READ == 0:
+                await asyncio.sleep(0)
+        view.is_booked = len(step) == len(unread)
         return True

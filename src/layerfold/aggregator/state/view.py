@@ -1,18 +1,42 @@
 """The ledger's live keys at one revision, decoded."""
 
+import functools
+
 import msgspec
 
+from layerfold.aggregator.state import digest
+from layerfold.aggregator.state.others import Others
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.protocol.shipping import Shipping
-from layerfold.storage.interfaces import Snapshot
+from layerfold.storage.interfaces import Snapshot, Span, under
+
+_OF_EACH = sorted((records.BEAT, records.MEMBER, records.SEQUENCE))
+SHARED_KEYS = [
+    Span(start, end)
+    for start, end in zip(
+        [records.LIVE, *(under(prefix).end for prefix in _OF_EACH)],
+        [*_OF_EACH, under(records.LIVE).end],
+        strict=True,
+    )
+]
+"""The live keys, but for those of which each incarnation has one."""
+
+
+def keys_of(incarnation: str) -> list[str]:
+    return [prefix + incarnation for prefix in _OF_EACH]
 
 
 class View:
-    def __init__(self, snapshot: Snapshot) -> None:
+    def __init__(self, snapshot: Snapshot, is_whole: bool = True) -> None:
         entries = snapshot.entries
         if records.ROUND not in entries:
             raise Unavailable("the cluster has no model yet: run `layerfold init`")
+        self.is_whole = is_whole
+        """If not, it has only the reader's keys, the bookkeepers' beats and the sequences of the fenced."""
+        self.is_booked = False
+        """The reader's book has every commit in this view. Only a bookkeeper's can."""
+        self.others = Others()
         self.revision = snapshot.revision
         self.revision_of = snapshot.revision_of
         self.round = records.decode_round(entries[records.ROUND].value)
@@ -28,6 +52,10 @@ class View:
         self.awaits_resends = any(
             beat.awaits_resends and beat.round == self.round.number for beat in self.beats.values()
         )
+        told = digest.decoded(snapshot, records.DIGEST, digest.Digest)
+        self.digest = told if told and told.round == self.round.number else None
+        if self.digest and not is_whole:
+            self.awaits_resends |= self.digest.awaits_resends
         self.seal = snapshot.decoded(records.SEAL, str)
         clock = snapshot.decoded(records.CLOCK, records.Clock)
         self.round_age_s = clock.age_s if clock and clock.round == self.round.number else 0.0
@@ -36,3 +64,10 @@ class View:
         self.comparison = asked if asked and asked.round == self.round.number else None
         leader = snapshot.decoded(records.LEADER, str)
         self.leader = leader if leader in self.members else None
+
+    @functools.cached_property
+    def seniors(self) -> list[str]:
+        """The leader, and then the other members, oldest first. The first few are the bookkeepers."""
+        return sorted(
+            self.members, key=lambda one: (one != self.leader, self.revision_of(records.MEMBER + one))
+        )

@@ -22,7 +22,7 @@ from layerfold.protocol import names
 from layerfold.protocol.records import StorageMap
 from layerfold.sim.chaos import switches
 from layerfold.storage import Cluster
-from layerfold.storage.interfaces import Transaction
+from layerfold.storage.interfaces import Snapshot, Span, Transaction
 
 T = TypeVar("T")
 
@@ -122,16 +122,25 @@ class Wrapper:
             ).start()
 
         async def serve(settings: Any, cluster: Cluster) -> None:
-            real_write, real_put = cluster.ledger.write, cluster.blobs.put
+            plant(cluster.ledger, self.read, self.take)
+            real_read, real_write, real_put = cluster.ledger.read, cluster.ledger.write, cluster.blobs.put
 
             async def write(transaction: Transaction) -> int | None:
                 return await self.step(transaction.label, partial(real_write, transaction))
 
+            async def read(*keys: str | Span, after: Transaction | None = None) -> Snapshot:
+                call = partial(real_read, *keys, after=after)
+                if after is None or after.label in ("beat", "read"):
+                    return await call()
+                return await self.step(after.label, call)
+
             async def put(blobs: Mapping[str, names.Bytes], storage: StorageMap) -> None:
                 await self.step(_put_step(blobs), partial(real_put, blobs, storage))
 
-            plant(cluster.ledger, self.read, self.take)
-            with patch.object(cluster.ledger, "write", write), patch.object(cluster.blobs, "put", put):
+            with (
+                patch.multiple(cluster.ledger, read=read, write=write),
+                patch.object(cluster.blobs, "put", put),
+            ):
                 await real_serve(settings, cluster)
 
         patch.object(server, "serve", serve).start()

@@ -1,0 +1,30 @@
+"""How long an aggregator leaves between two reads of the ledger.
+
+Every call wakes all of etcd's members, whatever it asks. So reads are far apart when nothing is about to
+change, and then a claim and a commit in each interval leave no need for any other call.
+"""
+
+from layerfold.aggregator.closing import rules
+from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.aggregator.state.tracker import State
+
+_CLOSING_SPEED_UP = 8
+_CLOSING_READS_PER_S = 250
+"""By all aggregators together."""
+_LONGEST_IN_POLLS = 3
+_SPACINGS_A_ROUND = 40
+"""A check-in waits for the next read, which a round of a few seconds would feel."""
+_LAST_PHONES, _LAST_SHARE = 3, 0.03
+"""With so few of the goal to come, the close is near."""
+
+
+def spacing_s(settings: AggregatorSettings, state: State, now_s: float) -> float:
+    (view, book), poll_s = state, settings.poll_s
+    if view.round.phase != "open" or rules.hold(view, book, 0.0 if book.is_due(now_s) else None) is None:
+        crowd_s = 0.0 if view.leader is None or view.is_whole else len(view.members) / _CLOSING_READS_PER_S
+        return min(poll_s, max(poll_s / _CLOSING_SPEED_UP, crowd_s))
+    longest_s, goal = min(_LONGEST_IN_POLLS * poll_s, settings.fence_after_s / 2), book.settings.goal
+    is_near = book.counted + max(_LAST_PHONES, _LAST_SHARE * goal) >= goal or book.is_due(now_s + longest_s)
+    if view.leader is None or (is_near and book.counted and not view.config.paused):
+        return poll_s
+    return max(poll_s, min(longest_s, (now_s - book.first_seen_s) / _SPACINGS_A_ROUND))
