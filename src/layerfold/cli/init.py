@@ -69,7 +69,7 @@ def init(
 
     from layerfold.models.layers import Patterns
     from layerfold.models.sources import open_checkpoint
-    from layerfold.operator import report
+    from layerfold.operator import fragility, report
     from layerfold.operator.initialise import first_config, first_spending, initialise
     from layerfold.privacy import losses, worth
     from layerfold.protocol.privacy import UNCHOSEN
@@ -100,10 +100,12 @@ def init(
         say([f"This model had spent epsilon {spent.epsilon:.2f}, which counts against any budget."])
     if is_public and (why := worth.refusal(settings, spent, checkpoint.layout)):
         raise LayerfoldError(why)
+    checkpoint, told = fragility.marked(checkpoint)
     if not as_json:
         if why := worth.objection(settings, spent, checkpoint.layout):
             say([f"Warning: {why}"])
         say(report.layout_lines(checkpoint.layout, checkpoint.assets))
+        say(told)
         if checkpoint.left_behind:
             say([f"Left behind, unless --file names them: {', '.join(checkpoint.left_behind)}"])
     result = {"layout": checkpoint.layout, "assets": list(checkpoint.assets), "settings": settings}

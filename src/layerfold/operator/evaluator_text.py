@@ -2,7 +2,7 @@
 
 import re
 import tempfile
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -110,14 +110,19 @@ def _build(model: Model) -> tuple[Any, Any]:
 
 
 def _whole(model: Model, folder: str) -> tuple[nn.Module, str]:
+    return whole_model(model.tensors, folder), folder
+
+
+def whole_model(tensors: Mapping[str, Any], folder: str) -> Any:
+    """The causal language model that the config in `folder` describes, in float32."""
     config, kind = _causal_class(folder)
-    weights = {name: as_tensor(array) for name, array in model.tensors.items()}
+    weights = {name: as_tensor(array) for name, array in tensors.items()}
     module, report = kind.from_pretrained(
         None, config=config, state_dict=weights, dtype=torch.float32, output_loading_info=True
     )
     if report["missing_keys"]:
         raise LayerfoldError(f"as a causal language model, the model lacks {min(report['missing_keys'])}")
-    return module, folder
+    return module
 
 
 def _adapted(model: Model, folder: str) -> tuple[nn.Module, str]:

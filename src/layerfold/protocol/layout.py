@@ -23,6 +23,8 @@ class Layer(Struct, frozen=True):
     name: str
     tensors: tuple[TensorSpec, ...]
     kind: Literal["block", "head"] = "block"
+    fragile: tuple[str, ...] = ()
+    """Matrices that 6 bits would harm. The layer's 6-bit file holds them as bfloat16."""
 
     @property
     def size(self) -> int:

@@ -36,7 +36,7 @@ def encode_layer(version: int, layer: Layer, flat: Floats) -> tuple[LayerFiles, 
     exact = split(layer, flat)
     packed: dict[str, NDArray[np.generic]] = dict(exact)
     for name, tensor in exact.items():
-        if codes.is_worth_packing(tensor.shape) and layer.kind == "head":
+        if codes.is_worth_packing(tensor.shape) and (layer.kind == "head" or name in layer.fragile):
             # Nothing after a head averages its error out: in 6 bits, pythia-70m's cost 0.19 nats.
             packed[name] = tensor.astype(ml_dtypes.bfloat16)
         elif codes.is_worth_packing(tensor.shape):

@@ -85,11 +85,11 @@ def read_weights(layer: Layer, data: bytes) -> Floats:
 
 
 def is_6_bit_copy(layer: Layer, data: bytes, weights: Floats) -> bool:
-    """Packed tensors are within the protocol's bound, a head's are rounded, and the others are exact."""
+    """Packed tensors are within the protocol's bound, a head's or fragile ones rounded, the rest exact."""
     tensors, errors, bounds = _tensors(data), np.abs(read_weights(layer, data) - weights), []
     for spec in layer.tensors:
         values, weights = weights[: spec.size], weights[spec.size :]
-        if layer.kind == "head" and tensors[spec.name][0] != "F32":
+        if (layer.kind == "head" or spec.name in layer.fragile) and tensors[spec.name][0] != "F32":
             if tensors[spec.name][0] != "BF16":
                 return False
             bounds += np.abs(to_bfloat16(values) - values).tolist()

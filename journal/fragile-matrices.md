@@ -1,0 +1,32 @@
+# Which code costs loss, and the matrices that 6 bits harm
+
+**Problem.** Both codes together should stay within 0.005 nats of float32. They cost about 0.02 on SmolLM2-135M and 0.007 on the stand-in.
+Each figure was one run, so we knew neither which code it was, nor whether it was chance.
+
+All training runs here are `experiments/code_gap.py` on `1ad06cc`, in one process. Runs of one seed see the same phones and text.
+
+## Where the download's error matters
+
+Six bits move SmolLM2's predictions by a KL divergence of 0.14 to 0.19 nats on windows of 32 tokens. Packing one block at a time, block 28 alone gives 0.097,
+block 11 gives 0.079 and block 29 gives 0.032. No other is above 0.002. An upload's error is each phone's own, and averages out. This one is the same on every phone.
+
+The server could spare those matrices, since a 6-bit file may already hold any tensor as bfloat16 and released phones read it by its type. It has to know which.
+
+| Way to find them | Result |
+|---|---|
+| From the weights: a large step in some group, or a large row or column | Failed. Block 28's `down_proj` looks ordinary: its largest row and column are 1.2 times the median. A step of over 6 times the median catches it, but also 14% of SmolLM2's values and 51% of GPT-2's. |
+| From the round's mean update | Not built. It knows nothing at version 0, or of a layer that is seldom trained. |
+| From the Fisher diagonal on real text | It names `down_proj` of blocks 11 and 28, and `up_proj` of 29. But `init` has no text. |
+| **The same on random tokens** | The same three, from four passes of 64 tokens. |
+
+The limit of 200 GB leaves 4.7% above today's 191, so `init` spares at most 3% of the blocks' values, and only matrices that cost 0.002 nats or more.
+The estimate ranks matrices, but overstates the real divergence: about threefold on SmolLM2.
+
+| Model | Estimated harm | After | Spared | CPU seconds at `init` |
+|---|---|---|---|---|
+| SmolLM2-135M | 0.581 | 0.050 | 3 matrices, 2.5% of the values | 12 |
+| SmolLM2-135M-Instruct | 0.047 | 0.030 | 3 | 7 |
+| GPT-2 | 0.027 | 0.017 | 1 | 6 |
+| pythia-70m | 0.033 | 0.033 | None. Its worst matrix alone is 4.2%. | 3 |
+
+The stand-in's estimate is 0.0004 on real text, so it has nothing to spare. A cluster keeps its layout for life, so one that 0.2.0 loaded gains nothing.
