@@ -1,6 +1,10 @@
 """Settings, the data directory and the operator's view of a node."""
 
 import json
+import os
+import signal
+import socket
+import struct
 import subprocess
 import sys
 
@@ -12,9 +16,9 @@ from layerfold.errors import LayerfoldError
 from layerfold.storage.node import datadir
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.serving import serve
-from layerfold.storage.settings import StorageSettings
+from layerfold.storage.settings import StorageSettings, address
 from layerfold.support.tls import Identity
-from tests.storage.rig import Rig
+from tests.storage.rig import Rig, a_sum
 
 ONE = {"a": "http://127.0.0.1:7400"}
 
@@ -75,3 +79,19 @@ async def test_a_node_shows_its_state_to_monitors_and_operators(tmp_path):
         assert listed.pop("free_bytes") > 0
         assert listed.items() >= {"name": "s0", "url": node.url, "ready": True, "detail": "ready"}.items()
         assert "no storage node 's9'. The nodes are s0" in nodes("retire", "s9").stderr
+
+
+async def test_a_client_that_resets_is_not_taken_for_a_failed_disk(tmp_path):
+    async with Rig(tmp_path, 1, ledger="sqlite") as rig, aiohttp.ClientSession() as session:
+        (node,), name = rig.nodes, a_sum(data := os.urandom(100))
+        await rig.blobs.put({name: data}, await rig.storage())
+        write = f"POST /v1/blobs HTTP/1.1\r\nLayerfold-Blobs: {name}:100\r\nContent-Length: 100"
+        node.signal(signal.SIGSTOP)
+        for head in (f"GET /v1/blobs/{name} HTTP/1.1", write, "POST /v1/held HTTP/1.1\r\nContent-Length: 9"):
+            with socket.create_connection(address(node.url)) as client:
+                client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                client.sendall(f"{head}\r\n\r\n".encode())
+        node.signal(signal.SIGCONT)
+        assert [await rig.blobs.get(name) for _ in range(20)] == [data] * 20
+        async with session.get(f"{node.url}/metrics") as response:
+            assert "layerfold_storage_disk_errors_total 0.0" in await response.text()

@@ -36,6 +36,17 @@ IDLE_TIMEOUT_S = 900
 """Longer than a round. Between sites, a new connection takes most of a second to reach its speed."""
 
 
+@contextlib.contextmanager
+def _on_the_wire() -> Iterator[None]:
+    """Round every use of a client's socket, so that any other OSError is the disk's."""
+    try:
+        yield
+    except ssl.SSLError:
+        raise
+    except OSError as error:
+        raise ConnectionAbortedError(str(error)) from None
+
+
 class _Handler(BaseHTTPRequestHandler):
     server: "_Server"
     connection: Stream
@@ -62,7 +73,7 @@ class _Handler(BaseHTTPRequestHandler):
             self._require_own_cluster()
             route(self.server.state)
             return self.connection.settimeout(IDLE_TIMEOUT_S)
-        except (ConnectionError, TimeoutError, ssl.SSLError):
+        except (ConnectionError, ssl.SSLError):
             raise
         except Unavailable as error:
             status, reason = 503, str(error)
@@ -135,13 +146,13 @@ class _Handler(BaseHTTPRequestHandler):
         if len(sizes) > messages.MAX_BATCH_BLOBS or total != self._length() or any(s < 0 for _, s in sizes):
             raise LayerfoldError(f"{messages.BATCH_HEADER} does not describe the body")
         with state.metrics.write_seconds.time():
-            state.disk.write(sizes, lambda view: bulk.receive(self.connection, self.rfile, view))
+            state.disk.write(sizes, self._receive)
         state.metrics.stored_bytes.inc(total)
         state.stored([name for name, _ in sizes])
         self._reply_json(True)
         if doomed := self.headers.get(messages.DELETE_HEADER):
-            self.wfile.flush()
-            with contextlib.suppress(OSError, BadBlob):  # The answer has gone.
+            with contextlib.suppress(OSError, BadBlob):  # The answer has gone, or the client has.
+                self.wfile.flush()
                 state.disk.delete(doomed.split(","))
 
     def _send_blob(self, state: NodeState, blob: str) -> None:
@@ -155,6 +166,10 @@ class _Handler(BaseHTTPRequestHandler):
             )
         if want == "pieces" and blob in sizes:
             return self._reply(messages.HAS_WHOLE, b"it has the whole blob")
+        self._send_files(state, sizes)
+
+    @_on_the_wire()
+    def _send_files(self, state: NodeState, sizes: Mapping[str, int]) -> None:
         pacing.pace(self.connection)
         headers = {messages.BATCH_HEADER: messages.describe_batch(sizes)}
         headers |= {messages.CAUGHT_UP_HEADER: "1"} if state.synced_epoch else {}
@@ -163,7 +178,7 @@ class _Handler(BaseHTTPRequestHandler):
         sent = 0
         with contextlib.suppress(OSError):  # Too late for a status: the client sees a short body.
             for name in sizes:
-                for chunk in disk.read(name):
+                for chunk in state.disk.read(name):
                     self.connection.sendall(chunk)
                     sent += len(chunk)
         self.close_connection |= sent != sum(sizes.values())
@@ -181,6 +196,11 @@ class _Handler(BaseHTTPRequestHandler):
     def _length(self) -> int:
         return int(self.headers.get("Content-Length", 0))
 
+    @_on_the_wire()
+    def _receive(self, view: memoryview) -> None:
+        bulk.receive(self.connection, self.rfile, view)
+
+    @_on_the_wire()
     def _json(self, kind: type[T]) -> T:
         if not 0 <= self._length() <= MAX_JSON_BYTES:
             raise LayerfoldError(f"the body is too large: the limit is {MAX_JSON_BYTES} bytes")
@@ -196,6 +216,7 @@ class _Handler(BaseHTTPRequestHandler):
             self.send_header("Connection", "close")
         self.end_headers()
 
+    @_on_the_wire()
     def _reply(self, status: int, body: bytes, content_type: str = "text/plain; charset=utf-8") -> None:
         self._begin(status, len(body), content_type)
         self.wfile.write(body)
