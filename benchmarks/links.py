@@ -1,7 +1,7 @@
 """Storage over bad links, on one machine: `python -m benchmarks.links CASE`. Fails if a limit is passed.
 
-Five storage nodes and some writers each get a network namespace, with TLS and 1,500-byte packets. A writer
-acts as an aggregator does. It stores a blob and then writes to the ledger, beats twice a second, and at the
+Storage nodes and some writers each get a network namespace, with TLS and 1,500-byte packets. A writer acts
+as an aggregator does. It stores a blob and then writes to the ledger, beats twice a second, and at the
 end reads other writers' blobs. It needs Linux, etcd, iproute2 and /dev/net/tun.
 """
 
@@ -26,7 +26,8 @@ from benchmarks.hosts import Hosts, enter_namespaces
 from layerfold.errors import Unavailable
 from layerfold.local import LocalCluster
 from layerfold.protocol import names, records
-from layerfold.storage import connect
+from layerfold.storage import connect, roles
+from layerfold.storage.coding import pieces
 from layerfold.storage.interfaces import Transaction, under
 from layerfold.support.tls import Identity
 
@@ -56,6 +57,9 @@ CASES = {
     "narrow": Case(writers=1, blob_mb=4, blobs_at_once=12, every_s=0, writer_mbit=200, commit_limit_s=10),
     "full": FULL._replace(sites=False),
     "full-sites": FULL,
+    "one-slow": FULL._replace(sites=False, fault="one-slow"),
+    "one-down": FULL._replace(sites=False, fault="one-down"),
+    "minority-down": FULL._replace(sites=False, fault="minority-down"),
 }
 
 
@@ -100,7 +104,7 @@ async def write(urls: list[str], identity: Identity, case: Case, me: int, end: f
 
 async def etcd_leader(cluster: LocalCluster) -> int:
     async with connect(cluster.storage_urls, cluster.identity) as storage:
-        for index, url in enumerate(cluster.storage_urls):
+        for index, url in enumerate(node.url for node in cluster.ledger_nodes or cluster.storage):
             ledger_url = (await storage.peers.info(url)).ledger_url
             status = await storage.peers.call(f"{ledger_url}/v3/maintenance/status", {}, dict, 5)
             if status.get("leader") == status["header"]["member_id"]:
@@ -108,19 +112,20 @@ async def etcd_leader(cluster: LocalCluster) -> int:
     sys.exit("etcd has no leader")
 
 
-async def measure(name: str, seconds: float, scratch: Path) -> bool:
+async def measure(name: str, count: int, seconds: float, scratch: Path) -> bool:
     case, hosts = CASES[name], Hosts(scratch / "hosts")
-    placements = {
-        f"storage-{i}": hosts.add(f"storage-{i}", case.storage_mbit, s) for i, s in enumerate(NODE_SITES)
-    }
+    sites = {f"storage-{i}": NODE_SITES[i] if count == 5 else i % 3 for i in range(count)}
+    ledger_sites = {f"ledger-{i}": NODE_SITES[i] for i in range(roles.usual_ledger_nodes(count))}
+    voters, everywhere = list(ledger_sites or sites), sites | ledger_sites
+    placements = {node: hosts.add(node, case.storage_mbit, site) for node, site in everywhere.items()}
     writers = [hosts.add(f"writer-{i}", case.writer_mbit, i % 3) for i in range(case.writers)]
     if case.sites:
         hosts.separate_sites()
     async with LocalCluster(
-        scratch / "cluster", 5, 0, ledger="etcd", tls=True, placements=placements
+        scratch / "cluster", count, 0, ledger="etcd", tls=True, placements=placements
     ) as cluster:
         leader, start = await etcd_leader(cluster), time.time() + WARM_UP_S
-        lost_site = NODE_SITES[leader] if case.fault == "lost" else None
+        lost_site = everywhere[voters[leader]] if case.fault == "lost" else None
         running = []
         for me, host in enumerate(writers):
             if me % 3 != lost_site:
@@ -130,17 +135,27 @@ async def measure(name: str, seconds: float, scratch: Path) -> bool:
                 command = [*host.prefix, sys.executable, "-m", __spec__.name, "--writer", order]
                 running.append(await asyncio.create_subprocess_exec(*command, stdout=subprocess.PIPE))
         await asyncio.sleep(start - time.time())
+        followers = [node for node in sites if node != voters[leader]]
         with ExitStack() as faults:
             if case.fault == "slow":
-                for index in (leader, (leader + 2) % 5):
+                for index in (leader, (leader + 2) % count):
                     hosts.limit(f"storage-{index}", 10, queue_ms=500)
-            elif case.fault == "lost":
-                gone = [f"storage-{i}" for i, site in enumerate(NODE_SITES) if site == lost_site]
+            elif case.fault == "one-slow":
+                hosts.limit(followers[0], case.storage_mbit / 20)
+            elif case.fault:
+                gone = {
+                    "lost": [node for node, site in everywhere.items() if site == lost_site],
+                    "one-down": followers[:1],
+                    "minority-down": followers[: (count - 1) // 2],
+                }[case.fault]
                 everyone = [*placements, *(f"writer-{i}" for i in range(case.writers))]
                 pairs = [pair for a in gone for b in everyone if b not in gone for pair in ((a, b), (b, a))]
                 faults.enter_context(hosts.network.cut(pairs))
             results = [json.loads((await process.communicate())[0]) for process in running]
         complaints = sum(node.log_path.read_text().count('"ledger_status"') for node in cluster.storage)
+        stored = [path for node in cluster.storage for path in node.data_dir.glob("blobs/v1/*")]
+        blobs_bytes = len({pieces.blob_of(path.name) for path in stored}) * case.blob_mb * 1e6
+        stored_a_byte = round(sum(path.stat().st_size for path in stored) / blobs_bytes, 2)
     hosts.release()
     waits = {
         kind: [wait_s for result in results for began, wait_s in result[kind] if began + wait_s > start]
@@ -152,13 +167,19 @@ async def measure(name: str, seconds: float, scratch: Path) -> bool:
     )
     passed = figures["commit_s"][1] <= case.commit_limit_s and figures["ledger_s"][1] <= case.ledger_limit_s
     figures |= {"mb_per_s": round(done * case.blob_mb / seconds, 1), "complaints": complaints // 2}
-    print(json.dumps({"case": name, "passed": passed} | figures), flush=True)
+    print(
+        json.dumps(
+            {"case": name, "nodes": count, "passed": passed, "stored_a_byte": stored_a_byte} | figures
+        ),
+        flush=True,
+    )
     return passed
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("case", nargs="?", choices=CASES, default="lossy")
+    parser.add_argument("--nodes", type=int, default=len(NODE_SITES))
     parser.add_argument("--seconds", type=float, default=30)
     parser.add_argument("--writer", help=argparse.SUPPRESS)
     options = parser.parse_args()
@@ -167,7 +188,7 @@ def main() -> None:
         return print(json.dumps(asyncio.run(write(*order))))
     enter_namespaces()
     with tempfile.TemporaryDirectory(prefix="layerfold-links-", ignore_cleanup_errors=True) as scratch:
-        sys.exit(not asyncio.run(measure(options.case, options.seconds, Path(scratch))))
+        sys.exit(not asyncio.run(measure(options.case, options.nodes, options.seconds, Path(scratch))))
 
 
 if __name__ == "__main__":
