@@ -19,6 +19,7 @@ from layerfold.support import tls
 from layerfold.support.wire import stream as streams
 from layerfold.support.wire._wire import Link
 from layerfold.support.wire.credentials import Credentials
+from layerfold.support.wire.hearing import Hearing
 from layerfold.support.wire.lanes import Job, Lane
 from layerfold.support.wire.stream import Stream
 from layerfold.trust.authority import Authority
@@ -116,7 +117,11 @@ def test_a_trickle_without_a_certificate_does_not_keep_a_thread(identity, monkey
 
 async def test_slow_uploads_share_a_fixed_amount_of_the_kernels_memory():
     budget_bytes, piece, count = 4 << 20, bytes(60_000), 200
-    lane, sink, pairs = Lane("uploads", 2, 0, gathering_bytes=budget_bytes), bytearray(BODY_BYTES), []
+    lane, sink, pairs = (
+        Lane(Hearing(), "uploads", 2, 0, gathering_bytes=budget_bytes),
+        bytearray(BODY_BYTES),
+        [],
+    )
     with socket.create_server(("127.0.0.1", 0)) as listener, contextlib.ExitStack() as stack:
         for _ in range(count):
             phone = stack.enter_context(socket.create_connection(listener.getsockname()))
@@ -142,6 +147,7 @@ import asyncio, ctypes, socket, threading
 from layerfold.support.tls import Identity
 from layerfold.support.wire._wire import Link
 from layerfold.support.wire.credentials import Credentials
+from layerfold.support.wire.hearing import Hearing
 from layerfold.support.wire.lanes import Job, Lane
 from layerfold.support.wire.stream import Stream
 
@@ -153,7 +159,7 @@ async def main(identity):
     near.setblocking(False)
     caller = Stream(far, Credentials.client(identity), "localhost")
     threading.Thread(target=caller.sendall, args=[bytes(1 << 20)]).start()
-    own, done, lane = Credentials.server(identity), asyncio.Future(), Lane("uploads", 1, 0)
+    own, done, lane = Credentials.server(identity), asyncio.Future(), Lane(Hearing(), "uploads", 1, 0)
     link = Link(near.fileno(), own.context(), True)
     lane.start(link, Job.RECEIVE, [bytearray(1 << 20)], 0, 60, done.set_result)
     assert await done == 1 << 20

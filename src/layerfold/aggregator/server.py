@@ -17,8 +17,10 @@ from layerfold.aggregator import absences
 from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.bodies.scratch import ScratchDisk
 from layerfold.aggregator.core import Aggregator
+from layerfold.aggregator.http.answers import MAX_HEADERS
 from layerfold.aggregator.http.app import make_app
 from layerfold.aggregator.http.door import Door
+from layerfold.aggregator.http.quick_routes import QuickRoutes
 from layerfold.aggregator.peers.sockets import Sockets
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import Tracker, now_s
@@ -31,7 +33,6 @@ from layerfold.trust import seal
 logger = logging.getLogger(__name__)
 
 _COLLECT_CHECK_S = 5.0
-_MAX_HEADERS = 64
 
 
 class Cluster(Protocol):
@@ -149,7 +150,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
         keepalive_timeout=settings.idle_s,
         tcp_keepalive=False,
         lingering_time=0,
-        max_headers=_MAX_HEADERS,
+        max_headers=MAX_HEADERS,
         auto_decompress=False,
         read_bufsize=1 << 15,
     )
@@ -157,14 +158,16 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     serving.handle_signals(stop.set)
     await runner.setup()
     _collect_less()
+    assert runner.server
+    quick = QuickRoutes(aggregator, runner.server)
     try:
-        assert runner.server
         for each in serving.hosts_to_bind(host):
-            door.listen(each, port, runner.server)
+            door.listen(each, port, quick)
     except OSError as error:
         raise LayerfoldError(f"cannot listen on {settings.listen}: {error.strerror}") from None
     logs.event(logger, "listening", address=settings.listen, tls=bool(settings.tls) and openssl.VERSION)
     watching = asyncio.create_task(door.watch(bodies))
+    pacing = asyncio.create_task(quick.run(door.hearing))
     tidying = asyncio.create_task(absences.forget_old(cluster.ledger))
     collecting = asyncio.create_task(_collect_between_rounds(aggregator.tracker))
     running = asyncio.create_task(aggregator.run())
@@ -177,7 +180,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
         with contextlib.suppress(asyncio.CancelledError):
             await running
     finally:
-        for task in (watching, tidying, collecting):
+        for task in (watching, pacing, tidying, collecting):
             task.cancel()
         door.stop_listening()
         peers.close()

@@ -1,5 +1,6 @@
 """Who is calling: tokens that makers and operators sign, as Ed25519 JSON Web Tokens."""
 
+import functools
 import re
 import time
 from collections.abc import Mapping
@@ -19,6 +20,7 @@ PHONE_NAME = re.compile(r"[A-Za-z0-9._=-]{1,64}")
 LONGEST_LIFE_S = 3660 * 86_400
 CLOCK_SLACK_S = 300
 """How far a maker's clock may be ahead of ours."""
+_UNKNOWN_KEY = "it was signed with an unknown or revoked key"
 _AUDIENCES: dict[str, Role] = {f"layerfold:{role}": role for role in get_args(Role)}
 
 
@@ -56,21 +58,32 @@ def shared_keys(
     return {kid: names for kid, names in holders.items() if len(names) > 1}
 
 
+@functools.lru_cache(256)
+def _key_named_in(header: str) -> str:
+    """All of a key's tokens begin alike. This only says which key to try: PyJWT then judges the whole."""
+    return str(jwt.get_unverified_header(header + "..").get("kid"))
+
+
+@functools.lru_cache(256)
+def _loaded(public_key_hex: str) -> jwt.Key:
+    return jwt.Key.load(Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key_hex)), "EdDSA")
+
+
 def verify(token: str, makers: Mapping[str, Mapping[str, str]], operators: Mapping[str, str]) -> Caller:
     try:
-        unverified = jwt.decode_complete(token, options={"verify_signature": False})
-        claims, kid = unverified["payload"], str(unverified["header"].get("kid"))
-        role, maker = _role(claims.get("aud")), str(claims.get("iss", ""))
-        public = (makers.get(maker, {}) if role in MAKERS_ROLES else operators).get(kid)
+        kid = _key_named_in(token.partition(".")[0])
+        public = next((keys[kid] for keys in (*makers.values(), operators) if kid in keys), None)
         if public is None:
-            raise jwt.InvalidKeyError("it was signed with an unknown or revoked key")
-        key = jwt.Key.load(Ed25519PublicKey.from_public_bytes(bytes.fromhex(public)), "EdDSA")
-        jwt.decode(
+            raise jwt.InvalidKeyError(_UNKNOWN_KEY)
+        claims = jwt.decode(
             token,
-            key,
+            _loaded(public),
             ["EdDSA"],
             {"verify_iat": False, "verify_exp": False, "verify_nbf": False, "verify_aud": False},
         )
+        role, maker = _role(claims.get("aud")), str(claims.get("iss", ""))
+        if (makers.get(maker, {}) if role in MAKERS_ROLES else operators).get(kid) != public:
+            raise jwt.InvalidKeyError(_UNKNOWN_KEY)
         _check_times(claims, time.time())
     except (jwt.PyJWTError, UnicodeError) as error:
         raise Refusal(Reason.BAD_TOKEN, f"the token is not valid: {error}") from None

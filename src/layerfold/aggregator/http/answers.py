@@ -25,25 +25,41 @@ T = TypeVar("T")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 AGGREGATOR = web.AppKey("aggregator", Aggregator)
 MAX_JSON_BYTES = 64 << 10
+MAX_HEADERS = 64
+JSON_HEADERS = {"Content-Type": "application/json", "Cache-Control": "no-store"}
 
 _MAX_WAITING = 1024
 _WHOLE = re.compile(r"[0-9]{1,18}")
 
 
 def json_answer(message: object, status: int = 200) -> web.Response:
-    headers = {"Content-Type": "application/json", "Cache-Control": "no-store"}
-    return web.Response(body=msgspec.json.encode(message), status=status, headers=headers)
+    return web.Response(body=msgspec.json.encode(message), status=status, headers=JSON_HEADERS)
+
+
+def as_refusal(error: Exception) -> Refusal:
+    if isinstance(error, Refusal):
+        return error
+    if isinstance(error, Unavailable):
+        return Refusal(Reason.UNAVAILABLE, str(error))
+    logger.error("request_failed", exc_info=error)
+    return Refusal(Reason.UNAVAILABLE, "this server failed; see its log")
+
+
+def note_refusal(aggregator: Aggregator, refusal: Refusal) -> dict[str, str]:
+    """Counts it, and returns the headers that go with it."""
+    problem = refusal.problem
+    if refusal.reason is not Reason.NOT_RECEIVED:
+        aggregator.refusals[problem.reason] += 1
+        metrics.refusals.labels(problem.reason).inc()
+    headers = {"Layerfold-Reason": problem.reason}
+    if problem.retry_after_s is not None:
+        headers["Retry-After"] = str(math.ceil(problem.retry_after_s))
+    return headers
 
 
 def problem_answer(request: web.Request, refusal: Refusal) -> web.Response:
-    problem = refusal.problem
-    if refusal.reason is not Reason.NOT_RECEIVED:
-        request.app[AGGREGATOR].refusals[problem.reason] += 1
-        metrics.refusals.labels(problem.reason).inc()
-    response = json_answer(problem, refusal.reason.status)
-    response.headers["Layerfold-Reason"] = problem.reason
-    if problem.retry_after_s is not None:
-        response.headers["Retry-After"] = str(math.ceil(problem.retry_after_s))
+    response = json_answer(refusal.problem, refusal.reason.status)
+    response.headers.update(note_refusal(request.app[AGGREGATOR], refusal))
     return response
 
 
@@ -57,13 +73,8 @@ def answering(handler: Handler, then_close: bool = False) -> Handler:
     async def handle(request: web.Request) -> web.StreamResponse:
         try:
             response = await handler(request)
-        except Refusal as refusal:
-            response = problem_answer(request, refusal)
-        except Unavailable as error:
-            response = problem_answer(request, Refusal(Reason.UNAVAILABLE, str(error)))
-        except Exception:
-            logger.exception("request_failed")
-            response = problem_answer(request, Refusal(Reason.UNAVAILABLE, "this server failed; see its log"))
+        except Exception as error:
+            response = problem_answer(request, as_refusal(error))
         if then_close or not request.content.is_eof():
             response.force_close()
         if not request.content.is_eof() and (connection := connection_of(request)):
@@ -73,31 +84,39 @@ def answering(handler: Handler, then_close: bool = False) -> Handler:
     return handle
 
 
-def promptly(
-    handler: Callable[[web.Request], Awaitable[T]], late: Reason
-) -> Callable[[web.Request], Awaitable[T]]:
+class Patience:
     """For a phone's request that can be cancelled: it is answered in time, if only with "try again".
 
     Few may wait, because those that wait for one read of the ledger are all answered in one turn of the loop.
     """
-    waiting = 0
 
-    async def handle(request: web.Request) -> T:
-        nonlocal waiting
-        if not request.content.is_eof():
-            await _read_body(request)  # the phone's own time does not count
-        if waiting >= _MAX_WAITING:
+    def __init__(self, late: Reason) -> None:
+        self._late, self._waiting = late, 0
+
+    async def run(self, aggregator: Aggregator, work: Callable[[], Awaitable[T]]) -> T:
+        if self._waiting >= _MAX_WAITING:
             raise Refusal(Reason.OVERLOADED, "this server has too many requests", 2)
-        waiting += 1
-        aggregator, began_s = request.app[AGGREGATOR], now_s()
+        self._waiting += 1
+        began_s = now_s()
         try:
             async with asyncio.timeout(aggregator.settings.answer_s):
-                return await handler(request)
+                return await work()
         except TimeoutError:
-            reason = late if aggregator.tracker.read_at_s > began_s else Reason.UNAVAILABLE
+            reason = self._late if aggregator.tracker.read_at_s > began_s else Reason.UNAVAILABLE
             raise Refusal(reason, aggregator.trouble or "this server is waiting for storage") from None
         finally:
-            waiting -= 1
+            self._waiting -= 1
+
+
+def promptly(
+    handler: Callable[[web.Request], Awaitable[T]], late: Reason
+) -> Callable[[web.Request], Awaitable[T]]:
+    patience = Patience(late)
+
+    async def handle(request: web.Request) -> T:
+        if not request.content.is_eof():
+            await _read_body(request)  # the phone's own time does not count
+        return await patience.run(request.app[AGGREGATOR], lambda: handler(request))
 
     return handle
 

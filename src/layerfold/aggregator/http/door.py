@@ -23,6 +23,7 @@ from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.wire.connection import Connection
 from layerfold.support.wire.credentials import Credentials
+from layerfold.support.wire.hearing import Hearing
 from layerfold.support.wire.lanes import Lane
 
 _KINDS = {
@@ -74,10 +75,11 @@ class Door:
         self.idle_s, self._load = settings.idle_s, load
         self._credentials = Credentials.server(settings.tls, require_peer=False) if settings.tls else None
         threads = settings.threads or max(1, min(16, len(os.sched_getaffinity(0)) // 2))
+        self.hearing = Hearing()
         # Where cores are short, the loop and the uploads get them first.
-        self._greetings = Lane("handshakes", threads, 3, self._on_greeted)
-        self.uploads = Lane("uploads", threads, 0, gathering_bytes=settings.kernel_bytes)
-        self.downloads = Lane("downloads", threads, 6)
+        self._greetings = Lane(self.hearing, "handshakes", threads, 3, self._on_greeted)
+        self.uploads = Lane(self.hearing, "uploads", threads, 0, gathering_bytes=settings.kernel_bytes)
+        self.downloads = Lane(self.hearing, "downloads", threads, 6)
         self._greetings.native.expect(_KINDS, QUEUE_LIMIT, _REFUSAL, settings.idle_s, open_files * 7 // 8)
         self._queues = [deque[Connection]() for _ in range(1 + max(_KINDS.values()))]
         """Of connections that the loop already has."""
@@ -104,6 +106,7 @@ class Door:
     def close(self) -> None:
         self.uploads.close()
         self.downloads.close()
+        self.hearing.close()
 
     def download_share(self) -> float:
         """From 1 up, another download would only slow those under way."""

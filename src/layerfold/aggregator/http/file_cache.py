@@ -9,6 +9,7 @@ from layerfold.errors import Missing
 from layerfold.protocol import names
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.weights import decode_manifest
+from layerfold.support.pages import HUGE_PAGE_BYTES, huge_buffer
 from layerfold.support.sharing import Memo
 from layerfold.support.tasks import each
 
@@ -24,6 +25,9 @@ class File:
     """It stays in memory for as long as the cache or a download refers to it."""
 
     def __init__(self, data: names.Bytes) -> None:
+        if len(data) >= HUGE_PAGE_BYTES // 2:  # It is read thousands of times, and from these more cheaply.
+            pages = huge_buffer(len(data))
+            pages[:], data = data, pages
         self.data = data
 
 

@@ -7,7 +7,7 @@ from layerfold.aggregator.admission import checkin
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import bearer, caller, json_answer, json_body, whole_number
 from layerfold.protocol import tokens
-from layerfold.protocol.messages import PROTOCOL_VERSION, CheckIn, ServerInfo
+from layerfold.protocol.messages import PROTOCOL_VERSION, CheckIn, Release, ServerInfo, VersionRef
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.weights import signing_key
 
@@ -30,9 +30,13 @@ class PhoneRoutes:
         )
 
     async def latest(self, request: web.Request) -> web.Response:
-        state, _ = await caller(request)
-        checkin.require_version(state, whole_number(request.query.get("seen", "0"), "seen"))
-        return json_answer(await self._aggregator.notary.version(state.view, state.view.round.base))
+        return json_answer(await self.latest_for(bearer(request), request.query.get("seen", "0")))
+
+    async def latest_for(self, token: str, seen: str) -> VersionRef:
+        state = await self._aggregator.tracker.fresh_soon()
+        checkin.authenticate(state, token)
+        checkin.require_version(state, whole_number(seen, "seen"))
+        return await self._aggregator.notary.version(state.view, state.view.round.base)
 
     async def version(self, request: web.Request) -> web.Response:
         state, _ = await caller(request)
@@ -41,11 +45,14 @@ class PhoneRoutes:
         return json_answer(await self._aggregator.notary.version(state.view, entry.ref))
 
     async def release(self, request: web.Request) -> web.Response:
-        state, who = await caller(request)
-        shipping = state.view.shipping
+        return json_answer(await self.release_for(bearer(request)))
+
+    async def release_for(self, token: str) -> Release:
+        state = await self._aggregator.tracker.fresh_soon()
+        who, shipping = checkin.authenticate(state, token), state.view.shipping
         target = shipping.target_for(who.maker, who.subject) if who.role == "phone" else shipping.target
         if target is None:
             raise Refusal(Reason.NOT_FOUND, "no version is released")
-        release = await self._aggregator.notary.release(state.view, shipping.number, target, bearer(request))
+        release = await self._aggregator.notary.release(state.view, shipping.number, target, token)
         cdn_url, suffix = self._aggregator.settings.cdn
-        return json_answer(replace(release, files_url=cdn_url, files_suffix=suffix))
+        return replace(release, files_url=cdn_url, files_suffix=suffix)

@@ -11,6 +11,7 @@ from typing import Any, Protocol
 from layerfold.support.sharing import spawn
 from layerfold.support.wire import openssl
 from layerfold.support.wire._wire import Link
+from layerfold.support.wire.hearing import Hearing
 from layerfold.support.wire.lanes import Job, Lane, Parts
 
 _INBOX = memoryview(bytearray(32 << 10))
@@ -27,6 +28,7 @@ _LAST_DATA_MS = struct.Struct("52xI")
 class Owner(Protocol):
     uploads: Lane
     downloads: Lane
+    hearing: Hearing
     idle_s: float
 
     def has_spoken(self, connection: "Connection") -> None:
@@ -101,9 +103,9 @@ class Connection(asyncio.Transport):
         is_elsewhere = self._is_taken or self._is_in_lane or self._is_closing
         is_wanted = not (is_elsewhere or self._is_paused or len(self.held) >= _MAX_HELD_BYTES)
         if is_wanted and not self._is_watched:
-            self._loop.add_reader(self._link.fd, self._on_readable)
+            self._owner.hearing.add(self._link.fd, self._on_readable)
         elif self._is_watched and not is_wanted:
-            self._loop.remove_reader(self._link.fd)
+            self._owner.hearing.remove(self._link.fd)
         self._is_watched = is_wanted
 
     def pause_reading(self) -> None:

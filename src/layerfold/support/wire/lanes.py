@@ -1,6 +1,5 @@
 """Native threads that move bytes for an event loop, and wake it only when a job is over."""
 
-import asyncio
 import contextlib
 import os
 from collections.abc import Callable, Sequence
@@ -8,6 +7,7 @@ from enum import IntEnum
 from typing import NamedTuple, cast
 
 from layerfold.support.wire import _wire
+from layerfold.support.wire.hearing import Hearing
 
 Parts = Sequence[bytes | bytearray | memoryview]
 
@@ -36,6 +36,7 @@ class Lane:
 
     def __init__(
         self,
+        hearing: Hearing,
         name: str,
         threads: int,
         niceness: int,
@@ -44,7 +45,8 @@ class Lane:
     ) -> None:
         """The kernel gathers what slow peers send, which saves wake-ups: `gathering_bytes` in all."""
         self.native, self._on_news = _wire.Lane(name, threads, niceness, gathering_bytes), on_news
-        asyncio.get_running_loop().add_reader(self.native.fileno(), self._collect)
+        self._hearing = hearing
+        hearing.add(self.native.fileno(), self._collect)
 
     def start(
         self,
@@ -63,7 +65,7 @@ class Lane:
         return Figures(*self.native.figures())
 
     def close(self) -> None:
-        asyncio.get_running_loop().remove_reader(self.native.fileno())
+        self._hearing.remove(self.native.fileno())
         self.native.stop()
         self._collect()
 

@@ -1,0 +1,131 @@
+"""The quick path for check-ins answers as aiohttp does, and leaves it whatever is unusual."""
+
+import asyncio
+import json
+import socket
+
+import msgspec
+import pytest
+
+from layerfold.protocol.messages import CheckIn
+from layerfold.support.wire.hearing import Hearing
+from tests.aggregator.connection import connect
+from tests.simulation.world import PROFILE
+
+BODY = msgspec.json.encode(CheckIn(PROFILE))
+
+
+def check_in(token, body=BODY, more="", version="1.1"):
+    head = f"POST /v1/check-in HTTP/{version}\r\nHost: a\r\nAuthorization: Bearer {token}\r\n{more}"
+    return f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
+
+
+def get(target, token):
+    return f"GET {target} HTTP/1.1\r\nhost: a\r\nauthorization: Bearer {token}\r\n\r\n".encode()
+
+
+def is_quick(answer):
+    return "Server" not in answer.headers
+
+
+async def answer_to(phones, *pieces, pause_s=0.05):
+    async with connect(phones) as connection:
+        for piece in pieces:
+            await connection.send(piece)
+            await asyncio.sleep(pause_s * (len(pieces) > 1))
+        return await connection.answer()
+
+
+@pytest.mark.parametrize("phones", ["plain", "tls"], indirect=True)
+async def test_both_paths_give_the_same_answers(phones):
+    token = phones.token("same")
+    requests = [
+        check_in(token),
+        check_in("forged"),
+        check_in(token, BODY.replace(b'version":0', b'version":99')),
+    ]
+    requests += [get(target, token) for target in ("/v1/versions/latest", "/v1/versions/latest?seen=99")]
+    requests += [get("/v1/release", token), get("/v1/versions/latest?seen=" + "9" * 30, token)]
+    async with connect(phones) as quick, connect(phones) as full:
+        await full.send(get("/healthz", ""))
+        await full.answer()
+        for request in requests:
+            await asyncio.gather(quick.send(request), full.send(request))
+            one, other = await quick.answer(), await full.answer()
+            assert is_quick(one) and not is_quick(other)
+            assert (one.status, json.loads(one.body).keys()) == (other.status, json.loads(other.body).keys())
+            for name in other.headers.keys() - {"Server", "Date", "Content-Length"}:
+                assert one.headers[name] == other.headers[name]
+
+
+async def test_a_request_may_come_in_any_pieces(phones):
+    request = check_in(phones.token("pieces"))
+    head, tail = request[: -len(BODY)], BODY
+    for pieces in (
+        [head, tail],
+        [request[:3], request[3:]],
+        [request[i : i + 60] for i in range(0, 900, 60)],
+    ):
+        assert (await answer_to(phones, *pieces)).status == 200
+    late = await answer_to(phones, head, tail, pause_s=1.5)
+    assert late.status == 200 and not is_quick(late)
+
+
+@pytest.mark.parametrize(
+    ("changes", "status"),
+    [
+        ({"body": b"{"}, 400),
+        ({"body": BODY + b" " * 9000}, 200),
+        ({"more": "Authorization: Bearer another\r\n"}, 200),
+        ({"more": "Content-Length: 1\r\n"}, 400),
+        ({"more": "Transfer-Encoding: chunked\r\n"}, 400),
+        ({"more": "".join(f"H{i}: x\r\n" for i in range(70))}, 400),
+        ({"more": "Connection: upgrade\r\nUpgrade: h2c\r\n"}, 200),
+        ({"more": "Expect: 100-continue\r\n"}, 100),
+        ({"version": "1.0"}, 200),
+    ],
+)
+async def test_anything_unusual_is_left_to_aiohttp(phones, changes, status):
+    answer = await answer_to(phones, check_in(phones.token("unusual"), **changes))
+    assert answer.status == status and (status == 100 or not is_quick(answer))
+
+
+async def test_requests_sent_ahead_are_answered_in_order(phones):
+    token = phones.token("ahead")
+    for together in (True, False):
+        async with connect(phones) as connection:
+            requests = [check_in(token), get("/v1/release", token), check_in("forged"), get("/healthz", "")]
+            for piece in [b"".join(requests)] if together else requests:
+                await connection.send(piece)
+                await asyncio.sleep(0.002)
+            assert [(await connection.answer()).status for _ in requests] == [200, 404, 401, 200]
+
+
+@pytest.mark.parametrize("more", ["", "Connection: close\r\n"])
+async def test_the_connection_is_closed_when_idle_or_asked(phones, more):
+    async with connect(phones) as connection:
+        await connection.send(check_in(phones.token("idle"), more=more))
+        answer = await connection.answer()
+        assert is_quick(answer) and answer.headers.get("Connection") == ("close" if more else None)
+        assert await connection.is_closed_by_the_server()
+
+
+async def test_in_batches_a_peer_waits_for_the_next_one_and_a_crowd_ends_them():
+    hearing, heard, pairs = Hearing(), asyncio.Queue(), [socket.socketpair() for _ in range(200)]
+    for _, own in pairs:
+        hearing.add(own.fileno(), lambda own=own: heard.put_nowait(own.recv(1)))
+    hearing.batch(3600)
+    pairs[0][0].send(b"a")
+    await asyncio.sleep(0.05)
+    assert heard.empty()
+    hearing.batch(0)
+    assert await heard.get() == b"a"
+
+    hearing.batch(0.01)
+    hearing.batch(3600)  # after the first
+    for peer, _ in pairs:
+        peer.send(b"b")
+    assert [await heard.get() for _ in pairs] == [b"b"] * 200
+    hearing.close()
+    for pair in pairs:
+        pair[0].close(), pair[1].close()
