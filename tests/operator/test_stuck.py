@@ -43,6 +43,9 @@ async def test_a_flipped_bit_in_the_only_copy_of_a_sum_costs_only_its_layer(cli,
     [path] = cluster.storage[0].data_dir.glob("blobs/sums/sum-*")
     data = path.read_bytes()
     path.write_bytes(bytes([data[0] ^ 1]) + data[1:])
+    await cluster.aggregators[0].kill()  # which had the sum in memory too
+    await cluster.aggregators[0].start()
+    await cluster.ready()
     others = await asyncio.gather(*(upload(cluster, phone, 1) for phone in "abc"))
     await status_says(cli, "`layerfold end-round`")
     assert "has not opened" in await cli.error("end-round", 2)

@@ -117,6 +117,19 @@ async def test_survivors_share_the_logs_of_one_that_dies_at_the_seal(world):
 
 
 @simulated
+async def test_survivors_share_the_layers_of_a_reducer_that_dies(world):
+    *survivors, victim = servers = await world.start(3, layers=6)
+    await fill(world, servers, each=1)
+    sealing = survivors[0].link.trap("seal")
+    world.configure(paused=False)
+    await sealing.sprung.wait()
+    victim.crash()
+    await sealing.release()
+    await close(world, 3)
+    assert [server.link.calls["reduce"] for server in survivors] == [3, 3]
+
+
+@simulated
 async def test_too_many_to_share_are_replayed_one_each(world):
     servers = await world.start(6)
     await fill(world, servers)

@@ -115,11 +115,18 @@ def out_of_reach(view: View, owners: Collection[str]) -> list[str]:
 
 
 def layers_to_reduce(view: View, left: dict[int, str], me: str, stuck: bool) -> list[int]:
-    """Its own, and after those the leader takes the layers of the fenced, or of all who are stuck."""
-    mine = [layer for layer, owner in left.items() if owner == me]
-    if mine or view.leader != me:
+    """Its own, and then its part of those of the fenced. The leader also takes any that are stuck."""
+    if mine := [layer for layer, owner in left.items() if owner == me]:
         return mine
-    return [layer for layer, owner in reversed(left.items()) if stuck or owner not in view.members]
+    if stuck and view.leader == me:
+        return list(reversed(left))
+    heirs = [one for one in view.round.reducers if one in view.members] or [view.leader or ""]
+    everyone = len(view.round.reducers)
+    return [
+        layer
+        for layer, owner in left.items()
+        if owner not in view.members and heirs[-1 - layer // everyone % len(heirs)] == me
+    ]
 
 
 def logs_to_replay(view: View, owners: Collection[str], me: str, stuck: bool = False) -> list[str]:
