@@ -68,3 +68,17 @@ async def test_a_stranger_is_neither_believed_nor_written_to(tmp_path, monkeypat
             assert [len(node.blobs()) for node in (*other.nodes, *rig.nodes[1:])] == [0, 12, 12]
             assert await other.get("latest") is None
             assert "another cluster" in (await rig.blobs.health())[0].detail
+
+
+async def test_a_new_client_asks_each_of_many_nodes_only_a_few_times(monkeypatch):
+    urls, asked = [f"http://127.0.0.1:{port}" for port in range(1, 61)], []
+
+    async def answer(url, _):
+        asked.append(url)
+        await asyncio.sleep(0)
+        return SimpleNamespace(**vars(node("ours", urls)), ledger_url=url, peer_url=url, ledger_format=3)
+
+    async with connect(urls) as cluster:
+        monkeypatch.setattr(cluster.peers, "_anyones_info", answer)
+        await asyncio.gather(*map(cluster.peers.info, urls))
+    assert cluster.peers.cluster == "ours" and len(asked) <= 2 * len(urls)

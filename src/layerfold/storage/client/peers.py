@@ -20,6 +20,7 @@ from layerfold.storage.client.peer import Peer
 from layerfold.storage.client.transfer import Link
 from layerfold.storage.settings import checked_url, origin
 from layerfold.support import tls
+from layerfold.support.sharing import spawn
 from layerfold.support.wire.credentials import Credentials
 
 T = TypeVar("T")
@@ -92,6 +93,7 @@ class Peers:
         self._credentials = Credentials.client(identity) if identity else None
         self._peers: dict[str, Peer] = {}
         self._sounding: asyncio.Future[Any] | None = None
+        self._choosing: asyncio.Task[None] | None = None
         self._sound_at_s = 0.0
         self._session = aiohttp.ClientSession(
             connector=_Connector(tls.client_context(identity) if identity else None, self._vouch),
@@ -158,7 +160,10 @@ class Peers:
     async def info(self, url: str, timeout_s: float = INFO_S, strangers: bool = False) -> messages.NodeInfo:
         info = await self._anyones_info(url, timeout_s)
         if not (self.cluster or self._own_cluster) and info.formed and info.cluster:
-            await self._choose_cluster()
+            # One choice for all callers: each asks every node, and so does a sounding.
+            if self._choosing is None or self._choosing.done():
+                self._choosing = spawn(self._choose_cluster())
+            await asyncio.shield(self._choosing)
         if self.cluster and is_stranger(info, self.cluster):
             if not strangers:
                 raise Stranger(messages.STRANGER)
@@ -182,7 +187,8 @@ class Peers:
 
     async def close(self) -> None:
         stragglers = (write for peer in self._peers.values() for write in peer.writes)
-        chores = [chore for chore in (self._sounding, self.deleting, *stragglers) if chore and chore.cancel()]
+        started = self._sounding, self._choosing, self.deleting, *stragglers
+        chores = [chore for chore in started if chore and chore.cancel()]
         await asyncio.gather(*chores, return_exceptions=True)
         for peer in self._peers.values():
             peer.link.close()
