@@ -111,7 +111,9 @@ async def visit(servers: list[Aggregator], body: bytes, digest: str) -> float:
         sending = server.uploads.submit(ticket, digest, len(body), lambda: contextlib.nullcontext(body))
 
 
-async def serve(urls, identity, count: int, per_s: float, begin_at: float, seconds: float) -> dict:
+async def serve(
+    urls, identity, changes: dict, count: int, per_s: float, begin_at: float, seconds: float
+) -> dict:
     counts, waits_s, servers, pool, tasks = Counter(), [], [], bodies(), set()
 
     def start(work) -> asyncio.Task:
@@ -132,7 +134,7 @@ async def serve(urls, identity, count: int, per_s: float, begin_at: float, secon
     async with contextlib.AsyncExitStack() as stack:
         for _ in range(count):
             ledger, blobs, _ = await stack.enter_async_context(connect(urls, identity))
-            settings = AggregatorSettings(storage=urls, name=secrets.token_hex(4))
+            settings = AggregatorSettings(storage=urls, name=secrets.token_hex(4), **changes)
             reach = [Meter(ledger, counts), blobs]
             if "peers" in inspect.signature(Aggregator).parameters:
                 reach.append(Unreachable())
@@ -157,7 +159,7 @@ async def serve(urls, identity, count: int, per_s: float, begin_at: float, secon
 
 
 def process_main(*arguments) -> dict:
-    logging.disable(logging.WARNING)
+    logging.disable()  # The end of a run cuts requests off.
     return asyncio.run(serve(*arguments))
 
 
@@ -168,7 +170,7 @@ async def etcd_cores(seconds: float) -> list[float]:
     return [(sum(one.cpu_times()[:2]) - was) / seconds for one, was in zip(members, before, strict=True)]
 
 
-async def measure(aggregators: int, phones: int, seconds: float, folder: str) -> dict:
+async def measure(aggregators: int, phones: int, seconds: float, changes: dict, folder: str) -> dict:
     processes, loop = min(4, -(-aggregators // 8)), asyncio.get_running_loop()
     async with LocalCluster(folder, 5, 0, ledger="etcd", tls=True) as cluster:
         tensors = {layer.tensors[0].name: np.zeros((64, 64), np.float32) for layer in LAYOUT.layers}
@@ -178,7 +180,7 @@ async def measure(aggregators: int, phones: int, seconds: float, folder: str) ->
         begin_at = time.time() + WARM_UP_S + 8 + aggregators / 16
         share = aggregators // processes, phones / UPLOADS_S / processes, begin_at, seconds
         with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
-            work = (pool, process_main, cluster.storage_urls, cluster.identity, *share)
+            work = (pool, process_main, cluster.storage_urls, cluster.identity, changes, *share)
             running = [loop.run_in_executor(*work) for _ in range(processes)]
             await asyncio.sleep(begin_at - time.time())
             cores = await etcd_cores(seconds)
@@ -207,11 +209,15 @@ def main() -> None:
     parser.add_argument("aggregators", type=int, nargs="*", default=list(PHONES))
     parser.add_argument("--phones", type=int, help="a round; by default what that many aggregators are for")
     parser.add_argument("--seconds", type=float, default=40)
+    parser.add_argument("--set", type=json.loads, default={}, help="aggregators' settings, as a JSON object")
     options = parser.parse_args()
     for count in options.aggregators:
         with tempfile.TemporaryDirectory() as folder:
             phones = options.phones or PHONES.get(count, 3_000 * count)
-            print(json.dumps(asyncio.run(measure(count, phones, options.seconds, folder))), flush=True)
+            print(
+                json.dumps(asyncio.run(measure(count, phones, options.seconds, options.set, folder))),
+                flush=True,
+            )
 
 
 if __name__ == "__main__":

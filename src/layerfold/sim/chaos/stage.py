@@ -167,7 +167,7 @@ async def open_stage(directory: Path, plan: Plan, isolated: bool) -> AsyncIterat
         plan.aggregators,
         tls=plan.tls,
         ledger="etcd",
-        aggregator_settings=AGGREGATOR_SETTINGS,
+        aggregator_settings=AGGREGATOR_SETTINGS | {"bookkeepers": 1 + plan.seed % 2},
         storage_settings=STORAGE_SETTINGS,
         placements={name: hosts.place(name) for name in names},
         module="layerfold.cli._chaos_node",
