@@ -103,7 +103,8 @@ async def measure(phones: int, folder: str) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("phones", type=int, nargs="*", default=[50_000, 200_000])
-    gc.set_threshold(30_000, 1, 1)  # as the server does
+    gc.freeze()  # as the server does
+    gc.set_threshold(30_000, 1, 1)
     for count in parser.parse_args().phones:
         print(f"{count:,} phones")
         with tempfile.TemporaryDirectory() as scratch:

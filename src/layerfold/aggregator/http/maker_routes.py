@@ -1,7 +1,6 @@
 """The routes for a maker's own token. Each answers about that maker alone."""
 
 import asyncio
-from collections import Counter
 
 from aiohttp import web
 
@@ -64,7 +63,7 @@ class MakerRoutes:
             keyring=view.secrets.keyring,
             manifest=data.decode(),
             signature=(await self._aggregator.notary.version(view, entry.ref)).signature,
-            statements=sorted(map(statement, own)),
+            statements=await asyncio.to_thread(lambda: sorted(map(statement, own))),
         )
         return json_answer(proof)
 
@@ -84,11 +83,9 @@ class MakerRoutes:
         for key, entry in sorted(snapshot.decoded_under(records.VERSION, records.VersionEntry).items()):
             score = scores[key].makers.get(maker) if key in scores else None
             try:
-                own = await self._archive.receipts_of(entry.ref.version, maker)
+                phones, by_layer = await self._archive.counts_of(entry.ref.version, maker, len(book.by_layer))
             except Refusal:  # It was not trained, or its receipts are past retention.
                 phones, by_layer = None, None
-            else:
-                phones, by_layer = len(own), _by_layer(own, len(book.by_layer))
             version = entry.ref.version
             history.append(MakerRound(version, phones, by_layer, score, on_phones.get(version)))
         rise = next((each for each in (await self._scores.alerts(state)).rises if each.maker == maker), None)
@@ -99,8 +96,3 @@ class MakerRoutes:
                 maker, keys, book.number, book.by_maker[maker], history, rise, compared and compared.of(maker)
             )
         )
-
-
-def _by_layer(receipts: list[Receipt], layers: int) -> list[int]:
-    counts = Counter(part.layer for receipt in receipts for part in receipt.layers)
-    return [counts[layer] for layer in range(layers)]

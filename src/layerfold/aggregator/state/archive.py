@@ -1,7 +1,9 @@
 """Published versions and their receipts, which have moved from the ledger into blobs."""
 
 import math
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 import msgspec
 
@@ -14,6 +16,9 @@ from layerfold.protocol.tickets import phone_key
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support.sharing import Memo
+from layerfold.support.tasks import each
+
+T = TypeVar("T")
 
 RECEIPTS_A_SHARD = 500
 
@@ -30,6 +35,10 @@ def encode_shards(receipts: dict[str, Receipt]) -> list[bytes]:
     return [msgspec.json.encode(shard) for shard in shards]
 
 
+def _decode(shard: names.Bytes) -> list[Receipt]:
+    return msgspec.json.decode(shard, type=list[Receipt])
+
+
 class Archive:
     """Ask for receipts only of rounds that are known to be published."""
 
@@ -39,6 +48,7 @@ class Archive:
             lambda key: self._load_shard_list(key[0]), 64
         )
         self._shard = Memo(self._load_shard, 128)
+        self._tallies = Memo(self._tally, 64)
 
     async def _entry(self, version: int) -> tuple[records.VersionEntry | None, dict[str, int]]:
         key = records.version_key(version)
@@ -62,20 +72,44 @@ class Archive:
     async def receipt(self, view: View, round_number: int, phone: str) -> Receipt | None:
         """None is certain: the round was published without this phone."""
         shards = await self._shards_of((round_number, view.revision_of(records.PRUNED)))
-        [shard] = await self._read(round_number, [shards[shard_of(phone, len(shards))]])
-        return shard.get(phone)
+        name = shards[shard_of(phone, len(shards))].name
+        return (await self._read(round_number, self._shard(name))).get(phone)
 
     async def receipts_of(self, round_number: int, maker: str) -> list[Receipt]:
-        shards = await self._read(round_number, await self._load_shard_list(round_number))
-        return [receipt for shard in shards for receipt in shard.values() if receipt.maker == maker]
+        found = await self._scan(round_number, lambda shard: [one for one in shard if one.maker == maker])
+        return [receipt for own in found for receipt in own]
+
+    async def counts_of(self, round_number: int, maker: str, layers: int) -> tuple[int, list[int]]:
+        """A maker's phones, in all and by layer. A round is read once, however many makers ask."""
+        await self._record(round_number)  # refuses once the receipts have expired
+        counts = await self._tallies(round_number)
+        return counts[maker, None], [counts[maker, layer] for layer in range(layers)]
+
+    async def _tally(self, round_number: int) -> Counter[tuple[str, int | None]]:
+        counts = Counter[tuple[str, int | None]]()
+
+        def add(shard: list[Receipt]) -> None:
+            counts.update((one.maker, None) for one in shard)
+            counts.update((one.maker, part.layer) for one in shard for part in one.layers)
+
+        await self._scan(round_number, add)
+        return counts
+
+    async def _scan(self, round_number: int, keep: Callable[[list[Receipt]], T]) -> list[T]:
+        """A few shards at a time, and past the cache, which a large round would only empty."""
+
+        async def scan(shard: FileRef) -> T:
+            return keep(_decode(await self._blobs.get(shard.name)))
+
+        return await self._read(round_number, each(await self._load_shard_list(round_number), scan))
 
     async def unhonoured(self, round_number: int) -> list[Unhonoured]:
         file = (await self._record(round_number)).unhonoured
         return msgspec.json.decode(await self._blobs.get(file.name), type=list[Unhonoured]) if file else []
 
-    async def _read(self, round_number: int, shards: Iterable[FileRef]) -> list[dict[str, Receipt]]:
+    async def _read(self, round_number: int, reading: Awaitable[T]) -> T:
         try:
-            return [await self._shard(shard.name) for shard in shards]
+            return await reading
         except Unavailable:
             await self._load_shard_list(round_number)  # refuses, if retention is the cause
             raise
@@ -92,5 +126,5 @@ class Archive:
         raise Refusal(Reason.NO_LONGER_KNOWN, f"the receipts of round {round_number} are no longer kept")
 
     async def _load_shard(self, name: str) -> dict[str, Receipt]:
-        receipts = msgspec.json.decode(await self._blobs.get(name), type=list[Receipt])
+        receipts = _decode(await self._blobs.get(name))
         return {phone_key(receipt.maker, receipt.phone): receipt for receipt in receipts}

@@ -26,7 +26,8 @@ class Others(Struct, frozen=True, kw_only=True):
 def pool(beats: Iterable[Beat], round_number: int, process: str) -> Others:
     beats, counts, invited, away = list(beats), Counter[str](), Counter[str](), Counter[str]()
     for beat in beats:
-        counts |= Counter(beat.invited if beat.round == round_number else {})
+        for key, count in beat.invited.items() if beat.round == round_number else ():
+            counts[key] = max(count, counts.get(key, 0))
     mine_heard = 0
     for key, count in counts.items():
         owner, _, maker = key.partition("/")

@@ -2,6 +2,8 @@
 
 from collections import Counter, deque
 
+from msgspec.structs import replace
+
 from layerfold.aggregator.state.digest import Counts, Digest
 from layerfold.aggregator.state.others import Others, pool
 from layerfold.aggregator.state.view import View
@@ -63,4 +65,5 @@ class Pooling:
         for incarnation, beat in view.beats.items():
             revision = view.revision_of(records.BEAT + incarnation)
             if beat.process == self._process and not (self._said and self._said[-1][0] >= revision):
-                self._said.append((revision, beat))
+                own = {key: n for key, n in beat.invited.items() if key.partition("/")[0] == self._process}
+                self._said.append((revision, replace(beat, invited=own)))

@@ -36,6 +36,7 @@ _COMMITS_A_READ = 32
 _READS_A_STEP = 8
 """A bookkeeper that is further behind goes on serving from the digest while it catches up."""
 _ATTEMPTS = 5
+_PACED_S = 60.0
 _PROMPT_READS, _POLLS_A_PROMPT_READ = 8, 20
 """On a quiet server, a command that makes a few calls in a row should not wait a poll for each."""
 
@@ -80,9 +81,11 @@ class Tracker:
         return await self.fresh(0.0 if self._take_prompt_read() else self._settings.poll_s)
 
     async def fresh_in_time(self) -> State:
-        """The same for a phone that has minutes of work ahead. In a long round it causes no read."""
-        is_long = self.spacing_s > self._settings.poll_s
-        return await (self.fresh(self.spacing_s) if is_long else self.fresh_soon())
+        """The same for a phone. In a round that spreads its invitations over minutes, it causes no read."""
+        is_paced = self.state is not None and self.state.book.settings.invite_s >= _PACED_S
+        if is_paced and self.spacing_s > self._settings.poll_s:
+            return await self.fresh(self.spacing_s)
+        return await self.fresh_soon()
 
     def _take_prompt_read(self) -> bool:
         price_s = _POLLS_A_PROMPT_READ * self._settings.poll_s
