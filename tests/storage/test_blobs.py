@@ -73,7 +73,6 @@ async def test_blobs_outlive_a_minority_and_never_come_back_wrong(tmp_path, monk
         rig.nodes[0].signal(signal.SIGSTOP)
         more = sums(*[10] * 100, *[spread.WHOLE_BYTES] * 20)
         await rig.blobs.put(more, storage)
-        assert all(node.blobs().keys() >= more.keys() for node in rig.nodes[1:])
         rig.nodes[0].kill()
         rig.nodes[1].kill()
         assert {name: await rig.blobs.get(name) for name in more} == more

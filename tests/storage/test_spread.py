@@ -182,6 +182,31 @@ def test_a_write_fails_without_a_majority_and_says_why(run):
     run(main, 5)
 
 
+def test_after_an_outage_of_its_own_a_writer_does_not_send_whole_copies(run):
+    async def main(cluster):
+        for node in cluster.nodes:
+            node.fault = "silent"
+        with pytest.raises(Unavailable):
+            await cluster.put()
+        for node in cluster.nodes:
+            node.fault = None
+        assert cluster.k_of((await cluster.put())[0]) == 7
+
+    run(main, 15)
+
+
+def test_a_slow_read_does_not_shrink_the_code(run):
+    async def main(cluster):
+        name, data, _ = await cluster.put()
+        cluster.nodes[0].takes_s = 5
+        while not cluster.peers[0].avoided:
+            assert await cluster.client.get(name) == data
+        cluster.nodes[0].takes_s = 0.05
+        assert cluster.k_of((await cluster.put())[0]) == 3
+
+    run(main, 5)
+
+
 @pytest.mark.parametrize(("older", "k"), [(1, 2), (2, 1), (5, 1)])
 def test_a_node_of_an_older_release_gets_no_piece(run, older, k):
     async def main(cluster):

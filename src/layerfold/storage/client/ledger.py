@@ -7,6 +7,7 @@ import re
 import statistics
 import time
 from collections import deque
+from collections.abc import Callable
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
@@ -34,7 +35,15 @@ FAIL_WITHOUT_LEADER = {"Grpc-Metadata-hasleader": "true"}
 
 
 class LedgerClient:
-    def __init__(self, peers: Peers, only: str | None = None, deadline_s: float = DEADLINE_S) -> None:
+    def __init__(
+        self,
+        peers: Peers,
+        only: str | None = None,
+        deadline_s: float = DEADLINE_S,
+        own_endpoint: Callable[[], str] = str,
+    ) -> None:
+        """A node gives `own_endpoint`, which is empty unless its member serves, and saves asking itself."""
+        self._own_endpoint = own_endpoint
         self._deadline_s = deadline_s
         self._peers = peers
         self._only = only
@@ -120,7 +129,9 @@ class LedgerClient:
 
     async def _ask(self, url: str, request: gateway.Request) -> gateway.Reply:
         endpoint, until = self._vouched.get(url, ("", 0.0))
-        if time.monotonic() > until:
+        if own := self._own_endpoint():
+            endpoint = own
+        elif time.monotonic() > until:
             info = await self._peers.info(url, DEADLINE_S)
             if info.epoch and not self._peers.nodes:
                 self._peers.use(info.map)  # So that one URL is enough to find them all.

@@ -54,7 +54,7 @@ class Transfer:
     def turn_late(self) -> None:
         if not self.late:
             self.late = True
-            self.peer.was_slow(self.size_bytes)
+            self.peer.was_slow(self)
 
 
 class Peer:
@@ -89,7 +89,11 @@ class Peer:
 
     @property
     def is_trusted(self) -> bool:
-        return not (self.avoided or self._bytes_to_prove)
+        """Only its writes decide. On a full link reads and soundings are often late, and k would shrink."""
+        return not self._bytes_to_prove
+
+    def forgive(self) -> None:
+        self._bytes_to_prove = 0
 
     @property
     def is_due_a_trial(self) -> bool:
@@ -127,8 +131,9 @@ class Peer:
                 self._avoid_until = 0.0
                 self._next_avoid_s = max(self._next_avoid_s / 2, RETRY_SLOW_S[0])
 
-    def was_slow(self, size_bytes: int) -> None:
-        self._bytes_to_prove = max(self._bytes_to_prove, size_bytes // 2, 1)
+    def was_slow(self, transfer: Transfer) -> None:
+        if transfer.is_write:
+            self._bytes_to_prove = max(self._bytes_to_prove, transfer.size_bytes // 2, 1)
         if time.monotonic() + RETRY_REFUSED_S >= self._avoid_until:
             self._avoid_until = time.monotonic() + self._next_avoid_s
             self._next_avoid_s = min(2 * self._next_avoid_s, RETRY_SLOW_S[1])

@@ -29,7 +29,8 @@ INFO_S = 2.0
 VOUCH_S = 5.0
 IDLE_S = 50.0
 """Less than a node keeps an idle connection. A new one costs four round trips."""
-SOUND_EVERY_S = 5.0
+SOUND_EVERY_S = 30.0
+SOUND_SILENT_EVERY_S = 5.0
 
 
 class Rejected(Unavailable):
@@ -94,7 +95,7 @@ class Peers:
         self._peers: dict[str, Peer] = {}
         self._sounding: asyncio.Future[Any] | None = None
         self._choosing: asyncio.Task[None] | None = None
-        self._sound_at_s = 0.0
+        self._sound_at_s = self._sound_all_at_s = 0.0
         self._session = aiohttp.ClientSession(
             connector=_Connector(tls.client_context(identity) if identity else None, self._vouch),
             cookie_jar=aiohttp.DummyCookieJar(),
@@ -181,9 +182,13 @@ class Peers:
 
     def sound(self) -> None:
         """Find out in the background how far each node is, unless that was done lately."""
-        if time.monotonic() >= self._sound_at_s and (self._sounding is None or self._sounding.done()):
-            self._sound_at_s = time.monotonic() + SOUND_EVERY_S
-            self._sounding = asyncio.gather(*(self._sound(self.at(url)) for url in self.all_urls))
+        now_s = time.monotonic()
+        if now_s >= self._sound_at_s and (self._sounding is None or self._sounding.done()):
+            self._sound_at_s, peers = now_s + SOUND_SILENT_EVERY_S, map(self.at, self.all_urls)
+            if is_due := now_s >= self._sound_all_at_s:
+                self._sound_all_at_s = now_s + SOUND_EVERY_S
+            due = (peer for peer in peers if is_due or peer.is_silent or not peer.round_trip_s)
+            self._sounding = asyncio.gather(*map(self._sound, due))
 
     async def close(self) -> None:
         stragglers = (write for peer in self._peers.values() for write in peer.writes)

@@ -49,6 +49,9 @@ def batched(blobs: Mapping[str, names.Bytes]) -> Iterator[tuple[Batch, bool]]:
 async def spread(batch: Batch, peers: Sequence[Peer], is_large: bool) -> None:
     """Return once the batch is durable on `peers`, which are all the listed nodes."""
     most_k = rule.MAX_PIECES if is_large else 1
+    if sum(peer.is_trusted for peer in peers) < messages.majority(len(peers)):
+        for peer in peers:  # The fault was ours, or is over, or stops any write. Whole copies would not help.
+            peer.forgive()
     while True:
         usable = sum(peer.is_trusted and not peer.is_older for peer in peers)
         k = min(most_k, rule.choose_k(usable, len(peers)))

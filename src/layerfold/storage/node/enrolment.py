@@ -28,7 +28,12 @@ class Enrolment:
     def __init__(self, state: NodeState, peers: Peers) -> None:
         self._state, self._peers, self._role = state, peers, self._role_of(state)
         own = state.settings.url if state.is_voter else None
-        self.ledger = MonotonicLedger(LedgerClient(peers, own, LEDGER_DEADLINE_S))
+        self.ledger = MonotonicLedger(LedgerClient(peers, own, LEDGER_DEADLINE_S, self._own_endpoint))
+
+    def _own_endpoint(self) -> str:
+        state = self._state
+        is_own = state.is_voter and state.serving and state.settings.ledger == "etcd"
+        return state.settings.etcd_client_url if is_own else ""
 
     @staticmethod
     def _role_of(state: NodeState) -> tuple[bool, bool]:
