@@ -153,6 +153,15 @@ async def test_a_new_leader_publishes_only_once_it_has_read_every_commit(world, 
 
 
 @simulated
+async def test_the_only_bookkeeper_gives_way_if_it_cannot_publish(world):
+    leader, other = await world.start(goal=1, aggregator=ONE)
+    leader.link.refuses = lambda label: label == "publish"
+    await counted(other, world.update("a"))
+    await world.published(1)
+    assert other.is_leader
+
+
+@simulated
 async def test_invitations_are_pooled_and_outlive_their_process_and_the_leader(world):
     leader, gone, heir, last = await world.start(servers=4, goal=1000, aggregator=ONE)
     for index, server in enumerate([gone, gone, heir, last, last, last]):

@@ -79,7 +79,7 @@ class Presence:
         self.beat_now = asyncio.Event()
         self._former_ids: list[str] = []
         self._silences = Silences(settings.poll_s)
-        self._leads_after_s = 0.0
+        self._leads_after_s = self._led_s = 0.0
         self._beaten_s = 0.0
         self._excuse_at_s = 0.0
         tracker.take_beat, tracker.on_beat_lost = self._take_beat, self.beat_now.set
@@ -145,10 +145,11 @@ class Presence:
                 absence = Absence(name, time.time(), "it fell silent, so look at its log and start it")
                 if await ledger.write(transactions.fence(view, me.guard, member, absence)):
                     logs.event(logger, "fenced", logging.WARNING, incarnation=member, name=name)
-        if view.leader and not self._tracker.is_bookkeeper(view):
-            # It would have to read every commit first, so the bookkeepers get the first chance.
-            self._leads_after_s = now_s() + self._settings.fence_after_s
-        should_lead = view.leader is None and may_lead and now_s() >= self._leads_after_s
+        if view.leader:
+            self._led_s = now_s()
+        # Any other would have to read every commit first, so the bookkeepers get the first chance.
+        is_next = self._tracker.is_bookkeeper(view) or now_s() - self._led_s >= self._settings.fence_after_s
+        should_lead = view.leader is None and may_lead and is_next and now_s() >= self._leads_after_s
         if should_lead and await ledger.write(transactions.lead(view, me.guard, me.id)):
             logs.event(logger, "leading", incarnation=me.id)
 
