@@ -7,7 +7,7 @@ from collections import Counter
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.admission_model import DAY_S, MAKERS, TICK_S, Admission, Cluster, Fleet, WalkIns, play
+from benchmarks.admission_model import DAY_S, FLOAT32, LEAN, MAKERS, TICK_S, Cluster, Fleet, WalkIns, play
 from layerfold.protocol.settings import RoundSettings
 
 USUAL = RoundSettings()
@@ -15,51 +15,94 @@ NEED_PER_S = USUAL.goal / USUAL.invite_s
 
 
 def show(label, rounds):
-    print(
-        f"{label:46}",
-        *(f"{r.counted:5} {r.on_time_counted:4.0%} {r.seconds:3.0f}s |" for r in rounds),
-        flush=True,
+    """A cell is a round: phones counted, the share of on-time invitees among them, and in seconds its length,
+    the p99 of the wait for a receipt, and the mean wait to be let in with an upload."""
+    cells = (
+        f"{r.counted:5} {r.on_time_counted:4.0%} {r.seconds:3.0f} "
+        f"{r.receipt_p99_s:4.1f} {r.kept_out_s:2.0f} |"
+        for r in rounds
     )
+    print(f"{label:44}", *cells, flush=True)
+
+
+def _run(new, label, rounds=3, settings=USUAL, servers=3, per_s=40, **changes):
+    vars(cluster := new(settings, servers)).update(changes)
+    show(label, played := play(cluster, [WalkIns(cluster, per_s)], rounds))
+    return played
 
 
 def calm(new):
-    """Each cell is a round: phones counted, the share of on-time invitees among them, and its length."""
-    for label, changes in {
-        "usual": {},
-        "nobody vanishes": {"vanish": 0},
-        "half vanish": {"vanish": 0.5},
-        "phones twice as quick": {"slowness": 0.5},
-        "phones 1.5 times as slow": {"slowness": 1.5},
-        "phones twice as slow": {"slowness": 2},
-    }.items():
-        vars(cluster := new(USUAL)).update(changes)
-        show(label, play(cluster, [WalkIns(cluster, 40)], 4))
-    for label, settings, servers, per_s in [
-        ("goal 20", replace(USUAL, goal=20, quorum=2), 2, 10),
-        ("invite_s=0", replace(USUAL, invite_s=0), 3, 100),
-        ("goal 50,000 on 32 servers", replace(USUAL, goal=50_000), 32, 400),
-    ]:
-        cluster = new(settings, servers)
-        show(label, play(cluster, [WalkIns(cluster, per_s)], 3))
+    run = functools.partial(_run, new)
+    run("usual")
+    run("lean", sizes_mb=LEAN)
+    run("nobody vanishes", vanish=0)
+    run("half vanish", vanish=0.5)
+    run("phones twice as quick", slowness=0.5)
+    for times in (1.5, 2, 3):
+        run(f"phones {times} times as slow", slowness=times)
+    run("lean phones twice as slow", slowness=2, sizes_mb=LEAN)
+    run("every commit takes 2.5 s", commit_latency_s=2.5, sizes_mb=LEAN)
+    run("goal 20", settings=replace(USUAL, goal=20, quorum=2), servers=2, per_s=10)
+    run("invite_s=0", settings=replace(USUAL, invite_s=0), per_s=100)
 
 
-def _overload(new, stage, seen):
-    """Three rounds on part of the capacity needed, from a cold start or after a calm round; then two calm.
+def short(new):
+    """Three-minute rounds of 1,000, with the other settings left alone or scaled."""
+    left = replace(USUAL, goal=1000, quorum=4, deadline_s=180)
+    scaled = replace(left, invite_s=108, phone_s=54, quorum_wait_s=18)
+    for name, sizes_mb in ("lean", LEAN), ("float32", FLOAT32):
+        _run(new, f"{name}, only the deadline set", settings=left, sizes_mb=sizes_mb)
+        for slowness in (0.3, 0.6, 1):
+            _run(
+                new,
+                f"{name}, scaled, trips times {slowness}",
+                settings=scaled,
+                sizes_mb=sizes_mb,
+                slowness=slowness,
+            )
 
-    `seen` says whether the servers' own queues show it. Links are shared evenly, and commits go in order.
-    """
-    for times in (10, 3, 2):
+
+def large(new):
+    for goal, servers in (5000, 2), (5000, 64), (50_000, 2), (50_000, 16), (50_000, 64), (200_000, 64):
+        cluster = new(replace(USUAL, goal=goal), servers)
+        cluster.sizes_mb, cluster.lag_s = LEAN, 4.5 if servers > 16 else 2.0
+        crowds = [WalkIns(cluster, goal / 125)]
+        rounds = play(cluster, crowds, 1)
+        play(cluster, crowds, seconds=240)
+        cluster.lose_server(with_its_phones=False)
+        play(cluster, crowds, seconds=3)
+        cluster.start_server()
+        show(f"{goal:,} on {servers}; then one killed", rounds + play(cluster, crowds, 1))
+
+
+def _overload(new, stage):
+    """Three rounds on part of the capacity needed, from a cold start or after a calm round; then two calm."""
+    cases = [(LEAN, 5000, 3, 10), (LEAN, 5000, 3, 3), (LEAN, 5000, 3, 1.5), (FLOAT32, 5000, 3, 10)]
+    for sizes_mb, goal, servers, times in [*cases, (FLOAT32, 5000, 3, 3), (LEAN, 20_000, 16, 3)]:
         for start in ("cold", "warm"):
-            cluster = new(USUAL)
-            cluster.oldest_first, cluster.reports_pressure = stage == "commit", seen
-            crowds = [WalkIns(cluster, 40)]
+            cluster = new(replace(USUAL, goal=goal), servers)
+            cluster.sizes_mb, crowds = sizes_mb, [WalkIns(cluster, goal / 125)]
             if start == "warm":
                 play(cluster, crowds, 1)
-            cluster.capacity_per_s = {stage: NEED_PER_S / times}
+            cluster.capacity_per_s = {stage: (per_s := goal / USUAL.invite_s / times)}
             rounds = play(cluster, crowds, 3)
             cluster.capacity_per_s = {}
-            best = NEED_PER_S / times * (USUAL.deadline_s - 90)
-            show(f"{times} times, {start} (at best {best:.0f})", rounds + play(cluster, crowds, 2))
+            name, best = ("lean", per_s * 545) if sizes_mb == LEAN else ("float32", per_s * 510)
+            show(
+                f"{name}, {servers}, 1/{times}, {start} (at best {best:.0f})",
+                rounds + play(cluster, crowds, 2),
+            )
+
+
+def slow(new):
+    """One server can commit only a part of its share."""
+    for goal, servers in (5000, 2), (5000, 4), (20_000, 16):
+        for part in (0.5, 0.2, 0.03):
+            cluster = new(replace(USUAL, goal=goal), servers)
+            cluster.sizes_mb = LEAN
+            cluster.servers[0].commits_per_s = part * goal / USUAL.invite_s / servers
+            rounds = play(cluster, [WalkIns(cluster, goal / 125)], 3)
+            show(f"one of {servers} at {part:.0%}: it counts {rounds[-1].by_server[0]}", rounds)
 
 
 def site(new):
@@ -152,7 +195,6 @@ def surges(new):
         cluster.lose_server(with_its_phones=False)
     for _ in range(3):
         cluster.start_server()
-    cluster.view.beats = {}
     surge("every server restarted at once")
     for times in (2, 5):
         cluster.settings = replace(USUAL, goal=times * USUAL.goal)
@@ -180,21 +222,21 @@ def reach(new):
         _span(f"{rare:.2%} reach the low layers", play(cluster, crowds, 60))
 
 
-STUDIES = {study.__name__: study for study in (calm, site, makers, surges, small, reach)} | {
-    "downloads": functools.partial(_overload, stage="download", seen=True),
-    "cdn": functools.partial(_overload, stage="download", seen=False),
-    "uploads": functools.partial(_overload, stage="upload", seen=True),
-    "uplink": functools.partial(_overload, stage="upload", seen=False),
-    "commits": functools.partial(_overload, stage="commit", seen=False),
+STUDIES = {
+    study.__name__: study for study in (calm, short, large, slow, site, makers, surges, small, reach)
+} | {
+    **{
+        stage: functools.partial(_overload, stage=stage) for stage in ("storage", "download", "upload", "cdn")
+    },
     "days": functools.partial(_days, awake_hours=(24,)),
     "nights": functools.partial(_days, awake_hours=(2, 6, 6, 10, 10, 10, 24)),
 }
 
 
-def main(rule=Admission):
+def main(**variant):
     for name in sys.argv[1:] or STUDIES:
         print(f"\n{name}")
-        STUDIES[name](functools.partial(Cluster, rule=rule))
+        STUDIES[name](functools.partial(Cluster, **variant))
 
 
 if __name__ == "__main__":

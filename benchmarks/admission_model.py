@@ -1,25 +1,37 @@
-"""A model of a cluster and its phones around the real `Admission`, fast enough for millions of phones.
+"""A model of a cluster and its phones around the real `Admission` and `Load`, quick enough for millions.
 
-Tokens, HTTP and the ledger are left out. Beats take one tick. A phone downloads, trains, uploads and is
-committed, at the speeds of `layerfold.sim`, and any of those stages may have a limited capacity.
+Tokens, HTTP and the ledger are left out. A phone downloads, trains and uploads at the speeds of
+`layerfold.sim`, and retries as the client does. Servers commit in batches, and hear of each other late.
+Links and storage are shared evenly, and their capacities are given in phones a second.
 """
 
+import heapq
+import itertools
+import math
 import random
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
+from contextlib import ExitStack
 from types import SimpleNamespace
 
 import numpy as np
 
 from layerfold.aggregator.admission.gate import Admission, Applicant
 from layerfold.aggregator.load import Load
+from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state import maker_caps
+from layerfold.aggregator.state.others import pool
+from layerfold.client.retry import Backoff, Setback
 from layerfold.protocol.messages import Profile
+from layerfold.protocol.records import Beat
 from layerfold.sim.phones.population import MAKER_SHARES, MAKERS
 
 TICK_S, WINDOW_S, CLOSE_S, LAYERS = 0.5, 1.5, 3.0, 24
-STAGES = ("download", "train", "upload", "commit")
 PROFILES = {reach: Profile(4, reach) for reach in range(LAYERS)}
 DAY_S = 86_400
+LEAN, FLOAT32 = (37.0, 4.2), (188.0, 30.0)
+"""Megabytes down and up."""
+SERVER = AggregatorSettings(storage=["unused"])
+_OVERLOADED = Setback("overloaded", retry_after_s=1)
 
 
 class Book:
@@ -28,11 +40,17 @@ class Book:
     def __init__(self, number, settings, expected, now_s):
         self.number, self.settings, self.opened_s, self._expected = number, settings, now_s, expected
         self.receipts, self.by_maker, self.by_layer, self._first_s = {}, Counter(), [0] * LAYERS, None
+        self.by_reach = Counter()
+
+    @property
+    def counted(self):
+        return len(self.receipts)
 
     def record(self, phone, maker, reach, now_s):
         self._first_s = self._first_s or now_s
-        self.receipts[phone] = SimpleNamespace(profile=PROFILES[reach])
+        self.receipts[phone] = reach
         self.by_maker[maker] += 1
+        self.by_reach[reach] += 1
         # Prices send a phone to the layers that lack most.
         for layer in sorted(range(reach, LAYERS), key=self.by_layer.__getitem__)[:4]:
             self.by_layer[layer] += 1
@@ -41,7 +59,7 @@ class Book:
         return now_s - self.opened_s
 
     def is_due(self, now_s):
-        return len(self.receipts) >= self.settings.goal or self.elapsed_s(now_s) >= self.settings.deadline_s
+        return self.counted >= self.settings.goal or self.elapsed_s(now_s) >= self.settings.deadline_s
 
     def shortfalls(self):
         return {i: self.settings.quorum - n for i, n in enumerate(self.by_layer) if n < self.settings.quorum}
@@ -52,63 +70,83 @@ class Book:
 
 
 class Pipe:
-    """Phones at work. Each needs `left` more seconds in its stage, if nothing holds it up."""
+    """Transfers that share a capacity evenly, each up to a speed of its own. Each has a size of one."""
 
     def __init__(self):
-        self.visits, self._new = [], []
-        self.needs, self.left, self.stage = np.zeros((0, 4)), np.zeros(0), np.zeros(0, int)
-        self.backlog_s = [0.0] * len(STAGES)
+        self.visits, self._left, self._speeds = [], np.zeros(0), np.zeros(0)
+        self._new = []
 
-    def add(self, visit):
-        self._new.append(visit)
+    def add(self, visit, alone_s):
+        self._new.append((visit, 1 / alone_s))
 
-    def keep(self, kept):
-        self.visits = [visit for visit, stays in zip(self.visits, kept, strict=True) if stays]
-        self.needs, self.left, self.stage = self.needs[kept], self.left[kept], self.stage[kept]
-
-    def step(self, capacity_per_s, oldest_first):
-        if new := self._new:
-            needs = np.array([visit.needs_s for visit in new])
-            self.visits, self._new = self.visits + new, []
-            self.needs, self.left = np.vstack([self.needs, needs]), np.append(self.left, needs[:, 0])
-            self.stage = np.append(self.stage, np.zeros(len(new), int))
-        speed = np.ones(len(self.left))
-        for stage, name in enumerate(STAGES):
-            here, self.backlog_s[stage] = np.flatnonzero(self.stage == stage), 0.0
-            own = 1 / self.needs[here, stage]
-            if own.sum() > (most := capacity_per_s.get(name, np.inf)):
-                self.backlog_s[stage] = float((self.left[here] * own).sum() / most)
-                speed[here] = (_in_order(own, most) if oldest_first else _evenly(own, most)) / own
-        self.left -= TICK_S * speed
-        self.stage += self.left <= 0
-        moved = np.flatnonzero((self.left <= 0) & (self.stage < len(STAGES)))
-        self.left[moved] = self.needs[moved, self.stage[moved]]
-        done = [self.visits[index] for index in np.flatnonzero(self.stage == len(STAGES))]
+    def step(self, most_per_s):
+        """Return how much was moved, and the visits that are done."""
+        if self._new:
+            visits, speeds = zip(*self._new, strict=True)
+            self.visits, self._new = [*self.visits, *visits], []
+            self._left, self._speeds = (
+                np.append(self._left, [1] * len(visits)),
+                np.append(self._speeds, speeds),
+            )
+        if not self.visits:
+            return 0.0, []
+        wanted = np.minimum(self._left, self._speeds * TICK_S)
+        moved = _evenly(wanted, most_per_s * TICK_S)
+        self._left = self._left - moved
+        busy = self._left > 1e-9
+        done = list(itertools.compress(self.visits, ~busy)) if not busy.all() else []
         if done:
-            self.keep(self.stage < len(STAGES))
-        return done
+            self.visits = list(itertools.compress(self.visits, busy))
+            self._left, self._speeds = self._left[busy], self._speeds[busy]
+        return float(moved.sum()), done
 
 
-def _in_order(own, most):
-    return np.clip(most - (own.cumsum() - own), 0, own)
+def _evenly(wanted, most):
+    if wanted.sum() <= most:
+        return wanted
+    rising = np.sort(wanted)
+    return np.minimum(wanted, ((most - (rising.cumsum() - rising)) / np.arange(len(wanted), 0, -1)).max())
 
 
-def _evenly(own, most):
-    rising = np.sort(own)
-    return np.minimum(own, ((most - (rising.cumsum() - rising)) / np.arange(len(own), 0, -1)).max())
+class OwnView:
+    def __init__(self, view, process):
+        self._view, self._process = view, process
+        self.config, self.secrets, self.members = view.config, view.secrets, view.members
+
+    @property
+    def round(self):
+        return self._view.round
+
+    @property
+    def others(self):
+        return pool([*self._view.beats, *self._view.gone], self.round.number, self._process)
+
+
+class Server:
+    def __init__(self, name, view, rule, load):
+        self.view, self.load = OwnView(view, name), load(SERVER)
+        self.admission = rule(name, WINDOW_S, self.load)
+        self.downloads, self.uploads = Pipe(), Pipe()
+        self.waiting, self.batch, self.commit_began_s, self.commit_left = [], [], -math.inf, 0.0
+        self.commits_per_s, self.is_lost, self.counted = math.inf, False, 0
 
 
 class Cluster:
-    def __init__(self, settings, servers=3, seed=0, makers=MAKERS, rule=Admission):
-        self.settings, self.rng, self.now_s, self._rule = settings, random.Random(seed), 1000.0, rule
-        self.capacity_per_s, self.oldest_first, self.reports_pressure = {}, False, False
-        self.vanish, self.slowness = 0.17, 1.0
+    """`capacity_per_s` may limit "download", "upload", "storage", and "cdn", which no server sees."""
+
+    def __init__(self, settings, servers=3, seed=0, makers=MAKERS, rule=Admission, load=Load):
+        self.settings, self.rng, self.now_s = settings, random.Random(seed), 1000.0
+        self._rule, self._load = rule, load
+        self.capacity_per_s, self.vanish, self.slowness, self.sizes_mb = {}, 0.17, 1.0, FLOAT32
+        self.commit_latency_s, self.lag_s = 0.15, 2.0
         self.view = SimpleNamespace(
             config=SimpleNamespace(paused=False, makers=makers),
             secrets=SimpleNamespace(ticket_key=self.rng.randbytes(32)),
-            beats={},
+            beats=[],
+            gone=[],
         )
-        self.load, self.servers, self.rounds, self._started = Load(), [], [], 0
+        self.servers, self.rounds, self._started, self._beats = [], [], 0, deque()
+        self._events, self._order, self._cdn = [], itertools.count(), Pipe()
         self.view.members = self.servers
         for _ in range(servers):
             self.start_server()
@@ -116,65 +154,188 @@ class Cluster:
 
     def start_server(self):
         self._started += 1
-        self.servers.append(self._rule(f"s{self._started}", WINDOW_S, self.load))
+        self.servers.append(Server(f"s{self._started}", self.view, self._rule, self._load))
 
     def lose_server(self, with_its_phones):
         lost = self.servers.pop(0)
-        if with_its_phones:
-            for visit in self.pipe.visits:
-                visit.on_time &= visit.server is not lost
-            self.pipe.keep(np.array([visit.server is not lost for visit in self.pipe.visits], bool))
+        lost.is_lost, said = True, lost.admission.beat(lost.view, self.book, self.now_s)
+        self.view.gone.append(Beat(round=said.round, invited=said.invited))
+        for visit in self.visits.values():
+            if with_its_phones and visit.inviter is lost and not visit.is_over:
+                visit.on_time, visit.is_over = False, True
+        for visit in lost.downloads.visits:
+            self._download(visit)
+        for visit in (*lost.uploads.visits, *lost.waiting, *lost.batch):
+            self._upload(visit)
 
     def _open(self, number, expected):
-        self.book, self.pipe = Book(number, self.settings, expected, self.now_s), Pipe()
+        for visit in getattr(self, "visits", {}).values():
+            visit.is_over = True
+        for server in self.servers:
+            for visit in server.downloads.visits:
+                visit.carrying.close()
+            for visit in (*server.uploads.visits, *server.waiting, *server.batch):
+                visit.upload.end(False, self.now_s)
+            server.downloads, server.uploads, server.waiting, server.batch = Pipe(), Pipe(), [], []
+            server.counted = 0
+        self.book, self._cdn = Book(number, self.settings, expected, self.now_s), Pipe()
         self.view.round = SimpleNamespace(number=number, phase="open")
         self._due_s = self._closed_s = None
-        self.visits, self.check_ins, self.limits = {}, 0, Counter()
+        self.visits, self.check_ins, self._waits_s, self._outside_s = {}, 0, [], []
 
     def check_in(self, maker, name, reach=0, uploads=True):
         """Return how long the phone is told to wait, and its trip if it sets out on one."""
         server = self.servers[int(self.rng.random() * len(self.servers))]
-        view, book, now_s, visit = self.view, self.book, self.now_s, None
-        applicant = Applicant.of(view, maker, name, PROFILES[reach], is_proven=True)
+        view, book, now_s, visit, admission = server.view, self.book, self.now_s, None, server.admission
+        applicant = Applicant.of(view, maker, name, PROFILES[reach])
         self.check_ins += 1
-        server.arrived()
-        if not server.refusal(view, book, applicant, now_s) and applicant.phone not in book.receipts:
-            server.invite(view, book, applicant, now_s)
-            if applicant.phone not in self.visits:
-                visit = self.visits[applicant.phone] = self._set_out(server, applicant, name, uploads)
-        return server.send_away_s(view, book, applicant, lambda: True, now_s), visit
+        admission.arrived()
+        if not admission.refusal(view, book, applicant, now_s):
+            applicant = applicant._replace(is_proven=True)
+            if not admission.refusal(view, book, applicant, now_s) and applicant.phone not in book.receipts:
+                admission.invite(view, book, applicant, now_s)
+                if applicant.phone not in self.visits:
+                    visit = self._set_out(
+                        server, applicant, name, admission.invited_s(applicant.phone), uploads
+                    )
+        return admission.send_away_s(view, book, applicant, lambda: True, now_s), visit
 
-    def _set_out(self, server, applicant, name, uploads):
-        rng = self.rng
-        uplink_mb_s = max(1.0, rng.lognormvariate(np.log(8 + 12 * rng.random()), 0.6)) / 8
-        needs_s = [188 / (5 * uplink_mb_s), rng.lognormvariate(np.log(45), 0.4), 30 / uplink_mb_s]
-        needs_s = [self.slowness * each for each in needs_s] + [2.0]
+    def _set_out(self, server, applicant, name, invited_s, uploads):
+        rng, (down_mb, up_mb) = self.rng, self.sizes_mb
+        uplink_mb_s = max(1.0, rng.lognormvariate(math.log(8 + 12 * rng.random()), 0.6)) / 8
+        needs_s = [down_mb / (5 * uplink_mb_s), rng.lognormvariate(math.log(45), 0.4), up_mb / uplink_mb_s]
+        needs_s = [self.slowness * each for each in needs_s]
         returns = uploads and rng.random() >= self.vanish
-        on_time = returns and sum(needs_s) < self.book.settings.deadline_s - self.book.elapsed_s(self.now_s)
-        visit = SimpleNamespace(
-            server=server, applicant=applicant, name=name, needs_s=needs_s, on_time=on_time
+        visit = self.visits[applicant.phone] = SimpleNamespace(
+            server=server,
+            inviter=server,
+            applicant=applicant,
+            name=name,
+            invited_s=invited_s,
+            needs_s=needs_s,
+            on_time=returns and invited_s + sum(needs_s) < self.book.settings.deadline_s,
+            is_over=False,
+            backoff=None,
+            ready_s=None,
+            last_byte_s=None,
         )
         if returns:
-            self.pipe.add(visit)
+            self._download(visit)
         return visit
+
+    def _later(self, seconds, step, visit):
+        heapq.heappush(self._events, (self.now_s + seconds, next(self._order), step, visit))
+
+    def _try_again(self, visit, step):
+        visit.backoff = visit.backoff or Backoff(len(self.servers), 600)
+        visit.server = self.rng.choice(
+            [one for one in self.servers if one is not visit.server] or self.servers
+        )
+        if then := visit.backoff.after(_OVERLOADED, self.now_s, self.rng.random()):
+            self._later(then.wait_s, step, visit)
+
+    def _download(self, visit):
+        if "cdn" in self.capacity_per_s:
+            self._cdn.add(visit, visit.needs_s[0])
+        elif visit.server.is_lost or not visit.server.load.has_room_for_download(self.now_s):
+            self._try_again(visit, self._download)
+        else:
+            visit.carrying = ExitStack()
+            visit.carrying.enter_context(visit.server.load.downloads.carrying(10**6))
+            visit.server.downloads.add(visit, visit.needs_s[0])
+
+    def _train(self, visit):
+        visit.backoff = None
+        self._later(visit.needs_s[1], self._upload, visit)
+
+    def _upload(self, visit):
+        visit.ready_s, server = visit.ready_s or self.now_s, visit.server
+        if self.view.round.phase != "open":
+            return
+        if not server.is_lost and server.load.has_room_for_upload(self.now_s):
+            visit.upload = server.load.let_upload_in(10**6)
+            self._outside_s.append(self.now_s - visit.ready_s)
+            server.uploads.add(visit, visit.needs_s[2])
+        else:
+            self._try_again(visit, self._upload)
+
+    def _move_bytes(self):
+        share = 1 / len(self.servers)
+        for visit in self._cdn.step(self.capacity_per_s.get("cdn", math.inf))[1]:
+            self._train(visit)
+        for server in self.servers:
+            sent, done = server.downloads.step(share * self.capacity_per_s.get("download", math.inf))
+            for visit in done:
+                visit.carrying.close()
+                self._train(visit)
+            received, done = server.uploads.step(share * self.capacity_per_s.get("upload", math.inf))
+            server.load.observe(sent * 10**6, received * 10**6, TICK_S)
+            for visit in done:
+                visit.last_byte_s = visit.last_byte_s or self.now_s
+                visit.upload.arrived(self.now_s)
+                server.waiting.append(visit)
+
+    def _commit(self):
+        """In finer steps than a tick, if storage is limited."""
+        storage_per_s = self.capacity_per_s.get("storage", math.inf)
+        steps = 1 if storage_per_s == math.inf else 4
+        for step in range(steps):
+            now_s, step_s = self.now_s + step * TICK_S / steps, TICK_S / steps
+            for server in self.servers:
+                is_busy = len(server.waiting) >= SERVER.busy_updates
+                interval_s = SERVER.busy_commit_interval_s if is_busy else SERVER.commit_interval_s
+                is_due = now_s >= server.commit_began_s + interval_s or self.view.round.phase != "open"
+                if server.waiting and not server.batch and is_due:
+                    server.batch, server.waiting = server.waiting, []
+                    server.commit_began_s, server.commit_left = now_s, len(server.batch)
+            if storing := [one for one in self.servers if one.batch and one.commit_left > 1e-9]:
+                wanted = np.array([min(one.commit_left, one.commits_per_s * step_s) for one in storing])
+                for server, moved in zip(storing, _evenly(wanted, storage_per_s * step_s), strict=True):
+                    server.commit_left -= moved
+                    server.stored_s = now_s + step_s * (steps > 1 or server.commits_per_s < math.inf)
+            for server in self.servers:
+                lands_s = (
+                    server.batch and server.commit_left <= 1e-9 and server.stored_s + self.commit_latency_s
+                )
+                if lands_s and lands_s <= now_s + step_s:
+                    self._count(server, lands_s)
+
+    def _count(self, server, now_s):
+        book = self.book
+        for visit in server.batch:
+            applicant, limit = visit.applicant, book.maker_limit(now_s)
+            is_counted = not visit.is_over and (limit is None or book.by_maker[applicant.maker] < limit)
+            visit.upload.end(is_counted, now_s)
+            if is_counted:
+                book.record(applicant.phone, applicant.maker, applicant.reach, now_s)
+                server.admission.counted(book.number, visit.invited_s, now_s)
+                self._waits_s.append(now_s - visit.last_byte_s)
+                server.counted += 1
+                visit.is_over = True
+        server.batch = []
 
     def tick(self):
         self.now_s += TICK_S
         view, book, now_s = self.view, self.book, self.now_s
-        for visit in self.pipe.step(self.capacity_per_s, self.oldest_first):
-            applicant, limit = visit.applicant, book.maker_limit(now_s)
-            if view.round.phase == "open" and (limit is None or book.by_maker[applicant.maker] < limit):
-                book.record(applicant.phone, applicant.maker, applicant.reach, now_s)
-        if self.reports_pressure:
-            self.load.report("downloads", self.pipe.backlog_s[0] / 30)
-            self.load.report("uploads", self.pipe.backlog_s[2] / 30)
-        view.beats = {server.process: server.beat(view, book, now_s) for server in self.servers}
-        self.limits.update({beat.limit for beat in view.beats.values()} - {None})
+        while self._events and self._events[0][0] <= now_s:
+            *_, step, visit = heapq.heappop(self._events)
+            if not visit.is_over:
+                step(visit)
+        self._move_bytes()
+        self._commit()
+        self._beats.append([one.admission.beat(one.view, book, now_s) for one in self.servers])
+        if len(self._beats) * TICK_S > self.lag_s:
+            view.beats = self._beats.popleft()
         if self._closed_s is None and book.is_due(now_s) and not view.config.paused:
             self._due_s, starved = self._due_s or now_s, len(book.shortfalls())
             if not starved or (starved < LAYERS and now_s - self._due_s >= book.settings.quorum_wait_s):
                 self._closed_s, view.round.phase = now_s, "closing"
-        if self._closed_s and now_s >= self._closed_s + CLOSE_S:
+                for server in self.servers:  # Bodies that are not whole are cut off.
+                    for visit in server.uploads.visits:
+                        visit.upload.end(False, now_s)
+                    server.uploads = Pipe()
+        is_flushed = not any(server.waiting or server.batch for server in self.servers)
+        if self._closed_s and is_flushed and now_s >= self._closed_s + CLOSE_S:
             self.rounds.append(self._summary())
             self._open(book.number + 1, len(book.by_maker))
 
@@ -184,14 +345,16 @@ class Cluster:
             ended_s=self.now_s,
             seconds=book.elapsed_s(self.now_s),
             goal=book.settings.goal,
-            counted=len(book.receipts),
+            counted=book.counted,
             invited=len(self.visits),
             on_time_counted=sum(phone in book.receipts for phone in on_time) / max(1, len(on_time)),
+            receipt_p99_s=float(np.percentile(self._waits_s or [0], 99)),
+            kept_out_s=float(np.mean(self._outside_s or [0])),
+            by_server=[server.counted for server in self.servers],
             check_ins=self.check_ins,
             starved=len(book.shortfalls()),
             by_maker=book.by_maker,
             names=[self.visits[phone].name for phone in book.receipts],
-            limits={limit: ticks * TICK_S for limit, ticks in self.limits.items()},
         )
 
 

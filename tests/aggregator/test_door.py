@@ -17,7 +17,7 @@ from tests.aggregator.connection import Connection
 @contextlib.asynccontextmanager
 async def serving(handler, **settings):
     door, server = (
-        doors.Door(AggregatorSettings(storage=["unused"], **settings), Load(), 1000),
+        doors.Door(own := AggregatorSettings(storage=["unused"], **settings), Load(own), 1000),
         web.Server(handler),
     )
     with socket.create_server(("127.0.0.1", 0)) as free:

@@ -1,17 +1,23 @@
 """Pacing and sampling, with real check-ins in virtual time."""
 
 import asyncio
+import dataclasses
 import itertools
 
 import pytest
 
 from layerfold.aggregator.state.tracker import now_s
-from layerfold.protocol import tokens
+from layerfold.protocol import records, tickets, tokens
 from layerfold.protocol.messages import CheckIn, Invitation, Profile
 from tests.simulation.loop import watched
 from tests.simulation.world import KEY, PROFILE, counted, simulate
 
 PACED = {"goal": 100, "deadline_s": 200, "invite_s": 60, "phone_s": 20, "return_rate": 0.8}
+
+
+def invited_update(world, phone, invitation):
+    ticket = tickets.verify(invitation.ticket, world.ledger.get(records.SECRETS, records.Secrets).ticket_key)
+    return dataclasses.replace(world.update(phone, (0, 1, 2), number=invitation.round), ticket=ticket)
 
 
 class Crowd:
@@ -39,7 +45,7 @@ class Crowd:
             count = len(self.invited_s)
             if int(count * self._returning) > int((count - 1) * self._returning):
                 await asyncio.sleep(world.rng.uniform(2, 10))
-                await server.deliver(world.update(phone, (0, 1, 2), number=1))
+                await server.deliver(invited_update(world, phone, answer))
 
 
 @pytest.mark.parametrize("traffic", [[1], [1, 1, 1, 1], [97, 1, 1, 1], [1, 0, 0, 0]], ids=str)

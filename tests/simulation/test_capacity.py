@@ -1,14 +1,21 @@
-"""Invitations follow what the servers can carry, with real check-ins and uploads in virtual time."""
+"""Admission by the slowest stage: first with real aggregators in virtual time, then in the quicker model."""
 
 import asyncio
+import functools
 import itertools
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
+from benchmarks.admission_model import LEAN, Cluster, WalkIns, play
 from layerfold.aggregator.admission import limits
-from layerfold.protocol.messages import Invitation
+from layerfold.aggregator.counting.commit import Committer
+from layerfold.aggregator.state.tracker import now_s
+from layerfold.protocol.messages import Invitation, Receipt
+from layerfold.protocol.settings import RoundSettings
 from tests.simulation.loop import watched
+from tests.simulation.test_admission import invited_update
 from tests.simulation.world import simulate
 
 ROUND = {"goal": 600, "deadline_s": 100, "invite_s": 60, "phone_s": 30, "return_rate": 1}
@@ -16,12 +23,15 @@ NEEDED_PER_S = 10
 
 
 class Crowd:
-    """Invited phones queue for one link that no server can see, train for about 12 s, and upload."""
+    """Invited phones train for about 12 s, and take their update to any server that will have it."""
 
-    def __init__(self, world, link_per_s=1000):
-        self.link_per_s, self.invited, self.lost = link_per_s, Counter(), None
-        self._world, self._link = world, asyncio.Lock()
+    def __init__(self, world):
+        self.invited, self.counted_by, self.waits_s, self.lost = Counter(), Counter(), [], None
+        self._world = world
         watched(self._arrive())
+
+    def p99_s(self):
+        return sorted(self.waits_s)[len(self.waits_s) * 99 // 100]
 
     async def _arrive(self):
         for number in itertools.count():
@@ -30,51 +40,88 @@ class Crowd:
 
     async def _visit(self, phone, server):
         world = self._world
-        if not isinstance(answer := await server.check_in(phone), Invitation):
+        if not isinstance(invitation := await server.check_in(phone), Invitation):
             return
-        self.invited[answer.round] += 1
-        async with self._link:
-            if world.history.round.number == answer.round:
-                await asyncio.sleep(1 / self.link_per_s)
+        self.invited[invitation.round] += 1
         await asyncio.sleep(world.rng.uniform(8, 16))
-        if server is not self.lost:
-            await server.upload(world.update(phone, (0, 1, 2), number=answer.round))
+        update = invited_update(world, phone, invitation)
+        while server is not self.lost:
+            sent_s = now_s() + 0.5
+            if isinstance(answer := await server.upload(update, sending_s=0.5), Receipt):
+                self.counted_by[server] += 1
+                self.waits_s.append(now_s() - sent_s)
+            if answer != "overloaded":
+                return
+            await asyncio.sleep(world.rng.uniform(1, 3))
+            server = world.rng.choice(world.servers)
+
+
+def limit_commits(monkeypatch, servers, per_s):
+    """These servers' commits share one link, which carries so many updates a second."""
+    link = asyncio.Lock()
+
+    async def slowly(commit, receipts, *rest):
+        async with link:
+            await asyncio.sleep(len(receipts) / per_s[0])
+        return await commit(receipts, *rest)
+
+    async def commit(committer, receipts, *rest):
+        real = functools.partial(usual, committer)
+        is_slow = any(committer._me is server.core.me for server in servers)
+        return await (slowly(real, receipts, *rest) if is_slow else real(receipts, *rest))
+
+    usual = Committer.commit
+    monkeypatch.setattr(Committer, "commit", commit)
 
 
 async def warnings(server):
     return limits.warnings((await server.core.tracker.fresh()).view)
 
 
-@pytest.mark.parametrize("times", [2, 3])
-def test_on_a_full_link_rounds_shrink_to_what_it_carries_and_grow_back(times):
+def test_with_too_little_storage_rounds_shrink_receipts_stay_prompt_and_rounds_grow_back(monkeypatch):
     async def main(world):
-        server, _ = await world.start(**ROUND)
-        crowd = Crowd(world, NEEDED_PER_S / times)
-        await world.published(1, within_s=110)
+        servers = await world.start(**ROUND, aggregator={"commit_interval_s": 1.5})
+        limit_commits(monkeypatch, servers, per_s := [NEEDED_PER_S / 2])
+        crowd = Crowd(world)
+        await world.published(1, within_s=120)
         await asyncio.sleep(60)
-        assert "from invitation to receipt" in (await warnings(server))[0]
-        phones = (await world.published(2, within_s=110)).round.phones
-        assert phones >= 0.8 * crowd.link_per_s * (100 - 12)
+        assert "receipts would take too long" in (await warnings(servers[0]))[0]
+        phones = (await world.published(2, within_s=120)).round.phones
+        assert phones >= 0.8 * per_s[0] * (100 - 12)
         assert phones >= 0.9 * crowd.invited[2]
-        crowd.link_per_s = 1000
-        assert (await world.published(4, within_s=220)).round.phones >= 0.95 * ROUND["goal"]
+        assert crowd.p99_s() < 5
+        per_s[0] = 1000
+        assert (await world.published(3, within_s=120)).round.phones >= 0.95 * ROUND["goal"]
 
     simulate(main)
 
 
-@pytest.mark.parametrize("resource", ["downloads", "uploads"])
-def test_a_queueing_server_invites_few_but_some_says_so_and_recovers_at_once(resource):
+def test_phones_are_steered_away_from_a_slow_server(monkeypatch):
+    async def main(world):
+        *_, slow = await world.start(servers=3, **ROUND, aggregator={"commit_interval_s": 1.5})
+        limit_commits(monkeypatch, [slow], [0.5])
+        crowd = Crowd(world)
+        await asyncio.sleep(40)
+        crowd.waits_s.clear()
+        assert (await world.published(1, within_s=70)).round.phones >= 0.95 * ROUND["goal"]
+        assert crowd.counted_by[slow] < 0.1 * ROUND["goal"]
+        assert crowd.p99_s() < 3
+
+    simulate(main)
+
+
+def test_a_server_whose_downloads_queue_invites_nobody_says_so_and_recovers_at_once():
     async def main(world):
         [server] = await world.start(servers=1, **ROUND)
-        server.core.load.report(resource, 2.0, smoothing=1)
         crowd = Crowd(world)
-        await asyncio.sleep(30)
-        assert 48 <= (before := crowd.invited[1]) <= 150
-        assert f"{resource} are queueing" in (await warnings(server))[0]
-        server.core.load.report(resource, 0.0, smoothing=1)
-        await asyncio.sleep(5)
+        for _ in range(30):
+            assert not server.core.load.has_room_for_download(now_s(), threads_are_behind=True)
+            await asyncio.sleep(1)
+        assert (before := crowd.invited[1]) <= 2 * NEEDED_PER_S
+        assert "downloads are queueing" in (await warnings(server))[0]
+        await asyncio.sleep(9)
         assert not await warnings(server)
-        assert crowd.invited[1] - before >= 3 * NEEDED_PER_S
+        assert crowd.invited[1] - before >= 5 * NEEDED_PER_S
 
     simulate(main)
 
@@ -89,3 +136,46 @@ def test_a_round_that_loses_a_site_with_its_phones_still_fills():
         assert (await world.published(1, within_s=60)).round.phones >= 0.95 * ROUND["goal"]
 
     simulate(main)
+
+
+SMALL = RoundSettings(goal=1000, quorum=4, deadline_s=300, invite_s=180, phone_s=90, quorum_wait_s=30)
+
+
+def model(settings=SMALL, servers=2, **changes):
+    vars(cluster := Cluster(settings, servers)).update({"sizes_mb": LEAN, "slowness": 0.5} | changes)
+    return cluster, [WalkIns(cluster, 16)]
+
+
+@pytest.mark.parametrize("stage", ["download", "upload"])
+def test_on_a_fifth_of_the_link_rounds_count_most_of_what_it_carries(stage):
+    cluster, crowds = model()
+    play(cluster, crowds, 1)
+    cluster.capacity_per_s = {stage: (per_s := 1000 / 180 / 5)}
+    first, second = play(cluster, crowds, 2)
+    assert min(first.counted, second.counted) >= 0.8 * per_s * 275
+    assert second.on_time_counted >= 0.9
+    cluster.capacity_per_s = {}
+    assert play(cluster, crowds, 1)[0].counted >= 950
+
+
+def test_behind_a_jammed_cdn_the_next_round_is_smaller_and_counts_more():
+    cluster, crowds = model(capacity_per_s={"cdn": 1000 / 180 / 3})
+    first, second = play(cluster, crowds, 2)
+    assert second.counted >= max(2 * first.counted, 250)
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"slowness": 1.5},
+        {"commit_latency_s": 2.5},
+        {"servers": 16, "lag_s": 4.5},
+        {"settings": replace(RoundSettings(), goal=1000, quorum=4, deadline_s=180), "slowness": 1},
+    ],
+    ids=["slow phones", "distant storage", "many servers", "a short round"],
+)
+def test_what_fewer_phones_would_not_cure_leaves_the_first_round_whole(changes):
+    cluster, crowds = model(**changes)
+    [first] = play(cluster, crowds, 1)
+    assert first.counted >= 950
+    assert first.on_time_counted >= 0.97

@@ -28,9 +28,11 @@ def test_an_unsigned_check_in_is_answered_alike_whether_or_not_the_phone_took_pa
         await asyncio.sleep(25)
         took_part = [key.split("/")[1] for key in server.core.tracker.state.book.receipts][:10]
         called_bad = Counter()
-        for attempt in range(60):
-            names = [*took_part, *(f"nobody{number}" for number in range(10))]
-            answers = await asyncio.gather(*(unsigned(server, name, attempt) for name in names))
+        for attempt in range(50):
+            names = [*took_part, *(f"nobody{number}" for number in range(10))] * 4
+            answers = await asyncio.gather(
+                *(unsigned(server, name, f"{attempt}-{i}") for i, name in enumerate(names))
+            )
             called_bad.update(n for n, answer in zip(names, answers, strict=True) if answer == "bad_token")
             assert {answer.reason for answer in answers if answer != "bad_token"} <= {"not_sampled"}
             await asyncio.sleep(0.3)

@@ -33,7 +33,7 @@ def test_a_large_fleet_asks_at_a_rate_that_follows_the_goal_and_fills_a_surge():
     assert play(cluster, fleet, 4)[-1].counted >= 450
 
 
-def test_a_phone_that_ignores_its_time_gets_few_more_turns():
+def test_a_phone_that_ignores_its_time_gets_one_turn_a_server_at_most():
     cluster, fleet = quick_fleet(10_000)
     play(cluster, fleet, seconds=300)
     rounds = play(cluster, fleet, 30, each_tick=lambda: cluster.check_in(MAKERS[0], "nag"))

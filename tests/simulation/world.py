@@ -124,7 +124,7 @@ class Server:
             yield update.body
 
         put = functools.partial(
-            self.core.uploads.submit, update.ticket, update.digest, len(update.body), receive
+            self.core.intake.submit, update.ticket, update.digest, len(update.body), receive
         )
         return await self._decide(update, put, patience_s)
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from layerfold.aggregator import polling
 from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.admission.gate import Admission
+from layerfold.aggregator.admission.intake import Intake
 from layerfold.aggregator.closing.closer import Closer
 from layerfold.aggregator.closing.losses import Losses
 from layerfold.aggregator.closing.retention import Pruner
@@ -69,8 +70,9 @@ class Aggregator:
         self.archive = Archive(self._ledger, blobs)
         self.notary = Notary(self.tracker, seal_key)
         self.uploads = Uploads(self.tracker, self.archive, self._tally_for, seal_key, settings.flush_s)
-        self.load = Load()
+        self.load = Load(settings)
         self.admission = Admission(process, self._presence.beat_s + 2 * settings.poll_s, self.load)
+        self.intake = Intake(self.tracker, self.uploads, self.load, self.admission)
         self.desk = Desk(
             settings, self.tracker, self.notary, self.admission, self._require_fit, self.uploads.is_counted
         )

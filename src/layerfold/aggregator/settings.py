@@ -40,7 +40,7 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     busy_updates: Positive = 48
     poll_s: Period = 0.5
     """How often the ledger is read, or a third as often in the middle of a long round."""
-    bookkeepers: Positive = 256
+    bookkeepers: Positive = 3
     """This many aggregators read every beat and commit. The others read the leader's digest."""
     fence_after_s: Period = 3.0
     """An aggregator that is silent this long is fenced, and its claims pass to others."""

@@ -22,6 +22,8 @@ class Ticket(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """Those that a private round asks for."""
     proof: str = ""
     """In a private round: see `privacy/proofs.py`."""
+    invited_s: float | None = None
+    """By the round's clock."""
 
 
 def phone_key(maker: str, phone: str) -> str:

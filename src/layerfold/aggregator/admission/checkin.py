@@ -5,12 +5,14 @@ answer must tell a stranger nothing of the phone that he names. It never depends
 whether a forged token is called bad does not depend on the name's lot.
 """
 
+import functools
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from layerfold.aggregator import metrics
 from layerfold.aggregator.admission import lots
 from layerfold.aggregator.admission.gate import Admission, Applicant
+from layerfold.aggregator.admission.recall import LEEWAY
 from layerfold.aggregator.settings import OWN_FILES, AggregatorSettings
 from layerfold.aggregator.state.notary import Notary
 from layerfold.aggregator.state.tracker import State, Tracker, now_s
@@ -22,8 +24,7 @@ from layerfold.protocol.reasons import Reason, Refusal
 
 _LONGEST_REST_S = 3 * 86_400
 """Between private turns. Nothing can call a phone back, and a change of the budget gives it a new turn."""
-_LEEWAY = 0.1
-"""The server spreads phones out itself, so one that always takes `after_s` does no harm."""
+_MOST_PROVEN = 100_000
 
 
 class Candidate(NamedTuple):
@@ -48,16 +49,9 @@ def require_version(state: State, seen: int) -> None:
         raise Refusal(Reason.BEHIND, f"the latest version here is {latest}, and you have seen {seen}")
 
 
-def _genuine(state: State, token: str) -> tokens.Caller | None:
-    try:
-        return authenticate(state, token, "phone")
-    except Refusal:
-        return None
-
-
 def _come_back(reason: ComeBackReason, wait_s: float) -> ComeBack:
     metrics.check_ins.labels(reason).inc()
-    return ComeBack(reason, round(wait_s * (1 - _LEEWAY), 3), round(wait_s * (1 + _LEEWAY), 3))
+    return ComeBack(reason, round(wait_s * (1 - LEEWAY), 3), round(wait_s * (1 + LEEWAY), 3))
 
 
 class Desk:
@@ -73,8 +67,8 @@ class Desk:
         """`require_fit` refuses unless this server could count an update."""
         self._settings, self._tracker, self._notary = settings, tracker, notary
         self._admission, self._require_fit, self._is_counted = admission, require_fit, is_counted
-        self._round, self._invited_tokens = 0, set[int]()
-        """Their hashes. Only the phone has its token, so one that lost its answer may be let through."""
+        self._round, self._proven = 0, set[int]()
+        """Hashes of the tokens found genuine in this round. Only its phone has such a token."""
 
     async def answer(self, token: str, request: CheckIn) -> Invitation | ComeBack:
         got = self.check_in(token, request)
@@ -90,17 +84,36 @@ class Desk:
         self._require_fit(view)
         if not claim or claim[0] not in view.config.makers or request.seen_version > book.base.version:
             return Candidate(token, request)
-        applicant, at_s = Applicant.of(view, *claim, request.profile), now_s()
-        reason = admission.refusal(view, book, applicant, at_s)
-        if reason in (None, "not_sampled", "maker_full"):
-            if self._round == book.number and hash(token) in self._invited_tokens:
-                return Candidate(token, request)
+        if self._round != book.number:
+            self._round, self._proven = book.number, set()
+        applicant, at_s = Applicant.of(view, *claim, request.profile, hash(token) in self._proven), now_s()
+        reason, caller = admission.refusal(view, book, applicant, at_s), None
+        if not applicant.is_proven and reason in (None, "not_sampled"):
             is_spot_checked = admission.spot_checks(view, token)
-            caller = _genuine(state, token) if is_spot_checked or not reason else None
-            if (caller and not reason) or (is_spot_checked and not caller):
-                return Candidate(token, request, caller)
-        wait_s = admission.send_away_s(view, book, applicant, lambda: bool(_genuine(state, token)), at_s)
-        return _come_back(reason or "not_sampled", wait_s)
+            caller = (
+                self._prove(state, token) if is_spot_checked or (not reason and admission.may_offer) else None
+            )
+            if caller is None and is_spot_checked:
+                return Candidate(token, request)
+            applicant = applicant._replace(is_proven=bool(caller))
+            reason = admission.refusal(view, book, applicant, at_s) if caller else "not_sampled"
+        if not reason:
+            admission.offered(applicant)
+            return Candidate(token, request, caller)
+        is_genuine = functools.partial(self._is_genuine, state, token)
+        return _come_back(reason, admission.send_away_s(view, book, applicant, is_genuine, at_s))
+
+    def _prove(self, state: State, token: str) -> tokens.Caller | None:
+        try:
+            caller = authenticate(state, token, "phone")
+        except Refusal:
+            return None
+        if len(self._proven) < _MOST_PROVEN:
+            self._proven.add(hash(token))
+        return caller
+
+    def _is_genuine(self, state: State, token: str) -> bool:
+        return hash(token) in self._proven or bool(self._prove(state, token))
 
     async def invite(self, candidate: Candidate) -> Invitation | ComeBack:
         admission, (token, request, caller) = self._admission, candidate
@@ -125,10 +138,6 @@ class Desk:
                 reason,
                 wait_s + (min(admission.rounds_s(resting_rounds), _LONGEST_REST_S) if resting_rounds else 0),
             )
-        if self._round != book.number:
-            self._round, self._invited_tokens = book.number, set()
-        if len(self._invited_tokens) < 2 * admission.invited_here:  # A phone may sign any number of them.
-            self._invited_tokens.add(hash(token))
         metrics.check_ins.labels("invited").inc()
         return await self._invitation(state, caller, request, wait_s)
 
@@ -136,10 +145,13 @@ class Desk:
         self, state: State, caller: tokens.Caller, request: CheckIn, wait_s: float
     ) -> Invitation:
         (view, book), profile, layers = state, request.profile, tuple[int, ...]()
-        is_due, private = book.is_due(now_s()), book.private
+        is_due, private, phone = (
+            book.is_due(now_s()),
+            book.private,
+            tickets.phone_key(caller.maker, caller.subject),
+        )
         prices = book.policy.prices(caller.maker, profile, book.by_layer, is_due)
         if private and private.period:
-            phone = tickets.phone_key(caller.maker, caller.subject)
             layers = private.assign(
                 phone, profile, book.settings.max_layers, book.shortfalls() if is_due else ()
             )
@@ -147,7 +159,10 @@ class Desk:
                 private.prices(layers),
                 wait_s + min(self._admission.rounds_s(private.period.gap - 1), _LONGEST_REST_S),
             )
-        ticket = tickets.Ticket(book.number, caller.maker, caller.subject, caller.key_id, profile, layers)
+        invited_s = self._admission.invited_s(phone)
+        ticket = tickets.Ticket(
+            book.number, caller.maker, caller.subject, caller.key_id, profile, layers, invited_s=invited_s
+        )
         cdn_url, suffix = self._settings.cdn
         return Invitation(
             ticket=self._notary.issue(view, ticket),

@@ -1,29 +1,32 @@
 """Who is invited, and when each phone should come back. Turning one away writes nothing and reads nothing.
 
 Once a window, this server works out its share of the invitations that the round wants (`quota`), holds that
-to what it can carry (`capacity`), and draws lots for those places (`draw`). Nothing here reads a clock.
+to what its slowest stage can carry (`pace`), and draws lots for those places (`draw`). It reads no clock.
 """
 
-import itertools
 import math
+from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
 
-from layerfold.aggregator.admission import capacity, lots, quota, rests
+from layerfold.aggregator.admission import lots
+from layerfold.aggregator.admission.appointments import Appointments
 from layerfold.aggregator.admission.census import Census
 from layerfold.aggregator.admission.draw import Draw
 from layerfold.aggregator.admission.invitations import Invitations
-from layerfold.aggregator.admission.invitees import Invitees
-from layerfold.aggregator.admission.recall import Recall
+from layerfold.aggregator.admission.pace import Pace
+from layerfold.aggregator.admission.quota import Quota
+from layerfold.aggregator.admission.recall import LEEWAY, Recall
 from layerfold.aggregator.load import Load
 from layerfold.aggregator.state.book import Book
+from layerfold.aggregator.state.others import Others
 from layerfold.aggregator.state.view import View
 from layerfold.protocol.messages import ComeBackReason, Profile
 from layerfold.protocol.records import Beat, Limit
 from layerfold.protocol.tickets import phone_key
 
 _SMOOTHING = 0.1
-_WINDOWS_A_LIMIT_SHOWS = 1.5
+_FAR_BEHIND = 0.1
 _RARE_QUORUMS, _PLACES_IN_QUORUMS, _LARGE_IN_QUORUMS = 6, 5, 30
 
 
@@ -49,36 +52,37 @@ class Applicant(NamedTuple):
 def rare_reach(book: Book) -> int:
     """The highest layer that too few of a large round's phones could reach, or -1."""
     quorum = book.settings.quorum
-    if len(book.receipts) < _LARGE_IN_QUORUMS * quorum:
+    if book.counted < _LARGE_IN_QUORUMS * quorum:
         return -1
-    return sorted(receipt.profile.reach for receipt in book.receipts.values())[_RARE_QUORUMS * quorum - 1] - 1
+    return sorted(Counter(book.by_reach).elements())[_RARE_QUORUMS * quorum - 1] - 1
 
 
 class _Round:
-    def __init__(self, book: Book, process: str, window_s: float, rare: int, now_s: float) -> None:
-        self.book, self.seen_s, self.followed = book, now_s, 0
-        self.invitations = Invitations(book.number, process)
-        self.quota = quota.Quota(book, self.invitations, window_s)
-        self.invitees = Invitees(now_s)
-        self.rare_reach, self.rare_invited = rare, 0
+    def __init__(self, book: Book, window_s: float, last: "_Round | None", now_s: float) -> None:
+        self.book, self.seen_s = book, now_s
+        self.invitations = Invitations()
+        self.invited: dict[str, float] = {}
+        """Phone -> when this server invited it, by the round's clock."""
+        self.trips, self.trips_s = 0, 0.0
+        self.quota: Quota = Quota(book, self.invitations, window_s, last.quota if last else None)
+        self.rare_reach, self.rare_invited = rare_reach(last.book) if last else -1, 0
         """Phones that reach this far down skip the lottery, until there are enough of them."""
+        self.takes_anyone = not self.quota.spread_s
+        """Even a phone that comes before its time."""
 
 
 class Admission:
     def __init__(self, process: str, window_s: float, load: Load) -> None:
-        """A window is long enough for the others' counts to arrive."""
         self.process, self._window_s, self._load = process, window_s, load
-        self._capacity, self._census, self._draw = capacity.Capacity(), Census(process), Draw()
-        self._rests = rests.Rests()
-        self._recall = Recall()
+        self._pace, self._draw = Pace(load), Draw()
+        self._census, self._recall, self._appointments = Census(), Recall(), Appointments()
         self._round: _Round | None = None
         self._limit: Limit | None = None
-        self._queueing: Limit | None = None
-        self._limited_s = -math.inf
+        self._limited_s = self._window_began_s = -math.inf
         self._left_by_maker: dict[str, int] = {}
         self._rare_places, self._odd_place = 0, 0.0
-        self._window_began_s = self._measured_s = -math.inf
         self._last_round_s = math.inf
+        self._away: dict[str, int] = {}
         self._arrivals, self._arriving_per_s, self._unfilled = 0, 0.0, 0.0
 
     def arrived(self) -> None:
@@ -91,53 +95,70 @@ class Admission:
             return "paused"
         if view.round.phase != "open" or book.number < current.book.number:
             return "round_closing"
-        if applicant.is_proven and applicant.phone in current.invitees.out:
+        if applicant.is_proven and applicant.phone in current.invited:
             return None
         if self._left_by_maker.get(applicant.maker, 1) <= 0:
             return "maker_full"
         if current.quota.is_due and applicant.reach > max(book.shortfalls(), default=-1):
             return "not_sampled"
+        if (
+            applicant.is_proven
+            and not current.takes_anyone
+            and self._appointments.is_early(applicant.mark, now_s)
+        ):
+            return "not_sampled"
         if applicant.reach <= current.rare_reach and current.rare_invited < self._rare_places:
             return None
-        if self._rest_left_s(applicant, now_s) or not self._draw.contends(applicant.luck.lot):
-            return "not_sampled"
-        return None
+        return None if self._draw.contends(applicant.luck.lot) else "not_sampled"
 
     def spot_checks(self, view: View, token: str) -> bool:
         """Whether a forged token is called bad. It is as likely as a place, and the name has no say in it."""
-        return self._draw.left > 0 and self._draw.would_win(lots.luck(view.secrets.ticket_key, 0, token).lot)
+        draw = self._draw
+        return (
+            draw.left > 0
+            and draw.may_offer
+            and draw.would_win(lots.luck(view.secrets.ticket_key, 0, token).lot)
+        )
 
     @property
-    def invited_here(self) -> int:
-        return self._round.invitations.own if self._round else 0
+    def may_offer(self) -> bool:
+        return self._draw.may_offer
+
+    def offered(self, applicant: Applicant) -> None:
+        if self.invited_s(applicant.phone) is None:
+            self._draw.offers.add(applicant.luck.lot)
 
     def invite(self, view: View, book: Book, applicant: Applicant, now_s: float) -> None:
         """A phone that asks again, perhaps having lost the answer, uses no second place."""
         current = self._follow(view, book, now_s)
-        if applicant.phone not in current.invitees.out:
-            current.invitees.add(applicant.phone, book.settings.return_rate, now_s)
+        if applicant.phone not in current.invited:
+            current.invited[applicant.phone] = round(book.elapsed_s(now_s), 1)
             current.invitations.add(applicant.maker, now_s)
             current.rare_invited += applicant.reach <= current.rare_reach
             self._draw.left -= 1
             if applicant.maker in self._left_by_maker:
                 self._left_by_maker[applicant.maker] -= 1
 
+    def invited_s(self, phone: str) -> float | None:
+        return self._round.invited.get(phone) if self._round else None
+
+    def counted(self, round_number: int, invited_s: float | None, now_s: float) -> None:
+        """This server has counted a phone, whose ticket has that time."""
+        if (current := self._round) and current.book.number == round_number and invited_s is not None:
+            current.trips += 1
+            current.trips_s += max(0.0, current.book.elapsed_s(now_s) - invited_s)
+
     def send_away_s(
         self, view: View, book: Book, applicant: Applicant, is_genuine: Callable[[], bool], now_s: float
     ) -> float:
         """When this phone should check in next, whether or not it was invited just now."""
-        current, recall = self._follow(view, book, now_s), self._recall
-        is_rare = applicant.reach <= current.rare_reach
-        soon = is_rare or recall.is_recalled(applicant.luck)
-        wait_s = recall.wait_s(applicant.maker, applicant.luck, soon)
-        rest_s = self._rest_left_s(applicant, now_s)
-        if applicant.is_proven and applicant.phone in current.invitees.out and not recall.is_scarce:
-            rest_s = recall.rest_s
-        if rest_s and not is_rare:
-            return rest_s + recall.wait_s(applicant.maker, applicant.luck, soon=False)
+        is_rare = applicant.reach <= self._follow(view, book, now_s).rare_reach
+        wait_s = self._recall.wait_s(applicant.maker, applicant.luck, is_rare)
         self._census.sent_away(
             applicant.maker, applicant.phone, applicant.mark.rank, now_s + wait_s, is_genuine
         )
+        if applicant.is_proven:
+            self._appointments.make(applicant.mark, now_s + wait_s * (1 - LEEWAY))
         return wait_s
 
     def rounds_s(self, rounds: int) -> float:
@@ -146,101 +167,84 @@ class Admission:
 
     def beat(self, view: View, book: Book, now_s: float) -> Beat:
         """This server's part of a beat."""
-        current = self._follow(view, book, now_s)
+        current, commits = self._follow(view, book, now_s), self._load.commits
         return Beat(
             round=current.book.number,
             process=self.process,
-            invited=current.invitations.to_tell(),
-            away=dict(+self._census.own),
+            invited={f"{self.process}/{maker}": count for maker, count in current.invitations.own.items()},
+            away=self._away,
             check_ins_per_s=round(self._arriving_per_s, 1),
             limit=self._limit,
-            trip_s=round(current.invitees.trip_s or 0.0, 1),
+            trips=current.trips,
+            trip_s=round(current.trips_s / max(1, current.trips), 2),
+            receipt_s=round(commits.receipt_to_tell_s(now_s), 2),
+            quickest_receipt_s=round(commits.quickest_s, 2),
         )
 
     def invited(self, view: View, book: Book, now_s: float) -> int:
         """By the whole cluster, in this round."""
-        invitations = self._follow(view, book, now_s).invitations
-        invitations.hear(view.beats.values(), now_s)
-        return invitations.total()
+        current = self._follow(view, book, now_s)
+        if current.book.number == book.number:
+            current.invitations.hear(view.others, max(1, len(view.members)), now_s)
+        return current.invitations.total()
 
     def invited_of(self, maker: str, view: View, book: Book, now_s: float) -> int:
         return self._follow(view, book, now_s).invitations.by_maker[maker]
 
-    def _rest_left_s(self, applicant: Applicant, now_s: float) -> float:
-        may_rest = applicant.is_proven and not self._recall.is_scarce
-        return self._rests.rest_left_s(applicant.mark, now_s) if may_rest else 0.0
-
     def _follow(self, view: View, book: Book, now_s: float) -> _Round:
         last = self._round
         if last is None or book.number > last.book.number:
-            if last:
-                self._take_receipts(view, last, now_s)
-                self._capacity.end_round(last.book.settings, last.invitees)
-                self._last_round_s = now_s - last.seen_s
-            self._round = _Round(
-                book, self.process, self._window_s, rare_reach(last.book) if last else -1, now_s
-            )
+            self._round = _Round(book, self._window_s, last, now_s)
+            self._last_round_s = now_s - last.seen_s if last else math.inf
+            self._pace.new_round()
+            self._load.plan(book.settings)
         assert self._round
-        # A server whose queues have just emptied would stand idle for the rest of the window.
-        was_queueing, self._queueing = self._queueing, self._what_queues()
-        is_relieved = was_queueing and not self._queueing and not self._draw.places
-        if self._round is not last or is_relieved or now_s >= self._window_began_s + self._window_s:
-            self._take_receipts(view, self._round, now_s)
-            self._plan_recall(view, self._round, now_s)
-            self._plan_places(view, self._round, now_s)
+        is_current = book.number == self._round.book.number  # An older view's counts are of its own round.
+        if self._round is not last or (is_current and now_s >= self._window_began_s + self._window_s):
+            seconds, others = max(self._window_s, now_s - self._window_began_s), view.others
             self._window_began_s = now_s
+            self._load.commits.hear(others.receipt_s, others.quickest_receipt_s)
+            self._plan_recall(self._round, others, seconds, now_s)
+            self._plan_places(view, self._round, others, seconds, now_s)
         return self._round
 
-    def _take_receipts(self, view: View, current: _Round, now_s: float) -> None:
-        book, invitees, rest_s = current.book, current.invitees, self._recall.rest_s
-        new = list(itertools.islice(reversed(book.receipts), max(0, len(book.receipts) - current.followed)))
-        current.followed = len(book.receipts)
-        if rest_s:
-            for phone in new:
-                self._rests.taken(lots.mark(view.secrets.ticket_key, phone), now_s + rest_s)
-        returned = invitees.take(new, book.settings, now_s)
-        self._capacity.observe(book.settings, max(1, len(view.members)), invitees, returned, now_s)
-
-    def _plan_recall(self, view: View, current: _Round, now_s: float) -> None:
-        if (window_s := now_s - self._measured_s) >= self._window_s:
-            self._arriving_per_s += _SMOOTHING * (self._arrivals / window_s - self._arriving_per_s)
-            self._arrivals, self._measured_s = 0, now_s
-            unfilled = max(0, self._draw.left) / max(1, self._draw.places)
-            self._unfilled += _SMOOTHING * (unfilled - self._unfilled)
-        self._census.hear(view.beats.values(), self._recall.usual_s, now_s)
-        others = [beat.check_ins_per_s for beat in view.beats.values() if beat.process != self.process]
+    def _plan_recall(self, current: _Round, others: Others, seconds: float, now_s: float) -> None:
+        self._arriving_per_s += _SMOOTHING * (self._arrivals / seconds - self._arriving_per_s)
+        self._unfilled += _SMOOTHING * (max(0, self._draw.left) / max(1, self._draw.places) - self._unfilled)
+        self._arrivals, self._away = 0, self._census.away(now_s)
         # Check-ins that leave the places empty are of no use, however many they are.
-        arriving_per_s = 0.0 if self._unfilled > 0.9 else self._arriving_per_s + sum(others)
+        arriving_per_s = (
+            0.0 if self._unfilled > 1 - _SMOOTHING else self._arriving_per_s + others.check_ins_per_s
+        )
+        away = Counter(self._away) + Counter(others.away)
         self._recall = Recall.plan(
-            current.book.settings, self._census.whole, arriving_per_s, self._last_round_s, self._window_s
+            current.book.settings, away, arriving_per_s, self._last_round_s, self._window_s
         )
 
-    def _plan_places(self, view: View, current: _Round, now_s: float) -> None:
-        settings, servers = current.book.settings, max(1, len(view.members))
-        current.invitations.hear(view.beats.values(), now_s)
-        current.quota.reckon(current.invitees.usual_trip_s, now_s)
-        places = current.quota.places(servers)
-        limit, room = self._room(current, servers)
-        if (most := max(0.0, room) / settings.return_rate + self._odd_place) < places:
+    def _plan_places(self, view: View, current: _Round, others: Others, seconds: float, now_s: float) -> None:
+        quota, settings, servers = current.quota, current.book.settings, max(1, len(view.members))
+        current.invitations.hear(others, servers, now_s)
+        trips = current.trips + others.trips
+        quota.reckon((current.trips_s + others.trips_s) / trips if trips else None, now_s)
+        places, (limit, per_s) = quota.places(servers), self._slowest_stage(current, servers, seconds, now_s)
+        is_behind = quota.wanted > max(1, _FAR_BEHIND * settings.goal)
+        if (most := per_s * self._window_s / settings.return_rate + self._odd_place) < places:
             places, self._odd_place = int(most), most % 1
-            self._limit, self._limited_s = limit, now_s
-            self._capacity.held_back()
-        elif current.quota.is_too_late and limit == "trips":
-            self._limit = limit
-        elif now_s - self._limited_s > self._window_s * _WINDOWS_A_LIMIT_SHOWS:
-            self._limit = None
+            self._limit, self._limited_s, quota.was_held = limit, now_s, True
+        elif self._draw.left > 0 and (is_behind or quota.is_due) and self._unfilled > 0.5:
+            current.takes_anyone = True
+        if now_s - self._limited_s > 2 * self._window_s and not quota.is_too_late:
+            self._limit = "trips" if quota.is_cut else None
         self._draw.next_window(places)
-        self._left_by_maker = current.quota.places_by_maker(view.config.makers, places, servers, now_s)
+        self._left_by_maker = quota.places_by_maker(view.config.makers, places, servers, now_s)
         self._rare_places = math.ceil(_PLACES_IN_QUORUMS * settings.quorum / servers) if places else 0
 
-    def _what_queues(self) -> Limit | None:
-        """A flood of requests is not among these, since fewer invitations would not cure it."""
-        pressure = self._load.pressure()
-        return "downloads" if pressure.downloads >= 1 else "uploads" if pressure.uploads >= 1 else None
-
-    def _room(self, current: _Round, servers: int) -> tuple[Limit, float]:
-        awaited = current.invitees.awaited
-        if self._queueing:
-            return self._queueing, capacity.least(servers) - awaited
-        room = self._capacity.room(current.book.settings, servers, awaited, self._window_s)
-        return "trips" if self._capacity.is_cut else "starting", room
+    def _slowest_stage(
+        self, current: _Round, servers: int, seconds: float, now_s: float
+    ) -> tuple[Limit, float]:
+        """A download follows its invitation at once, so that stage needs no forecast."""
+        load, most_per_s = self._load, current.quota.most_per_s(servers)
+        per_s = (
+            self._pace.per_s(most_per_s, seconds, load.uploads.allowed_s / 2) if load.is_paced else math.inf
+        )
+        return ("downloads", 0.0) if load.downloads_wait(now_s) else (load.kept_out_by, per_s)

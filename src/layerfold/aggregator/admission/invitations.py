@@ -2,26 +2,22 @@
 
 from array import array
 from collections import Counter, defaultdict
-from collections.abc import Iterable
 
 import numpy as np
 from numpy.typing import NDArray
 
-from layerfold.protocol.records import Beat
+from layerfold.aggregator.state.others import Others
 
 _DETAIL = 2000
 
 
 class Invitations:
-    """Counts travel in beats, by process and maker. They only rise, so merging takes the larger of each."""
-
-    def __init__(self, round_number: int, process: str) -> None:
-        self.round, self._process = round_number, process
+    def __init__(self) -> None:
         self.first_s: float | None = None
         self.by_maker: Counter[str] = Counter()
-        self.own = 0
-        self._counts: Counter[str] = Counter()
-        self._speaking: set[str] = set()
+        self.own: Counter[str] = Counter()
+        self.unheard = 0.0
+        """About how many the others have made since their count was taken."""
         self._history: dict[str, array[float]] = defaultdict(lambda: array("d"))
         """Maker -> times and counts, in turns."""
 
@@ -29,22 +25,20 @@ class Invitations:
         return self.by_maker.total()
 
     def add(self, maker: str, now_s: float) -> None:
-        key = f"{self._process}/{maker}"
-        self._rise(key, self._counts[key] + 1, now_s)
-        self.own += 1
+        self.own[maker] += 1
+        self._rise(maker, 1, now_s)
 
-    def hear(self, beats: Iterable[Beat], now_s: float) -> None:
-        beats = [beat for beat in beats if beat.round == self.round]
-        self._speaking = {beat.process for beat in beats} - {self._process}
-        for beat in beats:
-            for key, count in beat.invited.items():
-                self._rise(key, count, now_s)
+    def hear(self, others: Others, servers: int, now_s: float) -> None:
+        """Counts only rise. The others are taken to have kept step with this server since."""
+        for maker, count in others.invited.items():
+            if (more := count + self.own[maker] - self.by_maker[maker]) > 0:
+                self._rise(maker, more, now_s)
+        own = self.own.total()
+        self.unheard = (own - others.mine_heard) * min(
+            servers - 1, (self.total() - own) / max(1, others.mine_heard)
+        )
 
-    def _rise(self, key: str, count: int, now_s: float) -> None:
-        if (more := count - self._counts[key]) <= 0:
-            return
-        maker = key.partition("/")[2]
-        self._counts[key] = count
+    def _rise(self, maker: str, more: int, now_s: float) -> None:
         self.by_maker[maker] += more
         self.first_s = now_s if self.first_s is None else self.first_s
         history = self._history[maker]
@@ -53,10 +47,6 @@ class Invitations:
             history[-1] += more
         else:
             history.extend((now_s, more))
-
-    def to_tell(self) -> dict[str, int]:
-        """Our own counts, and those of processes that have gone, for one that starts later."""
-        return {key: n for key, n in self._counts.items() if key.partition("/")[0] not in self._speaking}
 
     def ages(self, maker: str, now_s: float) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """Ages in seconds, and how many of the maker's invitations have each."""

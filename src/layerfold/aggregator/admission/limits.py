@@ -6,24 +6,23 @@ from layerfold.protocol.records import Limit
 _CAUSES: dict[Limit, str] = {
     "downloads": "downloads are queueing. Put a CDN in front (files_url), add aggregators, or lower the goal",
     "uploads": "uploads are queueing. Add aggregators, or lower the goal",
+    "commits": (
+        "receipts would take too long. If that is so everywhere, add storage nodes, retire dead ones or "
+        "lower the goal. If not, look at those machines"
+    ),
     "trips": (
-        "phones take {trip} from invitation to receipt. Look at the links, the CDN and "
-        "layerfold_commit_seconds, or raise phone_s if phones are that slow by themselves"
+        "phones took too long from invitation to receipt, and many missed the deadline. Look at the CDN, or "
+        "raise phone_s if phones are that slow by themselves"
     ),
 }
-"""A window that is still "starting" is no cause for concern, as the round catches up."""
 
 
 def warnings(view: View) -> list[str]:
     found = []
     for limit, cause in _CAUSES.items():
-        if beats := {
-            key: beat for key, beat in view.beats.items() if beat.limit == limit and key in view.members
-        }:
-            names = ", ".join(sorted(view.members[key].name for key in beats))
-            trip_s = max(beat.trip_s for beat in beats.values())  # 0 until a phone of this round returns.
-            why = cause.format(trip=f"{trip_s:.0f} s" if trip_s else "too long")
+        held = (key for key, beat in view.beats.items() if beat.limit == limit and key in view.members)
+        if names := ", ".join(sorted(view.members[key].name for key in held)):
             found.append(
-                f"Overloaded, so rounds are smaller or slower. Invitations are held back at {names}: {why}."
+                f"Overloaded, so rounds may be smaller. Invitations are held back at {names}: {cause}."
             )
     return found

@@ -3,6 +3,8 @@
 import math
 from collections.abc import Iterable
 
+import numpy as np
+
 from layerfold.aggregator.admission import timetable
 from layerfold.aggregator.admission.invitations import Invitations
 from layerfold.aggregator.state import maker_caps
@@ -11,6 +13,7 @@ from layerfold.aggregator.state.book import Book
 _SMALL = 8
 """Up to this many invitations are not shared out, so a small round fills through any one server."""
 _CATCH_UP = 2
+_JAMMED = 0.6
 _SPARE = 0.01
 """Of the goal. Aiming at it exactly leaves a round a few phones short, waiting a whole trip for them."""
 
@@ -22,14 +25,21 @@ def _share(wanted: int, servers: int) -> int:
 class Quota:
     """Of one round. `reckon` works out the cluster's need, and the other calls take one server's part."""
 
-    def __init__(self, book: Book, invitations: Invitations, window_s: float) -> None:
+    def __init__(self, book: Book, invitations: Invitations, window_s: float, last: "Quota | None") -> None:
         self._book, self._invitations, self._window_s = book, invitations, window_s
+        self._aim = min(book.settings.goal, last._next_aim() if last else math.inf)
+        self.is_cut = self._aim < book.settings.goal
+        self.was_held = False
+        """A stage of this server held its invitations back."""
+        is_usual = last and not (self.is_cut or last.was_held)
+        self.spread_s = timetable.spread_s(book.settings, (last and is_usual and last.trip_s) or 0.0)
         self._due_s: float | None = None
-        self._half_in_s: float | None = None
         self._busy: dict[str, float] = {}
         self._open: dict[str, int] = {}
         """By maker: invitations within `phone_s`."""
-        self._wanted = 0
+        self.wanted = 0
+        self.trip_s: float | None = None
+        """The median, once enough phones are back to tell."""
         self.is_too_late = False
         """Phones are wanted, but one invited now would most likely miss the deadline."""
 
@@ -37,48 +47,58 @@ class Quota:
     def is_due(self) -> bool:
         return self._due_s is not None
 
-    def reckon(self, own_trip_s: float | None, now_s: float) -> None:
+    def _next_aim(self) -> float:
+        """For a stage that no server sees, such as a CDN. Its sign is long trips, many of them too late."""
+        book, settings, trip_s = self._book, self._book.settings, self.trip_s or 0.0
+        counted, expected = (
+            book.counted,
+            min(self._aim, settings.return_rate * self._invitations.total()),
+        )
+        if self.spread_s and not self.was_held and trip_s > settings.phone_s and counted < _JAMMED * expected:
+            return math.sqrt(counted * expected)
+        return (
+            self._aim * (1 + min(1.0, (settings.phone_s / 2 / trip_s) ** 2 if trip_s else 1.0))
+            if self.is_cut
+            else math.inf
+        )
+
+    def reckon(self, seen_s: float | None, now_s: float) -> None:
+        """`seen_s` is the mean trip of the phones that were counted."""
         book, invitations, settings = self._book, self._invitations, self._book.settings
-        trip_s = self._trusted_trip_s(own_trip_s, now_s)
-        if self._due_s is None and book.is_due(now_s):
-            self._due_s = now_s
+        by_maker = {maker: invitations.ages(maker, now_s) for maker in invitations.by_maker}
+        is_young = now_s - (invitations.first_s or now_s) < settings.phone_s
+        if seen_s is not None and by_maker and (not is_young or 2 * book.counted >= settings.goal):
+            ages_s, counts = map(np.concatenate, zip(*by_maker.values(), strict=True))
+            self.trip_s = timetable.median_trip_s(ages_s, counts, seen_s)
+        trip_s = self.trip_s
+        self._due_s = (self._due_s or now_s) if book.is_due(now_s) else None
         # Once it is due, only phones invited since were steered to the layers that lack some.
         since_s = math.inf if self._due_s is None else now_s - self._due_s
-        for maker in invitations.by_maker:
-            ages_s, counts = invitations.ages(maker, now_s)
+        for maker, (ages_s, counts) in by_maker.items():
             at_work = timetable.still_busy(ages_s, trip_s, settings.phone_s) * (ages_s <= since_s)
             self._busy[maker] = float(counts @ at_work)
             self._open[maker] = int(counts @ (ages_s < settings.phone_s))
-        busy, elapsed_s = sum(self._busy.values()), book.elapsed_s(now_s)
+        busy, elapsed_s = sum(self._busy.values()) + invitations.unheard, book.elapsed_s(now_s)
         if self.is_due:
             # Twice the shortfall, because a phone may vanish or choose another layer.
-            self._wanted, self.is_too_late = max(0, round(2 * sum(book.shortfalls().values()) - busy)), False
+            self.wanted, self.is_too_late = max(0, round(2 * sum(book.shortfalls().values()) - busy)), False
             return
-        aim = settings.goal + math.floor(_SPARE * settings.goal)
-        target = aim * timetable.progress(settings, elapsed_s + self._window_s)
-        wanted = timetable.missing(
-            target, settings.return_rate, len(book.receipts), invitations.total(), busy
-        )
+        progress = min(1.0, (elapsed_s + self._window_s) / self.spread_s) if self.spread_s else 1.0
+        target = progress * (self._aim + math.floor(_SPARE * self._aim))
+        invited = invitations.total() + invitations.unheard
+        wanted = timetable.missing(target, settings.return_rate, book.counted, invited, busy)
         ends_on_time = max(book.by_layer) >= settings.quorum
         self.is_too_late = bool(wanted and ends_on_time and elapsed_s + (trip_s or 0) > settings.deadline_s)
-        self._wanted = 0 if self.is_too_late else wanted
+        self.wanted = 0 if self.is_too_late else wanted
 
-    def _trusted_trip_s(self, own_trip_s: float | None, now_s: float) -> float | None:
-        """The first phones back are the quickest, and say little about the rest."""
-        book, first_s = self._book, self._invitations.first_s
-        if first_s is None:
-            return None
-        if self._half_in_s is None and 2 * len(book.receipts) >= book.settings.goal:
-            self._half_in_s = now_s - first_s
-        if self._half_in_s is None and now_s - first_s < book.settings.phone_s:
-            return None
-        return own_trip_s or self._half_in_s
+    def most_per_s(self, servers: int) -> float:
+        """In returning phones. A round catches up gradually, and most where most phones check in."""
+        part = max(1 / servers, self._invitations.own.total() / max(1, self._invitations.total()))
+        return _CATCH_UP * part * self._book.settings.goal / self.spread_s if self.spread_s else math.inf
 
     def places(self, servers: int) -> int:
-        """A round that is behind catches up gradually. A server with most check-ins does most of that."""
-        part = max(1 / servers, self._invitations.own / max(1, self._invitations.total()))
-        most = _CATCH_UP * timetable.pace_per_s(self._book.settings) * self._window_s * part
-        return int(min(_share(self._wanted, servers), max(_SMALL, most)))
+        most = self.most_per_s(servers) * self._window_s / self._book.settings.return_rate
+        return int(min(_share(self.wanted, servers), max(_SMALL, most)))
 
     def places_by_maker(
         self, makers: Iterable[str], places: int, servers: int, now_s: float
@@ -94,7 +114,7 @@ class Quota:
             if (seats := self._seats(maker, now_s)) is None:
                 continue
             share = seats / settings.goal
-            may_open = max(_SMALL, math.ceil(share * (sum(self._open.values()) + self._wanted)))
+            may_open = max(_SMALL, math.ceil(share * (sum(self._open.values()) + self.wanted)))
             invited, busy = self._invitations.by_maker[maker], self._busy.get(maker, 0.0)
             seated = timetable.missing(seats, settings.return_rate, book.by_maker[maker], invited, busy)
             in_all = min(may_open - self._open.get(maker, 0), seated)

@@ -7,44 +7,49 @@ from numpy.typing import NDArray
 
 from layerfold.protocol.settings import RoundSettings
 
-_GENEROSITY = 1.05
-"""A phone replaced too soon is wasted, since the round closes at its goal without it."""
-_STEEPNESS = 4
-_MOST_TRIPS = 2
+Times = NDArray[np.float64]
+
+_STEEPNESS = 5
+"""Trips are taken to be log-logistic, so that 3% take over twice the median."""
+_LEAST_SPREAD = 1 / 6
+"""Of the deadline. The servers must have time to show what they can carry."""
 
 
-def spread_s(settings: RoundSettings) -> float:
-    return min(settings.invite_s, max(0.0, settings.deadline_s - settings.phone_s))
+def spread_s(settings: RoundSettings, trip_s: float = 0.0) -> float:
+    """It ends early enough for nearly all phones, by the settings or else by the last round's mean trip."""
+    left_s = settings.deadline_s - max(settings.phone_s, 2 * trip_s)
+    return min(settings.invite_s, max(left_s, _LEAST_SPREAD * settings.deadline_s))
 
 
-def progress(settings: RoundSettings, elapsed_s: float) -> float:
-    """The share of the goal that should be invited by now."""
-    return min(1.0, elapsed_s / over_s) if (over_s := spread_s(settings)) else 1.0
+def _still_out(in_medians: Times) -> Times:
+    return 1 / (1 + in_medians**_STEEPNESS)
 
 
-def pace_per_s(settings: RoundSettings) -> float:
-    """Invitations a second, on schedule."""
-    return settings.goal / settings.return_rate / over_s if (over_s := spread_s(settings)) else math.inf
+_IN_MEDIANS = np.linspace(0, 8, 401)
+_TIME_OF_RETURNED = np.append(0, np.cumsum(-np.diff(_still_out(_IN_MEDIANS)) * _IN_MEDIANS[1:]))
+"""By an invitation's age: the integral of the trip over the phones that have returned by then."""
 
 
-def still_busy(ages_s: NDArray[np.float64], trip_s: float | None, phone_s: float) -> NDArray[np.float64]:
+def median_trip_s(ages_s: Times, counts: Times, seen_s: float) -> float:
+    """`seen_s` is the mean trip of the phones that are back. They are the quick ones, so it is corrected."""
+    median_s = seen_s = max(seen_s, 0.001)
+    for _ in range(_STEEPNESS):
+        ages = ages_s / median_s
+        if (time := counts @ np.interp(ages, _IN_MEDIANS, _TIME_OF_RETURNED)) > 0:
+            median_s = seen_s * float(counts @ (1 - _still_out(ages)) / time)
+    return median_s
+
+
+def still_busy(ages_s: Times, trip_s: float | None, phone_s: float) -> Times:
     """Of the phones that do return, the share that is still at work so long after the invitation.
 
-    A trip runs from the invitation to the receipt, and `trip_s` is the median of late. When the servers are
-    slow it grows, and with it the patience, so that late phones are not replaced by more.
+    `trip_s` is the median time from an invitation to its receipt. When the servers are slow it grows, and
+    with it the patience, so that late phones are not replaced by more.
     """
-    if trip_s is None:
-        return (ages_s < phone_s).astype(np.float64)
-    median_s = _GENEROSITY * max(trip_s, 0.001)
-    return (ages_s < max(phone_s, _MOST_TRIPS * trip_s)) / (1 + (ages_s / median_s) ** _STEEPNESS)
+    return (ages_s < phone_s).astype(np.float64) if trip_s is None else _still_out(ages_s / trip_s)
 
 
-def missing(target: float, rate: float, counted: int, invited: int, busy: float) -> int:
+def missing(target: float, rate: float, counted: int, invited: float, busy: float) -> int:
     """How many more invitations bring `target` phones. `busy` is the sum of `still_busy` over those made."""
     expected = max(counted, min(rate * invited, counted + math.floor(busy + 0.5) * rate))
     return max(0, math.ceil((target - expected) / rate - 1e-9))
-
-
-def short_trip_s(settings: RoundSettings) -> float:
-    """The median trip to keep to. Most phones then return within `phone_s`, or a small part of the round."""
-    return max(1.0, 0.75 * settings.phone_s, settings.deadline_s / 4.5)

@@ -16,7 +16,6 @@ import msgspec
 
 from layerfold.aggregator import metrics
 from layerfold.aggregator.bodies.receiving import Bodies
-from layerfold.aggregator.http.full_link import LinkGauge
 from layerfold.aggregator.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import now_s
@@ -85,7 +84,6 @@ class Door:
         """Of connections that the loop already has."""
         self._listeners: list[socket.socket] = []
         self._is_admitting, self._direct_s = False, 0.0
-        self._link = LinkGauge()
         self._make_protocol: Callable[[], asyncio.Protocol] = asyncio.Protocol
 
     def listen(self, host: str, port: int, make_protocol: Callable[[], asyncio.Protocol]) -> None:
@@ -110,8 +108,7 @@ class Door:
 
     def download_share(self) -> float:
         """From 1 up, another download would only slow those under way."""
-        lag_share = self.downloads.figures().lag_s / _DOWNLOAD_LAG_S
-        return max(lag_share, self._link.share(self._load.open_downloads))
+        return self.downloads.figures().lag_s / _DOWNLOAD_LAG_S
 
     def upload_share(self) -> float:
         return self.uploads.figures().lag_s / _UPLOAD_LAG_S
@@ -169,19 +166,10 @@ class Door:
         while True:
             await asyncio.sleep(_TICK_S)
             figures, took_s = [lane.figures() for lane in lanes], now_s() - before_s
-            greeting, uploading, downloading = (
-                min(0.99, (new.busy_s - old.busy_s) / took_s)
-                for new, old in zip(figures, before, strict=True)
-            )
             if refused := figures[0].refused - before[0].refused:
                 metrics.refusals.labels(Reason.OVERLOADED.value).inc(refused)
-            self._link.observe(
-                figures[2].moved_bytes - before[2].moved_bytes, self._load.open_downloads, took_s
-            )
-            self._load.report("downloads", min(2.0, max(downloading, self.download_share())))
-            self._load.report("uploads", min(2.0, max(uploading, self.upload_share(), bodies.memory_share())))
-            self._load.report("requests", 2.0 if refused else greeting)
-            self._load.report("loop", min(2.0, took_s / _TICK_S - 1))
+            received, sent = (figures[lane].moved_bytes - before[lane].moved_bytes for lane in (1, 2))
+            self._load.observe(sent, received, took_s)
             metrics.upload_kernel_bytes.set(figures[1].gathering_bytes)
             self._load.trouble = bodies.disk.trouble
             self._use_credentials()

@@ -8,6 +8,7 @@ from layerfold.aggregator.http.answers import connection_of, problem_answer, pro
 from layerfold.aggregator.http.door import Door
 from layerfold.aggregator.http.file_cache import FileCache
 from layerfold.aggregator.load import Load
+from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol.names import CDN_SUFFIX
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.wire.connection import after
@@ -68,17 +69,15 @@ class Downloads:
         status = 206 if span else 200
         if size_bytes <= _SMALL_BYTES:
             return web.Response(body=b"".join(parts), status=status, headers=headers)
-        if self._door.download_share() >= 1:
+        if not self._load.has_room_for_download(now_s(), self._door.download_share() >= 1):
             raise Refusal(Reason.OVERLOADED, "this server is finishing the downloads that it has begun", 2)
         response = web.StreamResponse(status=status, headers=headers)
         response.content_length = size_bytes
         if request.method == "GET" and (connection := connection_of(request)):
-            self._load.open_downloads += 1
             try:
-                await response.prepare(request)
-                await connection.send(parts, functools.partial(self._files.may_stay, name))
+                with self._load.downloads.carrying(size_bytes):
+                    await response.prepare(request)
+                    await connection.send(parts, functools.partial(self._files.may_stay, name))
             except ConnectionError:
                 connection.abort()
-            finally:
-                self._load.open_downloads -= 1
         return response

@@ -80,7 +80,7 @@ class UploadRoutes:
             return take_body()
 
         receipt = await self._make_way(ticket, digest, key)
-        receipt = receipt or await self._uploads.submit(ticket, digest, total_bytes, receive)
+        receipt = receipt or await self._aggregator.intake.submit(ticket, digest, total_bytes, receive)
         return json_answer(self._aggregator.notary.receipt(receipt))
 
     async def _make_way(self, ticket: tickets.Ticket, digest: str, key: UploadKey) -> Receipt | None:
@@ -98,8 +98,10 @@ class UploadRoutes:
         if aggregator.draining:
             raise Refusal(Reason.DRAINING, "this server is stopping; use another", 0)
         if self._uploads.open >= aggregator.settings.max_open_uploads:
+            aggregator.load.keep_out("uploads")
             raise Refusal(Reason.OVERLOADED, "this server has too many open uploads", 5)
         if self._door.upload_share() >= 1:
+            aggregator.load.keep_out("uploads")
             raise Refusal(Reason.OVERLOADED, "this server is finishing the uploads that it has begun", 2)
         if now_s() >= self._window_ends_s:
             self._window_ends_s = now_s() + _RATE_WINDOW_S

@@ -1,35 +1,42 @@
-"""The gauge against a model of a link that phones share."""
+"""A link's door against a model of a link that phones share."""
 
+import contextlib
 import random
 import statistics
 
 import pytest
 
-from layerfold.aggregator.http.full_link import LinkGauge
+from layerfold.aggregator.load import Link
 
 FILE_BYTES, STEP_S = 188e6, 0.25
 
 
-def play(link_bytes_s, phones_per_s, tricklers=0, gated=True):
+def play(link_bytes_s, phones_per_s, tricklers=0):
     """Return the median seconds that a download took, the link's use, and the share that was refused."""
-    rng, gauge, downloads = random.Random(0), LinkGauge(), []
+    rng, link, downloads, held = random.Random(0), Link(), [], contextlib.ExitStack()
+    link.allowed_s = 45.0
     took_s, moved, asked, refused = [], 0.0, 0, 0
     for step in range(1600):
         now_s = step * STEP_S
-        trickling = tricklers if now_s > 50 else 0
+        for _ in range(tricklers if now_s == 50 else 0):
+            held.enter_context(link.carrying(FILE_BYTES))
         while asked < now_s * phones_per_s:
             asked += 1
-            if gated and gauge.share(len(downloads) + trickling) >= 1:
+            if link.is_full:
                 refused += 1
             else:
-                downloads.append([FILE_BYTES, rng.lognormvariate(16, 0.6), now_s])
+                downloads.append([FILE_BYTES, rng.lognormvariate(16, 0.6), now_s, contextlib.ExitStack()])
+                downloads[-1][-1].enter_context(link.carrying(FILE_BYTES))
         room = link_bytes_s * STEP_S
         for index, download in enumerate(sorted(downloads, key=lambda one: one[1])):
             count = min(download[0], download[1] * STEP_S, room / (len(downloads) - index))
             download[0], room = download[0] - count, room - count
         moved += (step_bytes := link_bytes_s * STEP_S - room)
-        gauge.observe(int(step_bytes), len(downloads) + trickling, STEP_S)
-        took_s += [now_s - began_s for left, _, began_s in downloads if left < 1]
+        link.observe(step_bytes, STEP_S)
+        for left, _, began_s, carrying in downloads:
+            if left < 1:
+                took_s.append(now_s - began_s)
+                carrying.close()
         downloads = [one for one in downloads if one[0] >= 1]
     return statistics.median(took_s), moved / link_bytes_s / 400, refused / asked
 
