@@ -61,7 +61,7 @@ async def fill(cluster, number, sent):
 
         visits = await each(range(len(sent)), invite, 16)
         await cluster.operator.pause()
-        await each(visits, lambda visit: visit[0].upload(*visit[1:]), max(8, len(cluster.urls)))
+        await each(visits, lambda visit: visit[0].upload(*visit[1:]), max(24, len(cluster.urls)))
 
 
 async def close(cluster, number, victim):
