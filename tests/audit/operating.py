@@ -49,7 +49,7 @@ class Operator:
     async def revert(self):
         for _ in range(TRIES):
             await self.faults.mid_round()
-            if await self.command("revert", self.rng.integers(self.phones.latest), "--wait", 60):
+            if await self.command("revert", self.rng.integers(self.phones.latest), "--wait", 60, "--yes"):
                 return
 
     async def compare(self):

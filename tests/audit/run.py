@@ -36,6 +36,7 @@ from tests.audit.variants import VARIANTS
 
 MAKERS = ["acme", "bolt", "cog"]
 ROUND = {"quorum_wait_s": 1, "invite_s": 0, "return_rate": 0.5, "max_layers": 4}
+ROUND |= {"privacy": "off", "simulated_phones": "true"}
 FIRST = {"quorum": 3, "learning.optimiser": "mean"}
 
 
@@ -217,10 +218,10 @@ class Audit:
     async def forget(self):
         phones = self.phones
         await self.cluster.command("pin", "3")
-        shipped = await self.operator.command("release", "1", ship={"release": 1})
+        shipped = await self.operator.command("release", "1", "--yes", ship={"release": 1})
         kept = [1, 3, *shipped["earlier"], *(change["version"] for change in shipped["history"])]
         self.record.add("retention", released=1, kept=kept)
-        await self.cluster.command("retention", "--versions", "2", "--receipt-days", "0.00001")
+        await self.cluster.command("retention", "--versions", "2", "--receipt-days", "0.00001", "--yes")
 
         async def forgotten():
             answers = await asyncio.gather(phones.update(phones.uploads[0]), phones.get_version(2))

@@ -32,6 +32,7 @@ class Shipper:
                     words += ["--maker", change["maker"]] if change["maker"] else ["--share", change["share"]]
                 else:
                     words = ["release", change["release"]] if "release" in change else list(change)
+                words += [] if "rollback" in change else ["--yes"]
                 for _ in range(3):
                     if output := await self.operator.command(*words, ship=change):
                         self.released = output["target"] and output["target"]["version"]
