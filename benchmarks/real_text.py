@@ -1,6 +1,7 @@
 """Fine-tunes the pre-trained stand-in on nine makers' real text, with the product's learning code.
 
     python benchmarks/real_text.py --quick --json   # beside full-model FedAdam and random layers
+    python benchmarks/real_text.py --long --json    # a narrow model: 5,000 phones, for up to 2,000 rounds
     python benchmarks/real_text.py --lean           # at full length, and also with 4-bit and 6-bit codes
     python benchmarks/real_text.py --private --quick --json   # with a privacy budget, beside a run without
     python benchmarks/real_text.py --only ours --set model=gpt2 --set phones=64 --set text=second
@@ -15,6 +16,7 @@ import multiprocessing
 import os
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from fnmatch import fnmatch
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -24,6 +26,7 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 import msgspec
 import numpy as np
 
+from benchmarks.long_study import suite
 from benchmarks.text_study import corpora, subjects
 from benchmarks.text_study.lean import Lean
 from benchmarks.text_study.planted import Planted, PlantedPrivate
@@ -43,7 +46,7 @@ _BASELINE = {"warm_up": 50, "fade": True, "learning": _PLAIN}
 METHODS = {
     "ours": Method({}),
     "full_fedadam": Method(_BASELINE | {"choice": "all", "fixed_rate": 4e-3}),
-    "random": Method(_BASELINE | {"choice": "random", "fixed_rate": 5e-4}),
+    "random": Method(_BASELINE | {"choice": "random", "recomputing": 0, "fixed_rate": 5e-4}),
     "lean": Method({}, Lean),
     "private": Method({}, Private),
     "planted": Method({}, Planted),
@@ -89,17 +92,47 @@ def summary(curves: dict[str, Curve]) -> dict[str, float | None]:
     return {key: value and round(float(value), 4) for key, value in found.items()}
 
 
+def long_runs(options: argparse.Namespace) -> dict[str, float]:
+    patterns, changes = options.only or suite.USUAL, config.assignments(options.set)
+    runs = {
+        name: config.convert(config.merged(values, changes), suite.Run, "--set")
+        for name, values in suite.RUNS.items()
+        if any(fnmatch(name, pattern) for pattern in patterns)
+    }
+    if not runs:
+        raise SystemExit(f"--only matches none of {', '.join(suite.RUNS)}")
+    print("Text:", "; ".join(corpora.credits(next(iter(runs.values())).text)))
+    curves = {}
+    for name, curve in suite.train(runs, options.workers):
+        curves[name] = curve
+        print(f"{name}: gained {curve.gain():.3f} in {curve.rounds[-1]} rounds", flush=True)
+        _keep(options.out, name, runs[name], curve)
+    return suite.summary(curves)
+
+
+def _keep(path: Path | None, *entry: object) -> None:
+    if path:
+        with path.open("ab") as file:
+            file.write(msgspec.json.encode(entry) + b"\n")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--quick", action="store_true", help="100 rounds of 512 phones, not 300 of 1,024")
+    parser.add_argument("--long", action="store_true", help="the runs of long_study/suite.py")
     parser.add_argument("--json", action="store_true", help="end with the summary as one line of JSON")
     for name in sorted(METHODS.keys() - USUAL):
         parser.add_argument(f"--{name}", action="append_const", const=name, dest="more", help="also this one")
-    parser.add_argument("--only", action="append", choices=METHODS, help="in place of the usual methods")
+    parser.add_argument("--only", action="append", help="a method, or with --long a pattern of runs")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a field of Run")
     parser.add_argument("--workers", type=int, default=os.cpu_count())
     parser.add_argument("--out", type=Path, help="add each run and its curve to this file of JSON lines")
     options = parser.parse_args()
+    if options.long:
+        print(json.dumps(long_runs(options), indent=None if options.json else 2))
+        return
+    if unknown := set(options.only or ()) - METHODS.keys():
+        parser.error(f"--only {min(unknown)} is none of {', '.join(METHODS)}")
     runs, is_private = {}, "private" in (options.more or []) + (options.only or [])
     usual, quick = (["ours"], QUICK_PRIVATE) if is_private else (USUAL, QUICK)
     for name in (options.only or usual) + (options.more or []):
@@ -117,9 +150,7 @@ def main() -> None:
         print(f"{name}: {curve.overall[-1]:.3f} after {curve.uploaded_bytes[-1] / 1e9:.0f} GB ({by_maker})")
         for leak in curve.leaks:
             print(f"  {leak}")
-        if options.out:
-            with options.out.open("ab") as file:
-                file.write(msgspec.json.encode((name, runs[name], curve)) + b"\n")
+        _keep(options.out, name, runs[name], curve)
     found = summary(curves)
     if is_private:
         found |= {"phones_drawn": first.phones, "phones_that_epsilon_assumes": first.cohort}

@@ -29,19 +29,23 @@ class Server:
     that it returns go to `close`.
     """
 
+    make_policy = Policy
+
     def __init__(self, layout: Layout, weights: Sequence[Floats], settings: RoundSettings) -> None:
         self.layout, self.weights, self.settings = layout, weights, settings
         self.state = initial_state(layout)
         self.rates = [0.0] * len(weights)
         """What each layer last stepped with."""
-        self._optimiser_states = [{} for _ in weights]
+        self.shipped = list(weights)
+        """What a release would have."""
+        self.optimiser_states = [{} for _ in weights]
         self._steps = [0] * len(weights)
         self._locks = [multiprocessing.Lock() for _ in weights]
         self.totals = [np.frombuffer(mmap.mmap(-1, each.nbytes), np.float32) for each in weights]
         self._open()
 
     def _open(self) -> None:
-        self.policy = Policy(self.state, self.layout, self.settings)
+        self.policy = self.make_policy(self.state, self.layout, self.settings)
         self.receipts: Sequence[Receipt] = ()
         for total in self.totals:
             total.fill(0)
@@ -54,11 +58,12 @@ class Server:
         for layer, delta in deltas.items():
             norm = math.sqrt(delta @ delta)
             if math.isfinite(norm):  # Servers refuse the rest, which only a diverged run sends.
-                weight = self.policy.weight(maker, profile, layer, examples)
+                weight, meter = self.policy.weight(maker, profile, layer, examples), self.policy.meter(layer)
+                agreement = meter.agreement([(delta.data.cast("B"), len(delta), 1.0)], norm) if meter else 0
                 delta *= share * weight * min(1, self.policy.clip(layer) / (norm or 1))
                 with self._locks[layer]:
                     self.totals[layer] += delta
-                counted.append(CountedLayer(layer, norm, weight, 0.0, 0))
+                counted.append(CountedLayer(layer, norm, weight, 0.0, 0, agreement))
         return Receipt(0, maker, "", "", examples, profile, tuple(counted))
 
     def means(self) -> dict[int, Floats]:
@@ -79,15 +84,20 @@ class Server:
         means, rules = self.means(), self.rules()
 
         def step(index: int):
-            self.weights[index][:], self._optimiser_states[index], self.rates[index], pace = optimiser.step(
+            weights, self.optimiser_states[index], self.rates[index], pace = optimiser.step(
                 self.settings.learning,
                 self.layout.layers[index],
                 self.weights[index],
                 means[index],
-                self._optimiser_states[index],
+                self.optimiser_states[index],
                 self._steps[index],
                 rules[index],
             )
+            average = optimiser.averaged(
+                self.settings.learning, self.shipped[index], weights, self._steps[index]
+            )
+            self.weights[index][:] = weights
+            self.shipped[index] = self.weights[index] if average is None else average
             self._steps[index] += 1
             return index, pace
 

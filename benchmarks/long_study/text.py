@@ -1,5 +1,6 @@
 """The makers' text in the narrow model's 1,024 words, and that model after pre-training. Both are cached."""
 
+import copy
 from functools import partial
 from pathlib import Path
 
@@ -28,9 +29,11 @@ class Text:
         firsts = self._sizes.cumsum() - self._sizes
         return windows(self._stream, firsts[makers] + rng.integers(self._sizes[makers] - TOKENS))
 
-    def losses(self, model: Model) -> list[float]:
+    def losses(self, model: Model, weights: np.ndarray) -> list[float]:
         """Held-out nats a token, by maker."""
-        by_maker = model.train(self.held_out).losses.reshape(-1, SCORED_WINDOWS).mean(axis=1, dtype=float)
+        scored = copy.copy(model)
+        scored.weights = weights
+        by_maker = scored.train(self.held_out).losses.reshape(-1, SCORED_WINDOWS).mean(axis=1, dtype=float)
         return np.nan_to_num(by_maker, nan=99).round(4).tolist()
 
 

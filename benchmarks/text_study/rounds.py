@@ -48,6 +48,8 @@ class Run(Plan, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fi
     """Each maker's."""
     change_at: int = 0
     """After this round every maker writes the other text's language. 0 is never."""
+    recomputing: float = float(RecipeSettings().recompute)
+    """The share of phones that do, and so reach every block."""
     choice: Literal["priced", "random", "all"] = "priced"
     epsilon: float = 8.0
     cohort: int = 5000
@@ -101,7 +103,7 @@ class Training:
         )
         self.gradients = Gradients(subject)
         blocks = sum(layer.kind == "block" for layer in layout.layers)
-        self.population = Population(seed=run.seed, layers=blocks)
+        self.population = Population(seed=run.seed, layers=blocks, recomputing=run.recomputing)
         self.battery_costs = np.array(battery_costs(blocks) + [0.0] * (len(weights) - blocks))
         self.texts = [self._texts(run.text)]
         if run.change_at:
@@ -114,7 +116,7 @@ class Training:
         return self.population.sample(self.run.phones, number)
 
     def download(self, layer: int, flat: Floats) -> Floats:
-        """What phones get for a layer's weights. Scoring uses the real ones."""
+        """What phones get for a layer's weights. Scoring uses those that a release would have."""
         return flat
 
     def upload(self, deltas: dict[int, Floats], rng: np.random.Generator) -> tuple[dict[int, Floats], int]:
@@ -132,7 +134,7 @@ class Training:
                 if number:
                     uploaded_bytes += self._round(number, processes, threads)
                 if number % run.score_every == 0 or number in (1, 2, 3, 5, run.rounds):
-                    self._load(threads, lambda _, flat: flat)
+                    self._load(threads, lambda layer, _: self.server.shipped[layer])
                     curve.rounds.append(number)
                     scores = processes.map(partial(_call, "_score", number), range(len(MAKER_SHARES)))
                     curve.losses.append(list(scores))

@@ -23,12 +23,14 @@ PHONES = 6  # The goal in settings.toml.
 DEVICE = Device(memory_bytes=700 << 20, battery_joules=100, flops_per_joule=2e10)
 
 
-async def take_part(client, trainer, plan, text):
+async def take_part(client, trainer, costs, text):
     """One phone's round, from check-in to receipt."""
-    while not isinstance(invitation := await client.check_in(plan.profile), Invitation):
+    while not isinstance(invitation := await client.check_in(costs.plan(DEVICE).profile), Invitation):
         if invitation.reason == "already_counted":  # By an earlier run that was interrupted.
             return
         await asyncio.sleep(invitation.after_s)
+    plan = costs.plan_for(DEVICE, invitation)
+    trainer.recompute = plan.recompute
     receipt = await train_and_submit(client, invitation, trainer, plan.profile, text)
     layers = [part.layer for part in receipt.layers]
     print(f"Round {receipt.round}: {receipt.phone} trained layers {layers}", flush=True)
@@ -59,13 +61,12 @@ async def main(options):
         manifest = await client.manifest(await client.latest())
     trainer = Trainer(module, manifest.layout, loss)
     largest = text.windows(min(usual.window, context_length(module) or usual.window))[0][None]
-    plan = measure(trainer, largest).plan(DEVICE, steps=usual.steps, max_layers=3)
-    trainer.recompute = plan.recompute
+    costs = measure(trainer, largest)
 
     for number in range(manifest.version + 1, manifest.version + 1 + options.rounds):
         for index, share in enumerate(text.split(PHONES)):
             async with phone(index) as client:
-                await take_part(client, trainer, plan, share)
+                await take_part(client, trainer, costs, share)
         async with phone(0) as client, asyncio.timeout(900):
             while (await client.latest()).version < number:
                 await asyncio.sleep(0.5)

@@ -167,7 +167,8 @@ def direction(optimiser, layer, mean, state, steps):
     """The optimiser's D, and its next state."""
     if optimiser == "mean":
         return mean, {}
-    old, new = (0.8, 0.2) if (optimiser, layer["kind"]) == ("muon", "block") else (0.9, 0.1)
+    new = min(0.2, max(0.05, 10 / steps)) if (optimiser, layer["kind"]) == ("muon", "block") else 0.1
+    old = 1 - new
     m = old * state.get("m", 0) + new * mean
     if optimiser == "adam" or (optimiser == "muon" and layer["kind"] == "head"):
         v = 0.99 * state.get("v", 0) + 0.01 * mean * mean

@@ -58,6 +58,19 @@ def test_every_width_of_vector_folds_to_the_same_total():
 
 
 @np.errstate(all="ignore")
+def test_a_probe_reads_only_its_layer():
+    for seed in range(RUNS):
+        rng = np.random.default_rng(seed)
+        values = [tensor(rng, odd_size(rng)) for _ in range(3)]
+        runs = rng.integers(0, rng.choice([4, 200, 2**32]), rng.integers(50), np.uint32)
+        for each in runs, np.sort(runs):
+            found = _kernel.probe(values, each, rng.bytes(4 * len(runs)))
+            assert not abs(found) > 32 * len(runs) * 1.001 * _kernel.measure(values)[0] ** 0.5
+    with pytest.raises(ValueError, match="bad lengths"):
+        _kernel.probe(values, np.zeros(2, np.uint32), b"1234")
+
+
+@np.errstate(all="ignore")
 def test_the_codes_take_any_bits():
     for seed in range(RUNS):
         rng = np.random.default_rng(seed)

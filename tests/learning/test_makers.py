@@ -7,7 +7,7 @@ from benchmarks.server import Server
 from layerfold.aggregator.http.learning_warnings import warnings
 from layerfold.learning.votes import Concern
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
-from layerfold.protocol.messages import Profile
+from layerfold.protocol.messages import CountedLayer, Profile, Receipt
 from layerfold.protocol.settings import RoundSettings
 
 LAYOUT = Layout(tuple(Layer(f"blocks.{index}", (TensorSpec(f"w{index}", (4, 8)),)) for index in range(3)))
@@ -87,3 +87,57 @@ def test_inflated_examples_in_an_unused_device_class_do_not_reverse_a_step(hones
     assert all(is_honest(story.round(phones, layer, -1, unused, 10**9)) for _ in range(20))
     assert Concern("odd", "examples") in story.server.policy.concerns()
     assert story.server.state.median_examples == 10
+
+
+class Crowd:
+    """Nine makers of 20 phones learn a quadratic loss on one layer, through much noise."""
+
+    def __init__(self):
+        layout = Layout((Layer("only", (TensorSpec("w", (16, 64)),)),))
+        self.server = Server(layout, [np.zeros(1024, np.float32)], RoundSettings(quorum=4))
+        self._rng = np.random.default_rng(0)
+        self._best = 0.1 * self._rng.standard_normal(1024, np.float32)
+
+    def play(self, rounds, push=0.0):
+        """The first maker adds `push` times the clip along the trace. Returns the share of the loss gained."""
+        server = self.server
+        for _ in range(rounds):
+            deltas = (self._best - server.weights[0]) + self._rng.standard_normal((180, 1024), np.float32)
+            if (trace := server.optimiser_states[0].get("trace")) is not None:
+                deltas[:20] += push * server.policy.clip(0) * trace / np.linalg.norm(trace)
+            server.close([server.count(f"m{i // 20}", ANY, 1, {0: each}) for i, each in enumerate(deltas)])
+        return 1 - np.sum((self._best - server.weights[0]) ** 2) / np.sum(self._best**2)
+
+
+@pytest.mark.parametrize("push", [-1, -0.05, 0.05, 1])
+def test_a_maker_that_pushes_along_or_against_the_trace_is_named_and_costs_the_others_little(push):
+    honest, steered = Crowd(), Crowd()
+    assert steered.play(30, push) > 0.95 * honest.play(30) > 0.8
+    assert honest.server.policy.concerns() == []
+    [said] = warnings(steered.server.policy.concerns(), ["the layer"])
+    assert said.startswith("The phones of m0 push along or against the earlier steps")
+
+
+def test_a_maker_that_stops_pushing_regains_its_weight():
+    crowd = Crowd()
+    crowd.play(10, push=1)
+    assert [crowd.server.policy.weight(maker, ANY, 0, 1) for maker in ("m0", "m1")] == [1, 256]
+    crowd.play(50)
+    assert crowd.server.policy.concerns() == [] and crowd.server.policy.weight("m0", ANY, 0, 1) == 256
+
+
+def test_no_maker_moves_the_vote_beyond_the_next_and_a_sudden_push_is_damped():
+    crowd = Crowd()
+    crowd.play(2)
+
+    def rule(first):
+        receipts = [
+            Receipt(1, f"m{maker}", "", "", 1, ANY, (CountedLayer(0, 32.0, 256, 0.0, 0, agreement + luck),))
+            for maker, agreement in enumerate([first, *range(10, 90, 10)])
+            for luck in (-100, -100, 100, 100) * 25
+        ]
+        assert crowd.server.policy.rules(receipts) == crowd.server.policy.rules(receipts[::-1])
+        return crowd.server.policy.rules(receipts)[0]
+
+    assert rule(9000).vote == rule(80).vote > rule(10).vote == rule(-9000).vote > 0
+    assert rule(80).damping == 1 and rule(9000).damping < 0.2 > rule(-9000).damping

@@ -49,6 +49,48 @@ def test_a_block_that_half_the_phones_cannot_reach_is_held_far_below_the_fastest
     assert [rule.most for rule in rules] == pytest.approx([first / 64] * 3 + [MUON.most] * 3)
 
 
+def test_after_the_search_a_rate_has_a_floor_that_few_phones_lower_and_the_reach_limit_overrides():
+    paces = {layer: Pace(1e-5, 1.0, 50, anchor) for layer, anchor in enumerate([1e-5, 0.1, 1, 1, 0.01, 0.01])}
+    state = msgspec.structs.replace(
+        initial_state(LAYOUT), optimiser="muon", paces=paces | {2: Pace(1e-5, 1.0, 49, 1)}
+    )
+    receipts = [receipt([0, 1, 2, 3, 4])] + [receipt([5])] * 4
+
+    def next_rates(receipts):
+        return [rule.after(-1.0).rate for rule in policy(state).rules(receipts)]
+
+    assert next_rates(receipts * 160)[:3] == pytest.approx([0.007, 0.07, 1e-5], abs=5e-6)
+    assert next_rates(receipts)[:2] == pytest.approx([0.007 / 4, 0.07 / 4])
+    assert next_rates([receipts[0], receipt([5], profile=Profile(1, 3))] * 160)[0] < 1e-5
+
+
+def test_coverage_evens_out_by_itself_as_phones_come_to_reach_every_layer():
+    def bottom_target(reach, times):
+        receipts = [receipt([4, 5], profile=Profile(2, lowest)) for lowest in (0, reach)] * times
+        return policy(policy().advance(receipts, {})).targets(receipts)[0] / len(receipts)
+
+    assert bottom_target(reach=0, times=500) == pytest.approx(1 / 3)
+    assert bottom_target(reach=3, times=500) < 0.1 and bottom_target(reach=0, times=50) < 0.1
+
+
+def test_a_state_of_the_second_format_keeps_its_weights_and_its_sunken_rates_recover():
+    maker = {"last_round": 700, "examples": 4, "norms": [2] * 6, "reaching": [9] * 6, "credits": [1] * 6}
+    paces = {layer: {"rate": 1e-5, "square": 1.0, "steps": 700} for layer in range(6)}
+    old = {"format": 2, "rounds": 700, "median_norms": [2] * 6, "median_examples": 4, "optimiser": "muon"}
+    after = policy(decode_state(msgspec.json.encode(old | {"makers": {"a": maker}, "paces": paces})))
+    assert (after.clip(0), after.weight("a", ANY, 0, 4), after.meter(0), after.concerns()) == (
+        6,
+        64,
+        None,
+        [],
+    )
+    receipts = [receipt(range(6))]
+    pace = after.rules(receipts)[0].after(-1.0)
+    assert (pace.rate, pace.anchor, pace.steps) == pytest.approx((0.7 * MUON.first, MUON.first, 701))
+    new = after.advance(receipts, {0: pace})
+    assert new.format == 3 and decode_state(msgspec.json.encode(new)) == new
+
+
 def test_a_found_rate_is_kept_while_its_layer_rests_and_forgotten_with_its_optimiser():
     state = policy().advance([receipt([0, 1])], {0: Pace(0.01, steps=9), 1: None})
     state = policy(state).advance([receipt([1])], {1: Pace(0.02, steps=1)})
@@ -182,7 +224,7 @@ def test_a_state_of_the_first_format_keeps_its_clips_and_prices():
     assert (after.clip(0), after.prices("a", ANY, (), late=False)[0]) == (6, 1)
     assert after.rules([receipt([0])])[0].pace == Pace(MUON.first)
     new = after.advance([receipt([0])], {})
-    assert (new.format, new.rounds, new.median_norms) == (2, 701, [1, 2, 2, 2, 2, 2])
+    assert (new.format, new.rounds, new.median_norms) == (3, 701, [1, 2, 2, 2, 2, 2])
 
 
 @pytest.mark.parametrize(("norms", "clips"), [([0] * 6, [1, 1]), ([0, 2, 2, 2, 2, 2], [1, 6])])
@@ -193,8 +235,8 @@ def test_a_round_begun_by_the_first_release_keeps_its_clips_and_weights(norms, c
 
 
 def test_a_state_of_a_later_format_is_refused():
-    with pytest.raises(LayerfoldError, match="format 3"):
-        decode_state(b'{"format": 3, "median_norms": []}')
+    with pytest.raises(LayerfoldError, match="format 4"):
+        decode_state(b'{"format": 4, "median_norms": []}')
 
 
 def test_stored_settings_lose_the_removed_ones_and_a_typed_one_is_refused():

@@ -68,7 +68,7 @@ def compare(
         int | None,
         typer.Option(min=2, help="How many of each maker to ask. Default: three times Q, and at least 60."),
     ] = None,
-    precision: Annotated[Precision, typer.Option(help="The weights that they fetch.")] = "bfloat16",
+    precision: Annotated[Precision, typer.Option(help="The weights that they fetch.")] = "average",
     wait: Annotated[float, typer.Option(min=0, help="Seconds to wait for the result.")] = 0,
     config: ConfigOption = None,
     as_json: JsonOption = False,

@@ -189,9 +189,9 @@ class Client:
         return manifest
 
     async def download(self, source: Invitation | VersionRef, precision: Precision | None = None) -> Model:
-        """Fetch and verify a whole version: by default as an invitation's recipe says, or else in float32."""
+        """Fetch and verify a whole version: by default as an invitation's recipe says, or else to be used."""
         precision = precision or (
-            source.recipe.known_precision if isinstance(source, Invitation) else "float32"
+            source.recipe.known_precision if isinstance(source, Invitation) else "average"
         )
         (ref, origin), manifest = await self._locate(source), await self.manifest(source)
         layers = manifest.layer_files(precision)

@@ -12,7 +12,7 @@ from torch.utils.flop_counter import FlopCounterMode
 
 from layerfold.client.training import Batch, Trainer
 from layerfold.errors import LayerfoldError
-from layerfold.protocol.messages import Profile
+from layerfold.protocol.messages import Invitation, Profile
 
 _OUTSIDE = -1
 """Where work outside any block is booked: the embedding, the head and the loss."""
@@ -74,14 +74,21 @@ class Costs:
         step = forward + (1 + recompute) * sum(reachable) + 3 * self.outside_flops
         return steps * step + sum(reachable) + (steps - 1) * sum(reachable[: profile.budget])
 
-    def plan(self, device: Device, *, steps: int = 4, max_layers: int = 8) -> Plan:
+    def plan_for(self, device: Device, invitation: Invitation) -> Plan:
+        """As the recipe asks. Train with this plan's profile, and check in with it next time."""
+        recipe, max_layers = invitation.recipe, invitation.max_layers
+        return self.plan(device, steps=recipe.steps, max_layers=max_layers, may_recompute=recipe.recompute)
+
+    def plan(
+        self, device: Device, *, steps: int = 4, max_layers: int = 8, may_recompute: bool = True
+    ) -> Plan:
         """The deepest reach that fits, then the most layers, and no recomputing unless it helps.
 
         Depth comes first because a layer that only some phones can reach drifts toward their text.
         """
         for reach in range(len(self.layers)):
             for budget in range(min(max_layers, len(self.layers) - reach), 0, -1):
-                for recompute in (False, True):
+                for recompute in (False, True) if may_recompute else (False,):
                     profile = Profile(budget, reach, device.device_class)
                     memory_bytes = self.memory_bytes(profile, recompute)
                     joules = self.flops(profile, recompute, steps) / device.flops_per_joule

@@ -30,6 +30,7 @@ class Cohort:
     layer: Integers
     weight: Integers
     norm: Reals
+    agreement: Integers
 
     @classmethod
     def of(cls, receipts: Sequence[Receipt], layer_count: int) -> "Cohort":
@@ -53,6 +54,7 @@ class Cohort:
             layer=layer,
             weight=np.array([each.weight for each in counted], np.int64),
             norm=np.array([each.norm for each in counted], np.float64),
+            agreement=np.array([each.agreement for each in counted], np.int64),
         )
 
     def by_maker_and_layer(self, values: Integers | int = 1) -> Reals:
@@ -63,12 +65,18 @@ class Cohort:
 
     def median_norms(self) -> Reals:
         """By maker and layer, zeros aside. Receipts hold norms from before the clip."""
-        medians = np.zeros(len(self.makers) * self.layer_count)
-        sent = self.norm > 0
-        cells, norms = (self.maker[self.phone] * self.layer_count + self.layer)[sent], self.norm[sent]
-        present, counts = np.unique(cells, return_counts=True)
-        medians[present] = norms[np.lexsort((norms, cells))][counts.cumsum() - counts + (counts - 1) // 2]
-        return medians.reshape(-1, self.layer_count)
+        cells, sent = self.maker[self.phone] * self.layer_count + self.layer, self.norm > 0
+        found = medians(cells[sent], self.norm[sent], len(self.makers) * self.layer_count)
+        return found.reshape(-1, self.layer_count)
+
+
+def medians(groups: Integers, values: Reals, group_count: int, is_lower: bool = True) -> Reals:
+    """Of each group's values, and 0 if it has none. Two middle ones give the lower, or their mean."""
+    found, ranked = np.zeros(group_count), values[np.lexsort((values, groups))]
+    present, counts = np.unique(groups, return_counts=True)
+    lower, upper = (ranked[counts.cumsum() - counts + middle // 2] for middle in (counts - 1, counts))
+    found[present] = lower if is_lower else (lower + upper) / 2
+    return found
 
 
 def tally(shape: tuple[int, ...], where: tuple[Integers, ...], values: Integers | int = 1) -> Reals:

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from layerfold.learning import _kernel
+from layerfold.learning.probe import Meter
 from layerfold.protocol.messages import CountedLayer
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.update import Values
@@ -32,7 +33,7 @@ def unit_exponent(clip: float) -> int:
     return math.frexp(clip)[1] - GRID_BITS
 
 
-def scale(layer: int, values: list[Values], weight: int, clip: float) -> Scaled:
+def scale(layer: int, values: list[Values], weight: int, clip: float, meter: Meter | None = None) -> Scaled:
     squares, largest = _kernel.measure(values)
     count = sum(size for _, size, _ in values)
     if not math.isfinite(squares):
@@ -45,4 +46,6 @@ def scale(layer: int, values: list[Values], weight: int, clip: float) -> Scaled:
     exponent = max(unit, math.frexp(factor * norm / math.sqrt(count))[1] - PRECISION_BITS)
     multiplier = np.float32(math.ldexp(factor, -exponent))
     peak = int(np.rint(np.float32(largest) * multiplier))
-    return Scaled(CountedLayer(layer, norm, weight, float(multiplier), exponent - unit), values, peak)
+    agreement = meter.agreement(values, norm) if meter else 0
+    counted = CountedLayer(layer, norm, weight, float(multiplier), exponent - unit, agreement)
+    return Scaled(counted, values, peak)

@@ -7,9 +7,11 @@ from typing import NamedTuple
 
 import ml_dtypes
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from layerfold.learning.rates import Rule, trace_decay
+from layerfold.learning import probe
+from layerfold.learning.rates import SEARCH_STEPS, Rule, trace_decay
 from layerfold.learning.sums import blocks
 from layerfold.protocol.layout import Layer
 from layerfold.protocol.learning_settings import LearningSettings
@@ -17,8 +19,12 @@ from layerfold.protocol.pace import Pace
 from layerfold.protocol.weights import Floats, split
 
 MOMENTUM = 0.9
-MUON_MOMENTUM = 0.8
-"""A shorter memory lets feedback see an overshoot sooner."""
+MUON_MOMENTUM = (0.8, 0.95)
+"""In the search a short memory lets feedback see an overshoot sooner. Later a long one evens out noise."""
+AVERAGE_FROM_LAST = 16
+"""The average is mostly of the last sixteenth of the steps."""
+LONGEST_AVERAGE = 256
+"""In steps, so that what is shipped keeps up with the phones' text."""
 VARIANCE_DECAY = 0.99
 ADAM_FLOOR = 0.03
 """Of the layer's typical spread. A fixed epsilon would make the step depend on the phones' rate."""
@@ -58,18 +64,32 @@ def step(
     finite keeps the weights and drops the state.
     """
     with np.errstate(all="ignore"), contextlib.suppress(np.linalg.LinAlgError):
+        mean = mean if rule.damping == 1 else mean * np.float32(rule.damping)
         moved, kept = _direction(settings, layer, mean, state, steps)
         rate, pace = rule.factor, None
         if rule.pace:
             trace = state.get("trace") if rule.pace.steps else None
-            pace = rule.after(_agreement(mean, trace))
+            pace = rule.after(_agreement(mean, trace, rule.vote))
             rate *= pace.rate
             kept["trace"] = _blend(trace, moved, trace_decay(pace))
+            pace = replace(pace, probe=probe.take(layer, kept["trace"]))
         moved *= np.float32(rate)
         moved += weights
         if all(np.isfinite(values).all() for values in (moved, *kept.values())):
             return Step(moved, kept, rate, pace)
     return Step(weights.copy(), {}, 0.0, rule.pace)
+
+
+def averaged(settings: LearningSettings, average: Floats, weights: Floats, steps: int) -> Floats | None:
+    """The weights to ship after a step that gave `weights`, or None while those are the best.
+
+    `average` is what was to be shipped before, and `steps` the number of earlier steps.
+    """
+    if settings.optimiser == "mean" or steps < SEARCH_STEPS:
+        return None
+    return _blend(
+        average, weights, 1 - 1 / min(LONGEST_AVERAGE, 1 + (steps + 1 - SEARCH_STEPS) / AVERAGE_FROM_LAST)
+    )
 
 
 def stored(state: Mapping[str, Floats]) -> dict[str, NDArray[np.generic]]:
@@ -88,10 +108,10 @@ def product(one: Floats, other: Floats) -> float:
     return sum(float(one[block] @ other[block]) for block in blocks(len(one)))
 
 
-def _agreement(mean: Floats, trace: Floats | None) -> float:
+def _agreement(mean: Floats, trace: Floats | None, vote: float | None) -> float:
     if trace is None:
         return 0.0
-    agreement = product(mean, trace)
+    agreement = product(mean, trace) if vote is None else vote * math.sqrt(product(trace, trace))
     return agreement if math.isfinite(agreement) else 0.0
 
 
@@ -100,7 +120,7 @@ def _direction(
 ) -> tuple[Floats, dict[str, Floats]]:
     if settings.optimiser == "mean":
         return mean.copy(), {}
-    keep = MUON_MOMENTUM if method(settings, layer) == "muon" else MOMENTUM
+    keep = _muon_momentum(steps) if method(settings, layer) == "muon" else MOMENTUM
     momentum = _blend(state.get("momentum"), mean, keep)
     if method(settings, layer) == "adam":
         variance = _blend(state.get("variance"), mean * mean, VARIANCE_DECAY)
@@ -114,6 +134,11 @@ def _direction(
         for strip in strips(layer, ahead):
             _orthogonalise(strip)
     return ahead, {"momentum": momentum}
+
+
+def _muon_momentum(steps: int) -> float:
+    early, late = MUON_MOMENTUM
+    return min(late, 1 - (1 - early) * min(1, SEARCH_STEPS / (steps + 1)))
 
 
 def _blend(old: Floats | None, new: Floats, keep: float) -> Floats:

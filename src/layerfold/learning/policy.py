@@ -6,7 +6,9 @@ import numpy as np
 
 from layerfold.learning import rates, steering, votes, weighting
 from layerfold.learning.cohort import Cohort, Reals
+from layerfold.learning.leans import Pushes
 from layerfold.learning.optimiser import method
+from layerfold.learning.probe import Meter
 from layerfold.learning.state import LearningState
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.learning_settings import MAX_CLIP, MAX_WEIGHT, MIN_CLIP
@@ -19,6 +21,8 @@ LATE_DISCOUNT = 30.0
 EXAMPLES_OVER_MEDIAN = 4
 """No phone weighs more than this many usual ones, whatever its examples and its device class."""
 WEIGHT_PER_EXAMPLE = 16
+LEAST_USUAL_WEIGHT = 256
+"""No weight is below 1, so this bounds how far a maker can be cut."""
 NAMED_ROUNDS = 3
 TAKEN_OVER = 1.5
 """A maker above its cap has taken a layer over if it also has this many times its share of the phones."""
@@ -30,6 +34,7 @@ class Policy:
     def __init__(self, state: LearningState, layout: Layout, settings: RoundSettings) -> None:
         self._state = state
         self._layers = layout.layers
+        self._blocks = [index for index, layer in enumerate(layout.layers) if layer.kind == "block"]
         self._quorum = settings.quorum
         self._phone_rate = settings.recipe.rate
         self._max_share = settings.max_maker_share
@@ -45,9 +50,17 @@ class Policy:
         unknown = learning.max_examples if state.format == 1 else 1
         most = EXAMPLES_OVER_MEDIAN * state.median_examples or unknown
         self._max_examples = min(learning.max_examples, most)
-        self._weight_per_example = min(WEIGHT_PER_EXAMPLE, MAX_WEIGHT / self._max_examples)
+        least = (
+            LEAST_USUAL_WEIGHT / state.median_examples if state.format > 2 and state.median_examples else 0
+        )
+        self._weight_per_example = min(max(WEIGHT_PER_EXAMPLE, least), MAX_WEIGHT / self._max_examples)
         self._factors = weighting.factors(state.coverage, by_device=learning.weights == "device")
-        self._credits = {name: votes.credits(each, state.median_norms) for name, each in state.makers.items()}
+        self._credits = votes.credits(state.makers, state.median_norms)
+        self._meters = {
+            index: Meter(layout.layers[index], pace.probe)
+            for index, pace in self._paces.items()
+            if pace.probe
+        }
 
     def prices(self, maker: str, profile: Profile, by_layer: Sequence[int], late: bool) -> list[float]:
         """The prices for one invitation. `late` says that the round only waits for layers below Q.
@@ -82,6 +95,15 @@ class Policy:
             guess = self._phone_rate if learning.clip_factor and learning.optimiser != "mean" else 1.0
         return min(MAX_CLIP, max(MIN_CLIP, adaptive or learning.first_clip or guess))
 
+    def meter(self, layer: int) -> Meter | None:
+        """What measures an update's agreement. None until the layer has stepped with feedback."""
+        return self._meters.get(layer)
+
+    def _pushes(self, cohort: Cohort) -> Pushes:
+        layers = range(len(self._layers))
+        clips, is_probed = np.array([self.clip(i) for i in layers]), np.isin(layers, list(self._meters))
+        return Pushes.of(cohort, np.array(self._state.median_norms), clips, is_probed)
+
     def concerns(self) -> list[votes.Concern]:
         """For `status`. A maker that has fallen silent is soon left out."""
         state = self._state
@@ -100,7 +122,8 @@ class Policy:
         if self._learning.optimiser == "mean":
             return [rates.Rule(factor) for factor in factors]
 
-        seen = votes.observe(self._state.makers, cohort, self._state.rounds + 1)
+        pushes = self._pushes(cohort)
+        seen = votes.observe(self._state.makers, cohort, pushes, self._state.rounds + 1)
         usual = votes.usual_norms(self._state.median_norms, seen)
         faulty = np.array([votes.outsized(each, usual) for each in cohort.median_norms()], bool)
         allowed = np.where(
@@ -108,34 +131,56 @@ class Policy:
         )
         taken_over = (shares > allowed).any(axis=0)
         ranges = [rates.range_of(method(self._learning, layer), layer) for layer in self._layers]
-        paces = [self._paces.get(index) or Pace(each.first) for index, each in enumerate(ranges)]
-        limits = self._reach_limits(votes.reach(seen, len(paces)), paces)
+        paces = [
+            rates.anchored(self._paces.get(i) or Pace(each.first), each) for i, each in enumerate(ranges)
+        ]
+        freedom, floors = self._freedom(seen), self._floors(cohort, paces, ranges)
+        fastest = max((paces[index].rate for index in self._blocks), default=0.0)
         return [
             rates.Rule(
-                factor,
+                factors[index],
                 pace,
-                least=each.least,
-                most=min(pace.rate if held else each.most, float(limit)),
+                least=max(within.least, floors[index]),
+                most=min(
+                    pace.rate if taken_over[index] else within.most,
+                    fastest * float(freedom[index]) if freedom[index] < 1 else within.most,
+                ),
+                vote=None if vote is None else vote * self._state.median_norms[index],
+                damping=float(pushes.damping[index]),
             )
-            for factor, pace, each, held, limit in zip(
-                factors, paces, ranges, taken_over, limits, strict=True
-            )
+            for index, (pace, within, vote) in enumerate(zip(paces, ranges, pushes.votes, strict=True))
         ]
 
-    def _reach_limits(self, reach: Reals, paces: Sequence[Pace]) -> Reals:
-        """The mean of a block that some phones cannot reach is biased, and feedback cannot see a bias."""
-        limits = np.full(len(paces), np.inf)
-        if blocks := [index for index, layer in enumerate(self._layers) if layer.kind == "block"]:
-            fastest = max(paces[index].rate for index in blocks)
-            for index in blocks:
-                if reach[index] < reach[blocks[-1]]:
-                    limits[index] = fastest * (reach[index] / reach[blocks[-1]]) ** self._learning.reach_power
-        return limits
+    def _floors(self, cohort: Cohort, paces: Sequence[Pace], ranges: Sequence[rates.Range]) -> list[float]:
+        """The reach limit may have held a block's own search back, so it can borrow the top blocks'."""
+        anchors, blocks = [pace.anchor for pace in paces], self._blocks
+        top = rates.usual_anchor([paces[index] for index in blocks[2 * len(blocks) // 3 :]])
+        supply = steering.supply(weighting.usual_trainers(self._state.coverage, cohort)[blocks])
+        for index, share in zip(blocks, supply.tolist(), strict=True):
+            anchors[index] = share * max(anchors[index], min(top, ranges[index].first))
+        return [
+            rates.FLOOR_OVER_ANCHOR * anchor if pace.steps >= rates.SEARCH_STEPS else 0.0
+            for pace, anchor in zip(paces, anchors, strict=True)
+        ]
+
+    def _freedom(self, makers: Mapping[str, votes.Maker]) -> Reals:
+        """Each layer's most rate, as a share of the fastest block's.
+
+        The mean of a block that some phones cannot reach is biased, and feedback cannot see a bias.
+        """
+        reach, freedom = votes.reach(makers, len(self._layers)), np.ones(len(self._layers))
+        for index in self._blocks:
+            if reach[index] < reach[self._blocks[-1]]:
+                freedom[index] = (reach[index] / reach[self._blocks[-1]]) ** self._learning.reach_power
+        return freedom
+
+    def _targets(self, cohort: Cohort) -> Reals:
+        slope = steering.loosened(self._learning.coverage_slope, self._freedom(self._state.makers), cohort)
+        return steering.targets(cohort, self._quorum, slope)
 
     def targets(self, receipts: Sequence[Receipt]) -> list[float]:
         """How many of these phones the prices aim to have on each layer."""
-        cohort = Cohort.of(receipts, len(self._layers))
-        by_maker = steering.targets(cohort, self._quorum, self._learning.coverage_slope)
+        by_maker = self._targets(Cohort.of(receipts, len(self._layers)))
         return [float(count) for count in by_maker.sum(axis=0)]
 
     def advance(self, receipts: Sequence[Receipt], paces: Mapping[int, Pace | None]) -> LearningState:
@@ -145,13 +190,13 @@ class Policy:
         coverage = weighting.observe(state.coverage, cohort)
         controllers = {maker: each for maker, each in self._controllers.items() if maker in coverage}
         if gain := self._learning.steering_gain:
-            targets = steering.targets(cohort, self._quorum, self._learning.coverage_slope)
+            targets = self._targets(cohort)
             counts = cohort.by_maker_and_layer()
             shared = steering.signal(counts.sum(axis=0), targets.sum(axis=0))
             for index, maker in enumerate(cohort.makers):
                 controller = controllers.get(maker, self._newcomer)
                 controllers[maker] = steering.steer(controller, counts[index], targets[index], gain, shared)
-        seen = votes.observe(state.makers, cohort, state.rounds + 1)
+        seen = votes.observe(state.makers, cohort, self._pushes(cohort), state.rounds + 1)
         found = self._paces | {layer: pace for layer, pace in paces.items() if pace}
         return LearningState(
             rounds=state.rounds + 1,

@@ -2,11 +2,19 @@
 
 The best rate differs fifty times between pre-trained models, so none is a safe default. A layer starts far
 too slowly, speeds up while new means still point along its earlier steps, and slows when they point back.
+
+Once noise outweighs the signal, that feedback only ever slows down, and learning stalls. So the rate then
+stays at least where the first search left it, and an average of the weights takes the noise out
+(`journal/long-runs.md`).
 """
 
 import math
+import statistics
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from layerfold.protocol.layout import Layer
 from layerfold.protocol.pace import Pace
@@ -28,6 +36,9 @@ TRACE_DECAY = 0.99
 SETTLED_TRACE_DECAY = 0.98
 """A shorter trace finds a lower rate. Without it a well-trained model swings between makers."""
 SETTLED_STEPS = 100
+SEARCH_STEPS = 50
+"""A layer's anchor is its mean rate over the second half of these."""
+FLOOR_OVER_ANCHOR = 0.7
 
 
 def range_of(method: str, layer: Layer) -> Range:
@@ -44,6 +55,19 @@ def trace_decay(pace: Pace) -> float:
     return TRACE_DECAY if pace.steps <= SETTLED_STEPS else SETTLED_TRACE_DECAY
 
 
+def anchored(pace: Pace, within: Range) -> Pace:
+    """Release 0.2 kept no anchor, and its rates may have sunk far below what suits the layer."""
+    if pace.anchor or pace.steps < SEARCH_STEPS:
+        return pace
+    return replace(pace, anchor=max(pace.rate, within.first))
+
+
+def usual_anchor(paces: Sequence[Pace]) -> float:
+    """The geometric mean of the anchors that are final, or 0."""
+    anchors = [pace.anchor for pace in paces if pace.steps >= SEARCH_STEPS]
+    return statistics.geometric_mean(anchors) if anchors else 0.0
+
+
 @dataclass(frozen=True)
 class Rule:
     """How one layer's rate is set in one round."""
@@ -54,9 +78,13 @@ class Rule:
     least: float = 0.0
     most: float = math.inf
     """Feedback undoes any lasting factor, so whatever must hold a layer back is in here."""
+    vote: float | None = None
+    """The mean update along the trace with one vote for each maker, if enough trained the layer."""
+    damping: float = 1.0
+    """What the round's mean is multiplied by."""
 
     def after(self, agreement: float) -> Pace:
-        """`agreement` is the product of the round's mean with the trace of earlier directions."""
+        """`agreement` is the product of the round's updates with the trace of earlier directions."""
         pace = self.pace
         assert pace is not None
         if not pace.steps:
@@ -66,7 +94,12 @@ class Rule:
         usual = math.sqrt(square / (1 - SQUARE_DECAY**pace.steps))
         vote = min(1.0, agreement / usual) if usual else 0.0
         gain = min(MOST_GAIN, max(LEAST_GAIN, EARLY_GAIN * abs(vote) / pace.steps))
-        return Pace(self._bounded(pace.rate * math.exp(vote * gain)), square, pace.steps + 1)
+        rate, anchor = self._bounded(pace.rate * math.exp(vote * gain)), pace.anchor
+        if SEARCH_STEPS // 2 <= pace.steps < SEARCH_STEPS:
+            anchor = (anchor or rate) * (rate / (anchor or rate)) ** (
+                1 / (pace.steps + 1 - SEARCH_STEPS // 2)
+            )
+        return Pace(rate, square, pace.steps + 1, anchor)
 
     def _bounded(self, rate: float) -> float:
         return min(max(rate, self.least), self.most)

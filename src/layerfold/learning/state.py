@@ -9,7 +9,7 @@ from layerfold.protocol.layout import Layout
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.pace import Pace
 
-LEARNING_FORMAT = 2
+LEARNING_FORMAT = 3
 
 
 class LearningState(Struct, frozen=True, kw_only=True):
@@ -32,5 +32,9 @@ def initial_state(layout: Layout) -> LearningState:
 
 
 def decode_state(data: Bytes) -> LearningState:
-    """Format 1 lacks `makers` and `paces`. Its prices, weights and clips stay, and rates are found afresh."""
+    """Format 1 lacks `makers` and `paces`. Its prices, weights and clips stay, and rates are found afresh.
+
+    Format 2 lacks leans, probes and anchors. The first two are there a round later, and `rates.anchored`
+    supplies the last.
+    """
     return formats.decode(data, LearningState, LEARNING_FORMAT, "the learning state")

@@ -15,6 +15,8 @@ MAX_BOOST = 50.0
 """How far a layer's odds may be raised to lift it above the quorum, beyond the top layer's if need be."""
 LEAST_SHARE = 0.05
 """Of the phones, for each layer. With fewer, chance alone would often put a layer far from its target."""
+AMPLE_PHONES = 160
+"""With so many for each layer, a round does best to spread them evenly."""
 
 
 class Controller(Struct, frozen=True):
@@ -23,6 +25,21 @@ class Controller(Struct, frozen=True):
     prices: list[float]
     errors: list[float]
     damping: float = 1.0
+
+
+def loosened(slope: float, freedom: Reals, cohort: Cohort) -> float:
+    """Phones go to the top only while the bottom may hardly move, or they are too few for all layers."""
+    plenty = min(1.0, int(cohort.slots.sum()) / cohort.layer_count / AMPLE_PHONES)
+    return slope * (1 - plenty * float(freedom.min()))
+
+
+def supply(phones: Reals) -> Reals:
+    """How much of its floor each block can bear, given the phones that usually train each.
+
+    A step is as long on the mean of three phones as on the mean of three hundred.
+    """
+    ample = min(phones.max(initial=0), AMPLE_PHONES)
+    return np.minimum(1, phones / ample) if ample else np.ones_like(phones)
 
 
 def targets(cohort: Cohort, quorum: int, slope: float) -> Reals:

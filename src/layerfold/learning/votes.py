@@ -9,7 +9,9 @@ from typing import Literal
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
+from layerfold.learning import leans
 from layerfold.learning.cohort import Cohort, Reals
 
 MEMORY = 0.9
@@ -39,21 +41,23 @@ class Maker(Struct, frozen=True):
     """Its recent phones that can reach the layer, each round counting MEMORY times as much as the next."""
     credits: list[float]
     """1 unless it has had too much of the layer's weight."""
+    leans: list[float] = []
+    """How much further than the median maker it has lately pushed along the trace. Empty in format 2."""
+    lean_variances: list[float] = []
 
 
 class Concern(Struct, frozen=True):
     maker: str
-    kind: Literal["outsized", "heavy", "examples", "reach"]
+    kind: Literal["outsized", "heavy", "steering", "examples", "reach"]
     layers: tuple[int, ...] = ()
 
 
-def observe(known: Mapping[str, Maker], cohort: Cohort, number: int) -> dict[str, Maker]:
+def observe(
+    known: Mapping[str, Maker], cohort: Cohort, pushes: leans.Pushes, number: int
+) -> dict[str, Maker]:
     """Add a round. Makers that have long been absent are dropped."""
     zeros, ones = [0.0] * cohort.layer_count, [1.0] * cohort.layer_count
-    makers = {
-        name: Maker(old.last_round, old.examples, old.norms, [MEMORY * n for n in old.reaching], old.credits)
-        for name, old in known.items()
-    }
+    makers = {name: replace(old, reaching=[MEMORY * n for n in old.reaching]) for name, old in known.items()}
     norms, reaching = cohort.median_norms(), cohort.by_maker_and_reach().cumsum(axis=1)
     excess = _excess(cohort)
     for index, name in enumerate(cohort.makers):
@@ -66,7 +70,29 @@ def observe(known: Mapping[str, Maker], cohort: Cohort, number: int) -> dict[str
             reaching=(reaching[index] + old.reaching).tolist(),
             credits=np.clip(owed, LEAST_CREDIT, 1).tolist(),
         )
-    return {name: maker for name, maker in sorted(makers.items()) if maker.reaching[-1] > FORGOTTEN_PHONES}
+    before = _leans({name: known.get(name, maker) for name, maker in makers.items()})
+    now, rows = np.zeros_like(before), [list(makers).index(name) for name in cohort.makers]
+    if rows:
+        now[:, rows] = pushes.leans, pushes.variances
+    return {
+        name: replace(makers[name], leans=lean.tolist(), lean_variances=variance.tolist())
+        for name, lean, variance in sorted(zip(makers, *leans.remembered(*before, *now), strict=True))
+        if makers[name].reaching[-1] > FORGOTTEN_PHONES
+    }
+
+
+def _leans(makers: Mapping[str, Maker]) -> Reals:
+    """The leans by maker and layer, and then their variances."""
+    found = np.zeros((2, len(makers), max((len(maker.norms) for maker in makers.values()), default=0)))
+    for index, maker in enumerate(makers.values()):
+        if maker.leans:
+            found[:, index] = maker.leans, maker.lean_variances
+    return found
+
+
+def _steering_credits(makers: Mapping[str, Maker]) -> Reals:
+    """Squared, so that the harder a maker pushes, the less it moves the model."""
+    return leans.trust(*_leans(makers)) ** 2
 
 
 def _excess(cohort: Cohort) -> Reals:
@@ -104,14 +130,21 @@ def outsized(norms: Sequence[float] | Reals, usual: Sequence[float]) -> list[boo
     return [0 < OUTSIZED * normal < norm for norm, normal in zip(norms, usual, strict=True)]
 
 
-def credits(maker: Maker, usual: Sequence[float]) -> list[float]:
-    """What its phones' weights are multiplied by. The further their norms are outsized, the less."""
-    return [
-        credit * (OUTSIZED * normal / norm if faulty else 1)
-        for credit, norm, normal, faulty in zip(
-            maker.credits, maker.norms, usual, outsized(maker.norms, usual), strict=True
-        )
-    ]
+def credits(makers: Mapping[str, Maker], usual: Sequence[float]) -> dict[str, list[float]]:
+    """What each maker's weights are multiplied by. The further its norms are outsized, the less."""
+    return {
+        name: [
+            credit * (OUTSIZED * normal / norm if faulty else 1)
+            for credit, norm, normal, faulty in zip(
+                np.multiply(trusted, maker.credits).tolist(),
+                maker.norms,
+                usual,
+                outsized(maker.norms, usual),
+                strict=True,
+            )
+        ]
+        for (name, maker), trusted in zip(makers.items(), _steering_credits(makers), strict=True)
+    }
 
 
 def reach(makers: Mapping[str, Maker], layer_count: int) -> Reals:
@@ -126,11 +159,13 @@ def concerns(makers: Mapping[str, Maker], norms: Sequence[float], examples: floa
     found = []
     top = max(0, len(norms) - 2)
     usual_reach = reach(makers, len(norms))[top]
-    for name, maker in makers.items():
+    for (name, maker), trusted in zip(makers.items(), _steering_credits(makers), strict=True):
         if layers := np.flatnonzero(outsized(maker.norms, norms)).tolist():
             found.append(Concern(name, "outsized", tuple(layers)))
         if layers := np.flatnonzero(np.less(maker.credits, NAMED_CREDIT)).tolist():
             found.append(Concern(name, "heavy", tuple(layers)))
+        if trusted < NAMED_CREDIT:
+            found.append(Concern(name, "steering", (int(np.abs(maker.leans).argmax()),)))
         if maker.examples > OUTSIZED * examples:
             found.append(Concern(name, "examples"))
         if maker.reaching[top] < maker.reaching[-1] * usual_reach / 2:

@@ -42,6 +42,15 @@ def observe(coverage: Mapping[str, Coverage], cohort: Cohort) -> dict[str, Cover
     }
 
 
+def usual_trainers(coverage: Mapping[str, Coverage], cohort: Cohort) -> Reals:
+    """How many phones a round of this size has on each layer, going by it and the recent ones."""
+    phones, trainers = float(len(cohort.maker)), cohort.by_maker_and_layer().sum(axis=0)
+    for maker in coverage.values():
+        phones += MEMORY * sum(maker.phones)
+        trainers += MEMORY * np.sum(maker.trainers, axis=0)
+    return np.asarray(trainers * len(cohort.maker) / max(1.0, phones))
+
+
 def factors(coverage: Mapping[str, Coverage], by_device: bool) -> dict[str, list[list[float]]]:
     """For each maker, device class and layer: the population's coverage over that group's."""
     if not coverage:

@@ -112,7 +112,7 @@ class OperatorClient:
         return (await self._ask("POST", "/v1/admin/revert", dict[str, int], message))["version"]
 
     async def compare(
-        self, candidate: int, against: int, phones: int | None = None, precision: Precision = "bfloat16"
+        self, candidate: int, against: int, phones: int | None = None, precision: Precision = "average"
     ) -> Comparison:
         """Have some phones of the next round score both versions. `status` has the result."""
         message = {"candidate": candidate, "against": against, "phones": phones, "precision": precision}

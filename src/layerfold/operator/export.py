@@ -111,7 +111,7 @@ async def _write_weights(
 
 def _plan_shards(manifest: Manifest, shard_bytes: float) -> list[list[_Piece]]:
     pieces = [_Piece(manifest.frozen, None)] if manifest.frozen else []
-    pieces += map(_Piece, (files.float32 for files in manifest.layers), manifest.layout.layers)
+    pieces += map(_Piece, manifest.layer_files("average"), manifest.layout.layers)
     shards: list[list[_Piece]] = [[]]
     for piece in pieces:
         if sum(earlier.file.size_bytes for earlier in shards[-1]) >= shard_bytes:

@@ -82,7 +82,7 @@ class Invitation(Struct, frozen=True, tag_field="status", tag="invited"):
     """None unless the round is private."""
 
 
-class CountedLayer(Struct, frozen=True, gc=False):
+class CountedLayer(Struct, frozen=True, omit_defaults=True, gc=False):
     """How one layer of an update entered the total: `rint(value * multiplier) << shift`."""
 
     layer: int
@@ -90,6 +90,8 @@ class CountedLayer(Struct, frozen=True, gc=False):
     weight: int
     multiplier: float
     shift: int
+    agreement: int = 0
+    """How far it points along the layer's earlier steps, from -10,000 to 10,000. 0 in a private round."""
 
 
 class Receipt(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -128,11 +130,15 @@ class LayerFiles(Struct, frozen=True):
 
     int6: FileRef | None = None
     """None if release 0.1.0 stored the layer."""
+    average: FileRef | None = None
+    """The recent mean of the weights, in float32, which is what to ship. None while that is `float32`."""
 
     def weights(self) -> list[FileRef]:
-        return [file for file in (self.float32, self.bfloat16, self.int6) if file]
+        return [file for file in (self.float32, self.bfloat16, self.int6, self.average) if file]
 
     def file(self, precision: Precision) -> FileRef:
+        if precision == "average":
+            return self.average or self.float32
         if precision == "int6" and self.int6:
             return self.int6
         return self.float32 if precision == "float32" else self.bfloat16
@@ -152,6 +158,8 @@ class LayerOutcome(Struct, frozen=True):
     """The rate that the server optimiser stepped with."""
     lost: int = 0
     """Phones whose share of this layer was on no disk any more. They are not in `phones`."""
+    damping: float = 1.0
+    """What the optimiser multiplied the mean by. It is under 1 when one maker began to push the layer."""
 
 
 class Unhonoured(Struct, frozen=True):

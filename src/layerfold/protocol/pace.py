@@ -3,8 +3,19 @@
 from msgspec import Struct
 
 
-class Pace(Struct, frozen=True):
+class Probe(Struct, frozen=True):
+    """The signs of a sample of the layer's trace, which the next round's updates are measured against."""
+
+    seed: bytes
+    """It chooses the sample. Phones never see it."""
+    signs: bytes
+
+
+class Pace(Struct, frozen=True, omit_defaults=True):
     rate: float
     square: float = 0.0
-    """The running mean of the squared agreement between a round's mean and the earlier steps."""
+    """The running mean of the squared agreement between a round's updates and the earlier steps."""
     steps: int = 0
+    anchor: float = 0.0
+    """The rate that the first search found. 0 until that is half over."""
+    probe: Probe | None = None

@@ -5,7 +5,9 @@ from typing import Annotated, Literal, cast, get_args
 from msgspec import Meta, Struct
 
 Wire = Literal["float32", "bfloat16", "int8", "int4"]
-Precision = Literal["float32", "bfloat16", "int6"]
+TrainingPrecision = Literal["float32", "bfloat16", "int6"]
+Precision = Literal[TrainingPrecision, "average"]
+"""Which of a layer's files. `average` is for use, and not to train from."""
 
 
 class Recipe(Struct, frozen=True, kw_only=True):
@@ -22,6 +24,8 @@ class Recipe(Struct, frozen=True, kw_only=True):
     """The type of uploads."""
     precision: str = "float32"
     """Which of a layer's files to train from."""
+    recompute: bool = True
+    """Whether a phone should run blocks again on its way back, if it then reaches deeper ones."""
 
     # A later server may name a type that this release lacks. Every server has float32.
     @property
@@ -37,4 +41,4 @@ class RecipeSettings(Recipe, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     """As an operator writes it."""
 
     wire: Wire = "int4"
-    precision: Precision = "int6"
+    precision: TrainingPrecision = "int6"

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Iterable
 
-from layerfold.protocol.messages import Manifest
+from layerfold.protocol.messages import FileRef, Manifest
 from layerfold.protocol.names import Bytes
 from layerfold.storage.interfaces import Blobs
 from layerfold.support.sharing import spawn
@@ -26,13 +26,12 @@ class Bases:
                 return await self._fetch(layer)
 
         for layer in likely_layers:
-            files = base.layers[layer]
-            left_bytes -= files.float32.size_bytes + (files.state.size_bytes if files.state else 0)
+            left_bytes -= sum(file.size_bytes for file in self._files(layer))
             if left_bytes >= 0:
                 self._ahead[layer] = spawn(fetch(layer))
 
     def take(self, layer: int) -> asyncio.Task[list[Bytes]]:
-        """The layer's float32 file, and its state if it has one."""
+        """The layer's float32 file, and then its state and its average if it has them."""
         return self._ahead.pop(layer, None) or spawn(self._fetch(layer))
 
     def close(self) -> None:
@@ -40,5 +39,8 @@ class Bases:
             self._ahead.popitem()[1].cancel()
 
     async def _fetch(self, layer: int) -> list[Bytes]:
+        return await each([file.name for file in self._files(layer)], self._blobs.get)
+
+    def _files(self, layer: int) -> list[FileRef]:
         files = self.base.layers[layer]
-        return await each([file.name for file in (files.float32, files.state) if file], self._blobs.get)
+        return [file for file in (files.float32, files.state, files.average) if file]

@@ -66,6 +66,7 @@ def version_files(
             total_hash=(results[layer].total_hash or None) if phones else None,
             rate=results[layer].rate if phones else 0.0,
             lost=book.by_layer[layer] - phones,
+            damping=book.final.rules[layer].damping if book.final and book.final.rules else 1.0,
         )
         for layer, (phones, weight) in counts.items()
     )

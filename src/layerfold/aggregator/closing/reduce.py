@@ -18,7 +18,7 @@ from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost, Missing, Unavailable
 from layerfold.learning import fixed_point, optimiser
 from layerfold.protocol import names, records, weights
-from layerfold.protocol.messages import LayerFiles
+from layerfold.protocol.messages import FileRef, LayerFiles
 from layerfold.protocol.weights import Floats
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Snapshot
@@ -106,13 +106,13 @@ class Reducer:
         if old:
             # Each stage's input is dropped before the next begins, which bounds the memory.
             try:
-                stepped = await self._step(layer, mean, await old)
+                stepped, average = await self._step(layer, mean, await old)
             except Lost as error:  # the layer's own weights
                 raise LostShare(str(error), set(owners)) from None
             del mean
-            files, blobs = await self._compute(self._encode, layer, stepped.weights, stepped.state)
+            files, blobs = await self._compute(self._encode, layer, stepped, average)
             rate, pace = stepped.rate, stepped.pace
-            del stepped
+            del stepped, average
             await self._blobs.put(blobs, view.storage)
         return records.Reduced(view.epoch, total_hash, files, rate, tuple(sorted(lost)), pace)
 
@@ -125,28 +125,38 @@ class Reducer:
         unit = fixed_point.unit_exponent(self.book.policy.clip(index))
         return await self._compute(lambda: (total.digest(), total.mean(unit, max(1, counted.weight))))
 
-    async def _step(self, index: int, mean: Floats, old: list[names.Bytes]) -> optimiser.Step:
+    async def _step(
+        self, index: int, mean: Floats, old: list[names.Bytes]
+    ) -> tuple[optimiser.Step, Floats | None]:
+        """The step, and the average to ship."""
         layer, files = self.book.base.layout.layers[index], self.book.base.layers[index]
 
-        def step() -> optimiser.Step:
+        def step() -> tuple[optimiser.Step, Floats | None]:
+            average = old.pop() if files.average else None
             state = weights.decode_state(old.pop()) if files.state else {}
             flat, settings = weights.decode_layer(layer, old.pop()), self.book.settings.learning
             if self.book.private:
-                return self.book.private.step(index, flat, mean, state)
-            return optimiser.step(settings, layer, flat, mean, state, files.steps, self._rules[index])
+                return self.book.private.step(index, flat, mean, state), None
+            stepped = optimiser.step(settings, layer, flat, mean, state, files.steps, self._rules[index])
+            shipped = flat if average is None else weights.decode_layer(layer, average)
+            return stepped, optimiser.averaged(settings, shipped, stepped.weights, files.steps)
 
         return await self._compute(step)
 
     def _encode(
-        self, index: int, flat: Floats, state: dict[str, Floats]
+        self, index: int, stepped: optimiser.Step, average: Floats | None
     ) -> tuple[LayerFiles, dict[str, memoryview]]:
-        book = self.book
-        files, blobs = weights.encode_layer(book.number, book.base.layout.layers[index], flat)
-        state_file = None
-        if state:
-            data = weights.encode_file(optimiser.stored(state))
-            state_file = names.version_file(book.number, "state", data)
-            blobs[state_file.name] = data
-        return msgspec.structs.replace(
-            files, state=state_file, steps=book.base.layers[index].steps + 1
-        ), blobs
+        book, layer = self.book, self.book.base.layout.layers[index]
+        files, blobs = weights.encode_layer(book.number, layer, stepped.weights)
+
+        def add(kind: names.Kind, data: memoryview) -> FileRef:
+            file = names.version_file(book.number, kind, data)
+            blobs[file.name] = data
+            return file
+
+        state = add("state", weights.encode_file(optimiser.stored(stepped.state))) if stepped.state else None
+        shipped = (
+            None if average is None else add("weights", weights.encode_file(weights.split(layer, average)))
+        )
+        steps = book.base.layers[index].steps + 1
+        return msgspec.structs.replace(files, state=state, steps=steps, average=shipped), blobs

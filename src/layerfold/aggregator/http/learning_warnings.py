@@ -13,6 +13,10 @@ _WORDS = {
         "took far more than their part of {layers}, and their weights there are cut. "
         "Ask the maker whether its app follows the prices."
     ),
+    "steering": (
+        "push along or against the earlier steps far harder than the other makers', most of all in {layers}, "
+        "and count for less. Ask the maker what its app adds to updates, and whether its text is new."
+    ),
     "examples": "claim over {times:g} times the other makers' examples. Their weights are limited.",
     "reach": "mostly say that they cannot reach {layers}, which the other makers' can.",
 }

@@ -49,7 +49,7 @@ class _Compare(Struct, forbid_unknown_fields=True):
     candidate: int
     against: int
     phones: Annotated[int, Meta(ge=2, le=10_000_000)] | None = None
-    precision: Precision = "bfloat16"
+    precision: Precision = "average"
 
 
 def _comparison(asked: _Compare, refs: list[VersionRef], number: int, settings: RoundSettings) -> Comparison:

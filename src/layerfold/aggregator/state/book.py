@@ -165,6 +165,7 @@ class Book:
                 values,
                 self.policy.weight(ticket.maker, ticket.profile, layer, update.examples),
                 self.policy.clip(layer),
+                self.policy.meter(layer),
             )
             for layer, values in update.layers.items()
         ]

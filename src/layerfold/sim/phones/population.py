@@ -49,6 +49,8 @@ class Population:
     """How many blocks the model has. Reach is a share of them."""
     shuffled: float = 0.0
     """The share of phones whose maker label is drawn afresh, and so says nothing about them."""
+    recomputing: float = 0.0
+    """The share of phones that recompute, and so reach every block."""
 
     def __post_init__(self) -> None:
         if self.size < 1 or self.layers < 1:
@@ -66,16 +68,19 @@ class Population:
         # A phone can only estimate its class, so the class tells less than the hidden score does.
         device_class = min(3, max(0, int(4 * rng.gauss(hardware, 0.1))))
         uplink_mbit_s = max(1.0, rng.lognormvariate(math.log(8 + 12 * hardware), 0.6))
+        examples, seed = math.ceil(rng.lognormvariate(math.log(24), 0.8)), rng.getrandbits(63)
+        if rng.random() < self.recomputing:
+            reach = 0
         return Phone(
             index=index,
             maker=MAKERS[label],
             true_maker=true_maker,
             hardware=hardware,
             profile=Profile(min(budget, self.layers - reach), reach, device_class),
-            examples=math.ceil(rng.lognormvariate(math.log(24), 0.8)),
+            examples=examples,
             uplink_bytes_s=uplink_mbit_s * 125_000,
             downlink_bytes_s=uplink_mbit_s * 125_000 * 5,
-            seed=rng.getrandbits(63),
+            seed=seed,
         )
 
     def sample(self, count: int, round_number: int) -> list[Phone]:

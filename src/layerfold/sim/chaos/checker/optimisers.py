@@ -28,15 +28,16 @@ class Optimiser:
     def knows_state(self, steps: int) -> bool:
         return bool(self._kind == "mean" or steps == self._steps)
 
-    def explains(self, old: Floats, new: Floats, mean: Floats, rate: float) -> bool:
+    def explains(self, old: Floats, new: Floats, mean: Floats, rate: float, damping: float = 1.0) -> bool:
         """Take the step, and say whether it leads from `old` to `new`."""
         if self._kind == "mean":
             return (old + np.float32(rate) * mean).tobytes() == new.tobytes()
-        return is_step(old, new, rate * self._direction(mean.astype(np.float64)))
+        return is_step(old, new, rate * self._direction(damping * mean.astype(np.float64)))
 
     def _direction(self, mean: Doubles) -> Doubles:
         self._steps += 1
-        old, new = (0.8, 0.2) if self._kind == "muon" else (0.9, 0.1)
+        new = min(0.2, max(0.05, 10 / self._steps)) if self._kind == "muon" else 0.1
+        old = 1 - new
         self._momentum = old * self._momentum + new * mean
         if self._kind == "adam":
             self._variance = 0.99 * self._variance + 0.01 * mean**2
@@ -47,6 +48,17 @@ class Optimiser:
         if self._kind == "momentum":
             return ahead
         return np.concatenate([_orthogonal(matrix).ravel() for matrix in matrices(self._layer, ahead)])
+
+
+def is_average(optimiser: str, steps: int, old: Floats, weights: Floats, new: Floats | None) -> bool:
+    """Whether `new` is the layer's average after so many steps. `old` is the last, or the old weights."""
+    if optimiser == "mean" or steps <= 50:
+        return new is None
+    share = max(1 / 256, 16 / (steps - 34))
+    wanted = (1 - share) * old.astype(np.float64) + share * weights.astype(np.float64)
+    return new is not None and bool(
+        (np.abs(new - wanted) <= 4 * np.spacing(np.abs([old, weights]).max(0))).all()
+    )
 
 
 def is_step(old: Floats, new: Floats, step: Doubles) -> bool:

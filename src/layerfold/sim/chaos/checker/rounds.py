@@ -10,7 +10,7 @@ from layerfold.protocol.messages import Manifest, Receipt, RoundRecord
 from layerfold.sim.chaos.checker import arithmetic
 from layerfold.sim.chaos.checker.arithmetic import Total
 from layerfold.sim.chaos.checker.history import History, Violation, describe
-from layerfold.sim.chaos.checker.optimisers import Optimiser
+from layerfold.sim.chaos.checker.optimisers import Optimiser, is_average
 
 
 class Audit:
@@ -150,10 +150,17 @@ class Audit:
             if not privacy.explains(after, index, start, weights, total):
                 yield Violation("privacy", f"{name} is not the step that its noised total gives")
             return
+        last, average = (
+            arithmetic.read_weights(layer, self._history.record.read(file.name)) if file else None
+            for file in (old.average, new.average)
+        )
+        kind = self._settings["learning"]["optimiser"]
+        if not is_average(kind, new.steps, start if last is None else last, weights, average):
+            yield Violation("counted_once", f"{name} has not the average that its weights give")
         optimiser = self._optimisers.setdefault(index, Optimiser(self._settings["learning"], layer))
         if not optimiser.knows_state(old.steps):
             self.tally["not_recomputed"] += 1
             return
         self.tally["stepped"] += 1
-        if not optimiser.explains(start, weights, total.mean(outcome.clip), outcome.rate):
+        if not optimiser.explains(start, weights, total.mean(outcome.clip), outcome.rate, outcome.damping):
             yield Violation("counted_once", f"{name} is not the step that its total gives")

@@ -12,7 +12,7 @@ from layerfold.sim.chaos.record import End
 
 
 def public_files(manifest: Manifest) -> list[str]:
-    files = [file for layer in manifest.layers for file in (layer.float32, layer.bfloat16, layer.int6)]
+    files = [file for layer in manifest.layers for file in layer.weights()]
     return [file.name for file in (*files, manifest.frozen, *manifest.assets.values()) if file]
 
 

@@ -1,0 +1,102 @@
+"""Which way each maker pushes a layer: along its earlier steps, or against them.
+
+One phone's gradient is mostly noise, and a round's mean is a thirtieth of its length. So a maker whose
+phones all add a little of one direction, far inside the clip, outweighs everyone else. Whatever that
+direction is, it soon shows in the trace, and the maker then leans along the trace as no other does.
+Lengths here are in usual norms. `journal/steering-by-one-maker.md` has the measurements.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from layerfold.learning import probe
+from layerfold.learning.cohort import Cohort, Reals, medians
+
+LEAST_MAKERS = 3
+VOTING_PHONES = 4
+"""A maker with fewer on a layer says too little, and has no vote."""
+MEMORY = 0.9
+USUAL_LEANS = 4.0
+"""A maker may lean so many times as far as the median maker does."""
+CHANCE = 4.0
+"""Or so many deviations of its phones' luck."""
+FREE_LEAN = 0.015
+SURPLUS_OVER_NOISE = 0.3
+"""The most that pushes beyond those bounds may add to a round's mean, as a share of its noise."""
+_LONGEST, _LENGTH_STEPS = 16, 256
+_DEVIATIONS_A_MEDIAN = 1.48
+
+
+@dataclass(frozen=True)
+class Pushes:
+    """One round's, by maker and layer. A layer with no probe or too few makers has zeros."""
+
+    leans: Reals
+    """The maker's mean update along the trace, less the median maker's."""
+    variances: Reals
+    """Of a lean, by the luck of which phones came."""
+    votes: list[float | None]
+    """By layer: the mean update along the trace, in which no maker counts as further out than the next one.
+
+    None with too few voters.
+    """
+    damping: Reals
+    """By layer: what the mean is multiplied by, so that a new push is lost in the mean's own noise."""
+
+    @classmethod
+    def of(cls, cohort: Cohort, usual: Reals, clips: Reals, is_probed: NDArray[np.bool_]) -> "Pushes":
+        """Lengths are rounded so that the sums are of integers, and their order does not matter."""
+        lengths = np.minimum(cohort.norm, clips[cohort.layer]) / np.where(usual, usual, np.inf)[cohort.layer]
+        along = np.rint(np.minimum(lengths, _LONGEST) * _LENGTH_STEPS).astype(np.int64) * cohort.agreement
+        unit, phones = _LENGTH_STEPS * probe.ONE, cohort.by_maker_and_layer()
+        weights = np.maximum(cohort.by_maker_and_layer(cohort.weight), 1)
+        squares = cohort.by_maker_and_layer(cohort.weight**2)
+        means = cohort.by_maker_and_layer(cohort.weight * along) / weights / unit
+
+        present = (phones > 0) & is_probed & ((phones > 0).sum(axis=0) >= LEAST_MAKERS)
+        leans = present * (means - _median(means, present))
+        spread = _DEVIATIONS_A_MEDIAN * medians(cohort.layer, np.abs(along) / unit, cohort.layer_count)
+        variances = present * spread**2 * squares / weights**2
+
+        voters = present & (phones >= VOTING_PHONES)
+        lowest, highest = (sign * _second_least(sign * means, voters) for sign in (1, -1))
+        weights *= present
+        votes = (weights * np.clip(means, lowest, highest)).sum(axis=0) / np.maximum(weights.sum(axis=0), 1)
+        has_vote = voters.sum(axis=0) >= LEAST_MAKERS
+
+        surplus = (weights * np.abs(leans) * (1 - trust(leans, variances))[:, None]).sum(axis=0)
+        noise = SURPLUS_OVER_NOISE * np.sqrt(squares.sum(axis=0))
+        damping = np.divide(noise, surplus, out=np.ones_like(noise), where=surplus > noise)
+        return cls(leans, variances, np.where(has_vote, votes, None).tolist(), damping)
+
+
+def remembered(leans: Reals, variances: Reals, new_leans: Reals, new_variances: Reals) -> tuple[Reals, Reals]:
+    return MEMORY * leans + (1 - MEMORY) * new_leans, MEMORY**2 * variances + (
+        1 - MEMORY
+    ) ** 2 * new_variances
+
+
+def trust(leans: Reals, variances: Reals) -> Reals:
+    """By maker: how far it may lean over how far it does, and at most 1, by the root mean square.
+
+    This is one number for all layers. With a maker cut on some, the others would pull against those for ever.
+    """
+    layers = np.count_nonzero((leans != 0) | (variances > 0), axis=1)
+    if np.count_nonzero(layers) < LEAST_MAKERS:
+        return np.ones(len(leans))
+    lean, chance = (np.sqrt(each.sum(axis=1) / np.maximum(layers, 1)) for each in (leans**2, variances))
+    bound = np.maximum(max(FREE_LEAN, USUAL_LEANS * float(np.median(lean[layers > 0]))), CHANCE * chance)
+    return np.asarray(bound / np.maximum(lean, bound))
+
+
+def _second_least(values: Reals, counted: NDArray[np.bool_]) -> Reals:
+    """Over makers, for each layer. 0 where fewer than two are counted."""
+    ranked = np.sort(np.where(counted, values, np.inf), axis=0)[1:2]
+    return np.asarray(np.where(np.isfinite(ranked), ranked, 0).sum(axis=0))
+
+
+def _median(values: Reals, counted: NDArray[np.bool_]) -> Reals:
+    """Over makers, for each layer. 0 where none is counted."""
+    return medians(np.nonzero(counted)[1], values[counted], values.shape[1], is_lower=False)
