@@ -35,6 +35,7 @@ from layerfold.local import LocalCluster
 from layerfold.models import tensor_files
 from layerfold.models.layers import Patterns
 from layerfold.models.sources import open_checkpoint
+from layerfold.operator import fragility
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.update import encode_update
 from layerfold.sim.fleet import Fleet, FleetSettings
@@ -120,7 +121,7 @@ class Phones:
         return await self._work(await asyncio.shield(self._downloads[version]), "update", phone, invitation)
 
     async def losses(self, client, version):
-        """By maker, with the version's real weights."""
+        """By maker, with the weights that a release of the version would have."""
         path = await self._download(client, await client.version(version), self._folder / f"scored-{version}")
         found = await asyncio.gather(
             *(self._work(path, "score", maker) for maker in range(len(MAKER_SHARES)))
@@ -140,10 +141,11 @@ async def run(options, folder, pool):
         ) as cluster,
         Client(cluster.urls, cluster.operator_token, ca=cluster.ssl_context) as client,
     ):
-        await cluster.init(model, settings)
+        await cluster.init(fragility.marked(model)[0], settings)
         await cluster.operator.change_retention({"versions": 4})
         losses = [await phones.losses(client, 0)]
-        population, plan = Population(layers=blocks(model.layout)), FleetSettings(workers=options.workers + 1)
+        population = Population(layers=blocks(model.layout), recomputing=float(settings.recipe.recompute))
+        plan = FleetSettings(workers=options.workers + 1)
         fleet = Fleet(cluster.urls, cluster.maker_keys, population, phones, plan, cluster.ssl_context)
         async with aclosing(fleet.rounds(options.rounds)) as reports:
             async for report in reports:

@@ -99,7 +99,7 @@ class Crowd:
         self._best = 0.1 * self._rng.standard_normal(1024, np.float32)
 
     def play(self, rounds, push=0.0):
-        """The first maker adds `push` times the clip along the trace. Returns the share of the loss gained."""
+        """The first maker adds `push` times the clip along the trace. Returns the share gained."""
         server = self.server
         for _ in range(rounds):
             deltas = (self._best - server.weights[0]) + self._rng.standard_normal((180, 1024), np.float32)

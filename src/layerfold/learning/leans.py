@@ -69,7 +69,8 @@ class Pushes:
         surplus = (weights * np.abs(leans) * (1 - trust(leans, variances))[:, None]).sum(axis=0)
         noise = SURPLUS_OVER_NOISE * np.sqrt(squares.sum(axis=0))
         damping = np.divide(noise, surplus, out=np.ones_like(noise), where=surplus > noise)
-        return cls(leans, variances, np.where(has_vote, votes, None).tolist(), damping)
+        cast = [vote if counts else None for vote, counts in zip(votes.tolist(), has_vote, strict=True)]
+        return cls(leans, variances, cast, damping)
 
 
 def remembered(leans: Reals, variances: Reals, new_leans: Reals, new_variances: Reals) -> tuple[Reals, Reals]:
