@@ -194,6 +194,8 @@ class Client:
             source.recipe.known_precision if isinstance(source, Invitation) else "average"
         )
         (ref, origin), manifest = await self._locate(source), await self.manifest(source)
+        if precision == "average" and not any(layer.average for layer in manifest.layers):
+            precision = "float32"  # The same files, under a bundle's name that every server knows.
         layers = manifest.layer_files(precision)
         model, slots = Model(manifest, {}, {}), asyncio.Semaphore(_FILES_AT_ONCE)
         if self._cache:
