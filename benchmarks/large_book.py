@@ -14,9 +14,8 @@ from collections.abc import Awaitable
 import msgspec
 import numpy as np
 
-from benchmarks.ledger_load import LAYOUT, Unreachable
+from benchmarks.ledger_load import LAYOUT, aggregator
 from layerfold.aggregator.closing import publish, summarise
-from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.local import LocalCluster
 from layerfold.models import Checkpoint
@@ -73,9 +72,7 @@ async def measure(phones: int, folder: str) -> None:
         tensors = {layer.tensors[0].name: np.zeros((64, 64), np.float32) for layer in LAYOUT.layers}
         await cluster.init(Checkpoint(LAYOUT, tensors), RoundSettings(goal=phones))
         await fill(ledger, phones)
-        server = Aggregator(
-            AggregatorSettings(storage=cluster.storage_urls), ledger, blobs, Unreachable(), KEY
-        )
+        server = aggregator(AggregatorSettings(storage=cluster.storage_urls), ledger, blobs, KEY)
 
         async def catch_up() -> None:
             while not (await server.tracker.fresh()).view.is_booked:

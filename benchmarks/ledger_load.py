@@ -1,4 +1,4 @@
-"""What aggregators ask of etcd in the middle of a round: calls, bytes and etcd's processor time.
+"""What aggregators ask of etcd, in mid-round and at the close: calls, bytes and its processor time.
 
 The aggregators are real but for HTTP, and several share a process. Storage is five real nodes with TLS. The
 model has 24 tiny layers, so receipts have their real size and blobs cost little. Each phone waits for an
@@ -23,6 +23,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 import psutil
+from msgspec.structs import replace
 
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.settings import AggregatorSettings
@@ -36,14 +37,16 @@ from layerfold.protocol.scores import BASE, Score
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.tickets import Ticket
 from layerfold.protocol.update import encode_update
-from layerfold.storage import connect
+from layerfold.protocol.weights import decode_manifest
+from layerfold.storage import connect, transactions
+from layerfold.support import descriptors
 from layerfold.trust.seal import SealKey
 
 PHONES = {2: 5_000, 16: 50_000, 32: 50_000, 64: 200_000, 128: 200_000}
 UPLOADS_S = 450
 """The part of a ten-minute round in which uploads arrive."""
 LAYOUT = Layout(tuple(Layer(f"l{i}", (TensorSpec(f"l{i}.w", (64, 64)),)) for i in range(24)))
-WARM_UP_S = 10
+WARM_UP_S = SETTLE_S = 10
 ROUND_AGE_S = 120
 RETRY_SHARE = 0.02
 
@@ -70,11 +73,12 @@ class Meter:
         return await self._ledger.write(transaction)
 
 
-class Unreachable:
-    """Aggregators need each other only for a close."""
+def aggregator(settings: AggregatorSettings, ledger, blobs, key: SealKey) -> Aggregator:
+    if "peers" not in inspect.signature(Aggregator).parameters:  # release 0.2.0
+        return Aggregator(settings, ledger, blobs, key)
+    from layerfold.aggregator.peers.sockets import Sockets
 
-    async def listen(self, name: str, answer) -> records.Member:
-        return records.Member(name)
+    return Aggregator(settings, ledger, blobs, Sockets(settings), key)
 
 
 def bodies() -> list[tuple[bytes, str]]:
@@ -135,23 +139,26 @@ async def serve(
         for _ in range(count):
             ledger, blobs, _ = await stack.enter_async_context(connect(urls, identity))
             settings = AggregatorSettings(storage=urls, name=secrets.token_hex(4), **changes)
-            reach = [Meter(ledger, counts), blobs]
-            if "peers" in inspect.signature(Aggregator).parameters:
-                reach.append(Unreachable())
-            servers.append(Aggregator(settings, *reach, SealKey(bytes(32))))
+            servers.append(aggregator(settings, Meter(ledger, counts), blobs, SealKey(bytes(32))))
             start(servers[-1].run())
         await asyncio.sleep(begin_at - WARM_UP_S - time.time())
         for server in servers:
             (await server.tracker.recent()).book.first_seen_s -= ROUND_AGE_S
-        start(phones())
+        arriving = start(phones())
         await asyncio.sleep(begin_at - time.time())
         counts.clear()
-        waits_s.clear()
+        early = len(waits_s)
         incarnations, core_s = [server.me for server in servers], time.process_time()
         await asyncio.sleep(seconds)
         counts["core_s"] = time.process_time() - core_s
         counts["rejoined"] = sum(one.me is not me for one, me in zip(servers, incarnations, strict=True))
-        result = {"counts": Counter(counts), "waits_s": list(waits_s)}
+        result = {"counts": Counter(counts), "waits_s": waits_s[early:]}
+        arriving.cancel()
+        await asyncio.sleep(begin_at + seconds + SETTLE_S - time.time())
+        counts.clear()
+        while any(server.tracker.state.book.number == 1 for server in servers):
+            await asyncio.sleep(0.05)
+        result |= {"close": Counter(counts), "receipts": len(waits_s)}
         for task in list(tasks):
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
@@ -159,6 +166,7 @@ async def serve(
 
 
 def process_main(*arguments) -> dict:
+    descriptors.raise_limit()
     logging.disable()  # The end of a run cuts requests off.
     return asyncio.run(serve(*arguments))
 
@@ -168,6 +176,19 @@ async def etcd_cores(seconds: float) -> list[float]:
     before = [sum(member.cpu_times()[:2]) for member in members]
     await asyncio.sleep(seconds)
     return [(sum(one.cpu_times()[:2]) - was) / seconds for one, was in zip(members, before, strict=True)]
+
+
+async def end_round(cluster: LocalCluster) -> tuple[float, int]:
+    """Return the seconds until it is published, and its phones."""
+    async with connect(cluster.storage_urls, cluster.identity) as (ledger, blobs, _):
+        seen, began_s = await ledger.read(records.CONFIG), time.monotonic()
+        config = replace(seen.decoded(records.CONFIG, records.Config), ended_round=1)
+        await ledger.write(transactions.configure(seen, config))
+        key = records.version_key(1)
+        while not (entry := (await ledger.read(key)).decoded(key, records.VersionEntry)):
+            await asyncio.sleep(0.1)
+        took_s = time.monotonic() - began_s
+        return took_s, decode_manifest(await blobs.get(entry.ref.manifest)).round.phones
 
 
 async def measure(aggregators: int, phones: int, seconds: float, changes: dict, folder: str) -> dict:
@@ -184,8 +205,10 @@ async def measure(aggregators: int, phones: int, seconds: float, changes: dict, 
             running = [loop.run_in_executor(*work) for _ in range(processes)]
             await asyncio.sleep(begin_at - time.time())
             cores = await etcd_cores(seconds)
+            await asyncio.sleep(SETTLE_S)
+            close_s, published = await end_round(cluster)
             results = await asyncio.gather(*running)
-    counts = sum((one["counts"] for one in results), Counter())
+    counts, close = (sum((one[part] for one in results), Counter()) for part in ("counts", "close"))
     waits_s = [wait_s for one in results for wait_s in one["waits_s"]]
     calls = {key[6:]: round(n / seconds, 2) for key, n in sorted(counts.items()) if key.startswith("calls.")}
     figures = {
@@ -199,6 +222,10 @@ async def measure(aggregators: int, phones: int, seconds: float, changes: dict, 
         "aggregator_cores": counts["core_s"] / seconds,
         "receipt_p99_s": float(np.percentile(waits_s, 99)) if waits_s else -1,
         "rejoined": counts["rejoined"],
+        "close_s": close_s,
+        "close_calls": sum(n for key, n in close.items() if key.startswith("calls.")),
+        "close_read_kb": close["read_bytes"] / 1000,
+        "published_less_receipts": published - sum(one["receipts"] for one in results),
     }
     rounded = {name: round(value, 3) for name, value in figures.items()}
     return {"aggregators": aggregators, "phones": phones, **rounded, "calls": calls}
