@@ -36,8 +36,8 @@ async def test_both_ledgers_keep_the_same_contract(tmp_path, kind):
         assert await write(Transaction("", {"a/1": 0}, deletes=["a/1"])) == second
 
         riding = Transaction("", {"b": second}, {"b": b"rode"})
-        assert await read("b", after=riding) == (second + 1, {"b": Entry(b"rode", second + 1)})
-        assert await read("b", after=riding) == (second + 1, {"b": Entry(b"rode", second + 1)})  # refused
+        assert await read("b", after=riding) == (second + 1, {"b": Entry(b"rode", second + 1)}, True)
+        assert await read("b", after=riding) == (second + 1, {"b": Entry(b"rode", second + 1)}, False)
 
         for impossible in (
             Transaction("", {}, {str(key): b"" for key in range(gateway.MAX_OPERATIONS + 1)}),
