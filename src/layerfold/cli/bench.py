@@ -27,6 +27,7 @@ Layers = Annotated[
 Downloads = Annotated[bool, typer.Option("--downloads", help="Add a cold download for each phone.")]
 DownloadType = Annotated[Precision | None, typer.Option(help="The type of the downloads. Default: float32.")]
 Paced = Annotated[bool, typer.Option("--paced", help="A ten-minute round with downloads, on phones' links.")]
+Cdn = Annotated[bool, typer.Option("--cdn", help="Leave out the downloads of --paced.")]
 Speed = Annotated[float, typer.Option(min=0.01, help="Run --paced this many times as fast.")]
 CheckIns = Annotated[float, typer.Option(min=1, help="Check-ins a second with --paced, before --speed.")]
 Senders = Annotated[int, typer.Option(min=1, help="How many phones send at once, flat out.")]
@@ -79,7 +80,7 @@ def _load(options: dict[str, Any], seed: int) -> "Load":
         quota=None if paced else phones,
         check_ins_per_s=options["check_ins"] * speed if paced else None,
         speed=speed if paced else None,
-        downloads=precision if (paced or options["downloads"]) and not options.get("cdn") else None,
+        downloads=precision if (paced or options["downloads"]) and not options["cdn"] else None,
     )
     return Load(
         seed=seed,
@@ -102,6 +103,7 @@ def local(
     downloads: Downloads = False,
     download_type: DownloadType = None,
     paced: Paced = False,
+    cdn: Cdn = False,
     speed: Speed = 1.0,
     check_ins: CheckIns = 100.0,
     kill: Annotated[
@@ -184,7 +186,7 @@ def one_slice(
     processes: Processes = 4,
     no_churn: NoChurn = False,
     seed: Annotated[int, typer.Option(min=0)] = 0,
-    cdn: Annotated[bool, typer.Option("--cdn", help="Leave out the downloads of --paced.")] = False,
+    cdn: Cdn = False,
     start_at: Annotated[float, typer.Option(help="Hold the load until this Unix time.")] = 0,
 ) -> None:
     """Send one machine's share of a round to an existing test cluster, whose goal must be --phones.
@@ -233,6 +235,9 @@ def storm(
         bool, typer.Option("--reconnect", help="A new connection for each check-in.")
     ] = False,
     fast_phones: Annotated[int, typer.Option(min=0, help="Time this many uploads before and during.")] = 0,
+    flood: Annotated[
+        float, typer.Option(min=0, help="Add this many check-ins a second, each on a new connection.")
+    ] = 0,
     processes: Processes = 4,
     model: Model = "tallow",
     aggregators: Annotated[int, typer.Option(min=1)] = 2,
@@ -248,6 +253,7 @@ def storm(
     connections = connections or (10_000 if kind == "slow" else 256)
     plan = storms.Storm(
         kind=kind,
+        flood_per_s=flood,
         seconds=seconds,
         connections=connections,
         per_s=rate,

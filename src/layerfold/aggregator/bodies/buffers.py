@@ -6,7 +6,6 @@ import contextlib
 from collections import deque
 from collections.abc import AsyncIterator, Callable
 
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.support.pages import huge_buffer
 
 _ALIGNMENT_BYTES = 4096
@@ -21,16 +20,12 @@ class BufferPool:
     def __init__(self, budget_bytes: int) -> None:
         self._arena = huge_buffer(budget_bytes)
         self._lent: list[Extent] = []
-        self._waiters: deque[tuple[int, asyncio.Future[Extent], float]] = deque()
+        self._waiters: deque[tuple[int, asyncio.Future[Extent]]] = deque()
         self._lent_bytes = 0
 
     @property
     def spare_share(self) -> float:
         return 1 - self._lent_bytes / len(self._arena)
-
-    @property
-    def longest_wait_s(self) -> float:
-        return now_s() - self._waiters[0][2] if self._waiters else 0.0
 
     @contextlib.asynccontextmanager
     async def lend(self, size_bytes: int, is_worth_waiting: Callable[[], bool]) -> AsyncIterator[memoryview]:
@@ -38,7 +33,7 @@ class BufferPool:
         granted: asyncio.Future[Extent] = asyncio.get_running_loop().create_future()
         try:
             if size_bytes <= len(self._arena):
-                self._waiters.append((size_bytes + -size_bytes % _ALIGNMENT_BYTES, granted, now_s()))
+                self._waiters.append((size_bytes + -size_bytes % _ALIGNMENT_BYTES, granted))
                 self._serve()
                 while not granted.done() and is_worth_waiting():
                     await asyncio.wait([granted], timeout=_RECONSIDER_S)
@@ -55,7 +50,7 @@ class BufferPool:
 
     def _serve(self) -> None:
         while self._waiters:
-            size_bytes, granted, _ = self._waiters[0]
+            size_bytes, granted = self._waiters[0]
             if not granted.cancelled():
                 extent = self._lowest_gap(size_bytes)
                 if extent is None:

@@ -50,10 +50,6 @@ class Bodies:
         """Of the last few uploads that had memory."""
         self._outside_the_pool = asyncio.Semaphore(_OUTSIDE_THE_POOL)
 
-    def memory_share(self) -> float:
-        """It reaches 1 when uploads are refused for want of memory."""
-        return 1.25 * self._pool.longest_wait_s / _BUFFER_PATIENCE_S
-
     @contextlib.asynccontextmanager
     async def receive(
         self, reader: BodyReader, key: UploadKey, offset_bytes: int, total_bytes: int

@@ -36,14 +36,14 @@ _KINDS = {
     b"GET /v1/info": 4,
 }
 """By a request's first bytes. Operators, monitors and the rest of a long request are of kind 0."""
-QUEUE_LIMIT = 1024
+QUEUE_LIMIT = 2048
 """Of each kind. That is about a fifth of a second's work."""
-_A_TURN = 8
+_A_TURN = 16
 _DIRECT_EVERY_S = 0.001
 """On a quiet server a request skips the queue, which saves a turn of the loop."""
 _LONG_WAIT_S = 0.05
 _BACKLOG = 8192
-_TICK_S = 0.25
+_TICK_S = 1.0
 _DOWNLOAD_LAG_S = 0.25
 _UPLOAD_LAG_S = 1.0
 """When transfers wait this long for a thread, new ones are refused."""

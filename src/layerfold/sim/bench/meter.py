@@ -13,6 +13,7 @@ import psutil
 from layerfold.local import LocalCluster, Node
 
 _SAMPLE_S = 0.5
+_LANES = ("downloads", "uploads", "handshakes")
 
 
 def _disk_bytes(node: Node) -> int:
@@ -36,7 +37,10 @@ class Meter:
         self._peak_memory: Counter[str] = Counter()
         self._peak_disk: Counter[str] = Counter()
         self._etcd_core_seconds: dict[int, float] = {}
+        self._thread_core_seconds: dict[tuple[str, int], float] = {}
+        """By its kind and id, for an aggregator's event loop and lanes."""
         self._start = self._core_seconds()
+        self._threads_start = self._by_thread()
 
     async def watch(self) -> None:
         while True:
@@ -46,8 +50,12 @@ class Meter:
     def read(self) -> dict[str, Any]:
         """Figures since the meter was made. Peaks are of the largest single process or node."""
         used = {role: seconds - self._start[role] for role, seconds in self._core_seconds().items()}
+        threads = {kind: seconds - self._threads_start[kind] for kind, seconds in self._by_thread().items()}
         return {
             "server_core_seconds": sum(used.values()),
+            "server_core_seconds_without_downloads": sum(used.values()) - threads["downloads"],
+            "aggregator_core_seconds_by_thread": threads
+            | {"other": used["aggregator"] - sum(threads.values())},
             "core_seconds_by_role": used,
             "peak_memory_gb": {role: peak / 1e9 for role, peak in self._peak_memory.items()},
             "peak_disk_gb": {role: peak / 1e9 for role, peak in self._peak_disk.items()},
@@ -58,6 +66,20 @@ class Meter:
         self._sample(disks=False)
         etcd = sum(self._etcd_core_seconds.values())
         return used | {"storage": used["storage"] - etcd, "etcd": etcd}
+
+    def _by_thread(self) -> dict[str, float]:
+        totals = dict.fromkeys(("loop", *_LANES), 0.0)
+        for (kind, _), seconds in list(self._thread_core_seconds.items()):
+            totals[kind] += seconds
+        return totals
+
+    def _sample_threads(self, process: psutil.Process) -> None:
+        for thread in process.threads():
+            with suppress(OSError):
+                name = Path(f"/proc/{process.pid}/task/{thread.id}/comm").read_text().strip()
+                if thread.id == process.pid or name in _LANES:
+                    key = "loop" if thread.id == process.pid else name, thread.id
+                    self._thread_core_seconds[key] = thread.user_time + thread.system_time
 
     def _sample(self, disks: bool) -> None:
         for role, nodes in self._roles.items():
@@ -73,4 +95,6 @@ class Meter:
         if process.name() == "etcd":
             role, times = "etcd", process.cpu_times()
             self._etcd_core_seconds[process.pid] = times.user + times.system
+        elif role == "aggregator":
+            self._sample_threads(process)
         self._peak_memory[role] = max(self._peak_memory[role], process.memory_info().rss)

@@ -41,7 +41,7 @@ class Overload:
             figures: Figures = {}
             if self._flooders:
                 await asyncio.sleep(self._flood_s / 2)
-                over_s, figures["flood"] = time.monotonic() + self._flood_s, await self._flood()
+                over_s, figures["flood"] = time.monotonic() + self._flood_s, await self.flood()
             else:
                 await published.wait()
                 over_s = time.monotonic()
@@ -54,7 +54,7 @@ class Overload:
             "normal_again_seconds": max([0.0, *(one.ended_s - over_s for one in bad)]),
         }
 
-    async def _flood(self) -> Figures:
+    async def flood(self) -> Figures:
         results = await asyncio.gather(*(child.run(flood.Result, print) for child in self._flooders))
         verdicts = sum((Counter(result.verdicts) for result in results), Counter[flood.Verdict]())
         return {f"{verdict}_per_second": count / self._flood_s for verdict, count in verdicts.items()} | {

@@ -23,7 +23,7 @@ from layerfold.protocol.messages import Invitation
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.settings import RoundSettings
 from layerfold.sim import shapes
-from layerfold.sim.bench import children, figures, pelter
+from layerfold.sim.bench import children, figures, overload, pelter
 from layerfold.sim.bench.meter import Meter
 from layerfold.sim.bench.slices import current_layout
 from layerfold.sim.phones.links import Transmission, phone_tls
@@ -48,6 +48,7 @@ class Storm:
     reconnect: bool
     fast_phones: int
     processes: int
+    flood_per_s: float = 0
 
 
 class _Invited(NamedTuple):
@@ -180,11 +181,16 @@ async def run(storm: Storm, config: Path, start_meter: Callable[[], Meter] | Non
             for index in range(storm.processes)
         ]
         pelters = await stack.enter_async_context(children.spawn(pelter.__name__, jobs))
+        flooding = await stack.enter_async_context(
+            overload.prepare(cluster, storm.flood_per_s, 2 * storm.seconds)
+        )
         if meter := start_meter and start_meter():
             stack.callback(asyncio.create_task(meter.watch()).cancel)
         timed = asyncio.create_task(crowd.time_uploads(fast, 0.3 * storm.seconds, 0.8 * storm.seconds))
+        flood = asyncio.create_task(flooding.flood()) if storm.flood_per_s else None
         reports = await asyncio.gather(*(child.run(pelter.Result, print) for child in pelters))
         result |= _figures(storm, reports, meter.read() if meter else None)
+        result |= {"flood": await flood} if flood else {}
         return result | ({"fast_phones_during": await timed} if fast else {})
 
 

@@ -22,11 +22,12 @@ enum { STACK_BYTES = 1 << 20 };
 enum { GATHERING_SHARES = 64 }; /* a link may have this part of what is left, so many come to equal shares */
 static const double SWEEP_S = 0.05, HEARING_S = 0.001;
 static const double BEHIND_S = 0.02; /* the first thread is behind when it has had no rest for this long */
+static const double CALLING_S = 0.001; /* between calls for one more thread, or all would come for a moment each */
 static const double HANDSHAKE_WAIT_S = 1.0; /* in a crowd, a connection that waits this long is dropped */
 
 typedef struct {
     Link *first, *last;
-    Py_ssize_t length;
+    _Atomic Py_ssize_t length;
 } Queue;
 
 typedef struct {
@@ -41,7 +42,7 @@ typedef struct {
     Link **waiting; /* by descriptor */
     Link **ready;   /* a heap, by rank */
     int capacity, ready_count; /* both arrays have room for every descriptor seen */
-    double heard_s, rested_s, sweep_s, busy_s;
+    double heard_s, rested_s, called_s, sweep_s;
     Py_ssize_t moved;
     Py_ssize_t gathering_bytes, most_gathering_bytes; /* that sockets may hold before they wake a thread */
     Queue finished;
@@ -67,7 +68,9 @@ static void enqueue(Lane *lane, Queue *queue, Link *link) {
 
 static Link *dequeue(Queue *queue) {
     Link *link = queue->first;
-    if (link) queue->first = link->next, queue->length--, link_go(link, IDLE);
+    if (!link) return NULL;
+    link_go(link, IDLE);
+    queue->first = link->next, queue->length--;
     return link;
 }
 
@@ -208,7 +211,7 @@ static void serve(Lane *lane, Link *link) {
     if (why == FINISHED) link_rest(link);
 
     pthread_mutex_lock(&lane->lock);
-    lane->busy_s += ended_s - began_s, lane->moved += link->moved - before;
+    lane->moved += link->moved - before;
     lane->gathering_bytes += link->wake_bytes - 1 - reserved_bytes;
     REQUIRE(0 <= lane->gathering_bytes && lane->gathering_bytes <= lane->most_gathering_bytes);
     if (why == YIELDED) make_ready(lane, link, ended_s);
@@ -242,7 +245,8 @@ static void *work(void *argument) {
     while (!lane->is_stopping) {
         /* Under a flood of connections, accepting after every step would leave no time for handshakes. */
         if (lane->ready_count ? now_s() >= lane->heard_s + HEARING_S : is_first) hear(lane, !lane->ready_count);
-        if (lane->ready_count > 1 && now_s() > lane->rested_s + BEHIND_S) pthread_cond_signal(&lane->needed);
+        if (lane->ready_count > 1 && now_s() > Py_MAX(lane->rested_s + BEHIND_S, lane->called_s + CALLING_S))
+            lane->called_s = now_s(), pthread_cond_signal(&lane->needed);
         if (lane->ready_count) {
             serve(lane, take_oldest(lane));
         } else if (!is_first && !lane->is_stopping) {
@@ -339,6 +343,7 @@ static PyObject *Lane_start(Lane *lane, PyObject *args) {
 }
 
 static Link *take(Lane *lane, Queue *queue) {
+    if (!queue->length) return NULL; /* The lock's holder may have lost its core. A newcomer brings news. */
     pthread_mutex_lock(&lane->lock);
     Link *link = dequeue(queue);
     pthread_mutex_unlock(&lane->lock);
@@ -390,11 +395,11 @@ static PyObject *Lane_listen(Lane *lane, PyObject *listener) {
 
 static PyObject *Lane_figures(Lane *lane, PyObject *unused) {
     pthread_mutex_lock(&lane->lock);
-    double at_s = now_s(), lag_s = 0, busy_s = lane->busy_s;
+    double at_s = now_s(), lag_s = 0;
     for (int i = 0; i < lane->ready_count; i++) lag_s = Py_MAX(lag_s, at_s - lane->ready[i]->ready_s);
     Py_ssize_t moved = lane->moved, refused = lane->refused, gathering_bytes = lane->gathering_bytes;
     pthread_mutex_unlock(&lane->lock);
-    return Py_BuildValue("ddnnn", busy_s / Py_MAX(1, lane->thread_count), lag_s, moved, refused, gathering_bytes);
+    return Py_BuildValue("dnnn", lag_s, moved, refused, gathering_bytes);
 }
 
 static PyObject *Lane_fileno(Lane *lane, PyObject *unused) { return PyLong_FromLong(lane->news); }

@@ -21,8 +21,6 @@ class Job(IntEnum):
 
 
 class Figures(NamedTuple):
-    busy_s: float
-    """How long the average thread has worked so far."""
     lag_s: float
     """The longest that a job has now been waiting for a thread."""
     moved_bytes: int
