@@ -18,7 +18,12 @@ _TINY = 1e-12
 class Private(Training):
     def make_server(self, *arguments) -> PrivateServer:
         run = self.run
-        budget = Budget(epsilon=run.epsilon, rounds=run.budget_rounds or run.rounds, layers=run.open_layers)
+        budget = Budget(
+            epsilon=run.epsilon,
+            rounds=run.budget_rounds or run.rounds,
+            turns=run.turns,
+            layers=run.open_layers,
+        )
         return PrivateServer(budget, run.seed, 1, *arguments)
 
     def round(self, number: int, kinds: np.ndarray, tokens: np.ndarray) -> None:

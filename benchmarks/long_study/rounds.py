@@ -49,6 +49,7 @@ class Run(Plan, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fi
     """The budget for all of `rounds`. 0 is no privacy."""
     budget_rounds: int = 0
     """If the budget is to last longer than the run."""
+    turns: int = 3
     open_layers: int = 4
 
 

@@ -16,7 +16,7 @@ from layerfold.sim.phones.population import MAKER_SHARES, MAKERS
 SHORT, LONG, PUSHED = 600, 2000, 200
 EQUAL_UPLOADS = 800
 """Full-model phones that send as many layers as 5,000 do that choose."""
-FEDADAM_RATES = (0.02, 0.04, 0.08)
+FEDADAM_RATES = (0.04, 0.08, 0.16)
 _PLAIN = {"optimiser": "adam", "weights": "examples", "clip_factor": 0, "first_clip": 1000, "reach_power": 0}
 _FEDADAM = {"choice": "all", "warm_up": 50, "fade": True, "learning": _PLAIN, "score_every": 200}
 _CASES = {
@@ -43,6 +43,8 @@ USUAL = list(RUNS)
 RUNS |= {
     "importance": {"choice": "importance"},
     "private": {"epsilon": 8, "rounds": 300, "score_every": 100},
+    "private_long": {"epsilon": 8, "rounds": 1200, "score_every": 100},
+    "private_year": {"epsilon": 8, "rounds": LONG, "budget_rounds": 52_560, "turns": 132, "score_every": 100},
 }
 
 
@@ -91,6 +93,9 @@ def summary(curves: Mapping[str, Curve]) -> dict[str, float]:
         found["share_kept_under_steering"] = min(kept)
         found["pushes"] = len(pushed)
         found["pushes_named"] = sum(MAKERS[PUSHER] in curve.named for curve in pushed)
+    for name, curve in curves.items():
+        if ours and name.startswith("private") and curve.rounds[-1] in ours.rounds:
+            found[f"{name}_gain_kept"] = curve.gain() / ours.gain(0, curve.rounds[-1])
     found["rounds_naming_an_honest_maker"] = sum(
         rounds
         for name, curve in curves.items()

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from layerfold.sim.chaos import model
 from layerfold.sim.chaos.checker import arithmetic, check
-from layerfold.sim.chaos.checker.optimisers import Optimiser
+from layerfold.sim.chaos.checker.optimisers import Optimiser, is_average
 from layerfold.sim.chaos.record import End, Exchange, Record, Start, Update
 
 
@@ -150,6 +150,24 @@ def test_a_step_taken_twice_or_without_its_state_is_not_explained():
             optimiser = Optimiser({"optimiser": kind}, layer)
             assert optimiser.explains(old, middle, first, 0.1)
             assert optimiser.explains(middle, new, second, 0.1) is expected
+
+
+def test_late_steps_and_their_averages_are_explained_and_a_stale_average_is_not():
+    from layerfold.learning import optimiser as product
+    from layerfold.learning.rates import Rule
+
+    layer, rng = model.checkpoint(0).layout.layers[1], np.random.default_rng(0)
+    settings, checker, state = model.LearningSettings(), Optimiser({"optimiser": "muon"}, layer), {}
+    old = shipped = rng.standard_normal(layer.size, np.float32)
+    for steps in range(60):
+        mean, damping = rng.standard_normal(layer.size, np.float32), 0.1 if steps % 7 else 1.0
+        new, state, *_ = product.step(settings, layer, old, mean, state, steps, Rule(0.1, damping=damping))
+        average = product.averaged(settings, shipped, new, steps)
+        assert checker.explains(old, new, mean, 0.1, damping)
+        assert is_average("muon", steps + 1, shipped, new, average) and (average is None) == (steps < 50)
+        assert not any(is_average("muon", steps + 1, shipped, new, wrong) for wrong in (shipped, new))
+        old, shipped = new, new if average is None else average
+    assert is_average("muon", 10**6, shipped, new, product.averaged(settings, shipped, new, 10**6 - 1))
 
 
 def test_it_imports_none_of_the_servers_logic():

@@ -130,6 +130,13 @@ def test_recomputing_takes_a_small_memory_to_the_bottom_and_the_plan_holds():
         peak = peak_bytes(lambda: trainer.choose_and_train(BATCHES, each.profile, FREE, 8, rng))  # noqa: B023
         assert each.memory_bytes / 2 < costs.weight_bytes + peak <= each.memory_bytes
 
+    device = Device(memory_bytes=roomy.memory_bytes // 2, battery_joules=1e9, flops_per_joule=1e9)
+    asked, spared = (
+        costs.plan_for(device, SimpleNamespace(max_layers=8, recipe=Recipe(recompute=each)))
+        for each in (True, False)
+    )
+    assert asked == small and not spared.recompute and spared.profile.reach > 0
+
     flat_battery = plan(10**9, roomy.battery_joules / 2)
     assert flat_battery.profile.reach > 0 and flat_battery.battery_joules <= roomy.battery_joules / 2
     with pytest.raises(LayerfoldError, match="the top layer alone needs"):

@@ -53,6 +53,15 @@ def test_the_rate_falls_when_nothing_is_left_to_learn_and_rises_again_when_the_t
     assert descend(server, goal(0.3, seed=2), 200)[-1] < 0.05
 
 
+def test_deep_in_the_noise_the_rate_keeps_its_floor_and_the_average_beats_the_weights():
+    server, best = server_with(), goal(0.1)
+    descend(server, best, 50, noise=1)
+    anchor = server.state.paces[0].anchor
+    descend(server, best, 400, noise=1)
+    assert server.state.paces[0].anchor == anchor and server.rates[0] >= 0.7 * anchor > 0
+    assert np.linalg.norm(server.shipped[0] - best) < np.linalg.norm(server.weights[0] - best) / 1.5
+
+
 def test_storing_the_state_between_rounds_hardly_changes_the_rate(monkeypatch):
     def through_a_file(*arguments):
         taken = step(*arguments)
