@@ -3,6 +3,7 @@
 import pytest
 
 from layerfold.storage.node.etcd import startup
+from tests.storage import pieces_model
 from tests.storage.model import Model
 
 
@@ -30,6 +31,17 @@ def test_no_order_of_events_breaks_the_start_up_rule(model):
 )
 def test_the_model_breaks_weaker_rules(model):
     assert model.check()[1]
+
+
+def test_no_order_of_events_leaves_too_few_pieces():
+    states, counter_example = pieces_model.explore(range(1, 8))
+    assert counter_example is None
+    assert states > 20_000
+
+
+@pytest.mark.parametrize("mistake", pieces_model.MISTAKES)
+def test_the_model_of_pieces_finds_a_mistake(mistake):
+    assert pieces_model.explore(range(1, 8), mistake)[1]
 
 
 def test_a_member_that_outlived_another_stops_before_anyone_starts():
