@@ -220,18 +220,25 @@ static int fits(const Layer *layer, const Layer *first, Py_ssize_t sum_bytes) {
     return sum_bytes ? refuse("the sum has another size") : 1;
 }
 
+static double measure_layer(const Layer *layer, float *highest) {
+    double squares = 0;
+    float peak;
+    for (Py_ssize_t index = 0; index < layer->count; index++) {
+        squares += measure_tensor(&layer->tensors[index], &peak);
+        *highest = peak > *highest ? peak : *highest;
+    }
+    return squares;
+}
+
 static PyObject *measure(PyObject *module, PyObject *args) {
     PyObject *list;
     Layer layer = {0};
     double squares = 0;
-    float highest = 0, peak;
+    float highest = 0;
     int valid = PyArg_ParseTuple(args, "O!", &PyList_Type, &list) && borrow(&layer, list);
     if (valid) {
         Py_BEGIN_ALLOW_THREADS
-        for (Py_ssize_t index = 0; index < layer.count; index++) {
-            squares += measure_tensor(&layer.tensors[index], &peak);
-            highest = peak > highest ? peak : highest;
-        }
+        squares = measure_layer(&layer, &highest);
         Py_END_ALLOW_THREADS
     }
     release(&layer);
@@ -269,7 +276,48 @@ static PyObject *limit_vectors(PyObject *module, PyObject *args) {
 
 #include "_probe.h"
 
+typedef struct {
+    Layer layer;
+    Py_buffer runs, signs;
+    double squares, product;
+    float highest;
+} Examined;
+
+/* A thread waits for the GIL each time that it wants it back, so a whole update gives it up once. */
+static PyObject *examine(PyObject *module, PyObject *args) {
+    PyObject *layers, *list, *found = NULL;
+    if (!PyArg_ParseTuple(args, "O!", &PyTuple_Type, &layers)) return NULL;
+    Py_ssize_t count = PyTuple_GET_SIZE(layers);
+    Examined *all = PyMem_Calloc(count, sizeof *all), *one;
+    if (!all) return PyErr_NoMemory();
+    int valid = 1;
+    for (one = all; valid && one < all + count; one++)
+        valid = PyArg_Parse(PyTuple_GET_ITEM(layers, one - all), "(O!y*y*)", &PyList_Type, &list, &one->runs,
+                            &one->signs) &&
+                (one->runs.len == one->signs.len || refuse("bad lengths")) && borrow(&one->layer, list);
+    if (valid) {
+        Py_BEGIN_ALLOW_THREADS
+        for (one = all; one < all + count; one++) {
+            one->squares = measure_layer(&one->layer, &one->highest);
+            one->product = probe_layer(&one->layer, one->runs.buf, one->signs.buf, one->runs.len / 4);
+        }
+        Py_END_ALLOW_THREADS
+        found = PyList_New(count);
+    }
+    for (one = all; one < all + count; one++) {
+        PyObject *item = found ? Py_BuildValue("ddd", one->squares, (double)one->highest, one->product) : NULL;
+        if (item) PyList_SET_ITEM(found, one - all, item);
+        else Py_CLEAR(found);
+        release(&one->layer);
+        PyBuffer_Release(&one->runs);
+        PyBuffer_Release(&one->signs);
+    }
+    PyMem_Free(all);
+    return found;
+}
+
 static PyMethodDef methods[] = {
+    {"examine", examine, METH_VARARGS, NULL},
     {"probe", probe, METH_VARARGS, NULL},
     {"measure", measure, METH_VARARGS, NULL},
     {"fold", fold, METH_VARARGS, NULL},

@@ -12,5 +12,10 @@ def fold(total: NDArray[np.int32], updates: list[tuple[list[Values], float, int]
 def probe(tensors: list[Values], runs: NDArray[np.uint32], signs: bytes, /) -> float:
     """Add up these rising runs of 32 values, each value negated where its bit of `signs` is set."""
 
+def examine(
+    layers: tuple[tuple[list[Values], NDArray[np.uint32] | bytes, bytes], ...], /
+) -> list[tuple[float, float, float]]:
+    """For each layer, with its runs and signs, what `measure` and `probe` give."""
+
 def limit_vectors(most_bits: int, /) -> int:
     """For tests and timings: return how wide the loops for packed tensors now are. 0 is the plain ones."""

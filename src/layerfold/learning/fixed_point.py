@@ -5,6 +5,7 @@ precision does not depend on guessing the size of updates in advance, and it sti
 """
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -33,8 +34,27 @@ def unit_exponent(clip: float) -> int:
     return math.frexp(clip)[1] - GRID_BITS
 
 
+class Unscaled(NamedTuple):
+    layer: int
+    values: list[Values]
+    weight: int
+    clip: float
+    meter: Meter | None = None
+
+
+def scale_each(layers: Sequence[Unscaled]) -> list[Scaled]:
+    """The layers of one update, in one native call."""
+    probes = [one.meter.runs_and_signs if one.meter else (b"", b"") for one in layers]
+    wanted = tuple((one.values, runs, signs) for one, (runs, signs) in zip(layers, probes, strict=True))
+    return [_scaled(one, *found) for one, found in zip(layers, _kernel.examine(wanted), strict=True)]
+
+
 def scale(layer: int, values: list[Values], weight: int, clip: float, meter: Meter | None = None) -> Scaled:
-    squares, largest = _kernel.measure(values)
+    return scale_each([Unscaled(layer, values, weight, clip, meter)])[0]
+
+
+def _scaled(unscaled: Unscaled, squares: float, largest: float, product: float) -> Scaled:
+    layer, values, weight, clip, meter = unscaled
     count = sum(size for _, size, _ in values)
     if not math.isfinite(squares):
         raise Refusal(Reason.NOT_FINITE, f"layer {layer} has a value that is NaN or infinite")
@@ -46,6 +66,6 @@ def scale(layer: int, values: list[Values], weight: int, clip: float, meter: Met
     exponent = max(unit, math.frexp(factor * norm / math.sqrt(count))[1] - PRECISION_BITS)
     multiplier = np.float32(math.ldexp(factor, -exponent))
     peak = int(np.rint(np.float32(largest) * multiplier))
-    agreement = meter.agreement(values, norm) if meter else 0
+    agreement = meter.agreement_of(product, norm) if meter else 0
     counted = CountedLayer(layer, norm, weight, float(multiplier), exponent - unit, agreement)
     return Scaled(counted, values, peak)

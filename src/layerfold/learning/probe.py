@@ -56,10 +56,14 @@ class Meter:
     def __init__(self, layer: Layer, probe: Probe) -> None:
         self._size, self._signs, self._sample = layer.size, probe.signs, Sample.of(layer, probe.seed)
         self._gain = math.sqrt(layer.size) / max(1, int(self._sample.lengths.sum()))
+        self.runs_and_signs = self._sample.runs, self._signs
 
     def agreement(self, values: list[Values], norm: float) -> int:
         """An estimate of the cosine between an update's layer and the trace's signs, in parts of ONE."""
-        cosine = _kernel.probe(values, self._sample.runs, self._signs) * self._gain / norm if norm else 0.0
+        return self.agreement_of(_kernel.probe(values, *self.runs_and_signs), norm)
+
+    def agreement_of(self, product: float, norm: float) -> int:
+        cosine = product * self._gain / norm if norm else 0.0
         return round(ONE * max(-1.0, min(1.0, cosine)))
 
     def direction(self) -> Floats:

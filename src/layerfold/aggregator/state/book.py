@@ -159,8 +159,8 @@ class Book:
             receipt, layers = self.private.count(ticket, digest, update)
             is_paid_for = self.private.period and self.private.period.score_rho
             return replace(receipt, scores=scores.pack(update.report, True) if is_paid_for else b""), layers
-        layers = [
-            fixed_point.scale(
+        unscaled = [
+            fixed_point.Unscaled(
                 layer,
                 values,
                 self.policy.weight(ticket.maker, ticket.profile, layer, update.examples),
@@ -169,6 +169,7 @@ class Book:
             )
             for layer, values in update.layers.items()
         ]
+        layers = fixed_point.scale_each(unscaled)
         counted = tuple(layer.counted for layer in layers)
         receipt = Receipt(
             self.number, ticket.maker, ticket.phone, digest, update.examples, ticket.profile, counted
