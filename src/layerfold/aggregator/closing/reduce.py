@@ -13,6 +13,7 @@ from layerfold.aggregator.closing.bases import Bases
 from layerfold.aggregator.closing.final import rules_of
 from layerfold.aggregator.closing.replay import miscount
 from layerfold.aggregator.closing.shares import LostShare, Shares
+from layerfold.aggregator.state.durable import top_up
 from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost, Missing, Unavailable
@@ -22,7 +23,6 @@ from layerfold.protocol.messages import FileRef, LayerFiles
 from layerfold.protocol.weights import Floats
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Snapshot
-from layerfold.support.tasks import each
 from layerfold.trust.seal import SealKey
 
 _LAYERS_AT_ONCE = 12
@@ -62,18 +62,14 @@ class Reducer:
             for file in result.files.stored()
         }
 
-        async def copy(name: str) -> bool:
+        async def load(name: str) -> names.Bytes | None:
             try:
-                data = await self._blobs.get(name)
+                return await self._blobs.get(name)
             except Missing:
                 await self._ledger.write(transactions.redo(view, work, layer_of[name]))
-                return False
-            await self._blobs.put({name: data}, view.storage)
-            return True
+                return None
 
-        return not layer_of or all(
-            await each(await self._blobs.short_of_copies(layer_of, view.storage), copy)
-        )
+        return await top_up(self._blobs, layer_of, view, load, at_once=4)
 
     async def _reduce(self, view: View, layer: int) -> None:
         has_waited = self._slots.locked()
