@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 import ssl
 
 import pytest
@@ -11,6 +12,7 @@ from layerfold.aggregator.peers.sockets import Sockets
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.errors import Unavailable
 from layerfold.trust.authority import Authority
+from tests.aggregator.phones import Phones, until
 
 
 @contextlib.asynccontextmanager
@@ -55,3 +57,30 @@ async def test_what_is_no_request_is_hung_up_on(sent):
         with contextlib.closing(writer), contextlib.suppress(ConnectionResetError):
             writer.write(sent)
             assert await reader.read() == b""
+
+
+async def test_a_port_that_is_taken_stops_no_aggregator():
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        async with listening(None, peer_address=f"localhost:{taken.getsockname()[1]}") as (_, member):
+            assert not member.address
+
+
+@pytest.mark.parametrize("reachable", [True, False])
+async def test_a_round_closes_exactly_with_or_without_the_port(start_cluster, tiny_checkpoint, reachable):
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        closed = {} if reachable else {"peer_address": f"localhost:{taken.getsockname()[1]}"}
+        settings = {"commit_interval_s": 0.05, "poll_s": 0.1} | closed
+        cluster = await start_cluster(aggregators=2, tls=True, aggregator_settings=settings)
+        phones, counted = Phones(cluster, tiny_checkpoint.layout), []
+
+        async def warns():
+            return any("peer_address" in warning for warning in (await cluster.status()).warnings)
+
+        assert reachable or await until(warns)
+        for server in (0, 1):
+            uploads = await phones.cohort((0, 1), (0, 1), server=server, prefix=f"s{server}-")
+            counted += await phones.count(uploads, server)
+        await phones.check_version(1, counted)
+        assert await warns() != reachable
+        logged = "".join(node.log_path.read_text() for node in cluster.aggregators)
+        assert ('"stored": 1' in logged) != reachable

@@ -8,6 +8,8 @@ from layerfold.protocol.names import CDN_SUFFIX
 from layerfold.support.tls import Identity
 
 OWN_FILES = "/v1/files/"
+_PORT = r"([1-5]?[0-9]{1,4}|6[0-4][0-9]{3}|65[0-4][0-9]{2}|655[0-2][0-9]|6553[0-5])"
+_HOST_AND_PORT = rf"^$|^([\w.-]+|\[[0-9a-fA-F:.]+\]):{_PORT}$"
 
 Interval = Annotated[float, Meta(ge=0, le=3600)]
 Period = Annotated[float, Meta(gt=0, le=3600)]
@@ -20,6 +22,9 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     name: str = ""
     """Unique in the cluster. The default is the host's name and the port."""
     listen: str = "127.0.0.1:7300"
+    peer_address: Annotated[str, Meta(pattern=_HOST_AND_PORT)] = ""
+    """HOST:PORT at which other aggregators reach this one. The default is the address that it has toward
+    storage, and 1,000 above the port of `listen`."""
     scratch_dir: str | None = None
     """For slow and cut uploads. The default is the system's temporary folder."""
     files_url: Annotated[str, Meta(pattern=r"^(https?://[^/?#\s]|/)[^?#\s]*$")] = OWN_FILES

@@ -13,7 +13,7 @@ from layerfold.support import config, files
 from layerfold.support.tls import Identity
 from layerfold.trust import seal
 from layerfold.trust.authority import CA_FILE, Authority
-from layerfold.trust.hosts import Hosts, Ports, address, listen_address, node_name
+from layerfold.trust.hosts import Hosts, Ports, address, listen_address, node_name, peer_port
 from layerfold.trust.keys import create_key
 
 HOSTS_FILE = "hosts.toml"
@@ -66,6 +66,7 @@ def _write_host(place: Path, host: str, hosts: Hosts, authority: Authority) -> N
         first = {
             "name": name,
             "listen": listen_address(host, hosts.aggregators[host]),
+            "peer_address": address(host, peer_port(hosts.aggregators[host])),
             "scratch_dir": f"{hosts.data_dir}/aggregator-{name}",
             "tls": _relative(
                 authority.issue("phones", [host, *hosts.public_names], folder=place, for_phones=True)

@@ -32,9 +32,15 @@ def _toward_storage(settings: AggregatorSettings) -> str:
 
 def open_listener(settings: AggregatorSettings) -> tuple[socket.socket, str]:
     """Return it with its address. On loopback no firewall needs to know the port, so any free one will do."""
-    told = host = _toward_storage(settings)
-    port = 0 if tls.is_loopback(host) else peer_port(split(settings.listen)[1])
-    listener = socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET)
+    if settings.peer_address:
+        told, port = split(settings.peer_address)  # which may be a name, or in front of a NAT
+        host = told if tls.is_loopback(told) else ""
+    else:
+        told = host = _toward_storage(settings)
+        port = 0 if tls.is_loopback(host) else peer_port(split(settings.listen)[1])
+    is_dual = not host and socket.has_dualstack_ipv6()
+    family = socket.AF_INET6 if is_dual or ":" in host else socket.AF_INET
+    listener = socket.create_server((host, port), family=family, dualstack_ipv6=is_dual)
     return listener, address(told, listener.getsockname()[1])
 
 
