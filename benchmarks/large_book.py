@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 
 from benchmarks.ledger_load import LAYOUT, aggregator
-from layerfold.aggregator.closing import publish, summarise
+from layerfold.aggregator.closing import listing, publish
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.local import LocalCluster
 from layerfold.models import Checkpoint
@@ -82,17 +82,17 @@ async def measure(phones: int, folder: str) -> None:
         view, book = server.tracker.state
         await timed("a full collection of garbage", on_loop(gc.collect))
         await timed("the layers' rules", asyncio.to_thread(book.policy.rules, list(book.receipts.values())))
-        await timed(
-            "the scores", asyncio.to_thread(summarise.summarise, view, book, KEY, scores.RoundScores())
-        )
+        view.round = msgspec.structs.replace(opened := view.round, phase="sealed")
+        making = asyncio.to_thread(listing.make, view, book, KEY, scores.RoundScores())
+        listed = await timed("receipts' files and scores, while reducing", making)
         results = {i: records.Reduced(0, "", files, 0.0) for i, files in enumerate(book.base.layers)}
-        making = asyncio.to_thread(publish.version_files, view, book, results, None, None)
-        ref, files = await timed("the manifest and the receipts' files", making)
+        making = asyncio.to_thread(publish.version_files, view, book, results, None, listed)
+        ref, files = await timed("the manifest and the learning state", making)
         await timed("storing those", blobs.put(files, view.storage))
         entry = records.VersionEntry(ref=ref, published_at=time.time())
-        next_round = msgspec.structs.replace(view.round, base=ref)
+        next_round = msgspec.structs.replace(opened, base=ref)
         await timed("the publishing transaction", ledger.write(transactions.publish(view, entry, next_round)))
-        del book, files, making
+        del book, files, making, listed
         await timed("the next round's first read, which frees them", server.tracker.fresh())
         await timed("one maker's receipts from the archive", server.archive.receipts_of(1, "maker-0"))
 

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from layerfold.aggregator.closing import holdings, rules
 from layerfold.aggregator.closing.bases import Bases
 from layerfold.aggregator.closing.final import Finaliser
+from layerfold.aggregator.closing.listing import Lister
 from layerfold.aggregator.closing.publish import publish
 from layerfold.aggregator.closing.reduce import Reducer
 from layerfold.aggregator.closing.replay import Replayer
@@ -61,7 +62,7 @@ class Closer:
         self._tracker, self._me, self._settings, self._key = tracker, me, settings, key
         self._flush_s, self._exchange, self._own_sums = settings.flush_s, exchange, own_sums
         self.replayer = Replayer(tracker, me, key)
-        self._finaliser = Finaliser(tracker, me, settings)
+        self._finaliser, self._lister = Finaliser(tracker, me, settings), Lister(tracker, me, key)
         self._idle_until: tuple[object, float] = None, 0.0
         self._shares: Shares | None = None
         self._opening_shares = asyncio.Lock()
@@ -82,6 +83,7 @@ class Closer:
         if view.round.phase == "sealed":
             self._sealed.unchanged_s(book.number)
             return await self._finaliser.is_ready(state) and await self._finish_unless_idle(state)
+        self._lister.forget()
         if self._shares and self._shares.book.number < book.number:
             self._reducer = self._shares = None
         if view.round.phase == "closing":
@@ -171,6 +173,8 @@ class Closer:
         shares = rules.assignments(book, view.round.reducers)
         left = {layer: owner for layer, owner in shares.items() if layer not in results}
         stuck = rules.is_stuck(view, max((sizes[layer] for layer in left), default=0), quiet_s, self._flush_s)
+        if view.leader == me.id:
+            self._lister.begin(state)
         if mine := rules.layers_to_reduce(view, left, me.id, stuck):
             began_s = now_s()
             await self._reducer.reduce(view, mine)
@@ -180,7 +184,8 @@ class Closer:
             )
         elif view.leader == me.id and not left:
             if await self._reducer.keep_copies(view, work, results):
-                await publish(self._tracker, me, state, results, self._sealed.since_s, self._key)
+                listing = await self._lister.begin(state)
+                await publish(self._tracker, me, state, results, self._sealed.since_s, listing)
         else:
             return False
         return True

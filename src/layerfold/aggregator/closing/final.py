@@ -2,6 +2,7 @@
 
 import dataclasses
 
+from layerfold.aggregator.closing.listing import BYTES_A_RECEIPT
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state import digest
 from layerfold.aggregator.state.book import Book
@@ -10,8 +11,6 @@ from layerfold.aggregator.state.tracker import State, Tracker, now_s
 from layerfold.aggregator.state.workers import compute
 from layerfold.learning.rates import Rule
 from layerfold.storage import transactions
-
-_BYTES_A_RECEIPT = 400
 
 
 def _work_out(book: Book) -> digest.Final:
@@ -54,7 +53,7 @@ class Finaliser:
         if not view.is_booked:
             return book.final is not None and not leads
         if book.final is None:
-            book.final = await compute(self._me, _BYTES_A_RECEIPT * book.counted, _work_out, book)
+            book.final = await compute(self._me, BYTES_A_RECEIPT * book.counted, _work_out, book)
         if leads and len(view.members) > self._settings.bookkeepers and self._told_round != book.number:
             if not await self._tracker.ledger.write(transactions.final(view, digest.encode(book.final))):
                 return False

@@ -6,8 +6,8 @@ from collections.abc import Mapping
 
 import msgspec
 
-from layerfold.aggregator.closing import revert, summarise
-from layerfold.aggregator.state import archive
+from layerfold.aggregator.closing import revert
+from layerfold.aggregator.closing.listing import BYTES_A_RECEIPT, Listing
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import State, Tracker, now_s
@@ -17,13 +17,10 @@ from layerfold.learning.fixed_point import unit_exponent
 from layerfold.privacy import record
 from layerfold.protocol import names, records
 from layerfold.protocol.messages import FileRef, LayerOutcome, Manifest, RoundRecord, Unhonoured, VersionRef
-from layerfold.protocol.receipts import list_hashes
-from layerfold.protocol.scores import RoundScores
 from layerfold.protocol.tickets import phone_key
 from layerfold.protocol.weights import sign_manifest
 from layerfold.storage import transactions
 from layerfold.support import logs
-from layerfold.trust.seal import SealKey
 
 logger = logging.getLogger(__name__)
 
@@ -43,10 +40,10 @@ def version_files(
     book: Book,
     results: Mapping[int, records.Reduced],
     older: Manifest | None,
-    scored: RoundScores | None,
+    listing: Listing,
 ) -> tuple[VersionRef, dict[str, bytes]]:
     """All of the new version but its layers, which the reducers have stored."""
-    blobs: dict[str, bytes] = {}
+    blobs, scored = {file.name: data for file, data in listing.shards}, listing.scored
 
     def add(kind: names.Kind, data: bytes) -> FileRef:
         file = names.version_file(book.number, kind, data)
@@ -70,7 +67,6 @@ def version_files(
         )
         for layer, (phones, weight) in counts.items()
     )
-    shards = tuple(add("receipts", shard) for shard in archive.encode_shards(book.receipts))
     paces = {layer: result.pace for layer, result in results.items()}
     receipts, spent = list(book.receipts.values()), None
     if book.private:
@@ -90,8 +86,8 @@ def version_files(
             book.settings.quorum,
             book.settings.learning.optimiser,
             outcomes,
-            shards,
-            list_hashes(book.receipts.values()),
+            tuple(file for file, _ in listing.shards),
+            listing.list_hashes,
             ended=view.is_ended or book.is_spent,
             unhonoured=add("receipts", msgspec.json.encode(_unhonoured(book, lost))) if lost else None,
             scores=add("scores", msgspec.json.encode(scored)) if scored else None,
@@ -107,14 +103,13 @@ async def publish(
     state: State,
     results: Mapping[int, records.Reduced],
     sealed_s: float,
-    key: SealKey,
+    listing: Listing,
 ) -> None:
     view, book = state
-    assert view.is_booked
     older = await revert.wanted(view, tracker.blobs)
-    before, size_bytes = await summarise.stored(tracker.blobs, book.base.round), 400 * len(book.receipts)
-    scored = await compute(me, size_bytes, summarise.summarise, view, book, key, before)
-    ref, blobs = await compute(me, size_bytes, version_files, view, book, results, older, scored)
+    ref, blobs = await compute(
+        me, BYTES_A_RECEIPT * book.counted, version_files, view, book, results, older, listing
+    )
     await tracker.blobs.put(blobs, view.storage)
     date_s, close_s = time.time(), now_s() - sealed_s
     age_s = view.round.service_age_s + now_s() - book.first_seen_s

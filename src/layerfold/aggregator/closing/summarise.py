@@ -32,9 +32,9 @@ async def stored(blobs: Blobs, record: RoundRecord | None) -> RoundScores:
 
 def _reports(book: Book, key: SealKey) -> dict[str, list[Report]]:
     seal, by_maker = key.for_round(book.number), defaultdict(list)
-    for phone, sealed in sorted(book.sealed_scores.items()):
+    for phone in sorted(book.sealed_scores):
         with contextlib.suppress(Lost):
-            by_maker[book.receipts[phone].maker].append(scores.unpack(seal.open(sealed)))
+            by_maker[book.receipts[phone].maker].append(scores.unpack(seal.open(book.sealed_scores[phone])))
     return by_maker
 
 

@@ -1,0 +1,60 @@
+"""The part of a new version that its receipts alone decide. The leader makes it while layers are reduced."""
+
+import asyncio
+from typing import NamedTuple
+
+from layerfold.aggregator.closing import summarise
+from layerfold.aggregator.state import archive
+from layerfold.aggregator.state.book import Book
+from layerfold.aggregator.state.incarnation import Incarnation
+from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.view import View
+from layerfold.aggregator.state.workers import compute
+from layerfold.protocol import names, records
+from layerfold.protocol.messages import FileRef
+from layerfold.protocol.receipts import list_hashes
+from layerfold.protocol.scores import RoundScores
+from layerfold.support.sharing import spawn
+from layerfold.trust.seal import SealKey
+
+BYTES_A_RECEIPT = 400
+
+
+class Listing(NamedTuple):
+    shards: list[tuple[FileRef, bytes]]
+    list_hashes: tuple[str, ...]
+    scored: RoundScores | None
+
+
+def make(view: View, book: Book, key: SealKey, before: RoundScores) -> Listing:
+    assert view.is_booked and view.round.phase == "sealed"
+    shards = archive.encode_shards(book.receipts)
+    return Listing(
+        [(names.version_file(book.number, "receipts", shard), shard) for shard in shards],
+        list_hashes(book.receipts.values()),
+        summarise.summarise(view, book, key, before),
+    )
+
+
+class Lister:
+    def __init__(self, tracker: Tracker, me: Incarnation, key: SealKey) -> None:
+        self._tracker, self._me, self._key = tracker, me, key
+        self._mark: tuple[int, int] | None = None
+        self._task: asyncio.Task[Listing] | None = None
+
+    def begin(self, state: State) -> asyncio.Task[Listing]:
+        """Unless it has begun already, under the same configuration, and has not failed."""
+        mark, task = (state.book.number, state.view.revision_of(records.CONFIG)), self._task
+        if task is None or mark != self._mark or (task.done() and (task.cancelled() or task.exception())):
+            self._mark, self._task = mark, (task := spawn(self._make(state)))
+        return task
+
+    def forget(self) -> None:
+        self._task = None
+
+    async def _make(self, state: State) -> Listing:
+        view, book = state
+        before = await summarise.stored(self._tracker.blobs, book.base.round)
+        return await compute(
+            self._me, 2 * BYTES_A_RECEIPT * book.counted, make, view, book, self._key, before
+        )
