@@ -94,7 +94,11 @@ class UpdateFormat:
     """What one round accepts. Its verdict on a body never changes, which is why its refusals are final."""
 
     def __init__(self, layout: Layout, max_layers: int) -> None:
-        self._layout, self._max_layers = layout, max_layers
+        self._max_layers = max_layers
+        self._wanted = [
+            [(spec.name, spec.size, spec.shape, codes.int4_shape(spec.size)) for spec in layer.tensors]
+            for layer in layout.layers
+        ]
         self._layer_of = {spec.name: i for i, layer in enumerate(layout.layers) for spec in layer.tensors}
         largest = sorted((layer.size for layer in layout.layers), reverse=True)[:max_layers]
         self.max_bytes = 8 + tensors.MAX_HEADER_BYTES + 4 * sum(largest)
@@ -120,15 +124,15 @@ class UpdateFormat:
 
     def _layer(self, file: tensors.TensorFile, index: int) -> list[Values]:
         values = []
-        for spec in self._layout.layers[index].tensors:
-            tensor = file.tensors.get(spec.name)
+        for name, size, plain_shape, packed_shape in self._wanted[index]:
+            tensor = file.tensors.get(name)
             if tensor is None:
-                raise Refusal(Reason.BAD_LAYOUT, f"layer {index} lacks its tensor {spec.name!r}")
-            shape = codes.int4_shape(spec.size) if tensor.dtype == "U8" else spec.shape
+                raise Refusal(Reason.BAD_LAYOUT, f"layer {index} lacks its tensor {name!r}")
+            shape = packed_shape if tensor.dtype == "U8" else plain_shape
             if tensor.shape != shape:
-                raise Refusal(Reason.BAD_LAYOUT, f"{spec.name!r} has shape {tensor.shape}, not {shape}")
+                raise Refusal(Reason.BAD_LAYOUT, f"{name!r} has shape {tensor.shape}, not {shape}")
             scale = _scale(file, index) if tensor.dtype == "I8" else None if tensor.dtype == "U8" else 1.0
-            values.append((tensor.data, spec.size, scale))
+            values.append((tensor.data, size, scale))
         return values
 
 
