@@ -35,9 +35,10 @@ def files(store):
     return [path for path in store.root.rglob("*") if path.is_file()]
 
 
-@pytest.mark.parametrize("size", [10, disk.BLOCK_BYTES + 1])
-def test_a_deleted_sums_file_takes_the_next_of_its_size(store, size):
-    old, new, longer = os.urandom(size), os.urandom(size), os.urandom(size + 1)
+@pytest.mark.parametrize("ratio", [0.6, 1, 1.9])
+@pytest.mark.parametrize("size", [10, 3 * disk.BLOCK_BYTES + 1])
+def test_a_deleted_sums_file_takes_the_next_of_about_its_size(store, size, ratio):
+    old, new, longer = os.urandom(size), os.urandom(int(ratio * size)), os.urandom(3 * size)
     store.delete([put(store, old)])
     assert store.names(None) == set()
     assert store.load(put(store, longer)) == longer

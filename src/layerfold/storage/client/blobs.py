@@ -84,8 +84,8 @@ class BlobClient:
                 found = await self._peers.call(
                     peer.url + messages.SMALL, wanted, dict[str, bytes], PATIENCE_S
                 )
-            except Unavailable:
-                peer.failed()
+            except Unavailable as error:
+                peer.failed(str(error))
         return {name: data for name, data in found.items() if names.matches(name, data)}
 
     async def delete(self, names: Collection[str]) -> None:

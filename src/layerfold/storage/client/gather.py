@@ -110,7 +110,7 @@ class Gather:
             self._have_whole.append(peer)
         elif isinstance(error, Unavailable):
             self._reasons[peer.url] = str(error)
-            peer.failed()
+            peer.failed(str(error))
         else:
             sound, is_damaged, is_caught_up = task.result()
             self._found |= sound

@@ -1,6 +1,7 @@
 """One storage node as a client has found it: how far, how fast and how reliable. Decides whom to use."""
 
 import asyncio
+import logging
 import random
 import statistics
 import time
@@ -9,6 +10,9 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from layerfold.storage.client.transfer import Link
+from layerfold.support import logs
+
+log = logging.getLogger(__name__)
 
 PATIENCE_S = 1.0
 """No read is late sooner."""
@@ -133,15 +137,22 @@ class Peer:
 
     def was_slow(self, transfer: Transfer) -> None:
         if transfer.is_write:
-            self._bytes_to_prove = max(self._bytes_to_prove, transfer.size_bytes // 2, 1)
+            self._distrust(
+                transfer.size_bytes // 2, f"late after {time.monotonic() - transfer.began_s:.1f} s"
+            )
         if time.monotonic() + RETRY_REFUSED_S >= self._avoid_until:
             self._avoid_until = time.monotonic() + self._next_avoid_s
             self._next_avoid_s = min(2 * self._next_avoid_s, RETRY_SLOW_S[1])
 
-    def failed(self) -> None:
+    def failed(self, why: str) -> None:
         """A prompt failure costs next to nothing, so the node is soon tried again."""
-        self._bytes_to_prove = max(self._bytes_to_prove, 1)
+        self._distrust(1, why)
         self._avoid_until = max(self._avoid_until, time.monotonic() + RETRY_REFUSED_S)
+
+    def _distrust(self, size_bytes: int, why: str) -> None:
+        if self.is_trusted:
+            logs.event(log, "storage_node_passed_over", url=self.url, why=why)
+        self._bytes_to_prove = max(self._bytes_to_prove, size_bytes, 1)
 
 
 def best_first(peers: Iterable[Peer]) -> list[Peer]:

@@ -161,7 +161,7 @@ class _Spread:
         elif error:
             self._failures[peer] = str(error)
             if not (self._is_over and messages.OTHER_HASH in str(error)):
-                peer.failed()
+                peer.failed(str(error))
         if error or rule.is_durable(self._held.values(), self._k):
             self._news.set()
 

@@ -36,7 +36,7 @@ class BadBlob(LayerfoldError):
 
 
 class _Spare(NamedTuple):
-    """A deleted sum's file. Writing the next sum over it frees no blocks and allocates none."""
+    """A deleted sum's file. Writing the next sum over it frees and allocates few blocks."""
 
     path: Path
     size_bytes: int
@@ -210,10 +210,10 @@ class Disk:
 
     def _take_spare(self, size_bytes: int) -> Path | None:
         with self._spares_lock:
-            for spare in self._spares:
-                if spare.size_bytes == size_bytes:
-                    self._spares.remove(spare)
-                    return spare.path
+            alike = [spare for spare in self._spares if size_bytes / 2 <= spare.size_bytes <= 2 * size_bytes]
+            if alike:
+                self._spares.remove(spare := min(alike, key=lambda one: abs(one.size_bytes - size_bytes)))
+                return spare.path
         return None
 
     @contextlib.contextmanager
