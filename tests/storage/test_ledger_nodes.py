@@ -57,8 +57,10 @@ async def test_the_ledger_moves_to_its_own_machines_and_a_minority_of_each_kind_
             await node.says("not in the cluster")
         with pytest.raises(LayerfoldError, match="move-ledger"):
             await membership.add(rig.cluster, "l0", machines[0].url)
-        await membership.move_ledger(rig.cluster, {node.name: node.url for node in machines})
+        async with connect([node.url for node in rig.nodes]) as operator:  # as `certs` lists them
+            await membership.move_ledger(operator, {node.name: node.url for node in machines})
         await rig.ready()
+        rig.blobs.use(await rig.storage())
         assert [node.holds for node in await rig.blobs.health()] == ["blobs"] * 3 + ["ledger"] * 3
         assert not any((node.data / "etcd").exists() for node in storing)
         assert (await sleeper.ledger.read("a")).entries["a"].value == b"before"

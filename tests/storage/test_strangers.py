@@ -18,10 +18,16 @@ def node(cluster, urls):
     return SimpleNamespace(formed=True, cluster=cluster, map=StorageMap({url: url for url in urls}))
 
 
+NEW = SimpleNamespace(formed=False, cluster="")
+
+
 @pytest.mark.parametrize(
     ("answers", "chosen"),
     [
         ([node("x", "a"), node("ours", "abc"), node("ours", "abc")], "ours"),
+        ([node("ours", "abc"), node("ours", "abc"), None, *[NEW] * 5], "ours"),
+        ([node("ours", "abc"), node("ours", "abc"), node("ours", "abc"), *[None] * 5], ""),
+        ([node("x", "a"), NEW, NEW], ""),
         ([node("x", "a"), node("ours", "abc"), None], "ours"),
         ([node("old", "abc"), node("ours", "abc"), node("ours", "abc")], "ours"),
         ([None, node("ours", "abc"), None], "ours"),
@@ -30,7 +36,7 @@ def node(cluster, urls):
     ],
 )
 def test_a_client_takes_the_cluster_of_most_of_its_addresses(answers, chosen):
-    assert chosen_cluster(dict(zip("abc", answers, strict=True)), 3) == chosen
+    assert chosen_cluster(dict(zip("abcdefgh", answers, strict=False)), len(answers)) == chosen
 
 
 @pytest.mark.parametrize("ledger", ["etcd", "sqlite"])

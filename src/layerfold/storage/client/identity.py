@@ -15,11 +15,19 @@ def chosen_cluster(answers: Mapping[str, NodeInfo | None], count: int) -> str:
     """The id of the cluster that most of `count` addresses belong to, or "".
 
     `answers` is by URL, with None for silence. An address that names no cluster counts for any that lists it.
+    New nodes that wait to be added may be most of the addresses, so they do not count against a cluster that
+    answers at two or more. One stranger beside empty disks is still not believed.
     """
     named = {url: info for url, info in answers.items() if info and info.formed and info.cluster}
+    new = {url for url, info in answers.items() if info and not info.formed}
     support: dict[str, set[str]] = {}
     for url, info in named.items():
         listed = (answers.keys() - named.keys()) & set(info.map.everyone.values())
         support.setdefault(info.cluster, set()).update(listed, [url])
-    claimants = [cluster for cluster, urls in support.items() if len(urls) >= majority(count)]
+
+    def has_most(urls: set[str]) -> bool:
+        waiting = len(new - urls) if len(urls & named.keys()) > 1 else 0
+        return len(urls) >= majority(count - waiting)
+
+    claimants = [cluster for cluster, urls in support.items() if has_most(urls)]
     return claimants[0] if len(claimants) == 1 else ""

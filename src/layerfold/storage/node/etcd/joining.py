@@ -51,9 +51,6 @@ async def survey(state: NodeState, peers: Peers) -> Survey:
     answers = await peers.survey(asked, strangers=True)
     by_url = {url: answers.get(name) for name, url in asked.items()}
     ours = (memory.formed and memory.cluster) or chosen_cluster(by_url, len(by_url))
-    if not ours and own.ledger_nodes:  # New ledger nodes may outnumber the cluster that they are to join.
-        storing = {url: info for url, info in by_url.items() if url in own.nodes.values()}
-        ours = chosen_cluster(storing, len(storing))
     found = {name: info for name, info in answers.items() if not is_stranger(info, ours)}
     if answers and not ours and found != answers:
         raise Unavailable("no one cluster has most of the other `nodes`: start them, or correct the list")
