@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import fcntl
+import itertools
 import json
 import os
 import sqlite3
@@ -70,18 +71,20 @@ def unpack(archive, folder):
 
 
 @contextlib.asynccontextmanager
-async def opened(folder):
+async def opened(folder, aggregators=1):
     async def has_the_ports():
         """Another test may have the same archive open, and a copy passes for the same cluster."""
         with contextlib.suppress(BlockingIOError):
             return fcntl.flock(turn, fcntl.LOCK_EX | fcntl.LOCK_NB) is None
 
     plan = json.loads((folder / "cluster/cluster.json").read_text())
-    settings = {"commit_interval_s": 0.05, "poll_s": 0.1}
+    settings = {"commit_interval_s": 0.05, "poll_s": 0.1, "bookkeepers": 1}
     lock = f"layerfold-stored-{os.getuid()}-{names.digest(first_manifest(folder))[:16]}"
     with Path(tempfile.gettempdir(), lock).open("w") as turn:
         await until(has_the_ports)
-        async with LocalCluster(folder / "cluster", 1, 1, MAKERS, plan["ledger"], settings) as cluster:
+        async with LocalCluster(
+            folder / "cluster", 1, aggregators, MAKERS, plan["ledger"], settings
+        ) as cluster:
             await cluster.ready()
             yield cluster
 
@@ -167,6 +170,21 @@ async def test_a_stored_cluster_keeps_its_past_and_finishes_its_open_round(archi
         async with connect(cluster.storage_urls) as storage:
             backup = await back_up(storage.ledger, storage.blobs, tmp_path / "backup")
         assert backup.version == max(counted_by_round)
+
+
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+async def test_an_aggregator_that_reads_no_commits_counts_no_stored_update_again(release, tmp_path):
+    """It must find them by the older release's claims."""
+    versions, updates = unpack(FIXTURES / f"cluster-{release}-sqlite.tar.xz", tmp_path)
+    async with opened(tmp_path, aggregators=2) as cluster:
+        phones = phones_of(cluster, tmp_path)
+        stored = [update for update in updates if update.round == len(versions)]
+        for server, update in itertools.product(range(2), [update for update in stored if update.receipt]):
+            answer = (await phones.deliver(update.upload, server)).json
+            assert answer == {"signature": answer["signature"]} | update.receipt
+        counted = await phones.count([update.upload for update in stored])
+        await cluster.operator.resume()
+        assert (await phones.manifest(len(versions))).round.phones == len(counted)
 
 
 @pytest.mark.parametrize("archive", sorted(FIXTURES.glob("*-private.tar.xz")), ids=lambda path: path.name)

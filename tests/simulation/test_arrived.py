@@ -68,6 +68,25 @@ async def test_a_phone_whose_aggregator_gave_up_may_send_again_during_the_close(
     assert (await world.published(1, within_s=5)).round.phones == 2
 
 
+@pytest.mark.parametrize("fault", ["cut off", "crashed"])
+@simulated
+async def test_a_phone_whose_aggregator_is_fenced_in_the_close_may_send_again(world, fault):
+    leader, other = await world.start(goal=1)
+    storing, update = other.link.trap("put"), world.update("arrived")
+    watched(other.upload(update))
+    await storing.sprung.wait()
+    await close_round(world, leader)
+    other.link.refuses = lambda label: True
+    if fault == "crashed":
+        other.crash()
+    await asyncio.sleep(8)
+    assert world.history.landed["fence"] == 1
+    other.link.refuses = lambda label: False
+    await asyncio.sleep(0 if fault == "crashed" else 12)
+    assert isinstance(await leader.upload(update), Receipt)
+    assert (await world.published(1, within_s=10)).round.phones == 2
+
+
 @simulated
 async def test_a_phone_that_does_not_send_again_holds_the_close_for_a_bounded_time(world):
     servers = await world.start(goal=1)

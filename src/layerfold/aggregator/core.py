@@ -18,6 +18,7 @@ from layerfold.aggregator.closing.closer import Closer
 from layerfold.aggregator.closing.losses import Losses
 from layerfold.aggregator.closing.retention import Pruner
 from layerfold.aggregator.counting import claims
+from layerfold.aggregator.counting.arrived import Orphans
 from layerfold.aggregator.counting.layer_sums import Sums
 from layerfold.aggregator.counting.tally import Tally
 from layerfold.aggregator.counting.uploads import Uploads
@@ -81,6 +82,7 @@ class Aggregator:
         self.draining = False
         self.refusals: Counter[str] = Counter()
         self._tally: Tally | None = None
+        self._orphans = Orphans(settings.flush_s)
         self._peers = peers
         self._closing: tuple[Exchange, Closer] | None = None
         self._losses = Losses(2 * settings.poll_s)
@@ -224,7 +226,8 @@ class Aggregator:
             round=state.book.number,
             flushed=state.view.round.phase != "open" and is_flushed,
             commit_s=max(waited_s or 0.0, tally.commit_s if tally else 0.0),
-            awaits_resends=bool(lost),
+            has_unsaved=waited_s is not None,
+            awaits_resends=bool(lost) or self._orphans.are_awaited(state.view, now_s()),
         )
 
     def _describe(self, state: State) -> records.Beat:
@@ -234,6 +237,7 @@ class Aggregator:
             round=flushing.round,
             flushed=flushing.flushed,
             commit_s=flushing.commit_s,
+            has_unsaved=flushing.has_unsaved,
             awaits_resends=flushing.awaits_resends,
             cut_off_from=tuple(self._cut_off_from(state.view)[:3]),
             lost_blob=self._losses.of(state.book.number),
@@ -251,6 +255,11 @@ class Aggregator:
                 async for attempt in me.attempts("close"):
                     with contextlib.suppress(Unavailable):
                         state = await (self.tracker.fresh() if attempt else self.tracker.recent())
+                        if (
+                            self._orphans.are_awaited(state.view, now_s())
+                            and state.view.round.phase == "closing"
+                        ):
+                            break
                         if await self._losses.noting(state.book.number, closer.step(state)):
                             self._react(me, await self.tracker.fresh())
                         break

@@ -80,7 +80,7 @@ class Presence:
         self._former_ids: list[str] = []
         self._silences = Silences(settings.poll_s)
         self._leads_after_s = self._led_s = 0.0
-        self._beaten_s = 0.0
+        self._beaten_s, self._said = 0.0, records.Beat()
         self._excuse_at_s = 0.0
         tracker.take_beat, tracker.on_beat_lost = self._take_beat, self.beat_now.set
 
@@ -158,10 +158,11 @@ class Presence:
         """How soon a member that is silent now could be fenced."""
         return max(self._settings.poll_s / 2, self._settings.fence_after_s - self._silences.longest_s)
 
-    def _take_beat(self) -> Transaction | None:
-        """A beat to send at once, if one is nearly due."""
+    def _take_beat(self, is_counting: bool = False) -> Transaction | None:
+        """A beat to send at once, if one is nearly due, or if the others do not know yet of bodies here."""
         me, state = self.me, self._tracker.state
         is_due = self.beat_now.is_set() or now_s() - self._beaten_s >= self.beat_s * _EARLIEST_BEAT
+        is_due |= is_counting and not self._said.has_unsaved
         if not (is_due and state and me) or me.retired.is_set():
             return None
         self.beat_now.clear()
@@ -169,10 +170,11 @@ class Presence:
         # One that cannot follow the round falls silent, or it would keep the lead and its claims.
         if now_s() - self._tracker.read_at_s >= self._tracker.spacing_s + self._settings.give_up_s:
             return None
+        self._said = self._describe(state)
         if state.view.leader != me.id:
-            return transactions.beat(me.guard, me.id, self._describe(state), None)
+            return transactions.beat(me.guard, me.id, self._said, None)
         clock = records.Clock(state.book.number, state.book.elapsed_s(now_s()))
-        return transactions.beat(me.guard, me.id, self._describe(state), clock, self._tracker.digests(state))
+        return transactions.beat(me.guard, me.id, self._said, clock, self._tracker.digests(state))
 
     @property
     def _latest_beat_s(self) -> float:

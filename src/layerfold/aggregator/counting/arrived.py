@@ -7,10 +7,15 @@ room. Sums cannot give a body back, so that phone must send again, and a closing
 import asyncio
 from dataclasses import dataclass
 
+from layerfold.aggregator.state.view import View
+from layerfold.protocol.records import Beat
+
 _PATIENCE_IN_FLUSHES = 4
 """A phone whose body was lost is given up when it has not asked for this long."""
 _LONGEST_IN_FLUSHES = 12
 """Or after this much of the close, even if it keeps asking."""
+_ORPHANED_IN_FLUSHES = 2
+"""The time for a fenced process to join again, or for its phones to send to another."""
 
 
 @dataclass
@@ -74,3 +79,26 @@ class Arrived:
     def longest_wait_s(self, now_s: float) -> float | None:
         """None if the close has nothing to wait for."""
         return now_s - next(iter(self._bodies.values())).whole_s if self._bodies else None
+
+
+class Orphans:
+    """Of processes that were fenced with unsaved bodies. Only they know whose, if they still run at all."""
+
+    def __init__(self, flush_s: float) -> None:
+        self._patience_s = _ORPHANED_IN_FLUSHES * flush_s
+        self._round, self._beats = 0, dict[str, Beat]()
+        self._until_s: dict[str, float] = {}
+        """By process."""
+
+    def are_awaited(self, view: View, now_s: float) -> bool:
+        """Give this every view that is acted on."""
+        if view.round.number != self._round:
+            self._round, self._until_s = view.round.number, {}
+        for incarnation, beat in self._beats.items():
+            if incarnation not in view.members and beat.has_unsaved and beat.round == self._round:
+                self._until_s[beat.process] = now_s + self._patience_s
+        self._beats, present = view.beats, {beat.process for beat in view.beats.values()}
+        self._until_s = {
+            one: at_s for one, at_s in self._until_s.items() if at_s > now_s and one not in present
+        }
+        return bool(self._until_s)
