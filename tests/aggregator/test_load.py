@@ -14,7 +14,7 @@ FILE_BYTES, STEP_S = 188e6, 0.25
 def play(link_bytes_s, phones_per_s, tricklers=0):
     """Return the median seconds that a download took, the link's use, and the share that was refused."""
     rng, link, downloads, held = random.Random(0), Link(), [], contextlib.ExitStack()
-    link.allowed_s = 45.0
+    link.plan(45.0)
     took_s, moved, asked, refused = [], 0.0, 0, 0
     for step in range(1600):
         now_s = step * STEP_S

@@ -18,7 +18,7 @@ _FEW = 8
 """So many transfers are always let in, and so many samples make an average."""
 _TRANSFER_SHARE = 0.25
 """Of `phone_s`, for a download or an upload on average."""
-_STEADY = 0.75
+_STEADY, _JUMP = 0.75, 4
 _LEAST_SLACK_S, _LONGEST_WAIT_S = 1.0, 3.5
 """A receipt may take this much more than the time between commits, or up to that if no server is quick."""
 _NEAR_THE_BEST = 1.4
@@ -37,9 +37,13 @@ class Link:
         self.allowed_s = _LONGEST_WAIT_S
         self._open = self._open_bytes = 0
         self._most_bytes, self._slow_phones_s = math.inf, 0.0
-        self._rates_when_full = deque[float](maxlen=_FEW * _FEW)
+        self._looks_when_full = deque[tuple[float, int]](maxlen=_FEW * _FEW)
         self._let_in_s = deque([-math.inf], maxlen=_FEW)
         self._now_s = self._moved_bytes = self._byte_seconds = self._seconds = 0.0
+
+    def plan(self, allowed_s: float) -> None:
+        """A round's last phones are its slowest, so what they showed is forgotten."""
+        self.allowed_s, self._most_bytes = allowed_s, math.inf
 
     @property
     def is_full(self) -> bool:
@@ -65,18 +69,23 @@ class Link:
             self._moved_bytes = self._byte_seconds = self._seconds = 0.0
 
     def _judge(self, rate: float, transfer_s: float) -> None:
-        rates, was_bound = self._rates_when_full, self._open_bytes >= self._most_bytes
+        looks, was_bound = self._looks_when_full, self._open_bytes >= self._most_bytes
         if was_bound or not self._open:
             self._slow_phones_s = 0.0
         if transfer_s < _STEADY * self.allowed_s or self._slow_phones_s or not self._open:
-            rates.clear()
-        elif rates or (was_bound and self._open >= _FEW):
-            rates.append(rate)
-            change = (fmean(list(rates)[-2:]) + 1) / (fmean(rates) + 1)
-            if self._open < _FEW or not _STEADY <= change <= 1 / _STEADY:
-                self._slow_phones_s = 2 * transfer_s
+            looks.clear()
+        elif looks or (was_bound and self._open >= _FEW):
+            looks.append((rate + 1, self._open))
+            rates, opens = zip(*looks, strict=True)
+            change = (lately := fmean(rates[-2:])) / fmean(rates)
+            # Sockets' buffers make the rate jump, so a small fall counts only once transfers have left.
+            has_fallen = change < _STEADY and self._open < _STEADY * max(opens)
+            if has_fallen or self._open < _FEW or not 1 / _JUMP < change < _JUMP:
+                self._slow_phones_s = 2 * self._open_bytes / lately
         allowed_s = max(self.allowed_s, self._slow_phones_s)
-        self._most_bytes = rate * allowed_s if transfer_s > allowed_s / 2 else math.inf
+        # A link that is not crowded shows only a part of what it can move.
+        is_crowded = self._open >= _FEW and transfer_s > _STEADY * allowed_s
+        self._most_bytes = max(rate * allowed_s, 0 if is_crowded else self._most_bytes)
 
 
 class Commits:
@@ -98,7 +107,7 @@ class Commits:
 
     @property
     def quickest_s(self) -> float:
-        """Of the last few phones that found none waiting. Keeping others out cannot shorten it."""
+        """Of the last few phones that had a commit to themselves. Keeping others out cannot shorten it."""
         return min(self._lone_waits_s, default=0.0)
 
     def receipt_to_tell_s(self, now_s: float) -> float:
@@ -126,12 +135,12 @@ class Commits:
         return self.open + 1 > max(1, self._window) or now_s < self._ended_s + rest_s
 
     def arrived(self, upload: object, now_s: float) -> bool:
-        """Its last byte has. Return whether none was waiting."""
+        """Its last byte has. Return whether it can have a commit to itself, at once."""
         self._waiting[upload] = now_s
         self._used += (self.open - self._used) * (1 if self.open > self._used else 1 / _FEW)
         if len(self._waiting) >= self._settings.busy_updates:
             self._busy_s = now_s
-        return len(self._waiting) == 1
+        return len(self._waiting) == 1 and now_s >= self._ended_s + self._settings.commit_interval_s
 
     def answered(self, upload: object, was_alone: bool, is_counted: bool, now_s: float) -> None:
         wait_s = max(0.001, now_s - self._waiting.pop(upload))
@@ -143,7 +152,10 @@ class Commits:
         self._ended_s = now_s
         if was_alone:
             self._lone_waits_s.append(wait_s)
-        room = min(2.0, self.allowed_s(now_s) / self.receipt_s - 1)
+        allowed_s = self.allowed_s(now_s)
+        room = min(2.0, allowed_s / self.receipt_s - 1)
+        if room < 0 and 2 * wait_s < allowed_s:
+            return  # The averages still hold a stall that is over.
         window = self._window if room >= 0 else min(self._window, self._used + 1)
         self._window = max(1 / _FEW, window + (_OPENING if room > 0 else _CLOSING) * room * min(1.0, window))
 
@@ -187,7 +199,8 @@ class Load:
     def plan(self, settings: RoundSettings) -> None:
         self.is_paced = bool(settings.invite_s)
         allowed_s = max(_LONGEST_WAIT_S, settings.phone_s * _TRANSFER_SHARE)
-        self.downloads.allowed_s = self.uploads.allowed_s = allowed_s
+        self.downloads.plan(allowed_s)
+        self.uploads.plan(allowed_s)
 
     def observe(self, sent_bytes: float, received_bytes: float, seconds: float) -> None:
         """What the phones' transfers have moved since the last call."""
