@@ -70,7 +70,7 @@ class Link:
 
     def _judge(self, rate: float, transfer_s: float) -> None:
         looks, was_bound = self._looks_when_full, self._open_bytes >= self._most_bytes
-        if was_bound or not self._open:
+        if (was_bound and transfer_s > _STEADY * self._slow_phones_s) or not self._open:
             self._slow_phones_s = 0.0
         if transfer_s < _STEADY * self.allowed_s or self._slow_phones_s or not self._open:
             looks.clear()
@@ -156,7 +156,8 @@ class Commits:
         room = min(2.0, allowed_s / self.receipt_s - 1)
         if room < 0 and 2 * wait_s < allowed_s:
             return  # The averages still hold a stall that is over.
-        window = self._window if room >= 0 else min(self._window, self._used + 1)
+        fitting = (self._used + 1) * min(1.0, 2 * allowed_s / wait_s)
+        window = self._window if room >= 0 else min(self._window, fitting)
         self._window = max(1 / _FEW, window + (_OPENING if room > 0 else _CLOSING) * room * min(1.0, window))
 
 

@@ -10,16 +10,17 @@ from layerfold.aggregator.admission.invitations import Invitations
 from layerfold.aggregator.state import maker_caps
 from layerfold.aggregator.state.book import Book
 
-_SMALL = 8
-"""Up to this many invitations are not shared out, so a small round fills through any one server."""
-_CATCH_UP = 2
+_SMALL = 16
+"""So many places may always be on offer among the servers, so that a small round fills through any one."""
+_LEAST_HASTE, _MOST_HASTE = 1.1, 2.0
+"""A round that is behind goes this much faster than its schedule, by how little time is left."""
 _JAMMED = 0.6
 _SPARE = 0.01
 """Of the goal. Aiming at it exactly leaves a round a few phones short, waiting a whole trip for them."""
 
 
 def _share(wanted: int, servers: int) -> int:
-    return max(math.ceil(wanted / servers), min(wanted, _SMALL))
+    return max(math.ceil(wanted / servers), min(wanted, math.ceil(_SMALL / servers)))
 
 
 class Quota:
@@ -37,7 +38,7 @@ class Quota:
         self._busy: dict[str, float] = {}
         self._open: dict[str, int] = {}
         """By maker: invitations within `phone_s`."""
-        self.wanted = 0
+        self.wanted, self._haste = 0, 1.0
         self.trip_s: float | None = None
         """The median, once enough phones are back to tell."""
         self.is_too_late = False
@@ -55,7 +56,7 @@ class Quota:
             min(self._aim, settings.return_rate * self._invitations.total()),
         )
         if self.spread_s and not self.was_held and trip_s > settings.phone_s and counted < _JAMMED * expected:
-            return math.sqrt(counted * expected)
+            return max(1.0, math.sqrt(counted * expected))
         return (
             self._aim * (1 + min(1.0, (settings.phone_s / 2 / trip_s) ** 2 if trip_s else 1.0))
             if self.is_cut
@@ -87,18 +88,21 @@ class Quota:
         target = progress * (self._aim + math.floor(_SPARE * self._aim))
         invited = invitations.total() + invitations.unheard
         wanted = timetable.missing(target, settings.return_rate, book.counted, invited, busy)
+        left_s = max(self._window_s, timetable.last_call_s(settings, trip_s or 0.0) - elapsed_s)
+        behind_s = (wanted * settings.return_rate / self._aim + 1 - progress) * self.spread_s
+        self._haste = min(_MOST_HASTE, max(_LEAST_HASTE, behind_s / left_s)) / _MOST_HASTE
         ends_on_time = max(book.by_layer) >= settings.quorum
         self.is_too_late = bool(wanted and ends_on_time and elapsed_s + (trip_s or 0) > settings.deadline_s)
         self.wanted = 0 if self.is_too_late else wanted
 
     def most_per_s(self, servers: int) -> float:
-        """In returning phones. A round catches up gradually, and most where most phones check in."""
+        """In returning phones. A server with most of the check-ins does most of the inviting."""
         part = max(1 / servers, self._invitations.own.total() / max(1, self._invitations.total()))
-        return _CATCH_UP * part * self._book.settings.goal / self.spread_s if self.spread_s else math.inf
+        return _MOST_HASTE * part * self._book.settings.goal / self.spread_s if self.spread_s else math.inf
 
     def places(self, servers: int) -> int:
-        most = self.most_per_s(servers) * self._window_s / self._book.settings.return_rate
-        return int(min(_share(self.wanted, servers), max(_SMALL, most)))
+        most = self.most_per_s(servers) * self._haste * self._window_s / self._book.settings.return_rate
+        return math.ceil(min(_share(self.wanted, servers), max(_SMALL / servers, most)))
 
     def places_by_maker(
         self, makers: Iterable[str], places: int, servers: int, now_s: float
@@ -114,7 +118,7 @@ class Quota:
             if (seats := self._seats(maker, now_s)) is None:
                 continue
             share = seats / settings.goal
-            may_open = max(_SMALL, math.ceil(share * (sum(self._open.values()) + self.wanted)))
+            may_open = max(_SMALL // 2, math.ceil(share * (sum(self._open.values()) + self.wanted)))
             invited, busy = self._invitations.by_maker[maker], self._busy.get(maker, 0.0)
             seated = timetable.missing(seats, settings.return_rate, book.by_maker[maker], invited, busy)
             in_all = min(may_open - self._open.get(maker, 0), seated)

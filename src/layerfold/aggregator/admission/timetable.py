@@ -15,10 +15,13 @@ _LEAST_SPREAD = 1 / 6
 """Of the deadline. The servers must have time to show what they can carry."""
 
 
+def last_call_s(settings: RoundSettings, trip_s: float) -> float:
+    """Nearly all phones invited by then are in time, both by the settings and by this median trip."""
+    return settings.deadline_s - max(settings.phone_s, 2 * trip_s)
+
+
 def spread_s(settings: RoundSettings, trip_s: float = 0.0) -> float:
-    """It ends early enough for nearly all phones, by the settings or else by the last round's mean trip."""
-    left_s = settings.deadline_s - max(settings.phone_s, 2 * trip_s)
-    return min(settings.invite_s, max(left_s, _LEAST_SPREAD * settings.deadline_s))
+    return min(settings.invite_s, max(last_call_s(settings, trip_s), _LEAST_SPREAD * settings.deadline_s))
 
 
 def _still_out(in_medians: Times) -> Times:
