@@ -60,6 +60,18 @@ async def test_a_close_neither_stores_nor_reads_a_sum(world, count, log_chance):
     )
 
 
+@simulated
+async def test_the_old_weights_are_fetched_before_the_close_and_again_if_that_failed(world):
+    servers = await world.start()
+    servers[1].link.trap("get", "reply_lost", lambda name: "-weights." in name)
+    await fill(world, servers)
+    await asyncio.sleep(2)
+    fetched = [server.link.trap("get", "after", lambda name: "-weights." in name) for server in servers]
+    watched(fetched[1].release())
+    assert await close(world, 4) < 3
+    assert [trap.sprung.is_set() for trap in fetched] == [False, True]
+
+
 @pytest.mark.parametrize("owner_dies", [False, True])
 @simulated
 async def test_a_private_round_closes_from_live_sums_too(world, owner_dies):

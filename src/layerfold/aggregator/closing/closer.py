@@ -78,7 +78,7 @@ class Closer:
         if self._bases and self._bases.base is not book.base:
             self._bases.close()
             self._bases = None
-        if view.round.phase != "open":
+        if view.round.phase != "open" or rules.is_nearly_due(book, now_s()):
             self._fetch_bases(state)
         if view.round.phase == "sealed":
             self._sealed.unchanged_s(book.number)
@@ -100,11 +100,10 @@ class Closer:
         return await self._move(state, "close", replace(view.round, phase="closing"))
 
     def _fetch_bases(self, state: State) -> Bases:
-        if self._bases is None:
-            view, book = state
-            shares = rules.assignments(book, view.round.reducers or sorted({*view.members, self._me.id}))
-            mine = (layer for layer, owner in shares.items() if owner == self._me.id)
-            self._bases = Bases(self._tracker.blobs, book.base, mine)
+        view, book = state
+        shares = rules.assignments(book, view.round.reducers or sorted({*view.members, self._me.id}))
+        self._bases = self._bases or Bases(self._tracker.blobs, book.base)
+        self._bases.expect([layer for layer, owner in shares.items() if owner == self._me.id])
         return self._bases
 
     async def _move(self, state: State, label: Literal["close", "seal"], to: records.Round) -> bool:

@@ -10,6 +10,7 @@ from layerfold.aggregator.state.view import View
 
 Hold = Literal["paused", "spent", "phones", "any_quorum", "quorum"]
 
+_NEARLY_ALL, _SOON_S = 0.95, 10.0
 _COMMITS_A_FLUSH = 3
 _LONGEST_FLUSH_S = 60.0
 _REDUCERS_A_FLUSH = 4
@@ -36,6 +37,10 @@ def hold(view: View, book: Book, due_for_s: float | None) -> Hold | None:
     if starved and due_for_s < book.settings.quorum_wait_s:
         return "quorum"
     return None
+
+
+def is_nearly_due(book: Book, now_s: float) -> bool:
+    return book.counted >= _NEARLY_ALL * book.settings.goal or book.is_due(now_s + _SOON_S)
 
 
 def unflushed(view: View) -> list[str]:
