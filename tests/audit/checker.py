@@ -6,8 +6,10 @@ Nothing here allows for time: an answer binds every request that started after i
 import bisect
 import itertools
 import math
+import operator
 from collections import Counter, defaultdict
 
+from tests.audit.closes import check_arrivals
 from tests.audit.disks import check_disks
 from tests.audit.keys import check_keys
 from tests.audit.old_phones import check_old_phones
@@ -29,6 +31,7 @@ STATUS = FINAL | AGAIN | {"no_longer_known": 410}
 COME_BACK = {"not_sampled", "already_counted", "maker_full", "round_closing", "paused"}
 MAX_VERSION = 2**53
 ROUNDING_S = 0.1
+LONGEST_GAP = "longest gap in receipts, s"
 
 
 def reason(event):
@@ -89,8 +92,7 @@ class History:
             self.attempts[update_of(event)].append(event)
         self.lists = {}
         for event in self.answered("receipts"):
-            first = self.lists.setdefault((event["version"], event["maker"]), event["reply"])
-            report.require(event["reply"] == first, "immutable", "a list of receipts changed:", event)
+            self.lists.setdefault((event["version"], event["maker"]), event["reply"])
         # A private round lists a keyed hash of each digest. Only the phone's own receipt has both.
         digests = {e["reply"].get("blinded"): e["digest"] for e in self.answered("update") if "reply" in e}
         digests.pop(None, None)
@@ -147,6 +149,9 @@ def check_answers(history, report):
 
 
 def check_order(history, report):
+    for event in history.answered("receipts"):
+        first = history.lists[event["version"], event["maker"]]
+        report.require(event["reply"] == first, "immutable", "a list of receipts changed:", event)
     references = {}
     for event, reference in history.references:
         first = references.setdefault(reference["version"], reference)
@@ -310,9 +315,17 @@ def check(events, data):
         for event in history.ops[op]:
             report.require(event["answer"]["status"] == 200, name, event)
     report.seen["sums damaged"] = sum(event["sums"] for event in history.ops["damaged"])
+    report.seen["losses during a change"] = sum(e["while_running"] for e in history.ops["lost_in_change"])
+    times = sorted(
+        e["end"]
+        for e in history.answered("update")
+        if e["method"] == "PUT" and e["end"] > history.time_of("starved")
+    )
+    report.seen[LONGEST_GAP] = round(max(map(operator.sub, times[1:], times), default=0), 1)
     check_answers(history, report)
     check_order(history, report)
     check_updates(history, report)
+    check_arrivals(history, report)
     check_shipping(history, report)
     check_old_phones(history, report)
     if report.require(history.last, "progress", "the run did not reach its final reading"):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import os
 import shutil
 import signal
@@ -10,6 +11,7 @@ import subprocess
 import sys
 import tomllib
 from collections import namedtuple
+from datetime import datetime
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -20,12 +22,18 @@ import tomli_w
 LAYERFOLD = [sys.executable, "-m", "layerfold"]
 # The process namespace ends every server with the run, however the run ends.
 UNSHARE = ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+FIRST_HOSTS = {"storage": 11, "aggregator": 101, "ledger": 151}
 Address = namedtuple("Address", "url host")
 FORWARDING = "echo 1 > /proc/sys/net/ipv4/ip_forward"
 
 
 def shell(script):
     subprocess.run(["sh", "-ec", script], check=True, capture_output=True, timeout=120)
+
+
+def environment_of(release):
+    """For a command of a built checkout of an earlier release, or of this one."""
+    return os.environ | ({"PYTHONPATH": str(release / "src")} if release else {})
 
 
 def why_no_partitions():
@@ -55,11 +63,13 @@ class Node:
         self.role, self.host, self.folder = role, host, folder
         self.url = f"{'https' if variant.tls else 'http'}://{host}:{7400 if role == 'storage' else 8443}"
         self.config = folder / "certs" / "hosts" / host / f"{role}.toml"
+        self.log = folder / f"{role}-{host}.log"
         self.old_disk = folder / f"old-{host}"
         settings = variant.aggregator if role == "aggregator" else {}
         self.options = [f"--set={name}={value}" for name, value in settings.items()]
         self.enter = []
         self.process = None
+        self.release = None
 
     @property
     def disk(self):
@@ -72,9 +82,11 @@ class Node:
 
     def start(self):
         if not self.running:
-            with (self.folder / f"{self.role}-{self.host}.log").open("a") as log:
+            with self.log.open("a") as log:
                 command = [*self.enter, *LAYERFOLD, self.role, "--config", self.config, *self.options]
-                self.process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+                self.process = subprocess.Popen(
+                    command, stdout=log, stderr=log, start_new_session=True, env=environment_of(self.release)
+                )
 
     def signal(self, number, children_only=False):
         """Signals the whole host, etcd included, and returns the processes."""
@@ -103,9 +115,17 @@ class Node:
         self.signal(signal.SIGCONT)
 
     def swap_disk(self, kind):
-        shutil.rmtree(self.disk, ignore_errors=self.role == "aggregator")
+        if self.disk.exists():
+            shutil.rmtree(self.disk)
         if kind == "old":
             shutil.copytree(self.old_disk, self.disk, copy_function=link_or_copy)
+
+    def logged(self, *names):
+        """The named events in its log, each with its Unix time as `at`."""
+        lines = self.log.read_text(errors="replace").splitlines(keepends=True)
+        wanted = [f'"event": "{name}"' for name in names]
+        events = [json.loads(x) for x in lines if x.endswith("}\n") and any(w in x for w in wanted)]
+        return [event | {"at": datetime.fromisoformat(event["time"]).timestamp()} for event in events]
 
     def damage_sums(self, rng):
         """Changes one byte of each sum on the disk, and returns how many there were."""
@@ -122,10 +142,11 @@ class Deployed:
 
     def __init__(self, folder, config):
         self.folder, self.config = folder, config
+        self.release = None
 
     async def command(self, *arguments, check=True):
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "stdin": subprocess.DEVNULL}
-        environment = os.environ | {"LAYERFOLD_CONFIG": str(self.config)}
+        environment = environment_of(self.release) | {"LAYERFOLD_CONFIG": str(self.config)}
         process = await asyncio.create_subprocess_exec(
             *LAYERFOLD, *arguments, cwd=self.folder, env=environment, **pipes
         )
@@ -141,15 +162,23 @@ class Deployed:
             [Address(url, urlsplit(url).hostname) for url in settings[role]]
             for role in ("storage", "aggregators")
         )
-        self._open_session()
+        self.stores = self.storage
+        self.open_session()
         return self
 
     async def __aexit__(self, *_):
         await self._session.close()
 
-    def _open_session(self):
+    async def trust_anew(self):
+        await self._session.close()
+        self.open_session()
+
+    def open_session(self):
         self.ca = self.config.with_name("ca.crt")
-        connector = aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=self.ca))
+        tls = ssl.create_default_context(cafile=self.ca)
+        if self.release:  # 0.1.0 shows its health only to a cluster certificate
+            tls.load_cert_chain(self.config.with_name("cluster.crt"), self.config.with_name("cluster.key"))
+        connector = aiohttp.TCPConnector(ssl=tls)
         self._session = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(total=3))
 
     def failed(self):
@@ -170,43 +199,67 @@ class Deployed:
 class Cluster(Deployed):
     """With `namespaces`, this process is the router between hosts. Without, hosts are loopback addresses."""
 
-    def __init__(self, folder, storage_count, aggregator_count, namespaces, variant):
+    def __init__(self, folder, counts, namespaces, variant, release=None):
+        """`counts` is the number of hosts of each kind."""
         super().__init__(folder, folder / "certs" / "operator" / "operator.toml")
-        self.namespaces, self.tls = namespaces, variant.tls
+        self.counts, self.namespaces, self.variant, self.release = counts, namespaces, variant, release
         pid = os.getpid()
-        pattern = "10.9.{}.2" if namespaces else f"127.{pid // 250 % 250 + 1}.{pid % 250}.{{}}"
-        self.storage = [
-            Node("storage", pattern.format(11 + i), folder, variant) for i in range(storage_count)
-        ]
-        self.aggregators = [
-            Node("aggregator", pattern.format(21 + i), folder, variant) for i in range(aggregator_count)
-        ]
-        self.nodes = self.storage + self.aggregators
+        self.pattern = "10.9.{}.2" if namespaces else f"127.{pid // 250 % 250 + 1}.{pid % 250}.{{}}"
+        self.next_hosts = dict(FIRST_HOSTS)
+        self.storage, self.ledger, self.aggregators, self.all_ever = [], [], [], []
+
+    @property
+    def stores(self):
+        return self.storage + self.ledger
+
+    @property
+    def voters(self):
+        return self.ledger or self.storage
+
+    @property
+    def nodes(self):
+        return self.stores + self.aggregators
 
     def failed(self):
-        return [node.host for node in self.nodes if (node.process.poll() or 0) > 0]
+        return [node.host for node in self.nodes if node.process and (node.process.poll() or 0) > 0]
 
-    async def __aenter__(self):
-        storage, aggregators = (",".join(n.host for n in nodes) for nodes in (self.storage, self.aggregators))
-        data = str(self.folder / "data")
-        await self.command(
-            "certs", "certs", "--storage", storage, "--aggregator", aggregators, "--data-dir", data
-        )
-        if not self.tls:
+    async def certs(self, *arguments):
+        await self.command("certs", "certs", "--data-dir", str(self.folder / "data"), *arguments)
+        if not self.variant.tls:
             for path in self.folder.glob("certs/*/**/*.toml"):
                 without_tls(path)
+
+    async def install(self, **counts):
+        """Starts new hosts, and returns them by kind."""
+        made = {kind: [self._new_node(kind) for _ in range(count)] for kind, count in counts.items()}
+        hosts = {kind: ",".join(node.host for node in nodes) for kind, nodes in made.items() if nodes}
+        await self.certs(*(f"--{kind}={names}" for kind, names in hosts.items()))
+        for nodes in made.values():
+            for node in nodes:
+                node.start()
+        return made
+
+    async def __aenter__(self):
         if self.namespaces:
             shell(f"ip link set lo up; {FORWARDING}")
-            for index, node in enumerate(self.nodes):
-                self._give_host(node, f"host{index}")
-        self._open_session()
-        for node in self.nodes:
-            node.start()
+        made = await self.install(**self.counts)
+        self.storage, self.ledger, self.aggregators = made["storage"], made["ledger"], made["aggregator"]
+        self.open_session()
         return self
 
     async def __aexit__(self, *_):
-        await asyncio.gather(*(node.kill() for node in self.nodes))
+        await asyncio.gather(*(node.kill() for node in self.all_ever))
         await self._session.close()
+
+    def _new_node(self, kind):
+        role, number = "aggregator" if kind == "aggregator" else "storage", self.next_hosts[kind]
+        self.next_hosts[kind] += 1
+        node = Node(role, self.pattern.format(number), self.folder, self.variant)
+        node.release = self.release
+        if self.namespaces:
+            self._give_host(node, f"host{len(self.all_ever)}")
+        self.all_ever.append(node)
+        return node
 
     def _give_host(self, node, link):
         holder = subprocess.Popen(
@@ -239,7 +292,7 @@ class Cluster(Deployed):
     @contextlib.contextmanager
     def throttle(self, nodes, mbit_s):
         """Limits what the hosts receive."""
-        links = [f"dev host{self.nodes.index(node)} root" for node in nodes]
+        links = [f"dev host{self.all_ever.index(node)} root" for node in nodes]
         shell(
             "\n".join(f"tc qdisc add {link} tbf rate {mbit_s}mbit burst 64k latency 200ms" for link in links)
         )

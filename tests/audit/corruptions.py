@@ -1,11 +1,11 @@
 """Changes that make a sound record show a broken promise, each with the check that must notice."""
 
 import json
-import zlib
 
 import numpy as np
 
 from tests.audit import formats
+from tests.audit.disks import examine
 from tests.audit.private import is_private
 
 CORRUPTIONS = []
@@ -417,7 +417,22 @@ def count_the_scores_of_other_bodies(events, data):
 @caught_by("sealed")
 def store_a_sum_in_the_clear(events, data):
     clear = np.rint(np.random.default_rng(0).normal(0, 2**15, 2**14)).astype("<i4").tobytes()
-    events.append({"op": "blob", "size": len(clear), "packed": len(zlib.compress(clear, 1))})
+    events.append({"op": "blob", **examine([clear], [])})
+
+
+@caught_by("sealed")
+def cut_an_update_into_pieces_in_the_clear(events, data):
+    """No piece shrinks, and none alone has a run of the update's bytes."""
+    body = np.random.default_rng(0).bytes(3000)
+    events.append({"op": "blob", **examine([body[start::3] for start in range(3)], [body[-24:]])})
+
+
+@caught_by("arrived")
+def refuse_a_body_that_had_arrived(events, data):
+    closing = next(event for event in events if event["op"] == "closing")
+    answer = refusal(answered(events, "update")[0], "stale", 409, final=True)
+    answer |= {"phone": "punctual", "round": closing["round"], "end": closing["at"] + 1, "server": "sound"}
+    events += [answer, {"op": "whole", "at": closing["at"] - 2, "answer": answer}]
 
 
 @caught_by("old_phones")
@@ -426,5 +441,6 @@ def give_an_old_phone_a_receipt_that_is_not_counted(events, data):
         "op": "old_phone",
         "outcome": "receipt",
         "phone": "old-uncounted",
+        "release": "0.2.0",
     }
     events.append(event | {"told": [event["round"], event["digest"], [0]]})

@@ -5,37 +5,82 @@ import contextlib
 import json
 import re
 import zlib
+from collections import defaultdict
+
+import numpy as np
 
 from tests.audit.private import is_private
 
 SAMPLE_BYTES = 2**16
+LARGEST_READ_BYTES = 2**20
 COUNTERS = re.compile(r"^layerfold_(log|commit)_bytes_total (\S+)$", re.MULTILINE)
 
 
+def place_of(name):
+    """From `BLOB~K-NUMBER-SIZE.HASH`, the blob and the piece's K and number. A whole one is 1 and 0."""
+    blob, _, piece = name.partition("~")
+    return blob, tuple(map(int, piece.split("-")[:2])) if piece else (1, 0)
+
+
+def examine(pieces, canaries):
+    """The pieces end to end, and with their bytes taken in turn. A canary is the end of a recent update."""
+    shortest = min(map(len, pieces))
+    in_turn = np.stack([np.frombuffer(piece, "u1", shortest) for piece in pieces], axis=1).tobytes()
+    together = b"".join(pieces)
+    marks = [b'"examples"', b"data_offsets", *canaries]
+    readable = any(mark in text for text in {together, in_turn} for mark in marks)
+    samples = [piece[:SAMPLE_BYTES] for piece in pieces]
+    sample = min(samples, key=lambda one: len(zlib.compress(one, 1)) / len(one))
+    return {
+        "pieces": len(pieces),
+        "readable": readable,
+        "size": len(sample),
+        "packed": len(zlib.compress(sample, 1)),
+    }
+
+
 class Disks:
-    def __init__(self, cluster, record):
-        self.cluster, self.record = cluster, record
+    def __init__(self, cluster, record, canaries):
+        self.cluster, self.record, self.canaries = cluster, record, canaries
 
     async def watch(self, disks_are_here):
         while True:
             for node in self.cluster.aggregators:
                 if counters := dict(COUNTERS.findall(await self.cluster.get(node, "/metrics") or "")):
                     self.record.add("stored", host=node.host, **{n: float(x) for n, x in counters.items()})
-            for node in self.cluster.storage if disks_are_here else []:
-                with contextlib.suppress(OSError):
-                    for path in list((node.disk / "blobs" / "sums").iterdir())[:2]:
-                        with path.open("rb") as file:
-                            sample = file.read(SAMPLE_BYTES)
-                        if path.exists():  # or it may have been emptied for another blob
-                            self.record.add(
-                                "blob", name=path.name, size=len(sample), packed=len(zlib.compress(sample, 1))
-                            )
+            if disks_are_here:
+                for found in await asyncio.to_thread(self.read_some, list(self.canaries)):
+                    self.record.add("blob", **found)
             await asyncio.sleep(1)
+
+    def read_some(self, canaries):
+        """As a thief with every disk: the newest log and the newest sum, each with all its pieces."""
+        paths = defaultdict(list)
+        for node in list(self.cluster.storage):
+            with contextlib.suppress(OSError):
+                for path in (node.disk / "blobs" / "sums").iterdir():
+                    paths[place_of(path.name)[0]].append((path.stat().st_mtime, path))
+        found = []
+        for kind in ("log", "sum"):
+            names = [name for name in paths if name.startswith(kind)]
+            name, pieces = max(names, key=lambda name: max(paths[name]), default=None), {}
+            for _, path in paths.get(name, []):
+                with contextlib.suppress(OSError):
+                    if path.name not in pieces:
+                        with path.open("rb") as file:
+                            content = file.read(LARGEST_READ_BYTES)
+                        if content and path.exists():  # or it may have been emptied for another blob
+                            pieces[path.name] = content
+            if pieces:
+                found.append(
+                    {"name": name, **examine([pieces[key] for key in sorted(pieces, key=place_of)], canaries)}
+                )
+        return found
 
     def search(self, digests):
         """Looks for the updates' digests on the storage disks and in every server's log."""
         logs, found = list(self.cluster.folder.glob("*.log")), set()
-        for path in [*logs, *(path for node in self.cluster.storage for path in node.disk.rglob("*"))]:
+        for path in [*logs, *(path for node in self.cluster.stores for path in node.disk.rglob("*"))]:
             with contextlib.suppress(OSError):
                 if not re.match(r"v\d+-(weights|state)", path.name):
                     found.update(re.findall(rb"[0-9a-f]{32,64}", path.read_bytes()))
@@ -49,7 +94,8 @@ class Disks:
 def check_disks(history, manifests, report):
     for event in history.ops["blob"]:
         # Ciphertext does not shrink. Sums and bodies in the clear do, by a tenth or more.
-        report.require(event["packed"] > 0.99 * event["size"], "sealed", event)
+        report.require(event["packed"] > 0.99 * event["size"] and not event["readable"], "sealed", event)
+        report.seen["blobs put together"] += event["pieces"] > 1
         report.seen["sealed blobs"] += 1
     private = {key[3] for key in history.attempts if key[0] in manifests and is_private(manifests[key[0]])}
     for event in history.ops["searched"]:

@@ -1,4 +1,4 @@
-"""Phones that run the client of release 0.1.0 as its manual shows, and print what happens to them.
+"""Phones that run the client of an earlier release as its manual shows, and print what happens to them.
 
 This is the audit's one file that imports Layerfold, and it is run only with that release on its path.
 """
@@ -27,14 +27,17 @@ def say(op, **fields):
     print(json.dumps({"op": op, "at": time.monotonic(), **fields}), flush=True)
 
 
-async def take_part(client, about, folder, rng):
+async def take_part(client, about, folder, rng, is_lean):
     if not isinstance(answer := await client.check_in(Profile(**PROFILE)), Invitation):
         return
-    layout = (await client.download(answer, rng.choice(["float32", "bfloat16"]).item())).manifest.layout
+    layout = (
+        await client.download(answer, rng.choice(["float32", "bfloat16", *["int6"] * is_lean]).item())
+    ).manifest.layout
     chosen = np.argsort(answer.prices - rng.gumbel(size=len(answer.prices)))[: PROFILE["budget"]].tolist()
     sizes = {i: sum(np.prod(tensor.shape) for tensor in layout.layers[i].tensors) for i in chosen}
     deltas = {i: rng.standard_normal(size, np.float32) / 100 for i, size in sizes.items()}
-    body = bytes(encode_update(layout, deltas, 16, rng.choice(["float32", "bfloat16", "int8"]).item()))
+    wire = rng.choice(["float32", "bfloat16", "int8", *["int4"] * 3 * is_lean]).item()
+    body = bytes(encode_update(layout, deltas, 16, wire))
     about |= {
         "round": answer.round,
         "digest": xxhash.xxh3_128_hexdigest(body),
@@ -46,15 +49,17 @@ async def take_part(client, about, folder, rng):
     say("receipt", **about, told=[receipt.round, receipt.digest, [entry.layer for entry in receipt.layers]])
 
 
-async def play(urls, ca, folder, phones):
+async def play(urls, ca, folder, phones, root_key):
+    """Release 0.1.0 has no root key and no packed codes."""
+    trust = {"root_key": root_key} if root_key else {}
     rng = np.random.default_rng()
     while True:
         maker, phone, token = phones[rng.integers(len(phones))]
         about = {"maker": maker, "phone": phone, "profile": PROFILE, "flaw": None}
         began = time.monotonic()
         try:
-            async with Client(urls, token, ca=ca) as client:
-                await take_part(client, about, Path(folder), rng)
+            async with Client(urls, token, ca=ca, **trust) as client:
+                await take_part(client, about, Path(folder), rng, bool(root_key))
         except Refusal as refusal:
             say("refusal", **about, reason=str(refusal).partition(":")[0])
         except Unavailable as error:

@@ -1,19 +1,26 @@
-"""Mixes phones of release 0.1.0 into the load, and checks what their client told them."""
+"""Mixes phones of earlier releases into the load, and checks what their client told them."""
 
 import asyncio
 import json
-import os
 import subprocess
 import sys
+import tomllib
 from pathlib import Path
+
+from tests.audit.cluster import environment_of
 
 ABOUT = ["maker", "phone", "profile", "round", "digest", "body", "flaw"]
 KEY_LAG_S = 10
 
 
+def version_of(release):
+    return tomllib.loads((release / "pyproject.toml").read_text())["project"]["version"]
+
+
 class OldPhones:
-    def __init__(self, phones, ca, release):
+    def __init__(self, phones, ca, release, names=10):
         self.phones, self.record, self.ca, self.release = phones, phones.record, ca, release
+        self.version, self.names = version_of(release), names
 
     def note(self, line):
         event = json.loads(line)
@@ -25,21 +32,24 @@ class OldPhones:
             self.phones.uploads.append({"about": about, "ticket": event["ticket"]})
             self.record.add("update", start=at, server=None, method="PUT", status=None, **about)
         else:
-            self.record.add("old_phone", outcome=op, **event)
+            self.record.add("old_phone", outcome=op, release=self.version, **event)
 
     async def play(self):
         phones = self.phones
-        names = [(maker, f"old-{index}") for maker in phones.keys for index in range(10)]
+        names = [
+            (maker, f"old-{self.version}-{index}") for maker in phones.keys for index in range(self.names)
+        ]
         given = {
             "count": 5,
             "urls": phones.urls,
             "ca": str(self.ca),
             "folder": str(self.record.folder / "bytes"),
+            "root_key": None if self.version == "0.1.0" else phones.root_key,
         }
         given["phones"] = [(*name, phones.token(*name)) for name in names]
         process = await asyncio.create_subprocess_exec(
             *(sys.executable, "-P", Path(__file__).with_name("old_phone.py")),
-            env=os.environ | {"PYTHONPATH": str(self.release / "src")},
+            env=environment_of(self.release),
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
         )
@@ -53,13 +63,13 @@ class OldPhones:
             async for line in process.stdout:
                 self.note(line)
             raise
-        self.record.add("old_phone", outcome="crash")
+        self.record.add("old_phone", outcome="crash", release=self.version)
 
 
 def check_old_phones(history, report):
     for event in history.ops["old_phone"]:
         outcome = event["outcome"]
-        report.seen[f"old phones: {outcome}"] += 1
+        report.seen[f"phones of {event['release']}: {outcome}"] += 1
         counted = [
             [receipt["round"], receipt["digest"], [entry["layer"] for entry in receipt["layers"]]]
             for receipt in history.counted.get(event.get("round"), [])
@@ -69,7 +79,7 @@ def check_old_phones(history, report):
             holds = counted == [event["told"]] or event["round"] > history.last
         elif outcome == "refusal":
             holds = event["reason"] in ("stale", "conflict") and not counted
-        elif outcome == "error":  # they cannot follow a new key in mid-call
+        elif outcome == "error":  # a reference and a key from either side of a replacement
             began = event["end"] - event["took_s"] - KEY_LAG_S
             holds = "sign" in event["why"]
             holds &= any(c["start"] < event["end"] and c["end"] > began for c in history.commands("keys"))

@@ -5,6 +5,7 @@ import contextlib
 import hashlib
 import json
 import ssl
+from collections import deque
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -16,9 +17,10 @@ from tests.audit.updates import FLAWS, make_update
 HABITS = ["plain"] * 6 + ["everywhere"] * 2 + ["two_bodies", "two_digests", "cut", "deaf", "vanish", "late"]
 HABITS += ["flawed", "garbled", "slow", "slow", "cut_often", "new_link"] + ["together"] * 5
 BURST_EVERY_S = 2.5
+CANARY_BYTES = 24
 
 
-async def paced(data, pauses):
+async def paced(data, pauses, when_sent):
     """The body in pieces. `pauses` maps a number of bytes sent to what is awaited there."""
     sent = 0
     for place, pause in sorted(pauses.items()):
@@ -26,6 +28,7 @@ async def paced(data, pauses):
         await pause()
         sent = place
     yield data[sent:]
+    when_sent()
 
 
 class Phones:
@@ -38,10 +41,13 @@ class Phones:
         self.session._retry_connection = False
         self.maker_tokens = {maker: formats.token(key, "maker", maker) for maker, key in keys.items()}
         self.reader_token = next(iter(self.maker_tokens.values()))
+        self.root_key = None
         self.latest = 0
         self.newest_receipt_round = 0
         self.manifests = {}
         self.uploads = []
+        self.fresh_receipt = asyncio.Event()
+        self.canaries = deque(maxlen=40)
         self.answered_at = dict.fromkeys(urls, 0.0)
 
     def pick(self, options):
@@ -82,6 +88,8 @@ class Phones:
             self.answered_at[server] = self.record.now()
         if response.status == 200 and op == "update":
             self.newest_receipt_round = max(self.newest_receipt_round, about["round"])
+            if method == "PUT" and about["round"] > self.latest:
+                self.fresh_receipt.set()
         for name in ("Layerfold-Reason", "Retry-After", "Upload-Offset"):
             if name in response.headers:
                 fields[name] = response.headers[name]
@@ -164,12 +172,15 @@ class Phones:
         request = {"profile": profile, "seen_version": seen}
         return await self.call("check_in", "POST", "/v1/check-in", token, about=about, json=request)
 
-    async def train(self, invited, flaw=None, layers=None, same_bytes_as=None):
+    async def train(self, invited, flaw=None, layers=None, same_bytes_as=None, scores=None):
         invitation = invited["reply"]
         manifest = await self.manifest(invitation["base"]["manifest"])
         recipe = {"seed": int(self.rng.integers(2**62)), "flaw": flaw, "layers": layers}
         recipe |= {"layout": manifest["layout"], "max_layers": invitation["max_layers"]}
-        recipe |= {"lean": self.rng.random() < self.lean_share, "scores": make_scores(invitation, self.rng)}
+        recipe |= {
+            "lean": self.rng.random() < self.lean_share,
+            "scores": scores or make_scores(invitation, self.rng),
+        }
         if layers := invitation.get("private_layers"):
             # Here a NaN counts as zeros, and the layers are not the phone's to choose.
             flaw = flaw if flaw in (None, "not_finite", "bad_format") else "bad_layout"
@@ -188,6 +199,8 @@ class Phones:
         self.record.add("scored", **about, scores=recipe["scores"])
         upload = {"about": about, "ticket": invitation["ticket"]}
         self.uploads.append(upload)
+        if len(set(canary := body[-CANARY_BYTES:])) > CANARY_BYTES // 2:
+            self.canaries.append(canary)
         return upload | {"data": body, "recipe": recipe}
 
     def update(self, upload, method="GET", server=None, garbled=False, **options):
@@ -198,11 +211,16 @@ class Phones:
         )
 
     def put(self, upload, server=None):
-        return self.update(upload, "PUT", server, data=upload["data"], expect100=self.pick([False, True]))
+        return self.put_slowly(upload, server, {}, self.pick([False, True]))
 
-    def put_slowly(self, upload, server, pauses, expect100=False):
-        data, headers = paced(upload["data"], pauses), {"Content-Length": str(len(upload["data"]))}
-        return self.update(upload, "PUT", server, data=data, headers=headers, expect100=expect100)
+    async def put_slowly(self, upload, server, pauses, expect100=False):
+        sent = []
+        data = paced(upload["data"], pauses, lambda: sent.append(self.record.now()))
+        headers = {"Content-Length": str(len(upload["data"]))}
+        event = await self.update(upload, "PUT", server, data=data, headers=headers, expect100=expect100)
+        if sent:
+            self.record.add("whole", at=sent[0], answer=event)
+        return event
 
     def patch(self, upload, server, offset):
         data, headers = upload["data"][offset:], {"Upload-Offset": str(offset)}

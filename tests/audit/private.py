@@ -22,7 +22,7 @@ ORDERS = 1 + np.geomspace(1e-3, 1e5, 20_000)
 
 
 def is_private(manifest):
-    return bool(manifest["privacy"]) and manifest["privacy"]["private_since"] is not None
+    return bool(manifest.get("privacy")) and manifest["privacy"]["private_since"] is not None
 
 
 def is_spent(manifest):

@@ -33,7 +33,10 @@ def final_reading(history, data, report):
             chain == (1, number, references.get(number - 1, {}).get("manifest")), "immutable", chain
         )
         wanted = [layer[kind] for layer in manifest["layers"] for kind in PRECISIONS]
-        wanted.append(manifest["frozen"])
+        wanted += [
+            manifest["frozen"],
+            *(layer["average"] for layer in manifest["layers"] if layer["average"]),
+        ]
         missing = [file for file in wanted if len(files.get(file["name"], b"")) != file["size_bytes"]]
         missing += [maker for maker in makers if number and (number, maker) not in listed]
         if not report.require(not missing, "durable", "version", number, "lacks", missing):
@@ -131,10 +134,23 @@ def check_total(where, stated, parts, count, report):
     return mean
 
 
+def check_average(where, layer, before, after, is_averaged, files, report):
+    is_due = is_averaged and after["steps"] > 50
+    if report.require(bool(after.get("average")) == is_due, "average", where, after) and is_due:
+        kinds = before.get("average") or before["float32"], after["float32"], after["average"]
+        old, weights, new = (formats.flat(arrays_of(layer, files[file["name"]])) for file in kinds)
+        c = max(1 / 256, 16 / (after["steps"] - 34))
+        terms = (1 - c) * old.astype(np.float64), c * weights.astype(np.float64)
+        allowed = 4 * np.spacing(np.maximum(*map(abs, terms)).astype(F32))
+        report.require((abs(new - sum(terms)) <= allowed).all(), "average", where, "is off")
+        report.seen["averages"] += 1
+
+
 def check_step(where, layer, summary, stated, before, after, mean, state, files, report):
     """Returns the optimiser's next state. That is None once a private step has gone into it."""
     report.require(after["steps"] == before["steps"] + 1, "weights", where, "steps")
     optimiser = summary["optimiser"]
+    check_average(where, layer, before, after, mean is not None and optimiser != "mean", files, report)
     if mean is None or (state is None and optimiser != "mean"):
         report.seen["steps not recomputed"] += 1
         report.require(after["float32"] != before["float32"], "quorum", where, "did not change")

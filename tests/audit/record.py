@@ -14,7 +14,7 @@ class Recorder:
     def __init__(self, folder):
         self.folder = folder
         (folder / "bytes").mkdir(parents=True)
-        self.began = time.monotonic()
+        self.began, self.began_unix = time.monotonic(), time.time()
         self.events = []
         self._log = (folder / "events.jsonl").open("w", buffering=1)
 

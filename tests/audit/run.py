@@ -12,6 +12,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -19,11 +20,13 @@ from pathlib import Path
 import numpy as np
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
-from tests.audit import formats
-from tests.audit.checker import check
+from tests.audit.checker import LONGEST_GAP, Report, check
+from tests.audit.closes import record_closes
 from tests.audit.cluster import UNSHARE, Cluster, Deployed, why_no_partitions
 from tests.audit.disks import Disks
 from tests.audit.downloads import Downloads
+from tests.audit.drills.drill import MAKERS
+from tests.audit.drills.running import DRILLS, check_drill, record_drill
 from tests.audit.faults import LONG_SERIES, SHORT_SERIES, STALL_S, Faults, Stall
 from tests.audit.formats import PRECISIONS
 from tests.audit.old_phones import OldPhones
@@ -32,23 +35,16 @@ from tests.audit.phones import Phones
 from tests.audit.private import record_noise
 from tests.audit.record import Recorder, load
 from tests.audit.shipping import Shipper
+from tests.audit.updates import make_model
 from tests.audit.variants import VARIANTS
 
-MAKERS = ["acme", "bolt", "cog"]
 ROUND = {"quorum_wait_s": 1, "invite_s": 0, "return_rate": 0.5, "max_layers": 4}
 ROUND |= {"privacy": "off", "simulated_phones": "true"}
 FIRST = {"quorum": 3, "learning.optimiser": "mean"}
 
 
-def make_model(rng, blocks):
-    shapes = {"embedding.weight": (11, 7), "lm_head.weight": (13, 7)}
-    for block, (rows, columns) in enumerate(blocks):
-        shapes |= {f"blocks.{block}.weight": (rows, columns), f"blocks.{block}.bias": (rows,)}
-    return formats.pack({name: rng.normal(0, 0.05, shape).astype("f4") for name, shape in shapes.items()}, {})
-
-
 class Audit:
-    def __init__(self, cluster, record, keys, rng, variant, old_release):
+    def __init__(self, cluster, record, keys, rng, variant, old_releases=()):
         self.cluster, self.record, self.rng, self.variant = cluster, record, rng, variant
         urls = [node.url for node in cluster.aggregators]
         self.phones = Phones(record, urls, cluster.ca, keys, rng, variant)
@@ -56,14 +52,14 @@ class Audit:
         self.faults = Faults(cluster, self.phones, record, rng)
         self.operator = Operator(cluster, self.faults, variant.private_versions)
         self.shipper = Shipper(self.operator)
-        self.disks = Disks(cluster, record)
-        self.old_phones = OldPhones(self.phones, cluster.ca, old_release) if old_release else None
+        self.disks = Disks(cluster, record, self.phones.canaries)
+        self.old_phones = [OldPhones(self.phones, cluster.ca, release) for release in old_releases]
         self.is_ours = isinstance(cluster, Cluster)
 
     async def set_up(self):
         model = make_model(self.rng, self.variant.blocks)
         (self.cluster.folder / "model.safetensors").write_bytes(model)
-        await self.faults.ready(self.cluster.storage)
+        await self.faults.ready(self.cluster.stores)
         await self.cluster.command("init", "model.safetensors", *options(ROUND | self.variant.round | FIRST))
         self.record.add(
             "model",
@@ -76,8 +72,9 @@ class Audit:
         await asyncio.gather(*(self.cluster.command("makers", "add", m, f"{m}.pem.pub") for m in MAKERS))
         endorsed = json.loads(await self.cluster.command("keys", "endorse", "root.pem", "--json"))
         root = load_pem_private_key((self.cluster.folder / "root.pem").read_bytes(), None)
-        self.record.add("root", key=root.public_key().public_bytes_raw().hex(), endorsed=endorsed)
-        for node in self.cluster.storage if self.is_ours else []:
+        self.phones.root_key = root.public_key().public_bytes_raw().hex()
+        self.record.add("root", key=self.phones.root_key, endorsed=endorsed)
+        for node in self.cluster.stores if self.is_ours else []:
             node.copy_disk()
 
     async def invited(self, maker, phone):
@@ -143,29 +140,30 @@ class Audit:
     async def lose_a_minority(self):
         """In mid-round, lose for good a minority of disks and all that the aggregators hold."""
         faults, cluster = self.faults, self.cluster
-        await faults.ready(cluster.storage)
-        await faults.mid_round()
-        await faults.kill(faults.minority() + cluster.aggregators, "empty")
+        await faults.ready(cluster.stores)
+        await faults.strike(faults.minority(), "empty")
         self.record.add("minority_lost")
-        faults.start(cluster.aggregators)
         await faults.ready(cluster.aggregators)
 
-    async def load_and_break(self, seconds):
+    async def load_and_break(self, seconds, each_once):
+        changes = self.variant.changes if seconds else ()
         storage_faults, aggregator_faults = LONG_SERIES if seconds else SHORT_SERIES
-        faults, cluster = self.faults, self.cluster
+        faults = self.faults
         async with asyncio.TaskGroup() as group:
             jobs = [self.phones.play() for _ in range(self.variant.phones)]
             jobs += [reader.read() for reader in (self.phones, self.downloads) * 3]
             jobs += [self.phones.watch(url) for url in self.phones.urls]
-            jobs += [self.disks.watch(self.is_ours), *([self.old_phones.play()] if self.old_phones else [])]
+            jobs += [self.disks.watch(self.is_ours), *(old.play() for old in self.old_phones)]
             tasks = [group.create_task(job) for job in jobs]
             await faults.progress(1)
             until_s = self.record.now() + seconds
+            if not self.is_ours:
+                print(f"Loaded. Faults may begin, and must end within {seconds:.0f} s.", flush=True)
             operating = [group.create_task(actor.work()) for actor in (self.operator, self.shipper)]
             if self.is_ours:
                 async with asyncio.TaskGroup() as series:
-                    series.create_task(faults.run(storage_faults, cluster.storage, until_s))
-                    series.create_task(faults.run(aggregator_faults, cluster.aggregators, until_s))
+                    series.create_task(faults.run(storage_faults, until_s, True, changes, each_once))
+                    series.create_task(faults.run(aggregator_faults, until_s, False, (), each_once))
             else:
                 await asyncio.sleep(seconds)
             self.operator.stopping = True
@@ -202,9 +200,12 @@ class Audit:
                 manifest := await phones.manifest(event["reply"]["manifest"], True)
             ):
                 names |= {layer[kind]["name"] for layer in manifest["layers"] for kind in PRECISIONS}
+                names |= {layer["average"]["name"] for layer in manifest["layers"] if layer["average"]}
                 names.add(manifest["frozen"]["name"])
                 bundles += [f"{event['reply']['manifest']}.{kind}" for kind in PRECISIONS]
-        await self.each(self.downloads.fetch, itertools.product(bundles[-2 * len(PRECISIONS) :], phones.urls))
+        # A cluster that is not ours may have lost a site for good.
+        urls = [n.url for n in self.cluster.aggregators if self.is_ours or await self.cluster.ready([n])]
+        await self.each(self.downloads.fetch, itertools.product(bundles[-2 * len(PRECISIONS) :], urls))
         await self.each(phones.get_file, [(name,) for name in names])
         parts = [None, "proof", "unhonoured"]
         await self.each(phones.get_receipts, itertools.product(range(1, phones.latest + 1), MAKERS, parts))
@@ -214,6 +215,7 @@ class Audit:
         await asyncio.to_thread(record_noise, self.record, list(phones.manifests.values()), seal_key)
         if self.is_ours:
             self.disks.search([upload["about"]["digest"] for upload in phones.uploads])
+            record_closes(self.cluster, self.record)
 
     async def forget(self):
         phones = self.phones
@@ -242,12 +244,10 @@ def report_unless_reset(loop, context):
 async def record_run(folder, variant, seed, given):
     asyncio.get_running_loop().set_exception_handler(report_unless_reset)
     record = Recorder(folder / "record")
-    # An even seed has 3 storage nodes and 2 aggregators, and an odd one 5 and 3.
-    storage_count = 3 + seed % 2 * 2 + variant.more_storage
     if given.cluster:
         cluster = Deployed(folder, given.cluster)
     else:
-        cluster = Cluster(folder, storage_count, 2 + seed % 2, not given.loopback, variant)
+        cluster = Cluster(folder, variant.counts(seed), not given.loopback, variant)
     async with cluster:
         await asyncio.gather(
             *(cluster.command("keys", "generate", f"{name}.pem") for name in [*MAKERS, "root"])
@@ -258,7 +258,7 @@ async def record_run(folder, variant, seed, given):
             try:
                 await audit.set_up()
                 await asyncio.wait_for(audit.starve(), STALL_S)
-                await audit.load_and_break(given.seconds)
+                await audit.load_and_break(given.seconds, not given.on_time)
                 await audit.read_everything()
                 await audit.forget()
             except* (Stall, TimeoutError) as stalls:
@@ -285,10 +285,15 @@ def run(folder, variant, seed, seconds, namespaces, more=()):
     command = (
         [*UNSHARE, "sh", "-c", '"$@"; exit $?', "sh", *command] if namespaces else [*command, "--loopback"]
     )
-    subprocess.run(
-        command, check=True, cwd=Path(__file__).parents[2], env=os.environ | {"OMP_NUM_THREADS": "1"}
-    )
-    return check(*load(folder / "record"))
+    ran = subprocess.run(command, cwd=Path(__file__).parents[2], env=os.environ | {"OMP_NUM_THREADS": "1"})
+    report = judge(folder)
+    report.require(not ran.returncode, "progress", "the audit itself failed, with", ran.returncode)
+    return report
+
+
+def judge(folder):
+    events, data = load(folder / "record")
+    return check_drill(folder / "record") if events[0]["op"] == "drill" else check(events, data)
 
 
 def summarise(report, **about):
@@ -301,22 +306,40 @@ def summarise(report, **about):
     return bool(report.violations)
 
 
-def run_and_summarise(variant, seed, given):
+def run_and_summarise(variant, seed, releases, given):
     folder = Path(tempfile.mkdtemp(prefix=f"layerfold-audit-{variant}-{seed}-"))
-    paths = {"cluster": given.cluster, "old-release": given.old_release}
-    more = [f"--{name}={path.resolve()}" for name, path in paths.items() if path]
+    more = [f"--cluster={given.cluster.resolve()}"] if given.cluster else []
+    more += ["--old-release", *(str(path.resolve()) for path in releases)] * bool(releases)
+    more += ["--on-time"] * given.on_time
+    began = time.monotonic()
     report = run(folder, variant, seed, given.seconds, not given.loopback, more)
-    failed = summarise(report, variant=variant, seed=seed)
+    failed = summarise(report, variant=variant, seed=seed, took_s=round(time.monotonic() - began))
     if failed or given.keep:
         print(f"The record and logs are in {folder}", flush=True)
     else:
         shutil.rmtree(folder)
-    return failed
+    return report
+
+
+def add_up(reports):
+    total = Report()
+    for report in reports:
+        total.violations += report.violations
+        total.seen.update(report.seen)
+    total.seen[LONGEST_GAP] = max(report.seen[LONGEST_GAP] for report in reports)
+    return total
+
+
+def planned(given):
+    """Each run's variant, seed and old releases. There is an upgrade from each of those."""
+    for name in given.variants or (["lean"] if given.cluster else [*VARIANTS, *DRILLS]):
+        each = [[release] for release in given.old_release] if name == "upgrade" else [given.old_release]
+        yield from itertools.product([name], given.seeds, each)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--variants", nargs="+", choices=VARIANTS, default=list(VARIANTS))
+    parser.add_argument("--variants", nargs="+", choices=[*VARIANTS, *DRILLS])
     parser.add_argument("--jobs", type=int, default=1, help="runs at a time")
     parser.add_argument("--seeds", type=int, nargs="+", default=[0])
     parser.add_argument(
@@ -324,8 +347,14 @@ def main():
     )
     parser.add_argument("--loopback", action="store_true", help="no namespaces, and so no partitions")
     parser.add_argument(
-        "--old-release", type=Path, metavar="FOLDER", help="a built 0.1.0, whose phones take part"
+        "--old-release",
+        type=Path,
+        nargs="+",
+        default=[],
+        metavar="FOLDER",
+        help="built checkouts of earlier releases, whose phones take part",
     )
+    parser.add_argument("--on-time", action="store_true", help="stop at --seconds, though faults are left")
     parser.add_argument(
         "--cluster",
         type=Path,
@@ -337,19 +366,20 @@ def main():
     parser.add_argument("--record-in", type=Path, help=argparse.SUPPRESS)
     given = parser.parse_args()
     if given.record_in:
-        variant, seed = VARIANTS[given.variants[0]], given.seeds[0]
-        return asyncio.run(record_run(given.record_in, variant, seed, given))
+        name, seed = given.variants[0], given.seeds[0]
+        if name in DRILLS:
+            return asyncio.run(record_drill(given.record_in, name, seed, given))
+        return asyncio.run(record_run(given.record_in, VARIANTS[name], seed, given))
     if given.check:
-        return int(summarise(check(*load(given.check / "record"))))
+        return int(summarise(judge(given.check)))
     given.loopback |= bool(given.cluster)
     if not given.loopback and (reason := why_no_partitions()):
         print(f"Partitions are left out: {reason}", file=sys.stderr)
         given.loopback = True
     with ProcessPoolExecutor(given.jobs) as pool:
-        runs = [
-            pool.submit(run_and_summarise, v, seed, given) for seed in given.seeds for v in given.variants
-        ]
-    return int(any(one.result() for one in runs))
+        runs = [pool.submit(run_and_summarise, *one, given) for one in planned(given)]
+    reports = [one.result() for one in runs]
+    return int(summarise(add_up(reports), runs=len(reports)) if reports[1:] else bool(reports[0].violations))
 
 
 if __name__ == "__main__":

@@ -51,3 +51,10 @@ def make_update(seed, layout, max_layers, flaw=None, layers=None, lean=False, sc
         tensors[layout["frozen"][0]["name"]] = np.zeros(layout["frozen"][0]["shape"], np.float32)
     body = formats.pack({str(name): tensors[name] for name in rng.permutation(list(tensors))}, metadata)
     return body[:-1] if flaw == "bad_format" else body
+
+
+def make_model(rng, blocks):
+    shapes = {"embedding.weight": (11, 7), "lm_head.weight": (13, 7)}
+    for block, (rows, columns) in enumerate(blocks):
+        shapes |= {f"blocks.{block}.weight": (rows, columns), f"blocks.{block}.bias": (rows,)}
+    return formats.pack({name: rng.normal(0, 0.05, shape).astype("f4") for name, shape in shapes.items()}, {})

@@ -1,0 +1,44 @@
+"""Checks that a close refuses no body that had arrived. Only the servers' logs tell when a close began."""
+
+from urllib.parse import urlsplit
+
+# What a phone has written may still be on its way through a busy machine's buffers.
+ON_ITS_WAY_S = 1.0
+
+
+def record_closes(cluster, record):
+    for node in cluster.aggregators:
+        for event in node.logged("closing", "fenced", "joined", "draining"):
+            at = event["at"] - record.began_unix
+            if event["event"] == "closing":
+                record.add("closing", at=at, round=event["round"])
+            else:
+                record.add("upset", at=at, host=event.get("name", node.host), what=event["event"])
+
+
+def check_arrivals(history, report):
+    """A server that was frozen, fenced or stopped meanwhile is excused, as is one that had answered."""
+    began = {}
+    for event in history.ops["closing"]:
+        began[event["round"]] = min(event["at"], began.get(event["round"], event["at"]))
+    counted = {
+        (r["round"], r["maker"], r["phone"]) for receipts in history.counted.values() for r in receipts
+    }
+    for event in history.ops["whole"]:
+        answer = event["answer"]
+        closing_at = began.get(answer["round"], 0)
+        if not event["at"] + ON_ITS_WAY_S < closing_at < answer["end"]:
+            continue
+        report.seen["bodies waiting at a close"] += 1
+        if answer.get("Layerfold-Reason") not in ("stale", "round_closing"):
+            continue
+        if (answer["round"], answer["maker"], answer["phone"]) in counted:
+            continue
+        host, first, last = urlsplit(answer["server"]).hostname, answer["start"], answer["end"]
+        excused = any(e["host"] == host and first < e["at"] < last + 1 for e in history.ops["upset"])
+        excused |= any(
+            answer["server"] in e["servers"] and e["start"] < last and e["end"] > first
+            for e in history.ops["frozen"]
+        )
+        report.seen["bodies lost with their server"] += excused
+        report.require(excused, "arrived", "closing began at", closing_at, "after", event)

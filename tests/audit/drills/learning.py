@@ -1,0 +1,164 @@
+"""Enough rounds of sensible updates to recompute the whole rule: agreements, rates, floors and averages."""
+
+import asyncio
+import math
+import statistics
+from collections import defaultdict
+
+import numpy as np
+
+from tests.audit import formats
+from tests.audit.drills.drill import MAKERS, Drill, one
+from tests.audit.drills.readings import check_sums, counted_in, files_of, read
+from tests.audit.formats import F32
+from tests.audit.private import size_of
+
+ROUNDS, GOAL = 64, 12
+LEAST_AND_MOST = {"block": (1e-6, 0.2), "head": (1e-8, 0.02)}
+
+
+class Learning(Drill):
+    """Each phone steps toward fixed weights, with noise that soon outweighs the signal."""
+
+    async def run(self):
+        settings = {"goal": GOAL, "return_rate": 0.2, "max_layers": 8, "max_maker_share": 1}
+        await self.init(settings | {"privacy": "off"})
+        self.goal = None
+        for number in range(1, ROUNDS + 1):
+            manifest = await self.manifest(number - 1)
+            names = [layer["float32"]["name"] for layer in manifest["layers"]]
+            files = [(await self.phones.insist(self.phones.get_file, name))["bytes"] for name in names]
+            layers = [formats.unpack((self.record.folder / "bytes" / key).read_bytes())[0] for key in files]
+            self.goal = self.goal or {n: w + self.noise(w) / 50 for layer in layers for n, w in layer.items()}
+            # The last round leaves the bottom layer out, and one in five has no vote.
+            layers = layers[1:] if number == ROUNDS else layers
+            makers = [*MAKERS[:2] * 5, *MAKERS[2:] * 2] if number % 5 == 0 else MAKERS * 4
+            await asyncio.gather(*(self.step(maker, layers) for maker in makers))
+            if number % 20 == 0:
+                await self.faults.bounce_aggregators()
+            await self.published(number)
+        await read(self, "at the end")
+
+    def noise(self, like):
+        return self.rng.standard_normal(like.shape, F32)
+
+    async def step(self, maker, layers):
+        invited = await self.invited(maker)
+        deltas = {
+            n: (self.goal[n] - w + self.noise(w) / 20) / 10**4 for one in layers for n, w in one.items()
+        }
+        body = formats.pack(deltas, {"examples": "16"})
+        about = {name: invited[name] for name in ("maker", "phone", "profile")} | {"flaw": None}
+        about |= {"round": invited["reply"]["round"], "digest": formats.file_hash(body)}
+        upload = {"about": about | {"body": self.record.keep(body)}, "ticket": invited["reply"]["ticket"]}
+        self.phones.uploads.append(upload)
+        await self.phones.deliver(upload | {"data": body})
+
+    @staticmethod
+    def check(history, data, report):
+        for reading in history.ops["read"]:
+            history.counted = counted_in(reading, report)
+            manifests = [version["manifest"] for version in reading["versions"]]
+            layers = manifests[0]["layout"]["layers"]
+            rules = [Rule(layer) for layer in layers]
+            for number, index, parts, mean in check_sums(reading, history, data, report):
+                stated = manifests[number]["round"]["layers"][index]
+                rules[index].step(f"version {number} layer {index}", stated, parts, mean, rules, report)
+            files = files_of(reading, data)
+            is_carried = manifests[-1]["layers"][0] == manifests[-2]["layers"][0]
+            report.require(
+                is_carried and manifests[-1]["layers"][0]["average"]["name"] in files, "quorum", "average"
+            )
+
+    @staticmethod
+    def corruptions():
+        def version(events, number):
+            return one(events, "read")["versions"][number]
+
+        def let_one_maker_set_the_rate(events, data):
+            version(events, 12)["manifest"]["round"]["layers"][1]["rate"] *= 1.1
+
+        def misstate_an_agreement(events, data):
+            entry = version(events, 12)["lists"][0][0]["layers"][1]
+            entry["agreement"] = entry.get("agreement", 0) + 400
+
+        def ship_the_noisy_weights(events, data):
+            layer = version(events, 60)["manifest"]["layers"][1]
+            layer["average"] = layer["float32"]
+
+        def average_too_early(events, data):
+            layer = version(events, 50)["manifest"]["layers"][1]
+            layer["average"] = layer["float32"]
+
+        yield from (("rate", let_one_maker_set_the_rate), ("agreement", misstate_an_agreement))
+        yield from (("average", ship_the_noisy_weights), ("average", average_too_early))
+
+
+def vote_of(parts, clip):
+    """In norms. None with fewer than three makers of four phones."""
+    makers = defaultdict(list)
+    for entry, _ in parts:
+        makers[entry["maker"]].append(entry)
+    weights = {maker: sum(entry["weight"] for entry in entries) for maker, entries in makers.items()}
+    pushes = {
+        maker: sum(e["weight"] * e.get("agreement", 0) / 1e4 * min(e["norm"], clip) for e in entries)
+        / weights[maker]
+        for maker, entries in makers.items()
+    }
+    voters = sorted(push for maker, push in pushes.items() if len(makers[maker]) >= 4)
+    if len(voters) < 3:
+        return None
+    return np.average(np.clip(list(pushes.values()), voters[1], voters[-2]), weights=list(weights.values()))
+
+
+class Rule:
+    """One layer under the default optimiser, where every phone reaches and trains every layer."""
+
+    def __init__(self, layer):
+        self.layer, self.state, self.rates = layer, {}, []
+        self.trace, self.squares = np.zeros(size_of(layer), F32), 0.0
+        longest = max(side for tensor in layer["tensors"] for side in tensor["shape"])
+        is_block = layer["kind"] == "block"
+        self.first = min(3 / longest, 0.03) if is_block else min(0.25 / size_of(layer) ** 0.75, 0.00025)
+
+    @property
+    def anchor(self):
+        return statistics.geometric_mean(self.rates[25:50])
+
+    def floor(self, rules):
+        if len(self.rates) < 50:
+            return 0
+        if self.layer["kind"] == "head":
+            return 0.7 * self.anchor
+        blocks = [rule for rule in rules if rule.layer["kind"] == "block"]
+        top = statistics.geometric_mean(rule.anchor for rule in blocks[-(len(blocks) // 3) :])
+        return 0.7 * max(self.anchor, min(top, self.first))
+
+    def feedback(self, stated, parts, g):
+        n, vote = len(self.rates), vote_of(parts, stated["clip"])
+        h = float(g @ self.trace if vote is None else vote * np.linalg.norm(self.trace)) / (1 - 0.99**n)
+        self.squares = 0.9 * self.squares + 0.1 * h**2
+        v = min(1, h / math.sqrt(self.squares / (1 - 0.9**n))) if h else 0
+        return self.rates[-1] * math.exp(v * min(max(2.5 * abs(v) / n, 0.15), 0.7))
+
+    def step(self, where, stated, parts, mean, rules, report):
+        g, due = mean * F32(stated["damping"]), self.first
+        if self.rates:
+            signs = np.sign(self.trace)
+            for entry, arrays in parts:
+                cosine = formats.flat(arrays) @ signs / entry["norm"] / np.linalg.norm(signs)
+                # A value of the trace that is next to zero may have the other sign here.
+                is_near = abs(entry.get("agreement", 0) / 1e4 - cosine) < 0.02
+                report.require(is_near, "agreement", where, entry, "is not", cosine)
+                report.seen["agreements"] += 1
+            least, most = LEAST_AND_MOST[self.layer["kind"]]
+            free, floor = self.feedback(stated, parts, g), self.floor(rules)
+            due = min(max(free, floor, least), most)
+            report.seen["rates at their floor"] += floor > free
+        report.require(
+            math.isclose(stated["rate"], due, rel_tol=0.01), "rate", where, stated["rate"], "not", due
+        )
+        report.seen["rates"] += 1
+        self.rates.append(stated["rate"])
+        direction, self.state = formats.direction("muon", self.layer, g, self.state, len(self.rates))
+        self.trace = formats.widen(formats.bfloat16_bits(0.99 * self.trace + 0.01 * direction))

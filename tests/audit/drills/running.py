@@ -1,0 +1,57 @@
+"""Records a drill, and checks its record. Each check must then also notice a corrupted copy."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from tests.audit.checker import History, Report, check_answers
+from tests.audit.cluster import Cluster
+from tests.audit.drills.learning import Learning
+from tests.audit.drills.losses import Losses
+from tests.audit.drills.manners import Manners
+from tests.audit.drills.upgrades import Upgrade
+from tests.audit.faults import Stall
+from tests.audit.record import Recorder, load
+from tests.audit.variants import VARIANTS
+
+DRILLS = {
+    "manners": (Manners, VARIANTS["tiny"]),
+    "losses": (Losses, replace(VARIANTS["tiny"], sizes=((3, 0, 2), (5, 3, 2)))),
+    "learning": (Learning, replace(VARIANTS["tiny"], aggregator={"commit_interval_s": 0.05, "poll_s": 0.1})),
+    "upgrade": (Upgrade, VARIANTS["lean"]),
+}
+
+
+async def record_drill(folder, name, seed, given):
+    (kind, variant), record = DRILLS[name], Recorder(folder / "record")
+    record.add("drill", name=name)
+    release = given.old_release[0] if kind is Upgrade else None
+    async with Cluster(folder, variant.counts(seed), not given.loopback, variant, release) as cluster:
+        drill = kind(cluster, record, np.random.default_rng(seed), bool(seed % 2))
+        try:
+            await drill.run()
+        except* (Stall, TimeoutError) as stalls:
+            await cluster.command("status", check=False)
+            record.add("stall", what=repr(stalls.exceptions), errors=cluster.last_error)
+        finally:
+            await drill.close()
+
+
+def check_once(events, data):
+    report = Report()
+    history = History(events, report)
+    for event in history.ops["stall"]:
+        report.require(False, "progress", event)
+    check_answers(history, report)
+    DRILLS[events[0]["name"]][0].check(history, data, report)
+    return report
+
+
+def check_drill(folder):
+    events, data = load(folder)
+    report = check_once(events, data)
+    for expected, corrupt in [] if report.violations else DRILLS[events[0]["name"]][0].corruptions():
+        corrupt(*(changed := load(folder)))
+        noticed = expected in {name for name, _ in check_once(*changed).violations}
+        report.seen["corruptions noticed"] += report.require(noticed, "blind", expected, corrupt.__name__)
+    return report

@@ -1,0 +1,152 @@
+"""A cluster and a backup that an earlier release wrote, with a round open, come up whole."""
+
+import asyncio
+import contextlib
+
+from tests.audit.drills.drill import Drill, one
+from tests.audit.drills.readings import check_sums, counted_in, read
+from tests.audit.faults import STALL_S
+from tests.audit.old_phones import OldPhones, check_old_phones, version_of
+from tests.audit.operating import BUDGET
+from tests.audit.private import record_noise
+
+GOAL = 18
+OPEN_ROUND = 3
+
+
+class Upgrade(Drill):
+    """An odd seed crashes the old aggregators where an even one stops them, and is private if it can be."""
+
+    async def run(self):
+        cluster, self.release = self.cluster, self.cluster.release
+        self.is_first = version_of(self.release) == "0.1.0"
+        has_budget = self.is_odd and not self.is_first
+        settings = {"goal": GOAL, "return_rate": 0.2, "learning.optimiser": "momentum"}
+        await self.init(settings | (BUDGET if has_budget else {}))
+        if not self.is_first:
+            await self.must("keys", "endorse", "root.pem")
+        for number in range(1, OPEN_ROUND):
+            await self.send(GOAL)
+            await self.published(number)
+        await self.commits(4)
+        await self.must("backup", "backup")
+        await read(self, "old")
+        await self.upgrade()
+        await read(self, "upgraded")
+        await self.faults.kill(self.faults.minority() + cluster.aggregators, "empty")
+        self.faults.start(cluster.aggregators)
+        await self.old_client_plays(OPEN_ROUND + 1)
+        await self.must("pause")
+        last = await read(self, "with a minority lost")
+        seal_key = bytes.fromhex(cluster.config.with_name("seal.key").read_text())
+        record_noise(self.record, list(self.phones.manifests.values()), seal_key)
+
+        uploads = self.phones.uploads
+        await self.start_afresh()
+        await self.must("restore", "backup")
+        await self.faults.ready(cluster.aggregators)
+        self.phones.uploads = [upload for upload in uploads if upload["about"]["round"] < OPEN_ROUND]
+        await read(self, "restored", OPEN_ROUND - 1)
+        await self.must("keys", "replace", "root.pem")
+        await self.must("resume", *(["--last-version", last] if has_budget else ["--without-privacy"]))
+        await self.old_client_plays(number := await self.latest() + 1)
+        self.record.add("played", phones=(await self.manifest(number))["round"]["phones"])
+
+    async def train(self, invited):
+        """Packed where the release can read that, so that its commits are logs."""
+        self.phones.lean_share = 0 if self.is_first else 1
+        while b'"U8"' in (upload := await super().train(invited))["data"][:2000] and self.is_first:
+            self.phones.uploads.remove({"about": upload["about"], "ticket": upload["ticket"]})
+        return upload
+
+    async def commits(self, count):
+        for _ in range(count):
+            await self.send(1)
+
+    async def upgrade(self):
+        """The changelog's steps, with a receipt between each two."""
+        cluster, faults = self.cluster, self.faults
+        cluster.release = None
+        await cluster.certs()
+        for node in cluster.storage:
+            await faults.terminate(node)
+            node.release = None
+            node.start()
+            await faults.ready([node])
+            await self.commits(1)
+        await self.commits(3)
+        logs = {path.name for node in cluster.storage for path in node.disk.glob("blobs/sums/log*")}
+        self.record.add("old_logs", count=len(logs))
+        first, *others = cluster.aggregators
+        await (faults.kill(cluster.aggregators) if self.is_odd else faults.terminate(first))
+        for node in cluster.aggregators:
+            node.release = None
+        first.start()
+        async with asyncio.timeout(STALL_S):
+            while any(node.running for node in others):
+                await asyncio.sleep(0.2)
+        faults.start(others)
+        await faults.ready(cluster.aggregators)
+        if self.is_first:
+            await self.must("keys", "endorse", "root.pem")
+
+    async def old_client_plays(self, until_version):
+        playing = asyncio.ensure_future(OldPhones(self.phones, self.cluster.ca, self.release, 100).play())
+        await self.published(until_version)
+        playing.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await playing
+
+    @staticmethod
+    def check(history, data, report):
+        readings = {event["stage"]: event for event in history.ops["read"]}
+        if not report.require(history.ops["played"], "progress", "the drill did not end"):
+            return
+        old, final = readings["old"], readings["with a minority lost"]
+        for stage, reading in readings.items():
+            for number, version in enumerate(reading["versions"]):
+                is_sound = all(name.endswith(f".{got}") for name, got in version["files"].items())
+                is_same = number >= OPEN_ROUND or keeps(old["versions"][number], version)
+                report.require(is_sound and is_same, "whole", "version", number, stage)
+            for event in history.answered("update"):
+                if event["end"] < reading["end"] and (stage != "restored" or event["round"] < OPEN_ROUND):
+                    now = reading["receipts"].get(event["digest"])
+                    report.require(keeps(event["reply"], now), "whole", stage, event["reply"], "became", now)
+        history.last = len(final["versions"]) - 1
+        history.counted = counted_in(final, report)
+        check_sums(final, history, data, report)
+        events = history.ops["old_phone"]
+        history.ops["old_phone"] = [event for event in events if event["end"] < final["end"]]
+        check_old_phones(history, report)
+        failures = [event for event in events if event["outcome"] in ("error", "crash")]
+        report.require(history.ops["played"][0]["phones"] >= GOAL and not failures, "old_phones", failures)
+        report.seen["logs of the old release"] = history.ops["old_logs"][0]["count"]
+
+    @staticmethod
+    def corruptions():
+        def forget_a_receipt_of_the_open_round(events, data):
+            digest = one(events, "update", status=200, round=OPEN_ROUND)["digest"]
+            del one(events, "read", stage="upgraded")["receipts"][digest]
+
+        def restore_other_weights(events, data):
+            files = one(events, "read", stage="restored")["versions"][1]["files"]
+            files[next(iter(files))] = "0"
+
+        def drop_the_old_logs(events, data):
+            version = one(events, "read", stage="with a minority lost")["versions"][OPEN_ROUND]
+            version["manifest"]["round"]["layers"][5]["phones"] -= 1
+
+        def leave_a_receipt_out(events, data):
+            one(events, "read", stage="with a minority lost")["versions"][OPEN_ROUND]["lists"][0].clear()
+
+        yield from (("whole", forget_a_receipt_of_the_open_round), ("whole", restore_other_weights))
+        yield from (("totals", drop_the_old_logs), ("exactly_once", leave_a_receipt_out))
+
+
+def keeps(old, new):
+    """Records only gain fields."""
+    if isinstance(old, dict):
+        return isinstance(new, dict) and all(keeps(value, new.get(name)) for name, value in old.items())
+    if isinstance(old, list):
+        return isinstance(new, list) and len(old) == len(new) and all(map(keeps, old, new))
+    return old == new
