@@ -303,8 +303,8 @@ def check_rounds(history, manifests, report):
         report.require(len(phones) <= goal // 2, "maker_cap", place, "has", len(phones), "of", goal)
 
 
-def check(events, data):
-    report = Report()
+def check(events, data, report=None):
+    report = report or Report()
     history = History(events, report)
     report.seen.update(f"fault {event['name']}" for event in history.ops["healed"])
     for event in history.ops["stall"]:

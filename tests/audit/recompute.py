@@ -157,7 +157,7 @@ def check_step(where, layer, summary, stated, before, after, mean, state, files,
         return None
     old, new = (formats.flat(arrays_of(layer, files[of["float32"]["name"]])) for of in (before, after))
     damped = mean * F32(stated.get("damping", 1))
-    step, state = formats.direction(optimiser, layer, damped, state, after["steps"])
+    step, state = formats.direction(optimiser, layer, damped, state, before["steps"] + 1)
     step = F32(stated["rate"]) * step
     error = np.linalg.norm((new - (old + step)).astype(np.float64))
     allowed = 0 if optimiser == "mean" else 1e-3 * np.linalg.norm(step.astype(np.float64))

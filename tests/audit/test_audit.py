@@ -1,5 +1,6 @@
 """One short run from the outside, and proof that its checker can fail. PROMISES.md has the long runs."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -10,11 +11,28 @@ import numpy as np
 import pytest
 
 from tests.audit import formats
-from tests.audit.checker import check
+from tests.audit.checker import Report, check
 from tests.audit.cluster import why_no_partitions
 from tests.audit.corruptions import CORRUPTIONS
 from tests.audit.record import load
 from tests.audit.run import run
+
+
+class Noticed(Exception):
+    pass
+
+
+class Expecting(Report):
+    """Ends the check at the first violation with this name."""
+
+    def __init__(self, name):
+        super().__init__()
+        self.name = name
+
+    def require(self, holds, name, *evidence):
+        if not holds and name == self.name:
+            raise Noticed
+        return holds
 
 
 def test_the_audits_arithmetic_gives_the_protocols_test_vectors():
@@ -77,4 +95,6 @@ def test_the_promises_hold_under_faults_and_a_corrupted_record_fails(tmp_path, s
         changed = load(tmp_path / "record")
         changed[1].update(bodies)
         corrupt(*changed)
-        assert expected in {name for name, _ in check(*changed).violations}, corrupt.__name__
+        with contextlib.suppress(Noticed):
+            check(*changed, Expecting(expected))
+            pytest.fail(f"{expected} did not notice {corrupt.__name__}")
