@@ -143,7 +143,7 @@ def _span(label, rounds):
     )
 
 
-def _days(new, awake_hours, days=3):
+def _days(new, awake_hours, days=2):
     """2 million phones, and 20 more that ask every 30 s whatever they are told."""
     cluster = new(USUAL)
     fleet = Fleet(cluster, 2_000_000, awake_hours)
@@ -214,6 +214,27 @@ def small(new):
         print("  turns a phone, from", min(turns[phone] for phone in range(size)), "to", max(turns.values()))
 
 
+def nagging(new):
+    """Twenty phones ask every second, and twenty more only do so once their time has come."""
+    rules = replace(USUAL, goal=100, quorum=2, deadline_s=60, invite_s=36, phone_s=18, quorum_wait_s=6)
+    for size, servers in (400, 2), (5000, 2), (5000, 8):
+        cluster, due_s = new(rules, servers), [0.0] * 20
+        cluster.slowness, fleet = 0.1, Fleet(cluster, size)
+
+        def nag(cluster=cluster, due_s=due_s):
+            for phone in range(round(cluster.now_s / TICK_S) % 2, 20, 2):
+                cluster.check_in(MAKERS[phone % 9], f"always{phone}")
+                if cluster.now_s >= due_s[phone]:
+                    wait_s, visit = cluster.check_in(MAKERS[phone % 9], f"sly{phone}")
+                    due_s[phone] = cluster.now_s + wait_s * bool(visit)
+
+        _span(f"{size} phones on {servers}", rounds := play(cluster, [fleet], 150, each_tick=nag))
+        turns = Counter(str(name).rstrip("0123456789") for one in rounds for name in one.names)
+        print(
+            f"  turns: obedient {turns[''] / size:.1f}, always {turns['always'] / 20:.1f}, sly {turns['sly'] / 20:.1f}"
+        )
+
+
 def reach(new):
     for rare in (0.003, 0.0005):
         cluster = new(USUAL)
@@ -223,7 +244,7 @@ def reach(new):
 
 
 STUDIES = {
-    study.__name__: study for study in (calm, short, large, slow, site, makers, surges, small, reach)
+    study.__name__: study for study in (calm, short, large, slow, site, makers, surges, small, nagging, reach)
 } | {
     **{
         stage: functools.partial(_overload, stage=stage) for stage in ("storage", "download", "upload", "cdn")
