@@ -215,7 +215,7 @@ def small(new):
 
 
 def nagging(new):
-    """Twenty phones ask every second, and twenty more only do so once their time has come."""
+    """Twenty phones ask every second, and twenty more do so until they win and then wait as told."""
     rules = replace(USUAL, goal=100, quorum=2, deadline_s=60, invite_s=36, phone_s=18, quorum_wait_s=6)
     for size, servers in (400, 2), (5000, 2), (5000, 8):
         cluster, due_s = new(rules, servers), [0.0] * 20
@@ -223,16 +223,16 @@ def nagging(new):
 
         def nag(cluster=cluster, due_s=due_s):
             for phone in range(round(cluster.now_s / TICK_S) % 2, 20, 2):
-                cluster.check_in(MAKERS[phone % 9], f"always{phone}")
+                maker = MAKERS[phone % 9]
+                cluster.check_in(maker, f"always{phone}")
                 if cluster.now_s >= due_s[phone]:
-                    wait_s, visit = cluster.check_in(MAKERS[phone % 9], f"sly{phone}")
+                    wait_s, visit = cluster.check_in(maker, f"sly{phone}")
                     due_s[phone] = cluster.now_s + wait_s * bool(visit)
 
-        _span(f"{size} phones on {servers}", rounds := play(cluster, [fleet], 150, each_tick=nag))
+        _span(f"{size} phones on {servers}", rounds := play(cluster, [fleet], 100, each_tick=nag))
         turns = Counter(str(name).rstrip("0123456789") for one in rounds for name in one.names)
-        print(
-            f"  turns: obedient {turns[''] / size:.1f}, always {turns['always'] / 20:.1f}, sly {turns['sly'] / 20:.1f}"
-        )
+        kinds = {"obedient": turns[""] / size} | {kind: turns[kind] / 20 for kind in ("always", "sly")}
+        print("  turns a phone:", {kind: round(count, 1) for kind, count in kinds.items()})
 
 
 def reach(new):

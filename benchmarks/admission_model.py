@@ -189,7 +189,7 @@ class Cluster:
         view, book, now_s, visit, admission = server.view, self.book, self.now_s, None, server.admission
         applicant = Applicant.of(view, maker, name, PROFILES[reach])
         self.check_ins += 1
-        admission.arrived()
+        applicant = applicant._replace(is_proven=admission.arrived(applicant, now_s))
         if not admission.refusal(view, book, applicant, now_s):
             applicant = applicant._replace(is_proven=True)
             if not admission.refusal(view, book, applicant, now_s) and applicant.phone not in book.receipts:

@@ -1,18 +1,21 @@
 """When phones are told to come back."""
 
 import asyncio
+import contextlib
+import itertools
 from collections import Counter
 
 import pytest
 
-from benchmarks.admission_model import MAKERS, Cluster, Fleet, play
+from benchmarks.admission_model import Cluster, Fleet, play
 from layerfold.aggregator.admission import recall
 from layerfold.client.phone import told_wait_s
+from layerfold.protocol import tokens
 from layerfold.protocol.messages import CheckIn, Invitation
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.settings import RoundSettings
 from tests.simulation.loop import watched
-from tests.simulation.world import PROFILE, simulate, token
+from tests.simulation.world import KEY, PROFILE, simulate, token
 
 QUICK = RoundSettings(goal=100, quorum=2, deadline_s=30, invite_s=18, phone_s=9, quorum_wait_s=3)
 
@@ -33,11 +36,70 @@ def test_a_large_fleet_asks_at_a_rate_that_follows_the_goal_and_fills_a_surge():
     assert play(cluster, fleet, 4)[-1].counted >= 450
 
 
-def test_a_phone_that_ignores_its_time_gets_one_turn_a_server_at_most():
-    cluster, fleet = quick_fleet(10_000)
-    play(cluster, fleet, seconds=300)
-    rounds = play(cluster, fleet, 30, each_tick=lambda: cluster.check_in(MAKERS[0], "nag"))
-    assert Counter(name for one in rounds for name in one.names)["nag"] <= 2
+class Phones:
+    """They upload at once when invited."""
+
+    def __init__(self, world):
+        self._world, self.turns = world, Counter()
+
+    async def live(self, kind, number, wait_s):
+        world, phone = self._world, f"{kind}{number}"
+        await asyncio.sleep(world.rng.uniform(0, 5))
+        for attempt in itertools.count():
+            server, text = world.rng.choice(world.servers), token(phone, "acme")
+            if kind == "fresh":
+                text = tokens.sign(KEY, "phone", maker="acme", subject=phone, valid_s=1000 + attempt)
+            answer = await server.process.start(server.core.desk.answer(text, CheckIn(PROFILE)))
+            if isinstance(answer, Invitation):
+                self.turns[kind, phone, answer.round] = 1
+                await server.deliver(world.update(phone, (0, 1, 2), number=answer.round))
+            await asyncio.sleep(wait_s(answer))
+
+    def turns_of(self, kind):
+        return sum(key[0] == kind for key in self.turns)
+
+
+BRISK = {"goal": 15, "invite_s": 4, "deadline_s": 8, "phone_s": 2, "return_rate": 1}
+
+
+def test_a_phone_that_keeps_asking_gains_nothing_even_with_fresh_tokens():
+    async def main(world):
+        await world.start(**BRISK)
+        phones = Phones(world)
+        for number in range(150):
+            watched(phones.live("polite", number, told_wait_s))
+        for number, kind in itertools.product(range(3), ("same", "fresh")):
+            watched(phones.live(kind, number, lambda _: 0.3))
+        await world.published(16, within_s=130)
+        assert max(phones.turns_of("same"), phones.turns_of("fresh")) / 3 <= phones.turns_of("polite") / 150
+
+    simulate(main)
+
+
+def test_rounds_fill_even_if_no_phone_keeps_its_time():
+    async def main(world):
+        await world.start(**BRISK)
+        phones = Phones(world)
+        for number in range(40):
+            watched(phones.live("same", number, lambda _: 0.7))
+        assert (await world.published(6, within_s=50)).round.phones >= 15
+
+    simulate(main)
+
+
+def test_a_stranger_cannot_make_a_phone_seem_early():
+    async def main(world):
+        [server] = await world.start(servers=1, **BRISK)
+        phones = Phones(world)
+        for number in range(20):
+            watched(phones.live("polite", number, told_wait_s))
+        while world.history.round.number < 6:
+            with contextlib.suppress(Refusal):
+                await server.core.desk.answer(token("polite0", "acme")[:-4] + "AAAA", CheckIn(PROFILE))
+            await asyncio.sleep(0.1)
+        assert sum(phone == "polite0" for _, phone, _ in phones.turns) >= 2
+
+    simulate(main)
 
 
 def test_a_maker_that_invents_phones_lengthens_only_its_own_wait():

@@ -1,24 +1,24 @@
-"""When the phones that won a draw here were told to come next, so that coming sooner gains them nothing.
+"""When this server told each phone to come next, so that coming sooner gains it nothing.
 
 It is kept in memory, and a later phone may take an earlier one's slot. So no promise rests on it.
 """
 
 import numpy as np
 
-from layerfold.aggregator.admission.lots import Mark
-
-_SLOTS = 1 << 21
+_SLOTS = 1 << 20
+_TICKS_A_SECOND = 10
 
 
 class Appointments:
     def __init__(self) -> None:
-        self._checks = np.zeros(_SLOTS, np.uint16)
-        self._due_s = np.zeros(_SLOTS, np.uint32)
+        self._entries = np.zeros(_SLOTS, np.uint64).data
+        """The time, and below it 24 more bits of the name's hash."""
 
-    def make(self, mark: Mark, due_s: float) -> None:
-        self._checks[mark.slot % _SLOTS] = mark.check & 0xFFFF
-        self._due_s[mark.slot % _SLOTS] = int(due_s)
+    def make(self, phone: str, due_s: float) -> None:
+        rest, slot = divmod(hash(phone), _SLOTS)
+        self._entries[slot] = int(due_s * _TICKS_A_SECOND) << 24 | rest & 0xFFFFFF
 
-    def is_early(self, mark: Mark, now_s: float) -> bool:
-        slot = mark.slot % _SLOTS
-        return bool(self._checks.item(slot) == mark.check & 0xFFFF and now_s < self._due_s.item(slot))
+    def is_early(self, phone: str, now_s: float) -> bool:
+        rest, slot = divmod(hash(phone), _SLOTS)
+        due, check = divmod(self._entries[slot], 1 << 24)
+        return check == rest & 0xFFFFFF and now_s * _TICKS_A_SECOND < due

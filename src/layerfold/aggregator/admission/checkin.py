@@ -1,7 +1,7 @@
 """Answers a check-in: at once if the phone is turned away, and after a read of the ledger if it may not be.
 
 Checking a signature costs more than the rest of an answer, so most phones are turned away unchecked. Such an
-answer must tell a stranger nothing of the phone that he names. It never depends on the phone's past, and
+answer must tell a stranger nothing of the phone that he names. It never depends on that name's past, and
 whether a forged token is called bad does not depend on the name's lot.
 """
 
@@ -77,7 +77,6 @@ class Desk:
     def check_in(self, token: str, request: CheckIn) -> ComeBack | Candidate:
         """No I/O. About as many become candidates as there are places."""
         admission, state, claim = self._admission, self._tracker.state, lots.claimed(token)
-        admission.arrived()
         if state is None:
             return Candidate(token, request)
         view, book = state
@@ -86,8 +85,13 @@ class Desk:
             return Candidate(token, request)
         if self._round != book.number:
             self._round, self._proven = book.number, set()
-        applicant, at_s = Applicant.of(view, *claim, request.profile, hash(token) in self._proven), now_s()
-        reason, caller = admission.refusal(view, book, applicant, at_s), None
+        applicant, at_s = (
+            Applicant.of(view, *claim, request.profile, hash(token) in self._proven),
+            now_s(),
+        )
+        caller = self._prove(state, token) if admission.arrived(applicant, at_s) else None
+        applicant = applicant._replace(is_proven=True) if caller else applicant
+        reason = admission.refusal(view, book, applicant, at_s)
         if not applicant.is_proven and reason in (None, "not_sampled"):
             is_spot_checked = admission.spot_checks(view, token)
             caller = (

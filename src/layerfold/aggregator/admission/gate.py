@@ -26,7 +26,7 @@ from layerfold.protocol.records import Beat, Limit
 from layerfold.protocol.tickets import phone_key
 
 _SMOOTHING = 0.1
-_FAR_BEHIND = 0.1
+_CHECKS_A_WINDOW = 100
 _RARE_QUORUMS, _PLACES_IN_QUORUMS, _LARGE_IN_QUORUMS = 6, 5, 30
 
 
@@ -36,9 +36,9 @@ class Applicant(NamedTuple):
     """With its maker, as in the book."""
     reach: int
     luck: lots.Luck
-    mark: lots.Mark
+    rank: float
     is_proven: bool
-    """Its token is genuine. Until that is known, nothing in its past may change its answer."""
+    """Its token is genuine. Until that is known, nothing in its name's past may change its answer."""
 
     @classmethod
     def of(
@@ -46,7 +46,7 @@ class Applicant(NamedTuple):
     ) -> "Applicant":
         key, phone = view.secrets.ticket_key, phone_key(maker, subject)
         luck = lots.luck(key, view.round.number, phone)
-        return cls(maker, phone, profile.reach, luck, lots.mark(key, phone), is_proven)
+        return cls(maker, phone, profile.reach, luck, lots.rank(key, phone), is_proven)
 
 
 def rare_reach(book: Book) -> int:
@@ -67,26 +67,32 @@ class _Round:
         self.quota: Quota = Quota(book, self.invitations, window_s, last.quota if last else None)
         self.rare_reach, self.rare_invited = rare_reach(last.book) if last else -1, 0
         """Phones that reach this far down skip the lottery, until there are enough of them."""
-        self.takes_anyone = not self.quota.spread_s
-        """Even a phone that comes before its time."""
 
 
 class Admission:
     def __init__(self, process: str, window_s: float, load: Load) -> None:
         self.process, self._window_s, self._load = process, window_s, load
         self._pace, self._draw = Pace(load), Draw()
-        self._census, self._recall, self._appointments = Census(), Recall(), Appointments()
+        self._census, self._recall = Census(), Recall()
+        self._claimed, self._proven, self._checks_left = Appointments(), Appointments(), 0
+        """Anyone can claim a name, so only a time that was told to a genuine token is held against it."""
         self._round: _Round | None = None
         self._limit: Limit | None = None
         self._limited_s = self._window_began_s = -math.inf
         self._left_by_maker: dict[str, int] = {}
         self._rare_places, self._odd_place = 0, 0.0
+        self._takes_anyone = True
+        """Even a phone that comes before its time, since those that keep theirs could not fill the round."""
         self._last_round_s = math.inf
         self._away: dict[str, int] = {}
         self._arrivals, self._arriving_per_s, self._unfilled = 0, 0.0, 0.0
 
-    def arrived(self) -> None:
-        self._arrivals += 1
+    def arrived(self, applicant: Applicant, now_s: float) -> bool:
+        """Return whether to check its token, because somebody of its name was told to come later."""
+        is_early = self._claimed.is_early(applicant.phone, now_s)
+        self._arrivals += not is_early
+        self._checks_left -= (is_suspect := is_early and not applicant.is_proven)
+        return is_suspect and self._checks_left >= 0
 
     def refusal(self, view: View, book: Book, applicant: Applicant, now_s: float) -> ComeBackReason | None:
         """None if this phone may be invited."""
@@ -101,11 +107,7 @@ class Admission:
             return "maker_full"
         if current.quota.is_due and applicant.reach > max(book.shortfalls(), default=-1):
             return "not_sampled"
-        if (
-            applicant.is_proven
-            and not current.takes_anyone
-            and self._appointments.is_early(applicant.mark, now_s)
-        ):
+        if applicant.is_proven and not self._takes_anyone and self._proven.is_early(applicant.phone, now_s):
             return "not_sampled"
         if applicant.reach <= current.rare_reach and current.rare_invited < self._rare_places:
             return None
@@ -154,11 +156,10 @@ class Admission:
         """When this phone should check in next, whether or not it was invited just now."""
         is_rare = applicant.reach <= self._follow(view, book, now_s).rare_reach
         wait_s = self._recall.wait_s(applicant.maker, applicant.luck, is_rare)
-        self._census.sent_away(
-            applicant.maker, applicant.phone, applicant.mark.rank, now_s + wait_s, is_genuine
-        )
+        self._census.sent_away(applicant.maker, applicant.phone, applicant.rank, now_s + wait_s, is_genuine)
+        self._claimed.make(applicant.phone, due_s := now_s + wait_s * (1 - LEEWAY))
         if applicant.is_proven:
-            self._appointments.make(applicant.mark, now_s + wait_s * (1 - LEEWAY))
+            self._proven.make(applicant.phone, due_s)
         return wait_s
 
     def rounds_s(self, rounds: int) -> float:
@@ -211,15 +212,16 @@ class Admission:
     def _plan_recall(self, current: _Round, others: Others, seconds: float, now_s: float) -> None:
         self._arriving_per_s += _SMOOTHING * (self._arrivals / seconds - self._arriving_per_s)
         self._unfilled += _SMOOTHING * (max(0, self._draw.left) / max(1, self._draw.places) - self._unfilled)
-        self._arrivals, self._away = 0, self._census.away(now_s)
+        self._arrivals, self._checks_left, self._away = 0, _CHECKS_A_WINDOW, self._census.away(now_s)
         # Check-ins that leave the places empty are of no use, however many they are.
         arriving_per_s = (
             0.0 if self._unfilled > 1 - _SMOOTHING else self._arriving_per_s + others.check_ins_per_s
         )
+        settings, spread_s = current.book.settings, current.quota.spread_s
+        coming = arriving_per_s * min(settings.deadline_s, spread_s + settings.phone_s)
+        self._takes_anyone = not spread_s or coming * settings.return_rate < settings.goal
         away = Counter(self._away) + Counter(others.away)
-        self._recall = Recall.plan(
-            current.book.settings, away, arriving_per_s, self._last_round_s, self._window_s
-        )
+        self._recall = Recall.plan(settings, away, arriving_per_s, self._last_round_s, self._window_s)
 
     def _plan_places(self, view: View, current: _Round, others: Others, seconds: float, now_s: float) -> None:
         quota, settings, servers = current.quota, current.book.settings, max(1, len(view.members))
@@ -227,12 +229,9 @@ class Admission:
         trips = current.trips + others.trips
         quota.reckon((current.trips_s + others.trips_s) / trips if trips else None, now_s)
         places, (limit, per_s) = quota.places(servers), self._slowest_stage(current, servers, seconds, now_s)
-        is_behind = quota.wanted > max(1, _FAR_BEHIND * settings.goal)
         if (most := per_s * self._window_s / settings.return_rate + self._odd_place) < places:
             places, self._odd_place = int(most), most % 1
             self._limit, self._limited_s, quota.was_held = limit, now_s, True
-        elif self._draw.left > 0 and (is_behind or quota.is_due) and self._unfilled > 0.5:
-            current.takes_anyone = True
         if now_s - self._limited_s > 2 * self._window_s and not quota.is_too_late:
             self._limit = "trips" if quota.is_cut else None
         self._draw.next_window(places)

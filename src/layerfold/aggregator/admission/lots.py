@@ -14,7 +14,7 @@ class _Claims(msgspec.Struct):
 
 
 _CLAIMS = msgspec.json.Decoder(_Claims)
-_WORDS = struct.Struct("<6I")
+_WORDS = struct.Struct("<3I")
 _RANGE = 2**32
 
 
@@ -41,19 +41,10 @@ def _words(key: bytes, text: str) -> tuple[int, ...]:
 
 
 def luck(key: bytes, round_number: int, phone: str) -> Luck:
-    lot, recall, wait, *_ = _words(key, f"round {round_number} {phone}")
+    lot, recall, wait = _words(key, f"round {round_number} {phone}")
     return Luck(lot / _RANGE, recall / _RANGE, wait / _RANGE)
 
 
-class Mark(NamedTuple):
-    """Fixed for one phone in all rounds."""
-
-    rank: float
-    """From 0 to 1."""
-    slot: int
-    check: int
-
-
-def mark(key: bytes, phone: str) -> Mark:
-    rank, slot, check, *_ = _words(key, f"phone {phone}")
-    return Mark(rank / _RANGE, slot, check)
+def rank(key: bytes, phone: str) -> float:
+    """From 0 to 1, and fixed for one phone in all rounds."""
+    return _words(key, f"phone {phone}")[0] / _RANGE
