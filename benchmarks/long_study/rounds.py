@@ -28,7 +28,7 @@ PUSHER = MAKER_SHARES.index(0.1)
 
 class Run(Plan, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     width: int = 16
-    text: str = "second"
+    text: str = "third"
     seed: int = 0
     rounds: int = 600
     phones: int = 5000

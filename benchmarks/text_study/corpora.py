@@ -27,9 +27,12 @@ class Source(NamedTuple):
     pattern: str
     credit: str
     encoding: str = "latin-1"
+    words: str = ""
+    """A pattern for the text among the annotations."""
 
 
 _EUROPARL = "European Parliament proceedings, compiled by Philipp Koehn"
+_FIRST_COLUMN = r"(?m)^(\S+) "
 _LANGUAGES = ("danish", "dutch", "finnish", "french", "german", "italian", "portuguese", "spanish", "swedish")
 SOURCES = {name: Source(f"europarl_raw/{name}/ep-*", _EUROPARL, "utf-8") for name in _LANGUAGES} | {
     "english": Source("europarl_raw/english/ep-*", _EUROPARL, "utf-8"),
@@ -45,6 +48,15 @@ SOURCES = {name: Source(f"europarl_raw/{name}/ep-*", _EUROPARL, "utf-8") for nam
     "forum": Source("webtext/firefox.txt", "NLTK's web text corpus"),
     "brown": Source("brown/c[a-r][0-9]*", "The Brown corpus, by W. N. Francis and H. Kučera"),
     "calls": Source("switchboard/transcript", "The Switchboard sample, by Texas Instruments and the LDC"),
+    "glosses": Source("wordnet/data.*", "WordNet 3.0, by Princeton University", words=r"\| (.*)"),
+    "folha": Source("mac_morpho/*.txt", "Mac-Morpho, by NILC", words=r"(\S+)_\S+"),
+    "opinions": Source("pros_cons/I*", "Pros and Cons, by Bing Liu", words=r"s>(.*)</"),
+    "efe": Source("conll2002/esp.*", "CoNLL-2002", "utf-8", words=_FIRST_COLUMN),
+    "morgen": Source("conll2002/ned.*", "CoNLL-2002", "utf-8", words=_FIRST_COLUMN),
+    "catalan": Source("cess_cat/*.tbf", "The CESS-CAT treebank", words=r"\(\w+ ([^\s()]+) [^\s()]+\)"),
+    "markets": Source("conll2000/t*.txt", "CoNLL-2000", words=_FIRST_COLUMN),
+    "plots": Source("subjectivity/*.5000", "Subjectivity data, by Bo Pang and Lillian Lee"),
+    "inaugurals": Source("inaugural/*.txt", "Inaugural addresses, from C-SPAN"),
 }
 GENERIC = ("books", "science", "speeches", "english")
 TEXTS = {
@@ -60,8 +72,9 @@ TEXTS = {
         "overheard",
     ),
     "second": ("brown", "dutch", "swedish", "finnish", "rural", "danish", "portuguese", "forum", "calls"),
+    "third": ("folha", "glosses", "catalan", "opinions", "efe", "morgen", "markets", "plots", "inaugurals"),
 }
-"""One source for each maker, the largest maker first. Nothing was tuned on the second."""
+"""One source for each maker, the largest maker first. Nothing was tuned on the third."""
 
 
 def training_text(source: str) -> str:
@@ -106,14 +119,13 @@ def _generic_length(source: str, text: str) -> int:
 
 def _text(source: str) -> str:
     folder = CACHE / "text"
-    if not folder.exists():
-        CACHE.mkdir(parents=True, exist_ok=True)
+    if not (folder / f"{source}.txt").exists():
+        folder.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(dir=CACHE) as scratch:
-            corpora, partial = _corpora(Path(scratch)), Path(scratch, "text")
-            partial.mkdir()
+            corpora, partial = _corpora(Path(scratch)), Path(scratch, "partial")
             for name in SOURCES:
-                (partial / f"{name}.txt").write_text(_read(corpora, name), "utf-8")
-            partial.rename(folder)
+                partial.write_text(_read(corpora, name), "utf-8")
+                partial.replace(folder / f"{name}.txt")
     return (folder / f"{source}.txt").read_text("utf-8")
 
 
@@ -132,6 +144,8 @@ def _read(corpora: Path, name: str) -> str:
     if not paths:
         raise SystemExit(f"{corpora} has no {source.pattern}")
     lines = [line for path in paths for line in path.read_text(source.encoding).split("\n")]
+    if source.words:
+        lines = [" ".join(re.findall(source.words, "\n".join(lines)))]
     if name == "tweets":
         tweets = [json.loads(line) for line in lines if line]
         lines = [

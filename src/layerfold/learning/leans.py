@@ -18,7 +18,7 @@ LEAST_MAKERS = 3
 VOTING_PHONES = 4
 """A maker with fewer on a layer says too little, and has no vote."""
 MEMORY = 0.9
-USUAL_LEANS = 4.0
+USUAL_LEANS = 2.5
 """A maker may lean so many times as far as the median maker does."""
 CHANCE = 4.0
 """Or so many deviations of its phones' luck."""

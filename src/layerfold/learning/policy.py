@@ -158,10 +158,7 @@ class Policy:
         supply = steering.supply(weighting.usual_trainers(self._state.coverage, cohort)[blocks])
         for index, share in zip(blocks, supply.tolist(), strict=True):
             anchors[index] = share * max(anchors[index], min(top, ranges[index].first))
-        return [
-            rates.FLOOR_OVER_ANCHOR * anchor if pace.steps >= rates.SEARCH_STEPS else 0.0
-            for pace, anchor in zip(paces, anchors, strict=True)
-        ]
+        return list(map(rates.floor, self._layers, paces, anchors))
 
     def _freedom(self, makers: Mapping[str, votes.Maker]) -> Reals:
         """Each layer's most rate, as a share of the fastest block's.

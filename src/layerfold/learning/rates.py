@@ -4,7 +4,7 @@ The best rate differs fifty times between pre-trained models, so none is a safe 
 too slowly, speeds up while new means still point along its earlier steps, and slows when they point back.
 
 Once noise outweighs the signal, that feedback only ever slows down, and learning stalls. So the rate then
-stays at least where the first search left it, and an average of the weights takes the noise out
+keeps a floor that the first search sets, and an average of the weights takes the noise out
 (`journal/long-runs.md`).
 """
 
@@ -38,7 +38,10 @@ SETTLED_TRACE_DECAY = 0.98
 SETTLED_STEPS = 100
 SEARCH_STEPS = 50
 """A layer's anchor is its mean rate over the second half of these."""
-FLOOR_OVER_ANCHOR = 0.7
+FLOORS = {"block": 1.5, "head": 3.0}
+"""In anchors. Feedback finds the best rate for the next few rounds, and an average can bear more."""
+FLOOR_STEPS = 150
+"""The floor rises until then, while Muon's memory lengthens."""
 
 
 def range_of(method: str, layer: Layer) -> Range:
@@ -60,6 +63,11 @@ def anchored(pace: Pace, within: Range) -> Pace:
     if pace.anchor or pace.steps < SEARCH_STEPS:
         return pace
     return replace(pace, anchor=max(pace.rate, within.first))
+
+
+def floor(layer: Layer, pace: Pace, anchor: float) -> float:
+    steps = pace.steps + 1
+    return anchor * FLOORS[layer.kind] * min(1, steps / FLOOR_STEPS) if steps > SEARCH_STEPS else 0.0
 
 
 def usual_anchor(paces: Sequence[Pace]) -> float:
