@@ -3,14 +3,18 @@
 import asyncio
 import contextlib
 import socket
+import ssl
 import time
 
+import pytest
 from aiohttp import web
 
 from layerfold.aggregator.http import door as doors
 from layerfold.aggregator.http.answers import connection_of
 from layerfold.aggregator.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.support.tls import Identity
+from layerfold.trust.authority import Authority
 from tests.aggregator.connection import Connection
 
 
@@ -100,3 +104,41 @@ async def test_the_request_of_a_phone_that_left_while_it_waited_is_not_read():
         time.sleep(0.5)
         assert (await answer(ask(address, "GET /here"))).status == 200
     assert served == ["/here"]
+
+
+@pytest.mark.parametrize("is_secure", [False, True])
+async def test_a_connection_that_is_given_back_gets_its_answer_and_is_heard_again(tmp_path, is_secure):
+    given_back = []
+
+    class Echo(asyncio.Protocol):
+        def connection_made(self, transport):
+            self.connection = transport
+
+        def data_received(self, data):
+            given_back.append(self.connection.answer_and_give_back(data * (64 << 20 if data == b"!" else 1)))
+
+    ours = Authority.open_or_create(tmp_path).issue("node", ["127.0.0.1"])
+    settings = AggregatorSettings(
+        storage=["unused"], tls=Identity(ours.cert, ours.key) if is_secure else None
+    )
+    door, trust = doors.Door(settings, Load(settings), 1000), ssl.create_default_context(cafile=ours.ca)
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        address = free.getsockname()
+    door.listen(*address, Echo)
+
+    async def talk(number):
+        reader, writer = await asyncio.open_connection(*address, ssl=trust if is_secure else None)
+        with contextlib.closing(writer):
+            for turn in range(20):
+                writer.write(line := b"%d %s\n" % (number, b"a" * 50 * turn))
+                assert await reader.readline() == line
+            if number == 0:  # An answer that the socket has no room for ends the connection.
+                writer.write(b"!")
+                assert len(await reader.read()) < 64 << 20
+
+    try:
+        await asyncio.gather(*map(talk, range(10)))
+    finally:
+        door.stop_listening()
+        door.close()
+    assert given_back == [True] * 201

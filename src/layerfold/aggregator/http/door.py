@@ -76,10 +76,10 @@ class Door:
         threads = settings.threads or max(1, min(16, len(os.sched_getaffinity(0)) // 2))
         self.hearing = Hearing()
         # Where cores are short, the loop and the uploads get them first.
-        self._greetings = Lane(self.hearing, "handshakes", threads, 3, self._on_greeted)
+        self.greetings = Lane(self.hearing, "handshakes", threads, 3, self._on_greeted)
         self.uploads = Lane(self.hearing, "uploads", threads, 0, gathering_bytes=settings.kernel_bytes)
         self.downloads = Lane(self.hearing, "downloads", threads, 6)
-        self._greetings.native.expect(_KINDS, QUEUE_LIMIT, _REFUSAL, settings.idle_s, open_files * 7 // 8)
+        self.greetings.native.expect(_KINDS, QUEUE_LIMIT, _REFUSAL, settings.idle_s, open_files * 7 // 8)
         self._queues = [deque[Connection]() for _ in range(1 + max(_KINDS.values()))]
         """Of connections that the loop already has."""
         self._listeners: list[socket.socket] = []
@@ -94,10 +94,10 @@ class Door:
             listener.setblocking(False)
             listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)
-            self._greetings.native.listen(listener)
+            self.greetings.native.listen(listener)
 
     def stop_listening(self) -> None:
-        self._greetings.close()
+        self.greetings.close()
         for listener in self._listeners:
             listener.close()
 
@@ -136,7 +136,7 @@ class Door:
             asyncio.get_running_loop().call_soon(self._admit)
 
     def _admit(self) -> None:
-        self._is_admitting, take_greeted = False, self._greetings.native.take_greeted
+        self._is_admitting, take_greeted = False, self.greetings.native.take_greeted
         for kind, queue in enumerate(self._queues):
             for _ in range(_A_TURN):
                 if greeted := take_greeted(kind):
@@ -157,11 +157,11 @@ class Door:
             connection.deliver()
 
     def _use_credentials(self) -> None:
-        self._greetings.native.use_context(self._credentials.context() if self._credentials else 0)
+        self.greetings.native.use_context(self._credentials.context() if self._credentials else 0)
 
     async def watch(self, bodies: Bodies) -> None:
         """Keeps the measure of load and the certificate up to date."""
-        lanes = self._greetings, self.uploads, self.downloads
+        lanes = self.greetings, self.uploads, self.downloads
         before, before_s = [lane.figures() for lane in lanes], now_s()
         while True:
             await asyncio.sleep(_TICK_S)

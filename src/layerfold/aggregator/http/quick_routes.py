@@ -205,7 +205,10 @@ class _Caller(asyncio.Protocol):
     def _write(self, opening: bytes, message: object, keeps_alive: bool) -> None:
         connection, body = self._connection, _encode(message)
         head = self._routes.head if keeps_alive else self._routes.head + b"Connection: close\r\n"
-        connection.write(b"HTTP/1.1 %b%bContent-Length: %d\r\n\r\n%b" % (opening, head, len(body), body))
+        answer = b"HTTP/1.1 %b%bContent-Length: %d\r\n\r\n%b" % (opening, head, len(body), body)
+        if keeps_alive and not self._unread and connection.answer_and_give_back(answer):
+            return
+        connection.write(answer)
         if not keeps_alive:
             connection.close()
         elif not connection.is_closing():

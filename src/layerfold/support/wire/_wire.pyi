@@ -36,6 +36,8 @@ class Lane:
         token: object,
         /,
     ) -> None: ...
+    def answer(self, link: Link, text: bytes, /) -> None:
+        """Takes a link that it greeted, and its descriptor. It sends `text`, and then greets it again."""
     def take_finished(self) -> tuple[object, int] | None:
         """A job's token, and the bytes that it moved."""
     def expect(

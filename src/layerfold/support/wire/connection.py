@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import socket
 import struct
 import sys
@@ -26,6 +27,7 @@ _LAST_DATA_MS = struct.Struct("52xI")
 
 
 class Owner(Protocol):
+    greetings: Lane
     uploads: Lane
     downloads: Lane
     hearing: Hearing
@@ -47,7 +49,7 @@ class Connection(asyncio.Transport):
     def __init__(self, link: Link, owner: Owner) -> None:
         super().__init__()
         self._link, self._owner, self._loop = link, owner, asyncio.get_running_loop()
-        self._socket = socket.socket(socket.AF_INET, socket.SOCK_STREAM, 0, link.fd)
+        self._has_descriptor = True
         self._protocol: asyncio.Protocol | None = None
         self._rank_s = self._loop.time()
         self.held = b""
@@ -56,6 +58,11 @@ class Connection(asyncio.Transport):
         self._flushing: asyncio.Task[None] | None = None
         self._is_watched = self._is_paused = self._is_taken = self._is_in_lane = self._is_closing = False
         self._linger_until_s = 0.0
+
+    @functools.cached_property
+    def _socket(self) -> socket.socket:
+        """It owns the descriptor, once it is made. Most connections are given back before they need it."""
+        return socket.socket(socket.AF_INET, socket.SOCK_STREAM, 0, self._link.fd)
 
     @property
     def has_ended(self) -> bool:
@@ -153,7 +160,7 @@ class Connection(asyncio.Transport):
         """If this is cancelled the connection ends, and it raises once the lane has let go of `parts`."""
         if self._flushing and job is Job.RECEIVE:
             await asyncio.wait([self._flushing])
-        if self._socket.fileno() < 0:
+        if not self._has_descriptor:
             return 0
         moved: list[int] = []
         cancelled, waiter = None, self._loop.create_future()
@@ -194,6 +201,19 @@ class Connection(asyncio.Transport):
                 self._flushing = spawn(self._flush(self._protocol))
                 self._protocol.pause_writing()
 
+    def answer_and_give_back(self, data: bytes) -> bool:
+        """If it can, a lane sends a short answer, and makes a new connection of this one at its next request.
+
+        The protocol then hears no more, not even that it is lost. In batches, waking a lane would cost more.
+        """
+        is_busy = self._is_closing or self._is_taken or self._flushing or self.held or "_socket" in vars(self)
+        if is_busy or self._owner.hearing.is_in_batches:
+            return False
+        self._is_closing, self._has_descriptor, self._protocol = True, False, None
+        self._watch()
+        self._owner.greetings.native.answer(self._link, data)
+        return True
+
     async def _flush(self, protocol: asyncio.Protocol) -> None:
         try:
             while self._unsent:
@@ -221,6 +241,8 @@ class Connection(asyncio.Transport):
             self._finish_closing()
 
     def abort(self) -> None:
+        if not self._has_descriptor:
+            return
         self._unsent.clear()
         self._linger_until_s = 0.0
         with contextlib.suppress(OSError):  # so that the kernel does not keep what is unsent
@@ -229,11 +251,12 @@ class Connection(asyncio.Transport):
         self.close()
 
     def _shut_down(self, how: int) -> None:
-        with contextlib.suppress(OSError):
-            self._socket.shutdown(how)
+        if self._has_descriptor:
+            with contextlib.suppress(OSError):
+                self._socket.shutdown(how)
 
     def _finish_closing(self) -> None:
-        if not self._is_closing or self._is_in_lane or self._flushing or self._socket.fileno() < 0:
+        if not self._is_closing or self._is_in_lane or self._flushing or not self._has_descriptor:
             return
         if self._protocol:
             self._loop.call_soon(self._protocol.connection_lost, None)
@@ -247,6 +270,7 @@ class Connection(asyncio.Transport):
         if self._is_taken and not self._link.has_ended:
             self._link.receive([_INBOX], 1, 0)  # some clients end a body with a stray line
         self._link.say_goodbye()
+        self._has_descriptor = False
         self._socket.close()
 
     def _lingered(self, count: int) -> None:

@@ -20,6 +20,10 @@ class Hearing:
         self._next_batch: asyncio.TimerHandle | None = None
         self._loop.add_reader(self._poller, self._hear)
 
+    @property
+    def is_in_batches(self) -> bool:
+        return self._next_batch is not None
+
     def add(self, fd: int, on_readable: Callable[[], None]) -> None:
         """`on_readable` may also be called when there is nothing to read."""
         self._poller.register(fd, select.EPOLLIN)

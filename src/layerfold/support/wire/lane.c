@@ -23,6 +23,9 @@ enum { GATHERING_SHARES = 64 }; /* a link may have this part of what is left, so
 static const double SWEEP_S = 0.05, HEARING_S = 0.001;
 static const double BEHIND_S = 0.02; /* the first thread is behind when it has had no rest for this long */
 static const double CALLING_S = 0.001; /* between calls for one more thread, or all would come for a moment each */
+/* Senders that are slow enough are served together after a nap, which saves a twentieth (journal/waking-cold.md). */
+static const double NAP_S = 0.02;
+enum { NAP_LINKS = 4 };
 static const double HANDSHAKE_WAIT_S = 1.0; /* in a crowd, a connection that waits this long is dropped */
 
 typedef struct {
@@ -37,12 +40,12 @@ typedef struct {
     pthread_t threads[MAX_THREADS];
     pthread_mutex_t lock;
     pthread_cond_t needed;
-    bool is_stopping, has_first, is_resting;
+    bool is_stopping, has_first, is_resting, is_for_sending;
 
     Link **waiting; /* by descriptor */
     Link **ready;   /* a heap, by rank */
-    int capacity, ready_count; /* both arrays have room for every descriptor seen */
-    double heard_s, rested_s, called_s, sweep_s;
+    int capacity, ready_count, waiting_count; /* both arrays have room for every descriptor seen */
+    double heard_s, rested_s, called_s, hurried_s, sweep_s;
     Py_ssize_t moved;
     Py_ssize_t gathering_bytes, most_gathering_bytes; /* that sockets may hold before they wake a thread */
     Queue finished;
@@ -90,6 +93,11 @@ static bool make_room(Lane *lane, int fd) {
 static void make_ready(Lane *lane, Link *link, double at_s) {
     REQUIRE(link->fd < lane->capacity && lane->ready_count < lane->capacity);
     REQUIRE(lane->waiting[link->fd] == (link->place == WAITING ? link : NULL));
+    if (link->place == WAITING) {
+        lane->waiting_count--;
+        /* A socket wants more when a third of it has gone. If that was so quick, a nap could leave it empty. */
+        if (at_s < link->waiting_s + 1.5 * NAP_S) lane->hurried_s = at_s;
+    }
     link_go(link, READY);
     int place = lane->ready_count++;
     for (; place && lane->ready[(place - 1) / 2]->rank_s > link->rank_s; place = (place - 1) / 2)
@@ -119,7 +127,7 @@ static bool watch(Lane *lane, int fd, uint32_t events, uint64_t mark) {
 static void make_wait(Lane *lane, Link *link, Progress why) {
     if (watch(lane, link->fd, (why == WANTS_READ ? EPOLLIN : EPOLLOUT) | EPOLLONESHOT, 0)) {
         link_go(link, WAITING);
-        lane->waiting[link->fd] = link;
+        lane->waiting[link->fd] = link, lane->waiting_count++, link->waiting_s = now_s();
         lane->sweep_s = Py_MIN(lane->sweep_s, link->deadline_s);
     } else {
         link->has_ended = true, link->error = errno;
@@ -168,8 +176,10 @@ static void accept_some(Lane *lane, int listener) {
 static void hear(Lane *lane, bool may_rest) {
     struct epoll_event events[EVENTS];
     double wait_s = may_rest ? Py_MAX(0, lane->sweep_s - now_s()) : 0;
+    bool may_nap = lane->is_for_sending && wait_s > NAP_S && lane->waiting_count >= NAP_LINKS && now_s() > lane->hurried_s + NAP_S;
     lane->is_resting |= may_rest;
     pthread_mutex_unlock(&lane->lock);
+    if (may_nap) usleep(1e6 * NAP_S), wait_s -= NAP_S;
     int count = epoll_wait(lane->poller, events, EVENTS, isinf(wait_s) ? -1 : (int)ceil(1000 * Py_MIN(wait_s, 3600)));
     for (int i = 0; i < count; i++)
         if (events[i].data.u64 >> 32 == LISTENER) accept_some(lane, (int)events[i].data.u64);
@@ -205,7 +215,10 @@ static void serve(Lane *lane, Link *link) {
 
     Py_ssize_t before = link->moved;
     link->has_begun = true;
-    Progress why = is_shed || (is_new && !link_secure(link, context, true)) ? FINISHED : link_step(link);
+    bool has_failed = is_shed || (is_new && !link_secure(link, context, true));
+    if (link->answer) has_failed = !link_say(link, link->answer, link->answer_bytes, GREET);
+    free(link->answer), link->answer = NULL;
+    Progress why = has_failed ? FINISHED : link_step(link);
     double ended_s = now_s();
     if (ended_s >= link->deadline_s) why = FINISHED;
     if (why == FINISHED) link_rest(link);
@@ -221,7 +234,8 @@ static void serve(Lane *lane, Link *link) {
     else {
         lane->refused += is_shed || link->moved > 0;
         pthread_mutex_unlock(&lane->lock);
-        if (link->moved) link_say(link, PyBytes_AS_STRING(lane->refusal), PyBytes_GET_SIZE(lane->refusal));
+        if (link->moved && link_say(link, PyBytes_AS_STRING(lane->refusal), PyBytes_GET_SIZE(lane->refusal), DISCARD))
+            link_step(link); /* What has arrived is dropped, or closing would reset. */
         drop(link);
         pthread_mutex_lock(&lane->lock);
     }
@@ -321,6 +335,16 @@ static PyObject *Lane_create(PyTypeObject *type, PyObject *args, PyObject *keywo
     return NULL;
 }
 
+static bool submit(Lane *lane, Link *link) {
+    pthread_mutex_lock(&lane->lock);
+    bool is_taken = !lane->is_stopping && make_room(lane, link->fd), needs_kick = lane->is_resting;
+    if (is_taken) lane->is_for_sending = link->job == SEND, make_ready(lane, link, now_s());
+    lane->is_resting = false;
+    pthread_mutex_unlock(&lane->lock);
+    if (needs_kick) eventfd_write(lane->kick, 1);
+    return is_taken;
+}
+
 static PyObject *Lane_start(Lane *lane, PyObject *args) {
     LinkObject *owner;
     PyObject *what, *token;
@@ -333,12 +357,28 @@ static PyObject *Lane_start(Lane *lane, PyObject *args) {
     Link *link = owner->link;
     link->coming += following, link->rank_s = rank_s, link->deadline_s = now_s() + patience_s;
     link->owner = Py_NewRef(owner), link->token = Py_NewRef(token);
-    pthread_mutex_lock(&lane->lock);
-    if (!lane->is_stopping && make_room(lane, link->fd)) make_ready(lane, link, now_s());
-    else link->has_ended = true, link->error = ECONNABORTED, enqueue(lane, &lane->finished, link);
-    bool is_resting = lane->is_resting;
-    pthread_mutex_unlock(&lane->lock);
-    if (is_resting) eventfd_write(lane->kick, 1);
+    if (!submit(lane, link)) {
+        pthread_mutex_lock(&lane->lock);
+        link->has_ended = true, link->error = ECONNABORTED, enqueue(lane, &lane->finished, link);
+        pthread_mutex_unlock(&lane->lock);
+    }
+    Py_RETURN_NONE;
+}
+
+/* Sending, waiting and closing cost the loop more than the answer did. So the link goes back to being greeted. */
+static PyObject *Lane_answer(Lane *lane, PyObject *args) {
+    LinkObject *owner;
+    const char *text;
+    Py_ssize_t size;
+    if (!PyArg_ParseTuple(args, "O!y#", &LinkType, &owner, &text, &size)) return NULL;
+    if (owner->is_busy || !owner->link->has_begun || !lane->refusal || !size)
+        return PyErr_Format(PyExc_RuntimeError, "this needs an answer, and a link that was greeted and is not in use");
+    Link *link = owner->link, *husk = link_new(-1);
+    if (!husk || !(link->answer = malloc(size))) return free(husk), PyErr_NoMemory();
+    husk->has_ended = true, husk->error = ECONNABORTED, owner->link = husk;
+    memcpy(link->answer, text, link->answer_bytes = size);
+    link->job = GREET, link->moved = 0, link->deadline_s = now_s() + lane->greeting_s;
+    if (!submit(lane, link)) drop(link);
     Py_RETURN_NONE;
 }
 
@@ -411,6 +451,7 @@ PyTypeObject LaneType = {
     .tp_dealloc = (destructor)Lane_dealloc,
     .tp_methods = (PyMethodDef[]){
         {"start", (PyCFunction)Lane_start, METH_VARARGS},
+        {"answer", (PyCFunction)Lane_answer, METH_VARARGS},
         {"take_finished", (PyCFunction)Lane_take_finished, METH_NOARGS},
         {"expect", (PyCFunction)Lane_expect, METH_VARARGS},
         {"use_context", (PyCFunction)Lane_use_context, METH_O},

@@ -106,7 +106,7 @@ void link_go(Link *link, Place to) {
 void link_free(Link *link) {
     REQUIRE(!link->parts && (link->place == IDLE || (link->place == RUNNING && !link->owner)));
     if (link->tls) ssl.free(link->tls);
-    free(link->unsent);
+    free(link->unsent), free(link->answer);
     free(link);
 }
 
@@ -304,13 +304,18 @@ void link_rest(Link *link) {
     if (link->tls) ssl.set_mode(link->tls, SSL_MODE_RELEASE_BUFFERS);
 }
 
-/* A few last words, if the socket has room for them. What has arrived is dropped, or closing would reset. */
-void link_say(Link *link, const char *text, Py_ssize_t size) {
+/* A few words between two jobs that Python knows nothing of. False unless the socket had room for them all. */
+bool link_say(Link *link, const char *text, Py_ssize_t size, Job next) {
+    REQUIRE(!link->parts && (next == GREET || next == DISCARD));
     Py_buffer words = {.buf = (char *)text, .len = size};
-    link->job = SEND, link->parts = &words, link->part_count = 1, link->offset = link->moved = 0, link->wanted = size;
+    link->job = SEND, link->parts = &words, link->part_count = 1, link->wanted = size;
+    link->part = link->offset = link->moved = 0;
     link_step(link);
-    link->job = DISCARD, link->parts = NULL, link->part_count = link->moved = 0, link->wanted = SLICE_BYTES;
-    link_step(link);
+    bool is_said = link->moved == size;
+    link->job = next, link->parts = NULL, link->wanted = next == GREET ? 1 : SLICE_BYTES;
+    link->part_count = link->moved = link->coming = 0;
+    memset(link->opening, 0, sizeof link->opening);
+    return is_said;
 }
 
 Py_ssize_t job_end(LinkObject *self) {

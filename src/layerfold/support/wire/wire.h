@@ -7,7 +7,7 @@
  *   Place     Holder             Goes to   When                              The Connection
  *   --------  -----------------  --------  --------------------------------  ------------------------------------
  *   IDLE      Python             CALLED    Link.receive or Link.send         The loop reads for a protocol, or if
- *                                READY     Lane.start, or a new connection   `_is_taken` a handler starts jobs. Once
+ *                                READY     Lane.start or .answer, or accept  `_is_taken` a handler starts jobs. Once
  *                                DONE      Lane.start on a stopped lane      `_is_closing`, it ends `_flushing`, then
  *                                (freed)   its last reference goes           lingers if asked, then frees the socket.
  *   CALLED    the calling thread IDLE      the call returns                  It is in `read` or `write`.
@@ -15,11 +15,11 @@
  *   RUNNING   a lane's thread    READY     it has moved a slice              loop neither reads nor closes, and
  *                                WAITING   the socket is empty or full       ends a job early only by shutting the
  *                                DONE      the job, its time or lane ends    socket down.
- *                                GREETED   a new peer's first bytes came
- *                                (freed)   a new peer failed or is refused
+ *                                GREETED   a request's first bytes came
+ *                                (freed)   none came, or it is refused
  *   WAITING   a lane's poller    READY     the socket is ready, time is up
  *   DONE      a lane's queue     IDLE      Lane.take_finished
- *   GREETED   a lane's queue     IDLE      Lane.take_greeted                 There is none yet.
+ *   GREETED   a lane's queue     IDLE      Lane.take_greeted                 There is none.
  *
  * Wherever it is, a link goes through its life one way: shaking hands, `is_open`, `has_ended` (the peer sends no
  * more, though it may listen), `error` (nothing moves). The one way back is that a send's error is forgotten for a
@@ -61,8 +61,10 @@ typedef struct Link {
     char opening[16];         /* the first bytes, after GREET */
 
     /* For a lane. */
-    double rank_s, ready_s, deadline_s;
+    double rank_s, ready_s, waiting_s, deadline_s;
     bool has_begun;
+    char *answer; /* to send before GREET goes on */
+    Py_ssize_t answer_bytes;
     PyObject *owner, *token;
     struct Link *next;
 } Link;
@@ -83,7 +85,7 @@ void link_free(Link *link);
 PyObject *link_wrap(Link *link);
 Progress link_step(Link *link);
 void link_rest(Link *link);
-void link_say(Link *link, const char *text, Py_ssize_t size);
+bool link_say(Link *link, const char *text, Py_ssize_t size, Job next);
 
 /* These two need the GIL. `what` is a sequence of buffers, or for DISCARD a number of bytes. */
 bool job_begin(LinkObject *self, Job job, PyObject *what);
