@@ -74,7 +74,8 @@ def in_the_clear(values, log_chance):
         disks = {}
 
         def on_write(transaction):
-            puts = {key: mask(value) for key, value in transaction.puts.items()}
+            riding = records.BEAT, records.CLOCK  # a beat, on whichever call came next
+            puts = {key: mask(value) for key, value in transaction.puts.items() if not key.startswith(riding)}
             if transaction.label != "beat":
                 seen.append((transaction.label, puts))
             disks.update(item for node in world.storage.nodes for item in node.disk.items())

@@ -43,6 +43,7 @@ from layerfold.trust.seal import SealKey
 logger = logging.getLogger(__name__)
 
 _PRUNE_EVERY_POLLS = 10
+_UNSAVED_TOLD = 12
 
 
 def _for_the_leader(beat: records.Beat) -> tuple[int, bool, bool]:
@@ -218,16 +219,16 @@ class Aggregator:
 
     def _flushing(self, state: State) -> records.Beat:
         """The part of a beat that the close rests on. Sums that not everyone can fetch are stored first."""
-        tally, (waited_s, lost) = self._tally_for(state), self.uploads.unsaved(state)
+        tally, (unsaved, waited_s, lost) = self._tally_for(state), self.uploads.unsaved(state)
         if tally and state.view.round.phase == "closing":
             tally.hurry(flush=bool(self._cut_off_from(state.view)))
-        is_flushed = waited_s is None and bool(tally and tally.is_flushed)
+        is_flushed = not unsaved and bool(tally and tally.is_flushed)
         return records.Beat(
             round=state.book.number,
             flushed=state.view.round.phase != "open" and is_flushed,
-            commit_s=max(waited_s or 0.0, tally.commit_s if tally else 0.0),
-            has_unsaved=waited_s is not None,
-            awaits_resends=bool(lost) or self._orphans.are_awaited(state.view, now_s()),
+            commit_s=max(waited_s, tally.commit_s if tally else 0.0),
+            unsaved=tuple(unsaved[-_UNSAVED_TOLD:]),
+            awaits_resends=bool(lost) or self._orphans.are_awaited(state, now_s()),
         )
 
     def _describe(self, state: State) -> records.Beat:
@@ -237,7 +238,7 @@ class Aggregator:
             round=flushing.round,
             flushed=flushing.flushed,
             commit_s=flushing.commit_s,
-            has_unsaved=flushing.has_unsaved,
+            unsaved=flushing.unsaved,
             awaits_resends=flushing.awaits_resends,
             cut_off_from=tuple(self._cut_off_from(state.view)[:3]),
             lost_blob=self._losses.of(state.book.number),
@@ -255,10 +256,7 @@ class Aggregator:
                 async for attempt in me.attempts("close"):
                     with contextlib.suppress(Unavailable):
                         state = await (self.tracker.fresh() if attempt else self.tracker.recent())
-                        if (
-                            self._orphans.are_awaited(state.view, now_s())
-                            and state.view.round.phase == "closing"
-                        ):
+                        if self._orphans.are_awaited(state, now_s()) and state.view.round.phase == "closing":
                             break
                         if await self._losses.noting(state.book.number, closer.step(state)):
                             self._react(me, await self.tracker.fresh())

@@ -162,7 +162,8 @@ class Presence:
         """A beat to send at once, if one is nearly due, or if the others do not know yet of bodies here."""
         me, state = self.me, self._tracker.state
         is_due = self.beat_now.is_set() or now_s() - self._beaten_s >= self.beat_s * _EARLIEST_BEAT
-        is_due |= is_counting and not self._said.has_unsaved
+        if is_counting and state:
+            is_due |= all(phone in state.book.receipts for phone in self._said.unsaved)
         if not (is_due and state and me) or me.retired.is_set():
             return None
         self.beat_now.clear()

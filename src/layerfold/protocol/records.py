@@ -220,8 +220,8 @@ class Beat(Struct, frozen=True, kw_only=True):
     """A few of the aggregators that cannot reach it, by name."""
     commit_s: float = 0.0
     """How long it expects a commit to take, which is at least as long as any body here has waited."""
-    has_unsaved: bool = False
-    """Some bodies that arrived here in time are not counted yet."""
+    unsaved: tuple[str, ...] = ()
+    """The last few phones whose bodies arrived here in time, and are not counted yet."""
     awaits_resends: bool = False
     """It lost bodies that had arrived in time. A closing round then takes uploads, on every aggregator."""
     lost_blob: str = ""

@@ -7,7 +7,7 @@ room. Sums cannot give a body back, so that phone must send again, and a closing
 import asyncio
 from dataclasses import dataclass
 
-from layerfold.aggregator.state.view import View
+from layerfold.aggregator.state.tracker import State
 from layerfold.protocol.records import Beat
 
 _PATIENCE_IN_FLUSHES = 4
@@ -76,29 +76,29 @@ class Arrived:
                 lost.append(phone)
         return lost
 
-    def longest_wait_s(self, now_s: float) -> float | None:
-        """None if the close has nothing to wait for."""
-        return now_s - next(iter(self._bodies.values())).whole_s if self._bodies else None
+    def longest_wait_s(self, now_s: float) -> float:
+        return now_s - next(iter(self._bodies.values())).whole_s if self._bodies else 0.0
 
 
 class Orphans:
-    """Of processes that were fenced with unsaved bodies. Only they know whose, if they still run at all."""
+    """The unsaved phones of processes that were fenced, as far as their last beats name them."""
 
     def __init__(self, flush_s: float) -> None:
         self._patience_s = _ORPHANED_IN_FLUSHES * flush_s
-        self._round, self._beats = 0, dict[str, Beat]()
-        self._until_s: dict[str, float] = {}
-        """By process."""
+        self._beats = dict[str, Beat]()
+        self._last_beats: list[tuple[Beat, float]] = []
+        """Each with the time at which to give up."""
 
-    def are_awaited(self, view: View, now_s: float) -> bool:
-        """Give this every view that is acted on."""
-        if view.round.number != self._round:
-            self._round, self._until_s = view.round.number, {}
-        for incarnation, beat in self._beats.items():
-            if incarnation not in view.members and beat.has_unsaved and beat.round == self._round:
-                self._until_s[beat.process] = now_s + self._patience_s
+    def are_awaited(self, state: State, now_s: float) -> bool:
+        """Give this every state that is acted on. Only a bookkeeper can tell."""
+        view, book = state
+        gone = (beat for one, beat in self._beats.items() if view.is_booked and one not in view.members)
+        self._last_beats += ((beat, now_s + self._patience_s) for beat in gone)
         self._beats, present = view.beats, {beat.process for beat in view.beats.values()}
-        self._until_s = {
-            one: at_s for one, at_s in self._until_s.items() if at_s > now_s and one not in present
-        }
-        return bool(self._until_s)
+        self._last_beats = [
+            (beat, until_s)
+            for beat, until_s in self._last_beats
+            if beat.round == book.number and now_s < until_s and beat.process not in present
+            if any(phone not in book.receipts for phone in beat.unsaved)
+        ]
+        return bool(self._last_beats)

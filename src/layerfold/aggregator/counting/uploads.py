@@ -42,8 +42,9 @@ Receive = Callable[[], AbstractAsyncContextManager[names.Bytes]]
 class Unsaved(NamedTuple):
     """What this process has to say about the bodies that arrived in time, and are not counted yet."""
 
-    longest_wait_s: float | None
-    """None if there are none."""
+    phones: list[str]
+    """Oldest first."""
+    longest_wait_s: float
     lost: list[str]
     """The phones that must send theirs again."""
 
@@ -186,7 +187,7 @@ class Uploads:
         lost = arrived.lost(view.round.phase != "open", now_s())
         if lost and view.round.phase == "closing" and not (self._search and not self._search.done()):
             self._search = spawn(self._forget_the_counted(state, lost))
-        return Unsaved(arrived.longest_wait_s(now_s()), lost)
+        return Unsaved(arrived.phones(), arrived.longest_wait_s(now_s()), lost)
 
     async def _forget_the_counted(self, state: State, phones: list[str]) -> None:
         """They may have sent again to another server."""
