@@ -1,6 +1,7 @@
 """Admission in a model of the cluster: `python -m benchmarks.admission STUDY...`. Each prints a table."""
 
 import functools
+import itertools
 import sys
 from collections import Counter
 
@@ -103,6 +104,18 @@ def slow(new):
             cluster.servers[0].commits_per_s = part * goal / USUAL.invite_s / servers
             rounds = play(cluster, [WalkIns(cluster, goal / 125)], 3)
             show(f"one of {servers} at {part:.0%}: it counts {rounds[-1].by_server[0]}", rounds)
+
+
+def outage(new):
+    """Storage takes nothing for a while, in the middle of the first round."""
+    for (name, sizes_mb), seconds in itertools.product({"lean": LEAN, "float32": FLOAT32}.items(), (5, 30)):
+        cluster = new(USUAL, 2)
+        cluster.sizes_mb, crowds = sizes_mb, [WalkIns(cluster, 40)]
+        play(cluster, crowds, seconds=200)
+        cluster.capacity_per_s = {"storage": 0.0}
+        play(cluster, crowds, seconds=seconds)
+        cluster.capacity_per_s = {}
+        show(f"{name}, for {seconds} s", play(cluster, crowds, 2))
 
 
 def site(new):
@@ -244,7 +257,8 @@ def reach(new):
 
 
 STUDIES = {
-    study.__name__: study for study in (calm, short, large, slow, site, makers, surges, small, nagging, reach)
+    study.__name__: study
+    for study in (calm, short, large, slow, outage, site, makers, surges, small, nagging, reach)
 } | {
     **{
         stage: functools.partial(_overload, stage=stage) for stage in ("storage", "download", "upload", "cdn")

@@ -158,6 +158,15 @@ def test_on_a_fifth_of_the_link_rounds_count_most_of_what_it_carries(stage):
     assert play(cluster, crowds, 1)[0].counted >= 950
 
 
+def test_a_stall_of_storage_is_not_taken_for_its_capacity():
+    cluster, crowds = model()
+    play(cluster, crowds, seconds=80)
+    cluster.capacity_per_s = {"storage": 0.0}
+    play(cluster, crowds, seconds=30)
+    cluster.capacity_per_s = {}
+    assert play(cluster, crowds, 1)[0].counted >= 950
+
+
 def test_behind_a_jammed_cdn_the_next_round_is_smaller_and_counts_more():
     cluster, crowds = model(capacity_per_s={"cdn": 1000 / 180 / 3})
     first, second = play(cluster, crowds, 2)

@@ -129,9 +129,9 @@ class Commits:
 
     def is_full(self, now_s: float) -> bool:
         """A window below one lets a single phone in, for that share of the time."""
-        if now_s - next(iter(self._waiting.values()), now_s) > self.allowed_s(now_s):
+        if now_s - next(iter(self._waiting.values()), now_s) > (allowed_s := self.allowed_s(now_s)):
             return True
-        rest_s = max(0.0, 1 / self._window - 1) * self.receipt_s
+        rest_s = max(0.0, 1 / self._window - 1) * allowed_s
         return self.open + 1 > max(1, self._window) or now_s < self._ended_s + rest_s
 
     def arrived(self, upload: object, now_s: float) -> bool:
@@ -152,13 +152,19 @@ class Commits:
         self._ended_s = now_s
         if was_alone:
             self._lone_waits_s.append(wait_s)
-        allowed_s = self.allowed_s(now_s)
-        room = min(2.0, allowed_s / self.receipt_s - 1)
-        if room < 0 and 2 * wait_s < allowed_s:
-            return  # The averages still hold a stall that is over.
-        fitting = (self._used + 1) * min(1.0, 2 * allowed_s / wait_s)
-        window = self._window if room >= 0 else min(self._window, fitting)
-        self._window = max(1 / _FEW, window + (_OPENING if room > 0 else _CLOSING) * room * min(1.0, window))
+        self._move_window(wait_s, self.allowed_s(now_s))
+
+    def _move_window(self, wait_s: float, allowed_s: float) -> None:
+        """One stall cuts it once, however many phones it held up and however long the averages recall it."""
+        window, room = self._window, min(2.0, allowed_s / self.receipt_s - 1)
+        if room > 0:
+            window += _OPENING * room * min(1.0, window)
+        elif wait_s > 2 * allowed_s:
+            window = min(window, self._used * 2 * allowed_s / wait_s)
+        elif wait_s > allowed_s / 2:
+            window = min(window, self._used + 1)
+            window += _CLOSING * max(room, allowed_s / wait_s / 2 - 1) * min(1.0, window)
+        self._window = max(1 / _FEW, window)
 
 
 class Upload:

@@ -19,11 +19,13 @@ class Pace:
         self._load, self._totals = load, (0, 0, 0)
         self._let_in = self._kept_out = self._counted = 0.0
         """Uploads of late, each fading with time."""
-        self._carried_per_s = math.inf
+        self._carried_per_s, self._kept_out_before = math.inf, 0
 
     def new_round(self) -> None:
-        """Those who were kept out have gone. What the server can carry is remembered."""
-        self._kept_out = 0.0
+        """Those who were kept out have gone. A limit is remembered until a round keeps nobody out."""
+        if self._load.kept_out == self._kept_out_before:
+            self._carried_per_s = math.inf
+        self._kept_out, self._kept_out_before = 0.0, self._load.kept_out
 
     def per_s(self, most_per_s: float, seconds: float, memory_s: float) -> float:
         """Phones that should return each second. `seconds` have passed since the last call."""

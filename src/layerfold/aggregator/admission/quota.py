@@ -50,18 +50,12 @@ class Quota:
 
     def _next_aim(self) -> float:
         """For a stage that no server sees, such as a CDN. Its sign is long trips, many of them too late."""
-        book, settings, trip_s = self._book, self._book.settings, self.trip_s or 0.0
-        counted, expected = (
-            book.counted,
-            min(self._aim, settings.return_rate * self._invitations.total()),
-        )
+        counted, settings, trip_s = self._book.counted, self._book.settings, self.trip_s or 0.0
+        expected = min(self._aim, settings.return_rate * self._invitations.total())
         if self.spread_s and not self.was_held and trip_s > settings.phone_s and counted < _JAMMED * expected:
             return max(1.0, math.sqrt(counted * expected))
-        return (
-            self._aim * (1 + min(1.0, (settings.phone_s / 2 / trip_s) ** 2 if trip_s else 1.0))
-            if self.is_cut
-            else math.inf
-        )
+        growth = min(1.0, settings.phone_s / 2 / trip_s) ** 2 if trip_s else 1.0
+        return self._aim * (1 + growth) if self.is_cut else math.inf
 
     def reckon(self, seen_s: float | None, now_s: float) -> None:
         """`seen_s` is the mean trip of the phones that were counted."""
