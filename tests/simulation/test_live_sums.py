@@ -114,7 +114,7 @@ async def test_a_firewall_that_nobody_has_noticed_yet_is_got_round_by_replays(wo
 
 @simulated
 async def test_survivors_share_the_logs_of_one_that_dies_at_the_seal(world):
-    *survivors, victim = servers = await world.start(4)
+    *survivors, victim = servers = await world.start(4, layers=4)
     await fill(world, servers, each=6)
     sealing, owner = survivors[0].link.trap("seal"), victim.core.me.id
     world.configure(paused=False)
@@ -139,6 +139,23 @@ async def test_survivors_share_the_layers_of_a_reducer_that_dies(world):
     await sealing.release()
     await close(world, 3)
     assert [server.link.calls["reduce"] for server in survivors] == [3, 3]
+
+
+@pytest.mark.parametrize("layers", [3, 8])
+def test_a_slow_aggregator_only_sends_its_sums_and_a_leader_that_can_be_spared_too(layers):
+    async def main(world):
+        leader, *_, slow = servers = await world.start(5, layers=layers, aggregator={"commit_interval_s": 1})
+        world.configure(paused=True)
+        for turn in range(3):
+            sending = [(server, f"p{turn}-{i}-{n}") for i, server in enumerate(servers) for n in range(4)]
+            updates = [(server, world.update(phone, range(layers))) for server, phone in sending[:-2]]
+            await asyncio.gather(*(counted(*one) for one in updates))
+        with mock.patch.object(rules, "_ENOUGH_UPDATES", 10):
+            await close(world, 54)
+        assert not asked([slow], "live") + asked([slow], "reduce")
+        assert bool(asked([leader], "reduce")) == (layers == 8)
+
+    simulate(main)
 
 
 @simulated

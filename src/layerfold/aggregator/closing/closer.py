@@ -90,7 +90,7 @@ class Closer:
             quiet_s = self._progress.unchanged_s(book.number, "closing", view.sequences)
             if not (leads and rules.may_seal(view, quiet_s, self._flush_s)):
                 return False
-            reducers, unsettled = tuple(sorted(view.members)), tuple(sorted(rules.unflushed(view)))
+            reducers, unsettled = rules.reducers(view, book), tuple(sorted(rules.unflushed(view)))
             sealed = replace(view.round, phase="sealed", reducers=reducers, unsettled=unsettled)
             return await self._move(state, "seal", sealed)
         mark = book.number, "due", view.config.paused  # A pause does not use up the wait for a quorum.

@@ -1,19 +1,23 @@
-"""The part of a new version that its receipts alone decide. The leader makes it while layers are reduced."""
+"""The part of a new version that its receipts alone decide. The leader stores it as layers are reduced."""
 
 import asyncio
+import contextlib
 from typing import NamedTuple
 
 from layerfold.aggregator.closing import summarise
 from layerfold.aggregator.state import archive
 from layerfold.aggregator.state.book import Book
+from layerfold.aggregator.state.durable import DurableBlobs
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.state.workers import compute
+from layerfold.errors import Unavailable
 from layerfold.protocol import names, records
 from layerfold.protocol.messages import FileRef
 from layerfold.protocol.receipts import list_hashes
 from layerfold.protocol.scores import RoundScores
+from layerfold.storage.interfaces import Blobs
 from layerfold.support.sharing import spawn
 from layerfold.trust.seal import SealKey
 
@@ -21,16 +25,20 @@ BYTES_A_RECEIPT = 400
 
 
 class Listing(NamedTuple):
-    shards: list[tuple[FileRef, bytes]]
+    shards: tuple[FileRef, ...]
+    stored: DurableBlobs
+    """The shards' bytes."""
     list_hashes: tuple[str, ...]
     scored: RoundScores | None
 
 
-def make(view: View, book: Book, key: SealKey, before: RoundScores) -> Listing:
+def make(view: View, book: Book, key: SealKey, before: RoundScores, blobs: Blobs) -> Listing:
     assert view.is_booked and view.round.phase == "sealed"
-    shards = archive.encode_shards(book.receipts)
+    encoded = archive.encode_shards(book.receipts)
+    shards = tuple(names.version_file(book.number, "receipts", shard) for shard in encoded)
     return Listing(
-        [(names.version_file(book.number, "receipts", shard), shard) for shard in shards],
+        shards,
+        DurableBlobs(blobs, {file.name: data for file, data in zip(shards, encoded, strict=True)}),
         list_hashes(book.receipts.values()),
         summarise.summarise(view, book, key, before),
     )
@@ -54,7 +62,9 @@ class Lister:
 
     async def _make(self, state: State) -> Listing:
         view, book = state
-        before = await summarise.stored(self._tracker.blobs, book.base.round)
-        return await compute(
-            self._me, 2 * BYTES_A_RECEIPT * book.counted, make, view, book, self._key, before
-        )
+        blobs, size_bytes = self._tracker.blobs, 2 * BYTES_A_RECEIPT * book.counted
+        before = await summarise.stored(blobs, book.base.round)
+        listing = await compute(self._me, size_bytes, make, view, book, self._key, before, blobs)
+        with contextlib.suppress(Unavailable):  # The publisher tries again.
+            await listing.stored.store(view)
+        return listing

@@ -42,8 +42,8 @@ def version_files(
     older: Manifest | None,
     listing: Listing,
 ) -> tuple[VersionRef, dict[str, bytes]]:
-    """All of the new version but its layers, which the reducers have stored."""
-    blobs, scored = {file.name: data for file, data in listing.shards}, listing.scored
+    """All of the new version but its layers and its receipts, which are stored already."""
+    blobs, scored = dict[str, bytes](), listing.scored
 
     def add(kind: names.Kind, data: bytes) -> FileRef:
         file = names.version_file(book.number, kind, data)
@@ -86,7 +86,7 @@ def version_files(
             book.settings.quorum,
             book.settings.learning.optimiser,
             outcomes,
-            tuple(file for file, _ in listing.shards),
+            listing.shards,
             listing.list_hashes,
             ended=view.is_ended or book.is_spent,
             unhonoured=add("receipts", msgspec.json.encode(_unhonoured(book, lost))) if lost else None,
@@ -110,6 +110,7 @@ async def publish(
     ref, blobs = await compute(
         me, BYTES_A_RECEIPT * book.counted, version_files, view, book, results, older, listing
     )
+    await listing.stored.store(view)
     await tracker.blobs.put(blobs, view.storage)
     date_s, close_s = time.time(), now_s() - sealed_s
     age_s = view.round.service_age_s + now_s() - book.first_seen_s

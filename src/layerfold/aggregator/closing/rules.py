@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import statistics
 from collections.abc import Collection, Mapping, Sequence
 from typing import Literal
 
@@ -15,6 +16,7 @@ _COMMITS_A_FLUSH = 3
 _LONGEST_FLUSH_S = 60.0
 _REDUCERS_A_FLUSH = 4
 _VALUES_A_FLUSH = 4_000_000
+_SLOW_SHARE, _ENOUGH_UPDATES, _MEMBERS_A_SPARED = 0.75, 100, 5
 _LEAST_EXCESS = 2
 """Handing over fewer fetches saves less than the second hop takes."""
 MOST_SHARED_REPLAYS = 2
@@ -66,6 +68,24 @@ def is_stuck(view: View, largest_values: int, quiet_s: float, flush_s: float) ->
     """
     crowd = 2 if len(view.round.reducers) > _REDUCERS_A_FLUSH else 1
     return quiet_s >= crowd * patience_s(largest_values, flush_s)
+
+
+def reducers(view: View, book: Book) -> tuple[str, ...]:
+    """The leader's choice at the seal. A slow member must still send its sums, but need fetch none.
+
+    Admission steers phones from a slow machine whatever ails it, so its commits are the smaller. The leader
+    has the receipts to list, and is left out too if there are more members than layers.
+    """
+    rates = {
+        one: len(book.committed_by[one]) / book.sequences[one] for one in view.members if book.sequences[one]
+    }
+    usual = statistics.median(rates.values() or [0])
+    is_clear = usual * statistics.median([book.sequences[one] for one in rates] or [0]) >= _ENOUGH_UPDATES
+    slow = sorted(
+        (one for one in rates if is_clear and rates[one] < _SLOW_SHARE * usual), key=rates.__getitem__
+    )
+    chosen = view.members.keys() - slow[: len(view.members) // _MEMBERS_A_SPARED]
+    return tuple(sorted(chosen - {view.leader} if len(chosen) > len(book.by_layer) else chosen))
 
 
 def assignments(book: Book, reducers: Sequence[str]) -> dict[int, str]:
