@@ -59,7 +59,8 @@ class Disks:
         for node in list(self.cluster.storage):
             with contextlib.suppress(OSError):
                 for path in (node.disk / "blobs" / "sums").iterdir():
-                    paths[place_of(path.name)[0]].append((path.stat().st_mtime, path))
+                    written_at = path.stat().st_mtime
+                    paths[place_of(path.name)[0]].append((written_at, path))
         found = []
         for kind in ("log", "sum"):
             names = [name for name in paths if name.startswith(kind)]

@@ -22,7 +22,7 @@ LONG_SERIES = (
         *["kill_minority", "old_disks", "kill_etcd", "stop_storage", "pause_majority", "stutter_storage"],
         *["cut_one_way", "cut_everything", "cut_one_link", "cut_bandwidth"],
         *["restart_all_on_bad_disks", "empty_disks_in_turn", "rot_sums"],
-        *["lose_at_a_receipt", "lose_the_others"],
+        *["lose_at_a_receipt", "lose_the_others", "lose_the_punctual"],
     ],
     [
         *SHORT_SERIES[1],
@@ -278,6 +278,17 @@ class Faults:
         await self.strike(lost := self.minority(sparing=down), self.phones.pick(["old", "empty"]))
         # A ledger that has lost its majority waits for every member.
         self.start(down + [node for node in lost if node in self.cluster.voters])
+        await self.progress()
+        self.start(lost)
+
+    async def lose_the_punctual(self):
+        """The same for the first receipts after nodes go silent, when writers have yet to give up on them."""
+        silent = [node for node in self.minority() if node in self.cluster.storage]
+        with self.paused(silent := self.some(silent, self.phones.pick([1, len(silent)]))):
+            await asyncio.sleep(self.rng.uniform(0.2, 1.5))
+            await self.strike(lost := self.minority(sparing=silent), "empty")
+            await self.kill(silent)  # or they would yet store the pieces in their sockets
+        self.start(silent + [node for node in lost if node in self.cluster.voters])
         await self.progress()
         self.start(lost)
 

@@ -332,9 +332,10 @@ def add_up(reports):
 
 def planned(given):
     """Each run's variant, seed and old releases. There is an upgrade from each of those."""
-    for name in given.variants or (["lean"] if given.cluster else [*VARIANTS, *DRILLS]):
+    names = given.variants or (["lean"] if given.cluster else [*VARIANTS, *DRILLS])
+    for seed, name in itertools.product(given.seeds, names):
         each = [[release] for release in given.old_release] if name == "upgrade" else [given.old_release]
-        yield from itertools.product([name], given.seeds, each)
+        yield from ((name, seed, releases) for releases in each)
 
 
 def main():
