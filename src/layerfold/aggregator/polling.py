@@ -11,7 +11,7 @@ from layerfold.aggregator.state.tracker import State
 _CLOSING_SPEED_UP = 8
 _CLOSING_READS_PER_S = 250
 """By all aggregators together."""
-_LONGEST_IN_POLLS = 3
+_LONGEST_IN_POLLS, _LONGEST_IN_FENCINGS = 3, 0.6
 _SPACINGS_A_ROUND = 40
 """A check-in waits for the next read, which a round of a few seconds would feel."""
 _LAST_PHONES, _LAST_SHARE = 3, 0.03
@@ -23,7 +23,10 @@ def spacing_s(settings: AggregatorSettings, state: State, now_s: float) -> float
     if view.round.phase != "open" or rules.hold(view, book, 0.0 if book.is_due(now_s) else None) is None:
         crowd_s = 0.0 if view.leader is None or view.is_whole else len(view.members) / _CLOSING_READS_PER_S
         return min(poll_s, max(poll_s / _CLOSING_SPEED_UP, crowd_s))
-    longest_s, goal = min(_LONGEST_IN_POLLS * poll_s, settings.fence_after_s / 2), book.settings.goal
+    longest_s, goal = (
+        min(_LONGEST_IN_POLLS * poll_s, _LONGEST_IN_FENCINGS * settings.fence_after_s),
+        book.settings.goal,
+    )
     is_near = book.counted + max(_LAST_PHONES, _LAST_SHARE * goal) >= goal or book.is_due(now_s + longest_s)
     if view.leader is None or (is_near and book.counted and not view.config.paused):
         return poll_s

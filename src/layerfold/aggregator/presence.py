@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Callable
 
@@ -44,10 +45,6 @@ class Silences:
         self._members: dict[str, tuple[int, float, bool]] = {}
         """The revision of its beat, its silence, and whether a gap has been forgiven."""
 
-    @property
-    def longest_s(self) -> float:
-        return max((silent_s for _, silent_s, _ in self._members.values()), default=0.0)
-
     def observe(self, view: View, at_s: float, spacing_s: float) -> dict[str, float]:
         """`spacing_s` is the time that was meant to pass since the last view."""
         passed_s, meant_s = at_s - self._observed_s, max(spacing_s, self._poll_s)
@@ -77,6 +74,8 @@ class Presence:
         self.barred: str | None = None
         """Why it cannot join until an operator acts."""
         self.beat_now = asyncio.Event()
+        self.next_look_s = math.inf
+        """How soon a member that is silent now could be fenced."""
         self._former_ids: list[str] = []
         self._silences = Silences(settings.poll_s)
         self._leads_after_s = self._led_s = 0.0
@@ -139,8 +138,15 @@ class Presence:
     async def police(self, me: Incarnation, view: View, may_lead: bool) -> None:
         """Fence the silent, and lead if nobody does."""
         ledger = self._tracker.ledger
-        for member, silent_s in self._silences.observe(view, now_s(), self._tracker.spacing_s).items():
-            if silent_s >= self._settings.fence_after_s and member != me.id:
+        silences = self._silences.observe(view, now_s(), self._tracker.spacing_s)
+        left_s = {
+            member: self._settings.fence_after_s + view.beats[member].rest_s / 2 - silent_s
+            for member, silent_s in silences.items()
+            if member != me.id
+        }
+        self.next_look_s = max(self._settings.poll_s / 2, min(left_s.values(), default=math.inf))
+        for member in left_s:
+            if left_s[member] <= 0:
                 name = view.members[member].name
                 absence = Absence(name, time.time(), "it fell silent, so look at its log and start it")
                 if await ledger.write(transactions.fence(view, me.guard, member, absence)):
@@ -153,17 +159,14 @@ class Presence:
         if should_lead and await ledger.write(transactions.lead(view, me.guard, me.id)):
             logs.event(logger, "leading", incarnation=me.id)
 
-    @property
-    def next_look_s(self) -> float:
-        """How soon a member that is silent now could be fenced."""
-        return max(self._settings.poll_s / 2, self._settings.fence_after_s - self._silences.longest_s)
-
-    def _take_beat(self, is_counting: bool = False) -> Transaction | None:
-        """A beat to send at once, if one is nearly due, or if the others do not know yet of bodies here."""
+    def _take_beat(self, label: str) -> Transaction | None:
+        """A beat to go with a call of that kind, if one is nearly due or has news."""
         me, state = self.me, self._tracker.state
+        rest_s = 0.0 if label == "claim" else max(0.0, self._tracker.spacing_s - self._settings.poll_s)
         is_due = self.beat_now.is_set() or now_s() - self._beaten_s >= self.beat_s * _EARLIEST_BEAT
-        if is_counting and state:
-            is_due |= all(phone in state.book.receipts for phone in self._said.unsaved)
+        if label == "claim" and state:
+            is_due |= bool(self._said.rest_s) or all(one in state.book.receipts for one in self._said.unsaved)
+        is_due |= label == "commit" and rest_s > self._said.rest_s
         if not (is_due and state and me) or me.retired.is_set():
             return None
         self.beat_now.clear()
@@ -171,22 +174,21 @@ class Presence:
         # One that cannot follow the round falls silent, or it would keep the lead and its claims.
         if now_s() - self._tracker.read_at_s >= self._tracker.spacing_s + self._settings.give_up_s:
             return None
-        self._said = self._describe(state)
+        self._said = replace(self._describe(state), rest_s=rest_s)
         if state.view.leader != me.id:
             return transactions.beat(me.guard, me.id, self._said, None)
         clock = records.Clock(state.book.number, state.book.elapsed_s(now_s()))
         return transactions.beat(me.guard, me.id, self._said, clock, self._tracker.digests(state))
 
-    @property
-    def _latest_beat_s(self) -> float:
-        spacing_s = min(self._tracker.spacing_s, self._settings.fence_after_s / 2)
-        return self._beaten_s + max(self.beat_s * _LATEST_BEAT, spacing_s + self.beat_s * _EARLIEST_BEAT)
-
     async def beat(self, me: Incarnation) -> None:
         """Beats ride on other calls. One goes alone if it is urgent, or if those are slow or far apart."""
+        usual_s = self.beat_s * _LATEST_BEAT
+
+        def left_s() -> float:
+            return self._beaten_s + usual_s + self._said.rest_s - now_s()
+
         while not me.retired.is_set():
-            await wait_for_event(self.beat_now, max(0.001, self._latest_beat_s - now_s()))
-            is_late = now_s() >= self._latest_beat_s
-            if (is_late or self.beat_now.is_set()) and (beat := self._take_beat()):
+            await wait_for_event(self.beat_now, max(0.001, min(usual_s, left_s())))
+            if (left_s() <= 0 or self.beat_now.is_set()) and (beat := self._take_beat("beat")):
                 with contextlib.suppress(Unavailable):
                     await self._tracker.ledger.write(beat)

@@ -47,7 +47,7 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """How often the ledger is read, or a third as often in the middle of a long round."""
     bookkeepers: Positive = 3
     """This many aggregators read every beat and commit. The others read the leader's digest."""
-    fence_after_s: Period = 3.0
+    fence_after_s: Period = 2.5
     """An aggregator that is silent this long is fenced, and its claims pass to others."""
     give_up_s: Period = 15.0
     """An aggregator that cannot finish a claim, commit or close for this long fences itself."""

@@ -220,6 +220,8 @@ class Beat(Struct, frozen=True, kw_only=True):
     """A few of the aggregators that cannot reach it, by name."""
     commit_s: float = 0.0
     """How long it expects a commit to take, which is at least as long as any body here has waited."""
+    rest_s: float = 0.0
+    """How much later than usual its next beat may come. It is 0 with a claim."""
     unsaved: tuple[str, ...] = ()
     """The last few phones whose bodies arrived here in time, and are not counted yet."""
     awaits_resends: bool = False

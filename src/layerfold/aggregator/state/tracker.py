@@ -62,7 +62,7 @@ class Tracker:
         self.ledger, self.blobs, self._settings = ledger, blobs, settings
         self._pooling = Pooling(process)
         self.my_id = ""
-        self.take_beat: Callable[[bool], Transaction | None] = lambda is_counting: None
+        self.take_beat: Callable[[str], Transaction | None] = lambda label: None
         """Each call goes through the ledger's log anyway, so it carries a beat if this has one."""
         self.on_beat_lost: Callable[[], None] = lambda: None
         self.state: State | None = None
@@ -119,7 +119,7 @@ class Tracker:
 
     async def write(self, transaction: Transaction) -> int | None:
         """As `Ledger.write`, for one that compares this incarnation. It is a beat and a poll as well."""
-        beat, serve = self.take_beat(True), self.fresh.beside()
+        beat, serve = self.take_beat(transaction.label), self.fresh.beside()
         reply = await self._call(transactions.together(transaction, beat) if beat else transaction)
         if beat and not reply.snapshot.applied:
             self.on_beat_lost()
@@ -135,7 +135,7 @@ class Tracker:
 
     async def _refresh(self) -> State:
         for _ in range(_ATTEMPTS):
-            if state := await self._take_in(await self._call(self.take_beat(False))):
+            if state := await self._take_in(await self._call(self.take_beat("read"))):
                 return state
         raise Unavailable("rounds are being published faster than this server can read them")
 
