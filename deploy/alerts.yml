@@ -25,7 +25,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: Phones are being turned away. Add aggregators, or lower the goal.
+          summary: Phones are being turned away. `layerfold status` names the slowest stage.
       - alert: LayerfoldWarnings
         expr: max(layerfold_cluster_warnings) > 0
         for: 1h
