@@ -1,10 +1,10 @@
-"""When should a write give up on a node? The real writer, on a virtual clock and links that are shared like fluid.
+"""When should a write give up on a node? The real writer, on a virtual clock and links shared like fluid.
 
     python -m journal.experiments.late_writes [NAME=VALUE ...]
 
-The settings replace constants of `storage/client/spread.py`. Sixteen writers commit all that waits, at most once a
-second. Each connection draws a share of its links at random, as TCP's are unequal. Cells are the MB/s carried, the
-p99 of an upload's wait in seconds, and the bytes sent for a byte.
+The settings replace constants of `storage/client/spread.py`. Sixteen writers commit all that waits, at most
+once a second. Each connection draws a share of its links at random, as TCP's are unequal. Cells are the MB/s
+carried, the p99 of an upload's wait in seconds, and the bytes sent for a byte.
 """
 
 import asyncio
@@ -84,12 +84,13 @@ async def measure(speeds, offered_mb_s):
     async def write(me):
         peers = [peer.Peer(str(node), link(node, me)) for node in range(len(speeds))]
         gaps_s = [random.expovariate(offered_mb_s / WRITERS / UPLOAD_MB) for _ in range(5000)]
+        paces = spread.Paces()
         waiting = list(start_s + np.cumsum(gaps_s))
         await asyncio.sleep(random.random())
         while (began_s := now_s()) < start_s + SECONDS:
             if taken := [at_s for at_s in waiting[:MOST_UPLOADS] if at_s < began_s]:
                 del waiting[: len(taken)]
-                await spread.spread({"log": Sized(len(taken) * UPLOAD_MB * 1e6)}, peers, True)
+                await spread.spread({"log": Sized(len(taken) * UPLOAD_MB * 1e6)}, peers, True, paces)
                 waits_s.extend(now_s() - at_s for at_s in taken)
             await asyncio.sleep(began_s + 1 - now_s())
 
@@ -97,7 +98,8 @@ async def measure(speeds, offered_mb_s):
     await asyncio.gather(*(write(f"writer {me}") for me in range(WRITERS)))
     carrying.cancel()
     stored_mb = len(waits_s) * UPLOAD_MB
-    return f"{stored_mb / (now_s() - start_s):4.0f} {np.percentile(waits_s, 99):5.1f} {totals['sent'] / stored_mb:4.2f}"
+    mb_per_s, p99_s = stored_mb / (now_s() - start_s), np.percentile(waits_s, 99)
+    return f"{mb_per_s:4.0f} {p99_s:5.1f} {totals['sent'] / stored_mb:4.2f}"
 
 
 async def at_once(work, *arguments):
@@ -106,7 +108,7 @@ async def at_once(work, *arguments):
 
 def main():
     for name, value in (setting.split("=") for setting in sys.argv[1:]):
-        setattr(spread, name, float(value))
+        setattr(spread, name, int(value))
     peer.time = spread.time = SimpleNamespace(monotonic=now_s)
     spread.pieces, spread.names = SimpleNamespace(cut=cut), SimpleNamespace(matches=lambda *_: True)
     print("nodes, offered ", *(f"{case:>15}" for case in CASES), sep=" | ")

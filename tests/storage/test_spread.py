@@ -172,6 +172,18 @@ def test_links_that_are_all_slow_cause_no_more_pieces(run):
     run(main, 5)
 
 
+def test_on_full_links_a_lucky_majority_does_not_make_the_rest_late(run):
+    async def main(cluster):
+        for turn in range(10):
+            for node in cluster.nodes:
+                node.takes_s = 0.2 if turn % 3 == 2 else 2
+            cluster.nodes[turn % 5].takes_s = 3
+            assert cluster.k_of((await cluster.put())[0]) == 3
+        assert {node.writes for node in cluster.nodes} == {10}
+
+    run(main, 5)
+
+
 def test_a_write_fails_without_a_majority_and_says_why(run):
     async def main(cluster):
         for node, fault in zip(cluster.nodes, ["silent", "refuses", "silent"], strict=False):

@@ -13,7 +13,7 @@ from layerfold.storage.client.gather import Gather
 from layerfold.storage.client.health import health
 from layerfold.storage.client.peer import PATIENCE_S, Peer, best_first
 from layerfold.storage.client.peers import Peers
-from layerfold.storage.client.spread import BATCHES_AT_ONCE, Batch, batched, spread
+from layerfold.storage.client.spread import BATCHES_AT_ONCE, Batch, Paces, batched, spread
 from layerfold.storage.coding.census import Census
 from layerfold.support.tasks import each
 
@@ -26,7 +26,7 @@ class BlobClient:
     def __init__(self, peers: Peers, without: str | None = None) -> None:
         self._peers = peers
         self._without = without
-        self._lanes = asyncio.Semaphore(BATCHES_AT_ONCE)
+        self._lanes, self._paces = asyncio.Semaphore(BATCHES_AT_ONCE), Paces()
 
     def use(self, storage: StorageMap) -> None:
         self._peers.use(storage)
@@ -35,7 +35,7 @@ class BlobClient:
         async def store(job: tuple[Batch, bool]) -> None:
             batch, is_large = job
             async with self._lanes if is_large else contextlib.nullcontext():
-                await spread(batch, peers, is_large)
+                await spread(batch, peers, is_large, self._paces)
 
         self._peers.sound()
         peers, jobs = [self._peers.at(url) for url in storage.nodes.values()], list(batched(blobs))

@@ -25,7 +25,7 @@ RETRY_SLOW_S = (2.0, 60.0)
 _WINDOW_BYTES = 2e6
 """About what one connection moves in a round trip."""
 _FASTEST_BYTES_PER_S = 500e6
-_REQUEST_BYTES = 4e6
+REQUEST_BYTES = 4e6
 """A request's round trip and sync take as long as this many bytes."""
 _HALF_LIFE_S = 30.0
 """A node that was slow, and is therefore not used, gets another chance."""
@@ -45,7 +45,7 @@ class Transfer:
     @property
     def pace(self) -> float:
         """Seconds a byte, if it ended now."""
-        return (time.monotonic() - self.began_s) / (self.size_bytes + _REQUEST_BYTES)
+        return (time.monotonic() - self.began_s) / (self.size_bytes + REQUEST_BYTES)
 
     def notice_if_late(self, peers: Iterable["Peer"]) -> bool:
         """Late means that most other nodes are three times as fast. If all are slow, no copy helps."""
@@ -126,7 +126,7 @@ class Peer:
         self.transfers.remove(transfer)
         if finished or (transfer.late and pace > self.pace):
             # A small blob says little of the link.
-            weight = transfer.size_bytes / (transfer.size_bytes + _REQUEST_BYTES)
+            weight = transfer.size_bytes / (transfer.size_bytes + REQUEST_BYTES)
             self._seen_pace, self._seen_at_s = weight * pace + (1 - weight) * self.pace, time.monotonic()
         if finished and not transfer.late and transfer.is_write:
             self.is_silent = False

@@ -1,15 +1,16 @@
 """Writes a piece of each blob to each node. For a late or failed node, the others get more."""
 
 import asyncio
+import statistics
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import names
 from layerfold.storage import messages
-from layerfold.storage.client.peer import Peer, Transfer, best_first
+from layerfold.storage.client.peer import REQUEST_BYTES, Peer, Transfer, best_first
 from layerfold.storage.coding import pieces, rule
 from layerfold.support.sharing import wait_for_event
 
@@ -26,7 +27,22 @@ LATE = 6
 LOOK_EVERY_S = 0.1
 DOOMED_A_WRITE = 100
 
+REMEMBERED_BATCHES = 7
+
 Batch = dict[str, memoryview]
+
+
+class Paces:
+    """Seconds a byte that a sound node took lately. On full links one batch's figure is often luck."""
+
+    def __init__(self) -> None:
+        self._recent: deque[float] = deque(maxlen=REMEMBERED_BATCHES)
+
+    def note(self, seconds: float, size_bytes: float) -> None:
+        self._recent.append(seconds / (size_bytes + REQUEST_BYTES))
+
+    def usual_s(self, size_bytes: float) -> float:
+        return statistics.median_low(self._recent or [0.0]) * (size_bytes + REQUEST_BYTES)
 
 
 def batched(blobs: Mapping[str, names.Bytes]) -> Iterator[tuple[Batch, bool]]:
@@ -46,7 +62,7 @@ def batched(blobs: Mapping[str, names.Bytes]) -> Iterator[tuple[Batch, bool]]:
             yield batch, is_large
 
 
-async def spread(batch: Batch, peers: Sequence[Peer], is_large: bool) -> None:
+async def spread(batch: Batch, peers: Sequence[Peer], is_large: bool, paces: Paces) -> None:
     """Return once the batch is durable on `peers`, which are all the listed nodes."""
     most_k = rule.MAX_PIECES if is_large else 1
     if sum(peer.is_trusted for peer in peers) < messages.majority(len(peers)):
@@ -55,7 +71,7 @@ async def spread(batch: Batch, peers: Sequence[Peer], is_large: bool) -> None:
     while True:
         usable = sum(peer.is_trusted and not peer.is_older for peer in peers)
         k = min(most_k, rule.choose_k(usable, len(peers)))
-        if await _Spread(batch, peers, k).run():
+        if await _Spread(batch, peers, k, paces).run():
             return
         most_k = k - 1
 
@@ -69,8 +85,9 @@ class _Write:
 
 
 class _Spread:
-    def __init__(self, batch: Batch, peers: Sequence[Peer], k: int) -> None:
+    def __init__(self, batch: Batch, peers: Sequence[Peer], k: int, paces: Paces) -> None:
         self._batch, self._peers, self._k = batch, peers, k
+        self._paces, self._piece_bytes = paces, sum(map(len, batch.values())) / k
         self._held = dict.fromkeys(peers, 0)
         self._made = 0
         self._writes: list[_Write] = []
@@ -97,6 +114,7 @@ class _Spread:
                 self._news.clear()
                 if rule.is_durable(self._held.values(), self._k):
                     self._leave_stragglers()
+                    self._paces.note(self._sound_s(), self._piece_bytes)
                     return True
                 for write in self._writes:
                     if len(self._took_s) >= self._sound_rank and self._time_left_s(write) < 0:
@@ -165,8 +183,11 @@ class _Spread:
         if error or rule.is_durable(self._held.values(), self._k):
             self._news.set()
 
+    def _sound_s(self) -> float:
+        return sorted(self._took_s)[: self._sound_rank][-1]
+
     def _time_left_s(self, write: _Write) -> float:
-        sound_s = sorted(self._took_s)[: self._sound_rank][-1]
+        sound_s = max(self._sound_s(), self._paces.usual_s(self._piece_bytes))
         return write.transfer.began_s + max(PATIENCE_S, LATE * sound_s * write.pieces) - time.monotonic()
 
     def _leave_stragglers(self) -> None:
