@@ -16,7 +16,7 @@ from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import names
 from layerfold.protocol.reasons import Reason, Refusal
-from layerfold.support.pages import huge_buffer
+from layerfold.support.pages import huge_buffer, recycled_buffer
 
 _BUFFER_PATIENCE_S = 2.0
 _JUDGE_AFTER_S = 1.0
@@ -132,7 +132,7 @@ class Bodies:
         chunk_bytes = max(_SMALL_BYTES, min(_CHUNK_BYTES, (_CHUNKS_BUDGET_BYTES - self._chunks_bytes) // 128))
         self._chunks_bytes += chunk_bytes
         try:
-            chunk = huge_buffer(min(chunk_bytes, spool.total_bytes))
+            chunk = recycled_buffer(min(chunk_bytes, spool.total_bytes))
             while space := chunk[: spool.total_bytes - spool.held_bytes]:
                 await spool.append(space[: await reader.read_into(space)])
         finally:

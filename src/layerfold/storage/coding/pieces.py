@@ -50,10 +50,13 @@ def cut(blob: str, data: names.Bytes, k: int, numbers: Sequence[int]) -> list[tu
     import numpy as np  # Slow to import, and most commands never get here.
 
     from layerfold.storage.coding import isal
+    from layerfold.support.pages import recycled_buffer
 
     row_bytes, coded = -(-len(whole) // k), [number for number in numbers if number >= k]
     rows = [np.frombuffer(whole, np.uint8)[row * row_bytes :][:row_bytes] for row in range(k)]
-    parity = list(np.empty((len(coded), row_bytes), np.uint8))
+    parity = list(
+        np.frombuffer(recycled_buffer(len(coded) * row_bytes), np.uint8).reshape(len(coded), row_bytes)
+    )
     isal.encode(rows, coded, parity)
     made = dict(enumerate(rows)) | dict(zip(coded, parity, strict=True))
     return [
