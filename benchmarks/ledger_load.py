@@ -94,10 +94,12 @@ async def visit(servers: list[Aggregator], body: bytes, digest: str) -> float:
     """Return the wait for the receipt."""
     server, other = random.choice(servers), random.choice(servers)
     tracker, phone = server.tracker, secrets.token_hex(8)
-    view, book = state = await getattr(tracker, "fresh_in_time", tracker.fresh_soon)()
-    maker = random.choice(list(view.config.makers))
-    if hasattr(server.uploads, "is_counted"):
+    maker = random.choice(list(tracker.state.view.config.makers))
+    if hasattr(tracker, "fresh_in_time"):
+        view, book = state = await tracker.fresh_in_time(f"{maker}/{phone}")
         await server.uploads.is_counted(state, f"{maker}/{phone}")
+    else:  # release 0.2.0
+        view, book = await tracker.fresh_soon()
     await asyncio.sleep(random.uniform(0, 3))
     ticket = Ticket(book.number, maker, phone, next(iter(view.config.makers[maker])), Profile(4), ())
     began_s = time.monotonic()

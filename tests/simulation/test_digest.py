@@ -49,9 +49,11 @@ def test_what_it_reads_does_not_grow_with_the_aggregators():
     assert simulate(lambda world: main(world, 12)) == simulate(lambda world: main(world, 3))
 
 
-def test_a_busy_aggregator_in_a_long_round_makes_two_calls_a_commit():
+@pytest.mark.parametrize("bookkeepers", [1, 2])
+def test_a_busy_aggregator_in_a_long_round_makes_two_calls_a_commit(bookkeepers):
     async def main(world):
-        _, server = await world.start(goal=1000, invite_s=360, aggregator={"commit_interval_s": 1.5})
+        settings = {"commit_interval_s": 1.5, "bookkeepers": bookkeepers}
+        _, server = await world.start(goal=1000, invite_s=360, aggregator=settings)
         await asyncio.sleep(70)
         for number in range(150):
             if number == 10:
@@ -74,7 +76,9 @@ async def test_it_finds_a_receipt_or_a_conflict_in_the_commits_of_another(world)
     assert await asyncio.gather(*map(second.look_up, updates)) == receipts
     assert await second.upload(updates[0]) == receipts[0]
     assert await second.upload(world.update("p1")) == "conflict"
-    assert (await second.check_in("p2")).reason == "already_counted"
+    crowd = await asyncio.gather(*(second.check_in(f"p{number}") for number in range(200)))
+    reasons = [getattr(answer, "reason", "invited") for answer in crowd]
+    assert reasons == ["already_counted"] * 6 + ["invited"] * 194
     assert await second.look_up(world.update("other")) == "not_received"
 
 

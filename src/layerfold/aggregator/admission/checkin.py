@@ -122,7 +122,8 @@ class Desk:
     async def invite(self, candidate: Candidate) -> Invitation | ComeBack:
         admission, (token, request, caller) = self._admission, candidate
         # An invitation names a version, so it needs a read that cannot be behind any earlier answer.
-        view, book = state = await self._tracker.fresh_in_time()
+        phone = tickets.phone_key(caller.maker, caller.subject) if caller else None
+        view, book = state = await self._tracker.fresh_in_time(phone)
         self._require_fit(view)
         if caller is None or caller.key_id not in view.config.makers.get(caller.maker, ()):
             caller = authenticate(state, token, "phone")

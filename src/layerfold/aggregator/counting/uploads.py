@@ -162,8 +162,9 @@ class Uploads:
 
     async def is_counted(self, state: State, phone: str) -> bool:
         """In the round of `state`, when that was read or a little later."""
-        if phone in state.book.receipts or state.view.is_booked:
-            return phone in state.book.receipts
+        view, book = state
+        if phone in book.receipts or view.is_booked or view.round.claims + phone in view.absent:
+            return phone in book.receipts
         fate = await self._finder.find(state, phone)
         return bool(fate and fate.receipt)
 

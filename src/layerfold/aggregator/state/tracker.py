@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import copy
 import math
+from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -35,6 +36,7 @@ from layerfold.support.tasks import each
 _COMMITS_A_READ = 32
 _READS_A_STEP = 8
 """A bookkeeper that is further behind goes on serving from the digest while it catches up."""
+_MOST_WATCHED = 8
 _ATTEMPTS = 5
 _PACED_S = 60.0
 _PROMPT_READS, _POLLS_A_PROMPT_READ = 8, 20
@@ -70,6 +72,7 @@ class Tracker:
         self.spacing_s = settings.poll_s
         """How long the next poll waits."""
         self._prompt_spent_s = -math.inf
+        self._claims_asked: deque[str] = deque(maxlen=MAX_OPERATIONS)
         self._roster: Snapshot | None = None
         self._taking_in = asyncio.Lock()
         self._beside: set[asyncio.Task[None]] = set()
@@ -80,8 +83,13 @@ class Tracker:
         """The same for a request, which can wait `poll_s`, so that any number share it."""
         return await self.fresh(0.0 if self._take_prompt_read() else self._settings.poll_s)
 
-    async def fresh_in_time(self) -> State:
-        """The same for a phone. In a round that spreads its invitations over minutes, it causes no read."""
+    async def fresh_in_time(self, phone: str | None = None) -> State:
+        """The same for a phone. In a round that spreads its invitations over minutes, it causes no read.
+
+        If there is room, the read also looks for the phone's claim, for `View.absent`.
+        """
+        if phone and self.state and not self.state.view.is_booked:
+            self._claims_asked.append(self.state.view.round.claims + phone)
         is_paced = self.state is not None and self.state.book.settings.invite_s >= _PACED_S
         if is_paced and self.spacing_s > self._settings.poll_s:
             return await self.fresh(self.spacing_s)
@@ -149,13 +157,15 @@ class Tracker:
         if self.state and not whole:
             view, book = self.state
             if self.is_bookkeeper(view):
-                room = MAX_OPERATIONS - len(transaction.puts) - len(transaction.deletes) - 2
-                asked += self._next_commits(self.state)[: min(room, _COMMITS_A_READ)]
+                extras = self._next_commits(self.state)[:_COMMITS_A_READ]
             else:
-                watched = (records.BEAT + one for one in view.seniors[: self._settings.bookkeepers])
-                asked = [*SHARED_KEYS, *keys_of(self.my_id), *watched]
+                watched = view.seniors[: min(self._settings.bookkeepers, _MOST_WATCHED)]
+                asked = [*SHARED_KEYS, *keys_of(self.my_id), *(records.BEAT + one for one in watched)]
+                extras = list(self._claims_asked)
+            self._claims_asked.clear()
             if view.round.phase != "open" and not (view.is_booked or book.final):
                 asked.append(records.FINAL)
+            asked += extras[: MAX_OPERATIONS - len(asked) - len(transaction.puts) - len(transaction.deletes)]
         return _Reply(asked, await self.ledger.read(*asked, after=transaction))
 
     def _next_commits(self, state: State) -> list[str]:
@@ -179,6 +189,7 @@ class Tracker:
                 return None
             book.is_informed |= view.is_booked
             book.hear(view.digest, digest.decoded(reply.snapshot, records.FINAL, digest.Final))
+            view.absent = frozenset(reply.asked).difference(reply.snapshot.entries)
             view.others = self._pooling.others(view)
             self.state, self.read_at_s = State(view, book), now_s()
             return self.state

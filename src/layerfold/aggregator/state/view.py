@@ -37,6 +37,8 @@ class View:
         self.is_booked = False
         """The reader's book has every commit in this view. Only a bookkeeper's can."""
         self.others = Others()
+        self.absent: frozenset[str | Span] = frozenset()
+        """What was asked for with this view and not found, such as the claims of phones that check in."""
         self.revision = snapshot.revision
         self.revision_of = snapshot.revision_of
         self.round = records.decode_round(entries[records.ROUND].value)
