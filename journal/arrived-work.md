@@ -1,0 +1,52 @@
+# Counting what had arrived before the close
+
+## The problem
+
+On 32 aggregators with full storage links, one round told 575 phones `stale`. All 575 bodies had been whole on a server, a median of
+36 s before closing began, and 346 had been folded. No receipt was lost, so no promise broke, but those phones had done everything in time.
+
+We found five ways for it to happen, and `tests/simulation/test_arrived.py` has each.
+
+| Way | Mend |
+|---|---|
+| The leader waited three times what an aggregator *expected* a commit to take, judged by its last one. The first slow commit was sealed over. | A beat now gives at least the wait of the oldest body there. The leader's limit of `flush_s` and a minute without any commit stays. |
+| A body was judged in time only after it had been read back from its file and hashed, which queues under load. | It is noted at its last byte. |
+| The aggregator gave up, or had no room, and the phone's second try met `round_closing`. | The process remembers such phones across incarnations. While it does, its beat holds the close, and every aggregator takes uploads. |
+| A join wrote an empty beat. For 20 ms the rejoined process had nothing to wait for, and the leader sealed. | The join carries a real beat. The test for the third way found this one. |
+| The others fenced it for silence, or it crashed, and nobody knew of its bodies. | A beat names its last twelve unsaved phones. Bookkeepers hold the close for up to 2 × `flush_s` while one of those is uncounted. |
+
+## Options for a body that was lost
+
+A folded body cannot be had back from the sums.
+
+| Option | Verdict |
+|---|---|
+| Keep each body until its commit lands | No phone would send twice. But 400 updates a second of 4.2 MB, held for a commit of 3 s, are 5 GB, and under overload commits took 30 s. |
+| Take a late upload only from a phone that has a claim | Exact, but a body refused for want of room has no claim. |
+| Have every beat list all of its lost phones | Exact, but the lists grow just when the ledger is in trouble. |
+| **Open the closing round to everyone while any phone is awaited** | One bit. A few late phones get in too, which harms nothing: Q, caps and turns are checked as always. |
+
+## The bounds
+
+A phone that stops asking is given up after 4 × `flush_s`, and one that only keeps asking after 12 × `flush_s`. Each phone commits once, so the
+commits that restart the leader's wait are finite too.
+
+The price: a server that dies with unsaved bodies just before a close adds up to 10 s to it, unless their phones send again sooner.
+
+**A wrong first try.** The beat said only *whether* it had unsaved bodies. A beat that rides on a commit still says so, though that commit saves them, and a
+phone that had been counted elsewhere did not end the wait. Nine cases of `test_the_leader_can_crash_at_any_step` then took 10 s longer. A count of phones mended five. Names mended the rest.
+
+## Look-ups
+
+A poll carried the claims of at most 90 phones. The others were told `not_received` and sent their bodies again: 70 GB for 45 counted. Look-ups now read
+their claims in batches of their own, as many as it takes. And a phone whose earlier upload still trickled in was told `in_progress` even after publication.
+The certain answer is now looked for first.
+
+## Threads without the GIL
+
+`compute_each` let its threads share one iterator. On free-threaded Python 3.14 that gave one job to two threads, so a layer was folded twice.
+`tests/aggregator/test_workers.py` fails there with the old code, and passes with a deque.
+
+We read the other places where threads share an object, and found no second fault. Folds have one job a layer, totals take a lock, and a sealed book does not change.
+The C modules keep no state between calls but a table of functions, and the transport's objects belong to one thread or have a lock. None declares itself safe without the GIL, so Python turns
+it on again unless `PYTHON_GIL=0` is set. With that set, the 202 tests of the aggregator and the transport passed, and a lean round of 1,500 phones with TLS was verified.
