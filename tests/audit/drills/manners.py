@@ -123,9 +123,7 @@ class Manners(Drill):
             report.seen.update(
                 {"turns of a polite phone": round(polite, 2), "of one that nags": round(nagging, 2)}
             )
-            report.require(
-                nagging <= polite + event["aggregators"], "nagging", nagging, "turns against", polite
-            )
+            report.require(nagging <= 2 * event["aggregators"], "nagging", nagging, "turns against", polite)
 
     @staticmethod
     def corruptions():
