@@ -141,7 +141,7 @@ def test_whatever_a_minority_does_a_write_returns_soon_and_outlasts_any_other_mi
 
 @pytest.mark.parametrize(("count", "shrunk_k", "k"), [(3, 1, 2), (5, 2, 3), (15, 6, 7)])
 @pytest.mark.parametrize("fault", [("silent", 0), ("refuses", 0), (None, 5)], ids=str)
-def test_a_bad_node_delays_one_write_and_is_trusted_again_once_it_is_well(run, count, shrunk_k, k, fault):
+def test_a_bad_node_delays_two_writes_and_is_trusted_again_once_it_is_well(run, count, shrunk_k, k, fault):
     async def main(cluster):
         bad, waits_s = cluster.nodes[0], []
         bad.fault, bad.takes_s = fault
@@ -149,9 +149,9 @@ def test_a_bad_node_delays_one_write_and_is_trusted_again_once_it_is_well(run, c
             name, _, took_s = await cluster.put()
             waits_s.append(took_s)
             await asyncio.sleep(1)
-        assert waits_s[0] < 1 and max(waits_s[1:]) < 0.1
+        assert max(waits_s[:2]) < 1 and max(waits_s[2:]) < 0.1
         assert cluster.k_of(name) == shrunk_k
-        assert fault[0] == "refuses" or bad.writes < 10
+        assert fault[0] == "refuses" or bad.writes <= 10
         bad.fault, bad.takes_s = None, 0.05
         await asyncio.sleep(peer.RETRY_SLOW_S[1])
         await cluster.put()
@@ -205,6 +205,16 @@ def test_after_an_outage_of_its_own_a_writer_does_not_send_whole_copies(run):
         assert cluster.k_of((await cluster.put())[0]) == 7
 
     run(main, 15)
+
+
+def test_one_late_write_does_not_shrink_the_code(run):
+    async def main(cluster):
+        for turn in range(10):
+            cluster.nodes[0].takes_s = 0.05 if turn % 2 else 5
+            assert cluster.k_of((await cluster.put())[0]) == 3
+            await asyncio.sleep(1)
+
+    run(main, 5)
 
 
 def test_a_slow_read_does_not_shrink_the_code(run):
