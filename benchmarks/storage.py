@@ -1,8 +1,9 @@
-"""Times storage alone: `python -m benchmarks.storage [blobs|tls|logs|failover|idle|refill|versions]`."""
+"""Times storage: `python -m benchmarks.storage [blobs|tls|logs|failover|idle|refill|restart|versions]`."""
 
 import asyncio
 import os
 import random
+import re
 import signal
 import statistics
 import sys
@@ -10,6 +11,7 @@ import tempfile
 import time
 from pathlib import Path
 
+import aiohttp
 import psutil
 
 from layerfold.protocol import names
@@ -149,12 +151,40 @@ async def refill(directory, versions=8, layer_bytes=LAYER_BYTES, layers=24):
             )
 
 
+async def restart(directory, sums=40):
+    """What the nodes copy when one comes back, with sums listed that nobody will replace."""
+
+    async def copied_mb(node):
+        async with aiohttp.request("GET", f"{node.url}/metrics") as response:
+            return (
+                float(re.search(r"\nlayerfold_storage_repaired_bytes_total (.*)", await response.text())[1])
+                / 1e6
+            )
+
+    for how in ("kill", "wipe"):
+        (directory / how).mkdir()
+        async with Rig(directory / how, 5) as rig:
+            history, node = History(rig), rig.nodes[0]
+            await history.publish()
+            for _ in range(sums):
+                await history.commit(os.urandom(LAYER_BYTES))
+            getattr(node, how)()
+            began = time.monotonic()
+            await rig.start(node)
+            ready_s = time.monotonic() - began
+            await asyncio.sleep(10)
+            copied = [round(await copied_mb(one)) for one in rig.nodes]
+            print(
+                f"{how}: ready in {ready_s:.1f} s. Of {sums * LAYER_BYTES / 1e6:.0f} MB they copied {copied}"
+            )
+
+
 async def versions(directory):
     await refill(directory, versions=1000, layer_bytes=1000, layers=6)
 
 
 if __name__ == "__main__":
-    known = {run.__name__: run for run in (blobs, tls, logs, failover, idle, refill, versions)}
+    known = {run.__name__: run for run in (blobs, tls, logs, failover, idle, refill, restart, versions)}
     for name in sys.argv[1:] or known:
         with tempfile.TemporaryDirectory() as directory:
             asyncio.run(known[name](Path(directory)))
