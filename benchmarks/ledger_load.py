@@ -73,12 +73,16 @@ class Meter:
         return await self._ledger.write(transaction)
 
 
-def aggregator(settings: AggregatorSettings, ledger, blobs, key: SealKey) -> Aggregator:
-    if "peers" not in inspect.signature(Aggregator).parameters:  # release 0.2.0
-        return Aggregator(settings, ledger, blobs, key)
-    from layerfold.aggregator.peers.sockets import Sockets
+class NoPeers:
+    """Shares go through storage. In four processes, 128 aggregators would do nothing but greet each other."""
 
-    return Aggregator(settings, ledger, blobs, Sockets(settings), key)
+    async def listen(self, name: str, answer) -> records.Member:
+        return records.Member(name)
+
+
+def aggregator(settings: AggregatorSettings, ledger, blobs, key: SealKey) -> Aggregator:
+    has_peers = "peers" in inspect.signature(Aggregator).parameters  # release 0.2.0 has none
+    return Aggregator(settings, ledger, blobs, *[NoPeers()] * has_peers, key)
 
 
 def bodies() -> list[tuple[bytes, str]]:
