@@ -105,8 +105,10 @@ class Phones:
         self._options, self._pool, self._folder = options, pool, folder
         self._downloads = {}
 
-    async def _download(self, client, source, path):
-        await asyncio.to_thread(tensor_files.save, path, (await client.download(source)).tensors, {})
+    async def _download(self, client, source, path, precision=None):
+        await asyncio.to_thread(
+            tensor_files.save, path, (await client.download(source, precision)).tensors, {}
+        )
         return path
 
     async def _work(self, *arguments):
@@ -122,7 +124,9 @@ class Phones:
 
     async def losses(self, client, version):
         """By maker, with the weights that a release of the version would have."""
-        path = await self._download(client, await client.version(version), self._folder / f"scored-{version}")
+        path = await self._download(
+            client, await client.version(version), self._folder / f"scored-{version}", "average"
+        )
         found = await asyncio.gather(
             *(self._work(path, "score", maker) for maker in range(len(MAKER_SHARES)))
         )

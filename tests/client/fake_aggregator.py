@@ -35,12 +35,15 @@ class FakeAggregator:
         self.is_frozen, self.thawed = False, asyncio.Event()
         self.publish(1)
 
-    def publish(self, version):
+    def publish(self, version, has_average=False):
         """Only layer 0 changes after the first version."""
         layout = msgspec.structs.replace(shapes.layout("small"), layers=shapes.layout("small").layers[:2])
         for index, layer in enumerate(layout.layers[: 1 if self.layers else 2]):
             values = shapes.generate(layer, 1.0, np.random.default_rng([version, index]))
             refs, files = weights.encode_layer(version, layer, values)
+            if has_average:
+                halved, more = weights.encode_layer(version, layer, values / 2)
+                refs, files = msgspec.structs.replace(refs, average=halved.float32), files | more
             self.layers[index] = refs, weights.split(layer, values)
             self.files.update(files)
         manifest = Manifest(
@@ -54,7 +57,7 @@ class FakeAggregator:
         )
         self.ref, data = weights.sign_manifest(manifest, SECRETS)
         self.files[self.ref.manifest] = data
-        for precision in ("float32", "bfloat16"):
+        for precision in ("float32", "bfloat16", "average"):
             parts = [self.files[file.name] for file in manifest.layer_files(precision)]
             self.files[f"{self.ref.manifest}.{precision}"] = b"".join(parts)
 

@@ -200,6 +200,16 @@ async def test_latest_and_release_never_go_backward(serve, in_order):
             await client.latest()
 
 
+async def test_a_release_comes_with_its_averaged_weights_and_any_other_version_without(fake):
+    fake.publish(2, has_average=True)
+    async with Client(fake.url, "token") as client:
+        trained = (await client.download(await client.latest())).tensors
+        shipped = (await client.download((await client.release()).target)).tensors
+    for name, tensor in fake.tensors.items():
+        assert (trained[name] == tensor).all()
+        assert (shipped[name] == tensor / (2 if name in fake.layers[0][1] else 1)).all()
+
+
 async def test_a_stale_phone_sends_no_body(fake):
     class Untouched(Body):
         def pieces(self, offset):

@@ -102,6 +102,7 @@ class Client:
         self.next_check_in_at = next_check_in_at
         """The Unix time at which the phone is wanted next, often hours away. Save it too."""
         self._last_manifest: tuple[VersionRef, Manifest] | None = None
+        self._released: VersionRef | None = None
 
     async def __aenter__(self) -> Self:
         self._servers = self._anchor.connect(self._ca, self._shared_session, self._timeouts)
@@ -170,7 +171,7 @@ class Client:
         )
         self._files_source = fetching.Source.of(release)
         self.seen_release = max(self.seen_release, release.number)
-        self._saw(release.target)
+        self._released = self._saw(release.target)
         return release
 
     async def manifest(self, source: Invitation | VersionRef) -> Manifest:
@@ -189,10 +190,13 @@ class Client:
         return manifest
 
     async def download(self, source: Invitation | VersionRef, precision: Precision | None = None) -> Model:
-        """Fetch and verify a whole version: by default as an invitation's recipe says, or else to be used."""
-        precision = precision or (
-            source.recipe.known_precision if isinstance(source, Invitation) else "average"
-        )
+        """Fetch and verify a whole version: by default as an invitation's recipe says, or else in float32.
+
+        The target of the last `release` comes by default with its averaged weights.
+        """
+        if precision is None and isinstance(source, Invitation):
+            precision = source.recipe.known_precision
+        precision = precision or ("average" if source == self._released else "float32")
         (ref, origin), manifest = await self._locate(source), await self.manifest(source)
         if precision == "average" and not any(layer.average for layer in manifest.layers):
             precision = "float32"  # The same files, under a bundle's name that every server knows.

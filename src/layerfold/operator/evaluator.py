@@ -32,7 +32,7 @@ class Evaluator:
 
     async def evaluate(self, version: int | None = None) -> Evaluation:
         """Score one version and record the result. None is the latest."""
-        model = await self._client.download(await self._operator.version(version))
+        model = await self._client.download(await self._operator.version(version), "average")
         if self._scorer is None:
             makers = list((await self._operator.status()).makers)
             self._scorer = await asyncio.to_thread(self.scorer_for, model, makers)
