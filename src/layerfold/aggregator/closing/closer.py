@@ -177,10 +177,10 @@ class Closer:
         if mine := rules.layers_to_reduce(view, left, me.id, stuck):
             began_s = now_s()
             await self._reducer.reduce(view, mine)
-            took_s = round(now_s() - began_s, 3)
-            logs.event(
-                logger, "reduced", round=book.number, layers=len(mine), took_s=took_s, **source.sources
-            )
+            reached_s = self._reducer.reached_s | {"took": now_s()}
+            times = {f"{stage}_s": round(at_s - began_s, 3) for stage, at_s in reached_s.items()}
+            said = {"layers": len(mine), **times, **source.sources, **source.slowest()}
+            logs.event(logger, "reduced", logging.INFO, round=book.number, **said)
         elif view.leader == me.id and not left:
             if await self._reducer.keep_copies(view, work, results):
                 listing = await self._lister.begin(state)

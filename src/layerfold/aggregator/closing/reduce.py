@@ -14,7 +14,7 @@ from layerfold.aggregator.closing.final import rules_of
 from layerfold.aggregator.closing.replay import miscount
 from layerfold.aggregator.closing.shares import LostShare, Shares
 from layerfold.aggregator.state.durable import top_up
-from layerfold.aggregator.state.tracker import Tracker
+from layerfold.aggregator.state.tracker import Tracker, now_s
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost, Missing, Unavailable
 from layerfold.learning import fixed_point, optimiser
@@ -41,6 +41,8 @@ class Reducer:
         self._weights = book.layer_weights()
         assert book.final
         self._noise_id, self._rules = book.final.noise_id, rules_of(book, book.final)
+        self.reached_s: dict[str, float] = {}
+        """When a layer last got to each stage."""
         largest = max(layer.size for layer in book.base.layout.layers)
         self._slots = asyncio.Semaphore(max(1, min(_LAYERS_AT_ONCE, _VALUES_AT_ONCE // largest)))
 
@@ -99,6 +101,7 @@ class Reducer:
         if book.private and not old:
             return records.Reduced(view.epoch, "", files, rate, tuple(sorted(lost)))
         total_hash, mean = await self._add_up(layer, [one for one in owners if one not in lost], counted)
+        self.reached_s["added"] = now_s()
         if old:
             # Each stage's input is dropped before the next begins, which bounds the memory.
             try:
@@ -109,7 +112,9 @@ class Reducer:
             files, blobs = await self._compute(self._encode, layer, stepped, average)
             rate, pace = stepped.rate, stepped.pace
             del stepped, average
+            self.reached_s["stepped"] = now_s()
             await self._blobs.put(blobs, view.storage)
+            self.reached_s["stored"] = now_s()
         return records.Reduced(view.epoch, total_hash, files, rate, tuple(sorted(lost)), pace)
 
     async def _add_up(self, index: int, owners: list[str], counted: records.Count) -> tuple[str, Floats]:

@@ -105,6 +105,12 @@ class Shares:
         found = (owner for owner, counts in self.counted.items() if counts[layer].phones)
         return sorted(found, key=lambda owner: (owner <= self._me.id, owner))
 
+    def slowest(self) -> dict[str, object]:
+        """The owner whose live sum took longest, for the log."""
+        members = self._tracker.state.view.members if self._tracker.state else {}
+        took_s, owner = max(((took_s, owner) for owner, took_s in self._longest_s.items()), default=(0, ""))
+        return {"slowest": members[owner].name, "slowest_s": round(took_s, 3)} if owner in members else {}
+
     async def compute(self, work: Callable[[*Ts], T], *arguments: *Ts) -> T:
         async with self._cores:
             return await compute(self._me, 4 * max(self._sizes), work, *arguments)
