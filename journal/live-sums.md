@@ -49,7 +49,8 @@ no copy. The check is by layer, and such an aggregator's other layers are still 
 | A replay of layers that a stored share holds, by `<=` or by no test at all | The replay's own check, both before and after the seal |
 | A replay that doubles values and keeps the counts | Chaos's checker (`--plant double_replay`) |
 
-260 seeded storms, on up to seven aggregators and a seventh of them behind firewalls, published 1,475 versions with no failure. CHAOS
+260 seeded storms, on up to seven aggregators and a seventh of them behind firewalls, published 1,475 versions with no failure. Two chaos seeds of 110 s fired 22 crashes,
+freezes and lost replies at either end of a request or in a replay, over 79 versions, with no violation.
 
 ## Spreading the work
 
@@ -85,7 +86,9 @@ The plan was to delete it. But behind a firewall every close would then replay e
 So aggregators greet each other, and one that misses a greeting stores its sums as before. The *receiver* notices, so the ledger carries nothing for it but the warning.
 A first version forgot a greeting that came before the ledger had shown its sender. On 16 aggregators that made the first close flush, 3 s, and no test had waited long enough to see it.
 
-Requests use a second port, because the phones' port may end at a proxy. Each has a connection of its own: a close makes two dozen, and a kept one would have lost its speed anyway.
+Requests use a second port, because the phones' port may end at a proxy. At first each had a connection of its own, sixteen at once. Across three sites every one then started cold,
+and all layers finished together, so no storing overlapped the fetching. Now layers follow each other on one connection to each owner. On 9 aggregators that gave 23.5 s against 25.9,
+but the relay that adds the delay was the limit there, at a load of 90.
 A caller checks whichever name the other's certificate has, so certificates of earlier releases serve.
 
 ## Not built

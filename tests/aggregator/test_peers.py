@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import socket
 import ssl
+from unittest import mock
 
 import pytest
 
@@ -33,6 +34,21 @@ async def test_frames_come_back_whole_whatever_host_the_certificate_names(tmp_pa
     async with listening(identity) as (sockets, member):
         assert member.certified_name == "agg.example" * with_tls
         assert list(map(bytes, await sockets.call(member, b"hello"))) == [b"hello", b"", bytes(3 << 20)]
+
+
+async def test_a_connection_is_used_again_unless_its_call_was_given_up():
+    async with listening(None) as (sockets, member):
+        with (
+            mock.patch("layerfold.aggregator.peers.sockets._KEPT_S", 60),
+            mock.patch.object(sockets, "_connect", wraps=sockets._connect) as connect,
+        ):
+            for request in (b"one", b"two"):
+                assert (await sockets.call(member, request))[0] == request
+            given_up = asyncio.create_task(sockets.call(member, b"three"))
+            await asyncio.sleep(0)
+            given_up.cancel()
+            assert (await sockets.call(member, b"four"))[0] == b"four"
+        assert connect.call_count == 2
 
 
 async def test_a_caller_needs_the_clusters_certificate_and_checks_the_others(tmp_path):

@@ -1,7 +1,7 @@
-"""Carries one request and its answer on each connection, in threads, under the cluster's mutual TLS.
+"""Carries requests and their answers, in threads, under the cluster's mutual TLS.
 
-A message is a count of frames, their lengths, and their bytes. A close makes a few dozen requests, and a
-connection that lay idle for a round would have to find its speed again anyway, so none is kept.
+A message is a count of frames, their lengths, and their bytes. A connection is kept for a moment, because
+between sites a new one takes most of a second to reach its speed.
 """
 
 import asyncio
@@ -34,6 +34,7 @@ MAX_CONNECTIONS = 256
 CONNECT_S = 3.0
 REQUEST_S = 5.0
 """For a handshake and a whole request."""
+_KEPT_S = 2.0
 _SILENCE_S = 30.0
 _MAX_FRAMES = 16
 _MAX_REQUEST_BYTES = 1 << 16
@@ -78,6 +79,7 @@ class Sockets:
         self._calling = ThreadPoolExecutor(MAX_CONNECTIONS, "peer-call")
         self._serving = ThreadPoolExecutor(MAX_CONNECTIONS, "peer-serve")
         self._address = ""
+        self._idle: dict[Stream, tuple[str, asyncio.TimerHandle]] = {}
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def listen(self, name: str, answer: Answerer) -> Member:
@@ -93,6 +95,12 @@ class Sockets:
     def close(self) -> None:
         for task in self._tasks:
             task.cancel()
+        for stream in list(self._idle):
+            self._take(stream).close()
+
+    def _take(self, stream: Stream) -> Stream:
+        self._idle.pop(stream)[1].cancel()
+        return stream
 
     def _keep(self, task: asyncio.Task[None]) -> None:
         self._tasks.add(task)
@@ -103,18 +111,28 @@ class Sockets:
             _send(stream, [request])
             return _receive(stream, _MAX_ANSWER_BYTES)
 
+        kept = next((one for one, (address, _) in self._idle.items() if address == member.address), None)
         try:
-            connected = await asyncio.wrap_future(
-                self._calling.submit(socket.create_connection, addresses.split(member.address), CONNECT_S)
-            )
-            connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            stream = Stream(connected, self._as_client, member.certified_name)
-            stream.settimeout(None)
+            stream = self._take(kept) if kept else await self._connect(member)
             frames = await _on_thread(self._calling, stream, exchange)
         except OSError as error:
             raise Unavailable(str(error) or type(error).__name__) from None
-        stream.close()
+        if not frames:
+            stream.close()
+            return frames
+        closing = asyncio.get_running_loop().call_later(_KEPT_S, lambda: self._take(stream).close())
+        self._idle[stream] = member.address, closing
         return frames
+
+    async def _connect(self, member: Member) -> Stream:
+        connecting = self._calling.submit(
+            socket.create_connection, addresses.split(member.address), CONNECT_S
+        )
+        connected = await asyncio.wrap_future(connecting)
+        connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        stream = Stream(connected, self._as_client, member.certified_name)
+        stream.settimeout(None)
+        return stream
 
     async def _accept_forever(self, listener: socket.socket, answer: Answerer) -> None:
         with listener:
@@ -132,19 +150,23 @@ class Sockets:
                     self._keep(spawn(self._serve(accepted, answer)))
 
     async def _serve(self, accepted: socket.socket, answer: Answerer) -> None:
-        with contextlib.suppress(OSError):  # The caller hears of it, and says so.
+        with contextlib.suppress(OSError):  # The caller has gone, or hears of it and says so.
             accepted.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             stream = Stream(accepted, self._as_server)
             stream.settimeout(_SILENCE_S)
-            async with asyncio.timeout(REQUEST_S):
-                request = await _on_thread(
-                    self._serving, stream, lambda: _receive(stream, _MAX_REQUEST_BYTES)
-                )
-            try:
-                frames = await answer(b"".join(request))
-                pacing.pace(stream)
-            except BaseException:
-                stream.close()
-                raise
-            await _on_thread(self._serving, stream, lambda: _send(stream, frames))
+            while await self._serve_one(stream, answer):
+                pass
             stream.close()
+
+    async def _serve_one(self, stream: Stream, answer: Answerer) -> bool:
+        """False for a caller who gets no answer."""
+        async with asyncio.timeout(REQUEST_S):
+            request = await _on_thread(self._serving, stream, lambda: _receive(stream, _MAX_REQUEST_BYTES))
+        try:
+            frames = await answer(b"".join(request))
+            pacing.pace(stream)
+        except BaseException:
+            stream.close()
+            raise
+        await _on_thread(self._serving, stream, lambda: _send(stream, frames))
+        return bool(frames)
