@@ -36,8 +36,8 @@ _KINDS = {
     b"GET /v1/info": 4,
 }
 """By a request's first bytes. Operators, monitors and the rest of a long request are of kind 0."""
-QUEUE_LIMIT = 2048
-"""Of each kind. That is about a fifth of a second's work."""
+QUEUE_LIMIT = 4096
+"""Of each kind. For check-ins that is about half a second's work."""
 _A_TURN = 16
 _DIRECT_EVERY_S = 0.001
 """On a quiet server a request skips the queue, which saves a turn of the loop."""
@@ -140,7 +140,8 @@ class Door:
         for kind, queue in enumerate(self._queues):
             for _ in range(_A_TURN):
                 if greeted := take_greeted(kind):
-                    self._welcome(Connection(greeted[0], self), time.monotonic() - greeted[1])
+                    link, opening, since_s = greeted
+                    self._welcome(Connection(link, opening, self), time.monotonic() - since_s)
                 if queue:
                     queue.popleft().deliver()
                 elif not greeted:
@@ -149,8 +150,7 @@ class Door:
                 self._admit_soon()
 
     def _welcome(self, connection: Connection, waited_s: float) -> None:
-        connection.read()
-        if waited_s > _LONG_WAIT_S and not connection.is_closing():
+        if waited_s > _LONG_WAIT_S:
             connection.read()  # which finds out if the phone has gone
         if not connection.is_closing():
             connection.attach(self._make_protocol())

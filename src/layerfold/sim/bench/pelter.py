@@ -40,6 +40,11 @@ class Result(Struct, frozen=True):
     core_seconds: float
 
 
+def opening_s(seconds: float) -> float:
+    """How long the slow uploads of a storm take to begin."""
+    return min(_OPENING_S, seconds / 4)
+
+
 def _request(job: Job, credential: str) -> bytes:
     if job.kind == "check-ins":
         return bare.check_in(credential)
@@ -76,7 +81,7 @@ class _Pelter:
 
     async def trickle(self, number: int, ends_at: float) -> None:
         """Keep one upload open to the end, and then vanish."""
-        await asyncio.sleep(random.uniform(0, min(_OPENING_S, self._job.seconds / 4)))
+        await asyncio.sleep(random.uniform(0, opening_s(self._job.seconds)))
         started = time.monotonic()
         try:
             reader, writer = await self._connect(number)

@@ -181,17 +181,23 @@ async def run(storm: Storm, config: Path, start_meter: Callable[[], Meter] | Non
             for index in range(storm.processes)
         ]
         pelters = await stack.enter_async_context(children.spawn(pelter.__name__, jobs))
+        calm_s = pelter.opening_s(storm.seconds) if storm.kind == "slow" else 0
         flooding = await stack.enter_async_context(
-            overload.prepare(cluster, storm.flood_per_s, 2 * storm.seconds)
+            overload.prepare(cluster, storm.flood_per_s, 2 * (storm.seconds - calm_s))
         )
         if meter := start_meter and start_meter():
             stack.callback(asyncio.create_task(meter.watch()).cancel)
         timed = asyncio.create_task(crowd.time_uploads(fast, 0.3 * storm.seconds, 0.8 * storm.seconds))
-        flood = asyncio.create_task(flooding.flood()) if storm.flood_per_s else None
+        flood = asyncio.create_task(_after(calm_s, flooding)) if storm.flood_per_s else None
         reports = await asyncio.gather(*(child.run(pelter.Result, print) for child in pelters))
         result |= _figures(storm, reports, meter.read() if meter else None)
         result |= {"flood": await flood} if flood else {}
         return result | ({"fast_phones_during": await timed} if fast else {})
+
+
+async def _after(seconds: float, flooding: overload.Overload) -> figures.Figures:
+    await asyncio.sleep(seconds)
+    return await flooding.flood()
 
 
 async def _gather_phones(storm: Storm, crowd: _Crowd) -> tuple[list[str], list[_Invited], list[_Invited]]:

@@ -46,8 +46,8 @@ class Lane:
         """`kinds` gives the queue for a connection whose first bytes are these. Any other goes to queue 0."""
     def use_context(self, context: int, /) -> None: ...
     def listen(self, listener: socket.socket, /) -> None: ...
-    def take_greeted(self, kind: int, /) -> tuple[Link, float] | None:
-        """A link that has something to read, and since when. The caller must close its descriptor."""
+    def take_greeted(self, kind: int, /) -> tuple[Link, bytes, float] | None:
+        """A link, its first bytes and when they came. The caller must close its descriptor."""
     def figures(self) -> tuple[float, int, int, int]: ...
     def stop(self) -> None:
         """Jobs under way become finished."""

@@ -46,13 +46,13 @@ def after(parts: Parts, count: int) -> Parts:
 
 
 class Connection(asyncio.Transport):
-    def __init__(self, link: Link, owner: Owner) -> None:
+    def __init__(self, link: Link, opening: bytes, owner: Owner) -> None:
         super().__init__()
         self._link, self._owner, self._loop = link, owner, asyncio.get_running_loop()
         self._has_descriptor = True
         self._protocol: asyncio.Protocol | None = None
         self._rank_s = self._loop.time()
-        self.held = b""
+        self.held = opening
         self.was_stopped = False
         self._unsent: list[bytes] = []
         self._flushing: asyncio.Task[None] | None = None

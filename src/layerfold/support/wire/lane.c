@@ -20,7 +20,7 @@ enum { MAX_THREADS = 256, MAX_KINDS = 8, MAX_OPENINGS = 16, EVENTS = 64, CROWD =
 enum { KICK = 1, LISTENER = 2 }; /* above the descriptor, in an event's data */
 enum { STACK_BYTES = 1 << 20 };
 enum { GATHERING_SHARES = 64 }; /* a link may have this part of what is left, so many come to equal shares */
-static const double SWEEP_S = 0.05, HEARING_S = 0.001;
+static const double SWEEP_S = 0.05, HEARING_S = 0.001, LOOKING_S = 0.002;
 static const double BEHIND_S = 0.02; /* the first thread is behind when it has had no rest for this long */
 static const double CALLING_S = 0.001; /* between calls for one more thread, or all would come for a moment each */
 /* Senders that are slow enough are served together after a nap, which saves a twentieth (journal/waking-cold.md). */
@@ -45,7 +45,7 @@ typedef struct {
     Link **waiting; /* by descriptor */
     Link **ready;   /* a heap, by rank */
     int capacity, ready_count, waiting_count; /* both arrays have room for every descriptor seen */
-    double heard_s, rested_s, called_s, hurried_s, sweep_s;
+    double heard_s, rested_s, called_s, hurried_s, answered_s, sweep_s;
     Py_ssize_t moved;
     Py_ssize_t gathering_bytes, most_gathering_bytes; /* that sockets may hold before they wake a thread */
     Queue finished;
@@ -177,7 +177,9 @@ static void hear(Lane *lane, bool may_rest) {
     struct epoll_event events[EVENTS];
     double wait_s = may_rest ? Py_MAX(0, lane->sweep_s - now_s()) : 0;
     bool may_nap = lane->is_for_sending && wait_s > NAP_S && lane->waiting_count >= NAP_LINKS && now_s() > lane->hurried_s + NAP_S;
-    lane->is_resting |= may_rest;
+    /* Waking this thread costs the loop more than an answer does, so for a moment after one it looks by itself. */
+    if (now_s() < lane->answered_s + LOOKING_S) wait_s = Py_MIN(wait_s, LOOKING_S);
+    else lane->is_resting |= may_rest;
     pthread_mutex_unlock(&lane->lock);
     if (may_nap) usleep(1e6 * NAP_S), wait_s -= NAP_S;
     int count = epoll_wait(lane->poller, events, EVENTS, isinf(wait_s) ? -1 : (int)ceil(1000 * Py_MIN(wait_s, 3600)));
@@ -339,6 +341,7 @@ static bool submit(Lane *lane, Link *link) {
     pthread_mutex_lock(&lane->lock);
     bool is_taken = !lane->is_stopping && make_room(lane, link->fd), needs_kick = lane->is_resting;
     if (is_taken) lane->is_for_sending = link->job == SEND, make_ready(lane, link, now_s());
+    if (is_taken && link->answer) lane->answered_s = link->ready_s;
     lane->is_resting = false;
     pthread_mutex_unlock(&lane->lock);
     if (needs_kick) eventfd_write(lane->kick, 1);
@@ -399,7 +402,11 @@ static PyObject *Lane_take_greeted(Lane *lane, PyObject *kind) {
     long index = PyLong_AsLong(kind);
     if (index < 0 || index >= MAX_KINDS) return PyErr_Format(PyExc_ValueError, "no such kind");
     Link *link = take(lane, &lane->greeted[index]);
-    return link ? Py_BuildValue("Nd", link_wrap(link), link->ready_s) : Py_NewRef(Py_None);
+    if (!link) Py_RETURN_NONE;
+    double since_s = link->ready_s;
+    PyObject *opening = PyBytes_FromStringAndSize(link->opening, link->moved);
+    free(link->opening), link->opening = NULL;
+    return Py_BuildValue("NNd", link_wrap(link), opening, since_s);
 }
 
 static PyObject *Lane_expect(Lane *lane, PyObject *args) {

@@ -33,7 +33,6 @@ static struct {
     void (*set_connect_state)(void *);
     int (*shake_hands)(void *);
     int (*pending)(const void *);
-    int (*peek)(void *, void *, int);
     int (*read)(void *, void *, int);
     int (*write)(void *, const void *, int);
     int (*shutdown)(void *);
@@ -106,7 +105,7 @@ void link_go(Link *link, Place to) {
 void link_free(Link *link) {
     REQUIRE(!link->parts && (link->place == IDLE || (link->place == RUNNING && !link->owner)));
     if (link->tls) ssl.free(link->tls);
-    free(link->unsent), free(link->answer);
+    free(link->unsent), free(link->answer), free(link->opening);
     free(link);
 }
 
@@ -128,7 +127,7 @@ static void wake_at(Link *link, Py_ssize_t size) {
 static char *next_piece(Link *link, Py_ssize_t *size) {
     static char nowhere[SLICE_BYTES]; /* MSG_TRUNC never writes to it */
     REQUIRE(link->moved < link->wanted);
-    if (link->job == GREET) return *size = sizeof link->opening, link->opening;
+    if (link->job == GREET) return *size = PLAIN_BYTES, link->opening;
     if (link->job == DISCARD) return *size = Py_MIN(link->wanted - link->moved, SLICE_BYTES), nowhere;
     for (;; link->offset -= link->parts[link->part++].len) {
         REQUIRE(link->part < link->part_count);
@@ -139,7 +138,7 @@ static char *next_piece(Link *link, Py_ssize_t *size) {
 
 /* This and the two below like it move bytes until `link->moved` reaches `until`, or something stops them. */
 static Progress move_plainly(Link *link, Py_ssize_t until) {
-    int flags = link->job == GREET ? MSG_PEEK : link->job == DISCARD ? MSG_TRUNC : 0;
+    int flags = link->job == DISCARD ? MSG_TRUNC : 0;
     for (Py_ssize_t size, count; link->moved < until; link->moved += count, link->offset += count) {
         char *at = next_piece(link, &size);
         count = link->job == SEND ? send(link->fd, at, size, MSG_NOSIGNAL) : recv(link->fd, at, size, flags);
@@ -193,7 +192,7 @@ static Progress decrypt(Link *link, void *bio, Py_ssize_t *left) {
     while (needs_records(link, link->wanted)) {
         Py_ssize_t size, before = *left;
         char *at = link->is_open ? next_piece(link, &size) : NULL, *unused;
-        int count = at ? (link->job == GREET ? ssl.peek : ssl.read)(link->tls, at, size) : ssl.shake_hands(link->tls);
+        int count = at ? ssl.read(link->tls, at, size) : ssl.shake_hands(link->tls);
         int kind = count > 0 ? 0 : ssl.get_error(link->tls, count), plain_bytes = at ? Py_MAX(0, count) : 0;
         *left = ssl.bytes_in_bio(bio, &unused);
         if (kind == SSL_ERROR_ZERO_RETURN) return end(link, link->job == SEND ? EPIPE : 0);
@@ -284,12 +283,28 @@ static Progress move_securely(Link *link, Py_ssize_t until) {
     return why;
 }
 
+static Progress move(Link *link, Py_ssize_t until) {
+    return link->tls && link->job != DISCARD ? move_securely(link, until) : move_plainly(link, until);
+}
+
+/* Takes a whole record, so that the loop need not call OpenSSL for a short request, nor miss a part left in it. */
+static Progress greet(Link *link) {
+    REQUIRE(!link->opening && !link->moved);
+    char record[PLAIN_BYTES];
+    link->opening = record;
+    Progress why = move(link, 1);
+    link->opening = link->moved ? calloc(1, link->moved + 1) : NULL;
+    if (!link->opening) return link->moved ? link->moved = 0, end(link, ENOMEM) : why;
+    memcpy(link->opening, record, link->moved);
+    return FINISHED;
+}
+
 /* Goes on with the job for as long as the socket allows, up to a slice. */
 Progress link_step(Link *link) {
     REQUIRE(link->place == CALLED || link->place == RUNNING);
     if (link->error || (link->has_ended && link->job != SEND) || link->moved >= link->wanted) return FINISHED;
     Py_ssize_t until = link->moved + Py_MIN(SLICE_BYTES, link->wanted - link->moved);
-    Progress why = link->tls && link->job != DISCARD ? move_securely(link, until) : move_plainly(link, until);
+    Progress why = link->job == GREET ? greet(link) : move(link, until);
     if (link->moved >= link->wanted) return FINISHED;
     if (why == WANTS_READ && link->is_open) {
         Py_ssize_t slack = link->tls ? RECORD_BYTES : 0;
@@ -314,7 +329,6 @@ bool link_say(Link *link, const char *text, Py_ssize_t size, Job next) {
     bool is_said = link->moved == size;
     link->job = next, link->parts = NULL, link->wanted = next == GREET ? 1 : SLICE_BYTES;
     link->part_count = link->moved = link->coming = 0;
-    memset(link->opening, 0, sizeof link->opening);
     return is_said;
 }
 

@@ -25,7 +25,6 @@ FUNCTIONS = (
     "SSL_set_connect_state",
     "SSL_do_handshake",
     "SSL_pending",
-    "SSL_peek",
     "SSL_read",
     "SSL_write",
     "SSL_shutdown",

@@ -58,7 +58,7 @@ typedef struct Link {
     Py_ssize_t part_count, part, offset;
     Py_ssize_t moved, wanted; /* bytes: the job is finished when the first reaches the second */
     Py_ssize_t coming;        /* bytes that the peer has promised, counted as `moved` is */
-    char opening[16];         /* the first bytes, after GREET */
+    char *opening;            /* after GREET, the `moved` bytes that came first, and a zero */
 
     /* For a lane. */
     double rank_s, ready_s, waiting_s, deadline_s;
