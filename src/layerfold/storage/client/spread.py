@@ -22,8 +22,8 @@ WHOLE_BYTES = 64 << 10
 """A smaller blob is not cut, since reading it would take k requests to save a few packets."""
 PATIENCE_S = 0.7
 """No write is late sooner."""
-LATE = 6
-"""Times what a sound node took. At 3, TCP's unfairness on full links shrinks k, which fills them further."""
+LATE = 5
+"""Times what a sound node takes. At 3, TCP's unfairness on full links shrinks k, which fills them further."""
 LOOK_EVERY_S = 0.1
 DOOMED_A_WRITE = 100
 
@@ -107,10 +107,11 @@ class _Spread:
         first = [peer for peer in first if peer not in self._failures]
         plan = first + self._plan(Counter(first))
         self._sound_rank = max(1, len(set(plan)) - (len(self._peers) - 1) // 2)
+        began_s = time.monotonic()
         try:
             while self._k == 1 or self._made + len(plan) <= rule.MAX_PIECES:
                 await self._send(plan)
-                await wait_for_event(self._news, LOOK_EVERY_S)
+                await wait_for_event(self._news, max(LOOK_EVERY_S, began_s + PATIENCE_S - time.monotonic()))
                 self._news.clear()
                 if rule.is_durable(self._held.values(), self._k):
                     self._leave_stragglers()

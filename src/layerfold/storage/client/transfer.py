@@ -160,10 +160,10 @@ class _Broken(Unavailable):
 def _body(sock: Stream, response: HTTPResponse) -> names.Bytes:
     if not response.length or response.length < LARGE_BYTES:
         return response.read()
-    import numpy as np  # Slow to import. Its memory is reused, in huge pages, and never zeroed first.
+    from layerfold.support.pages import recycled_buffer  # NumPy is slow to import.
 
     with response:
-        data = np.empty(response.length, np.uint8).data
+        data = recycled_buffer(response.length)
         bulk.receive(sock, response.fp, data)
     return data
 

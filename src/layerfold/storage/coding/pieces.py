@@ -82,6 +82,7 @@ def join(blob: str, stored: Mapping[str, names.Bytes]) -> names.Bytes | None:
     import numpy as np
 
     from layerfold.storage.coding import isal
+    from layerfold.support.pages import recycled_buffer
 
     cuts: dict[tuple[int, int], dict[int, isal.Row]] = defaultdict(dict)
     for name, data in stored.items():
@@ -90,7 +91,7 @@ def join(blob: str, stored: Mapping[str, names.Bytes]) -> names.Bytes | None:
     for (k, size_bytes), found in cuts.items():
         if len(found) >= k:
             numbers, row_bytes = sorted(found)[:k], -(-size_bytes // k)
-            whole = np.empty(k * row_bytes, np.uint8)
+            whole = np.frombuffer(recycled_buffer(k * row_bytes), np.uint8)
             rows, absent = whole.reshape(k, row_bytes), [row for row in range(k) if row not in found]
             for row in found.keys() & range(k):
                 rows[row, : len(found[row])] = found[row]
