@@ -5,6 +5,27 @@ Each figure was one run, so we knew neither which code it was, nor whether it wa
 
 All training runs here are `experiments/code_gap.py` on `1ad06cc`, in one process. Runs of one seed see the same phones and text.
 
+## Which code, and is it chance
+
+Nats above float32 with the same seed. SmolLM2 had 24 phones a round with four windows of 32 tokens, and the stand-in 128 phones with one.
+"Nudged" is float32 with each layer's update scaled by a random 1%, which shows how far two runs drift apart with no real cause. Blank cells were not run.
+
+| | SmolLM2, seed 0: round 25 | 50 | Seed 1: 25 | 50 | Stand-in: 50 | 100 | 300 |
+|---|---|---|---|---|---|---|---|
+| Float32's own loss | 4.2732 | 4.1605 | 4.2613 | 4.1549 | 4.4552 | 4.2999 | 4.1276 |
+| Nudged | -0.0003 | | | | 0.0002 | 0.0001 | |
+| 4 bits up alone | 0.0017 | | | | | | |
+| 6 bits down alone | 0.0138 | | | | | | |
+| Both | 0.0247 | 0.0180 | 0.0153 | | 0.0026 | 0.0045 | 0.0064 |
+| **Both, with three matrices spared** | **0.0115** | **0.0106** | **0.0074** | **0.0112** | | | |
+
+Two seeds of float32 differ by 0.006 to 0.012, but runs of one seed agree to 0.0003, so both gaps are real.
+
+- On SmolLM2 it is mostly the download. Sparing three matrices takes off 40 to 55%. We had expected nearly all, since they hold nine tenths of the divergence. **0.011 is left, so the aim is missed.**
+  `recipe.precision = bfloat16` is the way to give it up for bytes. We did not repeat the runs through a cluster.
+- On the stand-in it is most likely the upload: 6 bits move its predictions by only 0.0004, and [alone they cost the small model 0.001](packed-codes.md). **It stays at 0.006, which also misses.**
+  The upload has 7% of room under 23 GB, and a fifth bit takes 22%. We did not try a search over scales, or a scale for each column.
+
 ## Where the download's error matters
 
 Six bits move SmolLM2's predictions by a KL divergence of 0.14 to 0.19 nats on windows of 32 tokens. Packing one block at a time, block 28 alone gives 0.097,

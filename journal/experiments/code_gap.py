@@ -8,11 +8,9 @@ import json
 import sys
 
 import ml_dtypes
-import numpy as np
 
 from benchmarks.text_study.lean import Lean
 from benchmarks.text_study.rounds import Run, Training
-from layerfold.protocol import codes
 from layerfold.protocol.weights import split
 from layerfold.support import config
 
@@ -47,25 +45,12 @@ class Nudged(Training):
         return deltas, 0
 
 
-class Columns(Up):
-    """Each column is brought to one size before the packing, so that no outlier flattens its group."""
-
-    def upload(self, deltas, rng):
-        for layer, delta in deltas.items():
-            for tensor in split(self.layout.layers[layer], delta).values():
-                if codes.is_worth_packing(tensor.shape):
-                    sizes = np.sqrt(np.einsum("ij,ij->j", tensor, tensor)) + np.float32(1e-30)
-                    tensor[...] = codes.decode_int4(codes.encode_int4(tensor / sizes), tensor.shape) * sizes
-        return deltas, 0
-
-
 ARMS = {
     "float32": Training,
     "lean": Lean,
     "down": Down,
     "up": Up,
     "nudged": Nudged,
-    "columns": Columns,
     "spared": Spared,
 }
 
