@@ -13,7 +13,7 @@ the whole on 1 Gbit/s but leaves out nine tenths of the arithmetic.
 
 | From `resume` to published, s | Before (`1ad06cc`) | After |
 |---|---|---|
-| 16 aggregators, 15 nodes, a tenth | BASELINE | 4.7, 5.6 |
+| 16 aggregators, 15 nodes, a tenth | 43.8, a first round at a load of 70 | 8.5 for a first round, then 4.7 and 5.6 |
 | The same, with one killed as the round closes, with 300 updates in its logs | not run | 11.1, 16.1, 17.7 |
 | Three sites, 3 aggregators, 5 nodes, the whole model, delay added by a Python relay | not run | 10.2, 12.4 |
 | Ten times the model, 4 aggregators, 3 nodes with files in memory, 1 Gbit/s | not run | 38.1 |
@@ -21,6 +21,9 @@ the whole on 1 Gbit/s but leaves out nine tenths of the arithmetic.
 
 In the large close each aggregator must send 1.35 GB of sums and 2.2 GB of pieces, which is 30.5 s of its link. It held 4.0 GB at most.
 On two aggregators little is saved, since two fifths of the close's processor time is Muon.
+
+On separate machines, whose 1,500-byte packets cost most of a core, a sound aggregator moved its 190 MB in and 175 out in about 5 s.
+Before the changes under "Slow machines" and the kept connections, closes there took 13.5 s on 16 aggregators, 16 s on 32 and 11.8 s across three sites.
 
 ## The records
 
@@ -84,7 +87,7 @@ come last, and only then can the parts travel. **So a death in the last 15 s of 
 
 The plan was to delete it. But behind a firewall every close would then replay every aggregator's logs on every reducer, up to eight times the bytes that a flush stores.
 So aggregators greet each other, and one that misses a greeting stores its sums as before. The *receiver* notices, so the ledger carries nothing for it but the warning.
-A first version forgot a greeting that came before the ledger had shown its sender. On 16 aggregators that made the first close flush, 3 s, and no test had waited long enough to see it.
+A first version forgot a greeting that came before the ledger had shown its sender. The first close on 16 aggregators took 3 s longer to seal, and the simulation then showed the needless flush. No test had waited long enough to see it.
 
 Requests use a second port, because the phones' port may end at a proxy. At first each had a connection of its own, sixteen at once. Across three sites every one then started cold,
 and all layers finished together, so no storing overlapped the fetching. Now layers follow each other on one connection to each owner. On 9 aggregators that gave 23.5 s against 25.9,
