@@ -192,7 +192,7 @@ class Aggregator:
                 state = await self.tracker.fresh(spacing_s)
                 self._react(me, state)
                 await self._presence.police(me, state.view, may_lead=not self.draining)
-                spacing_s = polling.spacing_s(self.settings, state, now_s())
+                spacing_s = polling.spacing_s(self.settings, state, state.view.leader == me.id, now_s())
                 self.tracker.spacing_s = spacing_s
                 spacing_s = min(spacing_s, self._presence.next_look_s)
             except Unavailable as error:

@@ -11,6 +11,7 @@ from layerfold.aggregator.state.tracker import State
 _CLOSING_SPEED_UP = 8
 _CLOSING_READS_PER_S = 250
 """By all aggregators together."""
+_LEADERS_SPEED_UP = 4
 _LONGEST_IN_POLLS, _LONGEST_IN_FENCINGS = 3, 0.6
 _SPACINGS_A_ROUND = 40
 """A check-in waits for the next read, which a round of a few seconds would feel."""
@@ -18,10 +19,10 @@ _LAST_PHONES, _LAST_SHARE = 3, 0.03
 """With so few of the goal to come, the close is near."""
 
 
-def spacing_s(settings: AggregatorSettings, state: State, now_s: float) -> float:
+def spacing_s(settings: AggregatorSettings, state: State, leads: bool, now_s: float) -> float:
     (view, book), poll_s = state, settings.poll_s
     if view.round.phase != "open" or rules.hold(view, book, 0.0 if book.is_due(now_s) else None) is None:
-        crowd_s = 0.0 if view.leader is None or view.is_whole else len(view.members) / _CLOSING_READS_PER_S
+        crowd_s = len(view.members) / _CLOSING_READS_PER_S / (_LEADERS_SPEED_UP if leads else 1)
         return min(poll_s, max(poll_s / _CLOSING_SPEED_UP, crowd_s))
     longest_s, goal = (
         min(_LONGEST_IN_POLLS * poll_s, _LONGEST_IN_FENCINGS * settings.fence_after_s),
