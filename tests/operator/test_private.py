@@ -123,6 +123,37 @@ async def test_declaring_disks_lost_gives_no_budget_back(cli, start_cluster, tin
     assert after.noise_id != spent.noise_id  # It is round 2 again, with the same phones and bytes.
 
 
+async def test_a_ledger_that_went_back_takes_up_the_versions_that_storage_nodes_hold(
+    cli, start_cluster, tiny_settings
+):
+    cli.use(
+        cluster := await start_cluster(
+            replace(tiny_settings, privacy=BUDGET), storage_nodes=3, ledger_nodes=3
+        )
+    )
+    key, (lagging, *lost) = cluster.maker_keys["maker-0"], cluster.ledger_nodes
+    await private_round(cluster, key, "abcd")
+    await lagging.kill()
+    manifests = [await private_round(cluster, key, phones) for phones in ("efgh", "ijkl", "mnop")]
+    refs = [await cluster.operator.version(number) for number in (2, 3, 4)]
+    async with asyncio.timeout(120):
+        while not any(cluster.storage[0].data_dir.glob("blobs/v4/*-published.*")):
+            await asyncio.sleep(0.1)
+    await asyncio.gather(*(node.kill() for node in lost + cluster.aggregators))
+    for node in lost:
+        shutil.rmtree(node.data_dir)
+    await asyncio.gather(*(node.start() for node in cluster.ledger_nodes))
+    for _ in range(2):  # as if it had been cut short
+        await cli.text("nodes", "declare-lost", *(node.name for node in lost))
+    await cluster.aggregators[0].start()
+    await cluster.ready()
+    assert [await cluster.operator.version(number) for number in (2, 3, 4)] == refs
+    assert (await cluster.status()).version == 4 and "--last-version" in await cli.error("resume")
+    await cli.text("resume", "--last-version", 4)
+    after = await private_round(cluster, key, "qrst")
+    assert after.version == 6 and after.privacy.period.rho_before > manifests[-1].privacy.rho
+
+
 async def test_a_backups_reader_learns_nothing_by_forging_tickets(cli, start_cluster, tiny_settings):
     cli.use(cluster := await start_cluster(replace(tiny_settings, goal=2, privacy=BUDGET)))
     await cli.text("backup", "safe")

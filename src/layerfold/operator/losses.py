@@ -2,24 +2,29 @@
 
 import asyncio
 import contextlib
+import math
+import time
 from collections.abc import Collection
 
 import aiohttp
 from msgspec import json
 from msgspec.structs import replace
 
-from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.errors import LayerfoldError, Missing, Unavailable
+from layerfold.operator import forgotten
 from layerfold.operator.catalogue import current_round
 from layerfold.operator.settings import Servers
 from layerfold.privacy import losses
 from layerfold.protocol import records
 from layerfold.protocol.privacy import Loss, Settlement
 from layerfold.protocol.weights import decode_manifest
-from layerfold.storage import Cluster, membership, transactions
-from layerfold.storage.interfaces import Blobs, Ledger
+from layerfold.storage import Cluster, membership, salvage, transactions
+from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 
 _ATTEMPTS = 10
 _LEDGER_PATIENCE_S = 300.0
+_FILES_PATIENCE_S = 30.0
+_ENTRIES_A_WRITE = 100
 
 
 async def declare_lost(cluster: Cluster, names: Collection[str], servers: Servers) -> bool:
@@ -32,12 +37,17 @@ async def declare_lost(cluster: Cluster, names: Collection[str], servers: Server
             f"stop every aggregator first, since the ledger may go back: {', '.join(running)} still answers"
         )
     await membership.declare_lost(cluster, names)
+    insists_until_s = math.inf
     try:
         async with asyncio.timeout(_LEDGER_PATIENCE_S):
             while True:
-                with contextlib.suppress(Unavailable):
-                    if await _note_loss(cluster.ledger):
+                try:
+                    if await _note_loss(cluster, insists=time.monotonic() < insists_until_s):
                         return True
+                except Missing:
+                    insists_until_s = min(insists_until_s, time.monotonic() + _FILES_PATIENCE_S)
+                except Unavailable:
+                    pass
                 await asyncio.sleep(0.2)
     except TimeoutError:
         raise Unavailable(
@@ -57,25 +67,60 @@ async def _running(servers: Servers) -> list[str]:
     return [url for url, is_up in zip(servers.aggregators, found, strict=True) if is_up]
 
 
-async def _note_loss(ledger: Ledger) -> bool:
-    seen = await ledger.read(records.ROUND, records.CONFIG, records.SECRETS)
+async def _note_loss(cluster: Cluster, insists: bool) -> bool:
+    """Also bring the ledger forward to the newest version that the storage nodes hold."""
+    ledger = cluster.ledger
+    seen = await ledger.read(records.ROUND, records.CONFIG, records.SECRETS, records.STORAGE)
     if records.ROUND not in seen.entries:
         return True
     opened = current_round(seen)
     config = json.decode(seen.entries[records.CONFIG].value, type=records.Config)
     secrets = json.decode(seen.entries[records.SECRETS].value, type=records.Secrets)
+    cluster.blobs.use(json.decode(seen.entries[records.STORAGE].value, type=records.StorageMap))
+    later = await forgotten.versions(salvage.Servers(cluster), opened, secrets, insists)
+    if not await ledger.write(transactions.keys(seen, replace(secrets, may_be_replaced=True))):
+        return False
+    base, earlier = later[-1].ref if later else opened.base, config.loss
     loss = Loss(
-        version=opened.base.version,
-        manifest=opened.base.manifest,
-        open_budget=opened.settings.budget,
+        version=base.version,
+        manifest=base.manifest,
+        open_budget=(config if later else opened).settings.budget,
         next_budget=config.settings.budget,
+        settings_version=opened.base.version if later else earlier.settings_version if earlier else None,
         repeats_numbers=True,
     )
-    noted = replace(config, paused=True, loss=replace(loss, is_repeated=config.loss not in (None, loss)))
+    noted = replace(
+        config,
+        paused=True,
+        loss=replace(loss, is_repeated=earlier not in (None, loss)),
+        release_floor=max(config.release_floor, int(time.time() * 1000)),  # as in a restore
+    )
+    if later:
+        return await _roll_forward(ledger, seen, later, noted)
     return bool(
         await ledger.write(transactions.configure(seen, noted, transactions.unchanged(seen, records.ROUND)))
-        and await ledger.write(transactions.keys(seen, replace(secrets, may_be_replaced=True)))
     )
+
+
+async def _roll_forward(
+    ledger: Ledger, seen: Snapshot, later: list[records.VersionEntry], config: records.Config
+) -> bool:
+    """Until the newest is listed, the others claim every file, or nodes could sweep one that it shares."""
+    early, last = later[:-_ENTRIES_A_WRITE], later[-_ENTRIES_A_WRITE:]
+    for start in range(0, len(early), _ENTRIES_A_WRITE):
+        whole = [replace(one, has_weights=True, has_state=True) for one in early[start:][:_ENTRIES_A_WRITE]]
+        if not await ledger.write(transactions.recall(seen, whole, None)):
+            return False
+    opened = current_round(seen)
+    next_round = records.Round(
+        format=opened.format,
+        base=last[-1].ref,
+        settings=config.settings,
+        maker_count=opened.maker_count,
+        opened_at=time.time(),
+        service_age_s=opened.service_age_s,
+    )
+    return bool(await ledger.write(transactions.recall(seen, last, (next_round, config))))
 
 
 async def settle(ledger: Ledger, blobs: Blobs, word: losses.Word) -> Settlement | None:

@@ -108,6 +108,8 @@ class Loss(Struct, frozen=True, kw_only=True):
     open_budget: BudgetSettings | None
     next_budget: BudgetSettings | None
     """Of the round after that version, and of those after it."""
+    settings_version: int | None = None
+    """The version as of which those budgets are known, if that is an earlier one."""
     repeats_numbers: bool = False
     """The open round may have been published once already, with other updates."""
     is_repeated: bool = False

@@ -23,6 +23,7 @@
 | prune | config; release; each entry | versions' entries, or deletes them |
 | keys | round; secrets | secrets |
 | restore | no round; the restore's mark | the mark, and then old versions' records |
+| recall | round; config | versions that a rescued ledger forgot; with the last, the next round, as publish |
 | init | no round; storage; the restore's mark | round, config, secrets, the first version; deletes the mark |
 | epoch, nodes | storage | the list of storage nodes; notes the node's start |
 | barrier, start | | a mark for a starting node, or a note of its start |
@@ -281,6 +282,19 @@ def begin_restore(seen: Seen, mark: bytes) -> Transaction:
 
 def restore(mark_revision: int, old_records: Mapping[str, bytes]) -> Transaction:
     return Transaction("restore", {records.ROUND: 0, records.RESTORE: mark_revision}, old_records)
+
+
+def recall(
+    seen: Seen, entries: Iterable[records.VersionEntry], then: tuple[records.Round, records.Config] | None
+) -> Transaction:
+    """`then` follows the last of these versions. It ends the round that was open, and fences its members."""
+    guards = unchanged(seen, records.ROUND, records.CONFIG)
+    puts = {records.version_key(entry.ref.version): encode(entry) for entry in entries}
+    if then is None:
+        return Transaction("recall", guards, puts)
+    puts |= {records.ROUND: encode(then[0]), records.CONFIG: encode(then[1])} | _NEW_ROSTER
+    deletes = map(under, (records.WORK, records.SEQUENCE, records.MEMBER, records.BEAT))
+    return Transaction("recall", guards, puts, list(deletes))
 
 
 def init(seen: Seen, first_records: Mapping[str, bytes]) -> Transaction:

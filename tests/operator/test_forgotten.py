@@ -1,0 +1,64 @@
+"""Which versions a rescued ledger takes up again."""
+
+import pytest
+from msgspec.structs import replace
+
+from layerfold.errors import Missing
+from layerfold.operator import forgotten
+from layerfold.protocol import records
+from layerfold.protocol.weights import sign_manifest
+from layerfold.storage import garbage
+from layerfold.storage.interfaces import under
+from tests.simulation.world import counted, simulate
+
+
+class Disks(dict):
+    async def markers(self):
+        return {name for name in self if "-published." in name}
+
+    async def get(self, name):
+        if name not in self:
+            raise Missing(name)
+        return self[name]
+
+
+async def three_rounds(world):
+    """The round that was open before them, and every file that they made."""
+    [server] = await world.start(servers=1, goal=1)
+    opened, disks = world.history.round, Disks()
+    for number in (1, 2, 3):
+        await counted(server, world.update("a"))
+        await world.published(number)
+        disks.update(item for node in world.storage.nodes for item in node.disk.items())
+        disks.update([garbage.marker(world.history.refs[number])])
+    secrets = world.ledger.read(under(records.LIVE)).decoded(records.SECRETS, records.Secrets)
+    return disks, opened, secrets, world.history.manifests
+
+
+def test_gaps_and_thinned_versions_are_kept_and_another_history_is_not():
+    async def main(world):
+        disks, opened, secrets, manifests = await three_rounds(world)
+        del disks[garbage.marker(world.history.refs[1])[0]], disks[manifests[2].learning.name]
+        previous = "v3-manifest.another"
+        for number in (4, 5):
+            ref, data = sign_manifest(replace(manifests[3], version=number, previous=previous), secrets)
+            disks.update([garbage.marker(ref), (previous := ref.manifest, data)])
+        found = await forgotten.versions(disks, opened, secrets, insists=True)
+        assert [(one.ref, one.has_weights, one.has_receipts, one.has_state) for one in found] == [
+            (world.history.refs[2], False, True, False),
+            (world.history.refs[3], True, True, True),
+        ]
+
+    simulate(main)
+
+
+def test_training_goes_on_from_the_newest_that_is_whole_once_waiting_has_not_helped():
+    async def main(world):
+        disks, opened, secrets, manifests = await three_rounds(world)
+        del disks[manifests[3].layers[0].float32.name]
+        with pytest.raises(Missing):
+            await forgotten.versions(disks, opened, secrets, insists=True)
+        found = await forgotten.versions(disks, opened, secrets, insists=False)
+        assert [(one.ref.version, one.has_state) for one in found] == [(1, False), (2, True)]
+
+    simulate(main)
