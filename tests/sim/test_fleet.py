@@ -91,6 +91,11 @@ async def test_bench_measures_and_verifies_a_round(flags, layer_gb):
     assert result["uploaded_gb"] == pytest.approx(30 * 4 * layer_gb, rel=0.3, abs=0.001)
     for name in "round_seconds", "server_core_seconds", "receipt_p99_seconds", "close_seconds":
         assert result[name] > 0
+    threads, whole = result["aggregator_core_seconds_by_thread"], result["server_core_seconds"]
+    assert 0 < threads["loop"] < whole
+    assert result["server_core_seconds_without_downloads"] == pytest.approx(
+        whole - threads["downloads"], abs=0.002
+    )
 
 
 async def test_a_storm_holds_slow_uploads_open_while_fast_phones_finish():
