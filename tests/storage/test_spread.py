@@ -217,6 +217,18 @@ def test_one_late_write_does_not_shrink_the_code(run):
     run(main, 5)
 
 
+def test_a_node_that_is_back_from_a_trial_has_no_second_chance(run):
+    async def main(cluster):
+        ks = []
+        for takes_s in (5, 5, 0.05, 0.05, 5, 0.05):
+            cluster.nodes[0].takes_s = takes_s
+            ks.append(cluster.k_of((await cluster.put())[0]))
+            await asyncio.sleep(3)
+        assert ks == [3, 3, 2, 3, 3, 2]
+
+    run(main, 5)
+
+
 def test_a_slow_read_does_not_shrink_the_code(run):
     async def main(cluster):
         name, data, _ = await cluster.put()

@@ -21,6 +21,8 @@ MAX_DOOMED = 2000
 RETRY_REFUSED_S = 1.0
 RETRY_SLOW_S = (2.0, 60.0)
 """The first and the longest time for which a slow node is avoided."""
+PROBATION_WRITES = 20
+"""A slow node passes its trial while few use it, and falls behind again once all do."""
 
 _WINDOW_BYTES = 2e6
 """About what one connection moves in a round trip."""
@@ -76,7 +78,8 @@ class Peer:
         self._round_trips_s: deque[float] = deque(maxlen=2)
         self._seen_pace, self._seen_at_s = 0.0, 0.0
         self._avoid_until = 0.0
-        self._was_late = False
+        self._probation = 0
+        """For this many more writes, one that is late is enough to pass it over."""
         self._bytes_to_prove = 0
         """What it must store on time before a write waits for it again."""
         self._next_avoid_s = RETRY_SLOW_S[0]
@@ -130,17 +133,19 @@ class Peer:
             weight = transfer.size_bytes / (transfer.size_bytes + REQUEST_BYTES)
             self._seen_pace, self._seen_at_s = weight * pace + (1 - weight) * self.pace, time.monotonic()
         if finished and not transfer.late and transfer.is_write:
-            self.is_silent = self._was_late = False
+            self.is_silent, self._probation = False, max(0, self._probation - 1)
             self._bytes_to_prove = max(0, self._bytes_to_prove - transfer.size_bytes - 1)
             if not self._bytes_to_prove:
                 self._avoid_until = 0.0
-                self._next_avoid_s = max(self._next_avoid_s / 2, RETRY_SLOW_S[0])
+            if not self._probation:
+                self._next_avoid_s = RETRY_SLOW_S[0]
 
     def was_slow(self, transfer: Transfer) -> None:
-        if transfer.is_write and self.is_trusted and not self._was_late:
-            self._was_late = True  # Once is often chance, and a smaller k would fill full links further.
+        if transfer.is_write and self.is_trusted and not self._probation:
+            self._probation = 1  # Once is often chance, and a smaller k would fill full links further.
             return
         if transfer.is_write:
+            self._probation = PROBATION_WRITES
             self._distrust(
                 transfer.size_bytes // 2, f"late after {time.monotonic() - transfer.began_s:.1f} s"
             )
