@@ -188,3 +188,14 @@ def test_the_invitations_rate_and_steps_beat_the_programs():
     )
     deltas = make_trainer(rate=5).follow(invitation, Profile(2, 7), BATCHES * 3)
     torch.testing.assert_close(deltas, plain_sgd([7, 8], rate=0.02), atol=1e-6, rtol=0)
+
+
+def test_without_importance_a_phone_goes_by_prices_and_luck_alone():
+    trainer, profile = make_trainer(), Profile(2)
+    invitation = SimpleNamespace(
+        prices=FREE, max_layers=8, recipe=Recipe(importance=False), private_layers=()
+    )
+    for seed in range(5):
+        luck = np.random.default_rng(int(np.random.default_rng(seed).integers(2**63)))
+        chosen = trainer.follow(invitation, profile, BATCHES[:1], np.random.default_rng(seed))
+        assert sorted(chosen) == choose(trainer.layout, profile, FREE, None, 8, luck)

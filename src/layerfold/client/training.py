@@ -78,7 +78,8 @@ class Trainer(Generic[Batch]):
         if layers := invitation.private_layers:
             return self._train_privately(batches[: invitation.recipe.steps], layers)
         terms = invitation.prices, invitation.max_layers, rng or np.random.default_rng()
-        return self.choose_and_train(batches[: invitation.recipe.steps], profile, *terms)
+        recipe = invitation.recipe
+        return self.choose_and_train(batches[: recipe.steps], profile, *terms, importance=recipe.importance)
 
     def choose_and_train(
         self,
@@ -87,8 +88,12 @@ class Trainer(Generic[Batch]):
         prices: Sequence[float],
         max_layers: int,
         rng: np.random.Generator,
+        importance: bool = True,
     ) -> Deltas:
-        """Probe the first batch, choose layers that `profile` affords, and take one step a batch."""
+        """Probe the first batch, choose layers that `profile` affords, and take one step a batch.
+
+        Without `importance`, the probe only rules out layers that have no gradient.
+        """
         if not batches:
             raise LayerfoldError("there is no batch to train on")
         if profile.reach >= len(self.parameters):
@@ -96,7 +101,8 @@ class Trainer(Generic[Batch]):
         seed = int(rng.integers(2**63))
 
         def best(norms: list[float]) -> list[int]:
-            return choose(self.layout, profile, prices, norms, max_layers, np.random.default_rng(seed))
+            odds = norms if importance else [float(0 < norm < math.inf) for norm in norms]
+            return choose(self.layout, profile, prices, odds, max_layers, np.random.default_rng(seed))
 
         reachable = range(profile.reach, len(self.parameters))
         with self.training(reachable):

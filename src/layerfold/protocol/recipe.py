@@ -26,6 +26,8 @@ class Recipe(Struct, frozen=True, kw_only=True):
     """Which of a layer's files to train from."""
     recompute: bool = True
     """Whether a phone should run blocks again on its way back, if it then reaches deeper ones."""
+    importance: bool = True
+    """Whether a phone should also prefer the layers on which its own gradient is large."""
 
     # A later server may name a type that this release lacks. Every server has float32.
     @property
@@ -42,3 +44,6 @@ class RecipeSettings(Recipe, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
     wire: Wire = "int4"
     precision: TrainingPrecision = "int6"
+    importance: bool = False
+    """It has gained nothing in any run, and at 5,000 phones it cost 2% of the gain (`journal/long-runs.md`).
+    Try it where most phones have hardly any gradient on most layers."""
