@@ -1,8 +1,8 @@
 """Changes the list of storage nodes while rounds run.
 
-A blob is on a majority of the list that it was written under. After one node comes or goes, that is still
-more copies than any minority of the new list. After two it may not be. So the list changes by one node at a
-time, and only once a majority holds every blob from before the last change.
+A blob is durable under the list that it was written for. After one node comes or goes, it still outlasts any
+minority of the new list. After two it may not. So the list changes by one node at a time, and only once a
+majority do their part (`coding/rule.py`) for every blob from before the last change.
 """
 
 import asyncio

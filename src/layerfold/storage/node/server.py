@@ -28,7 +28,8 @@ from layerfold.support.wire.stream import Stream
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
-MAX_CONNECTIONS = 1024
+MAX_CONNECTIONS = 4096
+"""Every aggregator and every other node may keep a dozen."""
 MAX_JSON_BYTES = 4 << 20
 STOP_S = 10.0
 SILENCE_TIMEOUT_S = 60
