@@ -23,7 +23,8 @@ In the large close each aggregator must send 1.35 GB of sums and 2.2 GB of piece
 On two aggregators little is saved, since two fifths of the close's processor time is Muon.
 
 On separate machines, whose 1,500-byte packets cost most of a core, a sound aggregator moved its 190 MB in and 175 out in about 5 s.
-Before the changes under "Slow machines" and the kept connections, closes there took 13.5 s on 16 aggregators, 16 s on 32 and 11.8 s across three sites.
+Before slow machines were spared, sums packed and connections kept, closes there took 13.5 s on 16 aggregators, 16 s on 32 and 11.8 s across three sites.
+Ten times the model took 46 s on 32, where the bytes allow about 29, and its receipts' p99 was 10.3 s.
 
 ## The records
 
@@ -53,7 +54,7 @@ no copy. The check is by layer, and such an aggregator's other layers are still 
 | A replay that doubles values and keeps the counts | Chaos's checker (`--plant double_replay`) |
 
 260 seeded storms, on up to seven aggregators and a seventh of them behind firewalls, published 1,475 versions with no failure. Two chaos seeds of 110 s fired 22 crashes,
-freezes and lost replies at either end of a request or in a replay, over 79 versions, with no violation.
+freezes and lost replies at either end of a request or in a replay, over 79 versions, with no violation. A private seed on 9 nodes (14 faults) and 120 private storms passed too.
 
 ## Spreading the work
 
@@ -67,6 +68,10 @@ Rounding to the nearest left all the remainders to the last of 50.
 **Slow machines.** In a round of 50,000 on 32 separate machines, three had half their processor stolen and moved 25 to 35 MB/s. The close took 16 s, of which one of them
 spent 14 as a reducer and a helper. We expected their commit times to give them away, but those were 0.62 to 0.76 s like everyone's: admission had already sent them fewer phones.
 So the size of their commits is the sign, 18 MB against 25. They still have to send their own sums, which is 6 s.
+
+**Fewer bytes.** Three bytes a value do not fit: in runs of 256, the benchmark's sums need 22 bits at 30 updates a layer, 25 at 200 and 27 at 1,000. We first judged that
+a native packer was not worth 0.3 s of a sound link. But on separate machines every close was bound by bytes, at about 13 ms a megabyte. So each run now travels in the bits that it needs,
+which is 15 to 30% fewer, for 2.6 ms to pack a layer and 1.3 to unpack it. Private rounds are sent unpacked, since the length would tell of the values.
 
 ## When an aggregator dies
 
@@ -98,7 +103,6 @@ A caller checks whichever name the other's certificate has, so certificates of e
 
 | Option | Why not |
 |---|---|
-| Packing live sums | In blocks of 256 they need 25 bits at 200 updates a layer and 27 at 1,000, so three bytes do not fit. A native packer would save a fifth: 0.3 s on a sound link. |
 | Storing the bfloat16 and 6-bit files after publishing | They are 127 of 577 MB, about 0.2 s of a close on 16 aggregators and 0.6 s on three. Phones ask for them at once, so downloads, backups and repair would each have to derive them. |
 | Storing every share again when the storage epoch rises | A restarted node now copies only the pieces that are short, usually none. This would cost 180 MB for each aggregator at each restart. |
 | Committing every second | Half as many calls again to the ledger. At 1.5 s, a commit took 0.7 s on 32 machines and the receipt's p99 was 3.0 s, which leaves no margin: `commit_interval_s = 1` is the first thing to try there. |

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from layerfold.learning import _kernel, fixed_point
-from layerfold.learning.sums import RunningSum
+from layerfold.learning.sums import RunningSum, squeezed, unsqueezed
 from layerfold.learning.total import Total
 from layerfold.protocol import _codes, codes
 from layerfold.protocol.reasons import Refusal
@@ -99,3 +99,22 @@ def test_a_count_that_does_not_fit_the_bytes_is_refused(count):
         _kernel.measure([(b"x" * 18, count, None)])
     with pytest.raises(ValueError):
         _codes.pack(bytearray(18), bytes(4 * (33 + count % 999)), 4, 0)
+
+
+def test_a_squeezed_sum_comes_back_exactly_and_other_bytes_do_no_harm():
+    for seed in range(RUNS):
+        rng = np.random.default_rng(seed)
+        for bits in range(32):
+            values = rng.integers(-(1 << bits), 1 << bits, odd_size(rng), np.int32)
+            values[rng.integers(len(values))] = rng.choice([-(1 << bits), (1 << bits) - 1])
+            plain = values.data.cast("B")
+            data = squeezed(plain)
+            assert len(data) <= -(-len(values) // 256) * (1 + 32 * (bits + 1))
+            assert unsqueezed(data, len(plain)) == plain
+        for wrong in data[:-1], memoryview(bytes(data) + b"\1"), memoryview(b""):
+            with pytest.raises(ValueError, match="not a squeezed sum"):
+                unsqueezed(wrong, len(plain))
+        with contextlib.suppress(ValueError):
+            unsqueezed(rng.integers(0, 35, odd_size(rng), np.uint8).data, odd_size(rng))
+    with pytest.raises(ValueError, match="too little room"):
+        _kernel.squeeze(plain, memoryview(bytearray(len(plain))))

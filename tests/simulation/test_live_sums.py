@@ -9,6 +9,7 @@ import pytest
 
 from layerfold.aggregator.closing import replay, rules, shares
 from layerfold.aggregator.counting.layer_sums import Sums
+from layerfold.aggregator.peers import messages
 from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import records
 from layerfold.protocol.privacy import BudgetSettings
@@ -81,7 +82,8 @@ async def test_a_private_round_closes_from_live_sums_too(world, owner_dies):
         world.configure(paused=False)
         await world.until(lambda: world.history.round.phase == "sealed")
         servers[2].crash()
-    await close(world, 3)
+    with mock.patch.object(messages, "squeezed", side_effect=AssertionError("a length tells of values")):
+        await close(world, 3)
     assert asked(servers, "live")
 
 

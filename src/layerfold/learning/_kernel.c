@@ -267,6 +267,74 @@ static PyObject *fold(PyObject *module, PyObject *args) {
     return valid ? Py_NewRef(Py_None) : NULL;
 }
 
+/* A squeezed sum is runs of RUN values: a byte with the bits that each needs, and then those bits. */
+enum { RUN = 256 };
+
+VECTORISED static Py_ssize_t squeeze_runs(const uint8_t *plain, Py_ssize_t size, uint8_t *into) {
+    uint8_t *next = into;
+    for (Py_ssize_t start = 0; start < size; start += RUN) {
+        int32_t run[RUN] = {0};
+        uint32_t magnitudes = 0;
+        memcpy(run, plain + 4 * start, 4 * Py_MIN(RUN, size - start));
+        for (int i = 0; i < RUN; i++) magnitudes |= run[i] ^ run[i] >> 31;
+        int bits = *next++ = magnitudes ? 33 - __builtin_clz(magnitudes) : 1, held = 0;
+        uint64_t pending = 0, mask = (1ull << bits) - 1;
+        for (int i = 0; i < RUN; i++) {
+            pending |= ((uint32_t)run[i] & mask) << held;
+            memcpy(next, &pending, 8);
+            held += bits;
+            next += held / 8, pending >>= held & ~7, held %= 8;
+        }
+    }
+    return next - into;
+}
+
+VECTORISED static int unsqueeze_runs(const uint8_t *next, const uint8_t *end, uint8_t *plain, Py_ssize_t size) {
+    for (Py_ssize_t start = 0; start < size; start += RUN) {
+        uint8_t bytes[4 * RUN + 8];
+        int32_t run[RUN];
+        int bits = next < end ? *next++ : 0, length = RUN / 8 * bits;
+        if (bits < 1 || bits > 32 || end - next < length) return 0;
+        memcpy(bytes, next, length);
+        memset(bytes + length, 0, 8);
+        next += length;
+        for (unsigned i = 0, at = 0; i < RUN; i++, at += bits) {
+            uint64_t word;
+            memcpy(&word, bytes + at / 8, 8);
+            run[i] = (int64_t)(word << (64 - bits - at % 8)) >> (64 - bits);
+        }
+        memcpy(plain + 4 * start, run, 4 * Py_MIN(RUN, size - start));
+    }
+    return next == end;
+}
+
+static PyObject *squeeze(PyObject *module, PyObject *args) {
+    Py_buffer plain, into;
+    if (!PyArg_ParseTuple(args, "y*w*", &plain, &into)) return NULL;
+    Py_ssize_t size = plain.len / 4, used = 0;
+    int valid = into.len >= (size + RUN - 1) / RUN * (4 * RUN + 1) + 8 || refuse("too little room");
+    if (valid) {
+        Py_BEGIN_ALLOW_THREADS
+        used = squeeze_runs(plain.buf, size, into.buf);
+        Py_END_ALLOW_THREADS
+    }
+    PyBuffer_Release(&plain);
+    PyBuffer_Release(&into);
+    return valid ? PyLong_FromSsize_t(used) : NULL;
+}
+
+static PyObject *unsqueeze(PyObject *module, PyObject *args) {
+    Py_buffer squeezed, plain;
+    int valid;
+    if (!PyArg_ParseTuple(args, "y*w*", &squeezed, &plain)) return NULL;
+    Py_BEGIN_ALLOW_THREADS
+    valid = unsqueeze_runs(squeezed.buf, (uint8_t *)squeezed.buf + squeezed.len, plain.buf, plain.len / 4);
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&squeezed);
+    PyBuffer_Release(&plain);
+    return valid || refuse("not a squeezed sum of that size") ? Py_NewRef(Py_None) : NULL;
+}
+
 static PyObject *limit_vectors(PyObject *module, PyObject *args) {
     int most_bits;
     if (!PyArg_ParseTuple(args, "i", &most_bits)) return NULL;
@@ -320,6 +388,8 @@ static PyMethodDef methods[] = {
     {"examine", examine, METH_VARARGS, NULL},
     {"probe", probe, METH_VARARGS, NULL},
     {"measure", measure, METH_VARARGS, NULL},
+    {"squeeze", squeeze, METH_VARARGS, NULL},
+    {"unsqueeze", unsqueeze, METH_VARARGS, NULL},
     {"fold", fold, METH_VARARGS, NULL},
     {"limit_vectors", limit_vectors, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},

@@ -17,5 +17,9 @@ def examine(
 ) -> list[tuple[float, float, float]]:
     """For each layer, with its runs and signs, what `measure` and `probe` give."""
 
+def squeeze(plain: memoryview, into: memoryview, /) -> int:
+    """Write 32-bit integers with only the bits that each run of them needs. Return the bytes used."""
+
+def unsqueeze(squeezed: memoryview, plain: memoryview, /) -> None: ...
 def limit_vectors(most_bits: int, /) -> int:
     """For tests and timings: return how wide the loops for packed tensors now are. 0 is the plain ones."""

@@ -32,6 +32,17 @@ class SumPart(NamedTuple):
     shift: int
 
 
+def squeezed(narrow: memoryview) -> memoryview:
+    """The same 32-bit integers in about a quarter fewer bytes. The length depends on the values."""
+    into = np.empty(len(narrow) + len(narrow) // 1024 + 2048, np.uint8).data
+    return into[: _kernel.squeeze(narrow, into)]
+
+
+def unsqueezed(data: memoryview, size_bytes: int) -> memoryview:
+    _kernel.unsqueeze(data, narrow := np.empty(size_bytes, np.uint8).data)
+    return narrow
+
+
 class RunningSum:
     """One aggregator's sum of one layer.
 

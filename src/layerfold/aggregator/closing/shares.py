@@ -171,6 +171,7 @@ class Shares:
             raise LostShare(str(error), {owner}) from None
 
     async def answer(self, asks: Question) -> Tagged:
+        may_shrink = not self.book.private  # There, not even a length may depend on what phones sent.
         match asks:
             case Live() if self._own:
                 found = self._own.freeze(asks.layer)
@@ -181,19 +182,19 @@ class Shares:
                 found = sums.freeze(asks.layer)
             case Group():
                 count, total = await self.total(asks.layer, asks.owners, may_delegate=False)
-                return Tagged(count, await self.compute(total.parts, not self.book.private))
+                return Tagged(count, await self.compute(total.parts, may_shrink), may_shrink)
             case _:
                 raise Unavailable("it has no sums of that round")
-        if len(found.parts) > 1:
-            return Tagged(found.count, await self.compute(self._merged, asks.layer, found.parts))
-        return found
+        parts = found.parts
+        if len(parts) > 1:
+            parts = await self.compute(self._merged, asks.layer, parts, may_shrink)
+        return Tagged(found.count, parts, may_shrink)
 
-    def _merged(self, layer: int, parts: Sequence[SumPart]) -> list[SumPart]:
-        """In a private round not even a length may depend on what phones sent."""
+    def _merged(self, layer: int, parts: Sequence[SumPart], may_narrow: bool) -> list[SumPart]:
         total = Total(self._sizes[layer])
         for part in parts:
             total.add(part)
-        return total.parts(not self.book.private)
+        return total.parts(may_narrow)
 
     async def _live(self, owner: str, layer: int) -> Tagged | None:
         if owner == self._me.id:

@@ -5,7 +5,7 @@ import numpy as np
 from msgspec import Struct
 
 from layerfold.errors import Unavailable
-from layerfold.learning.sums import Dtype, SumPart
+from layerfold.learning.sums import Dtype, SumPart, squeezed, unsqueezed
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import Count
 from layerfold.trust.seal import Seal, SealKey, sealed_bytes
@@ -53,11 +53,13 @@ class Tagged(Struct, frozen=True):
 
     count: Count
     parts: list[SumPart]
+    may_squeeze: bool = False
 
 
 class _Head(Struct, frozen=True):
     count: Count
-    parts: list[tuple[Dtype, int]]
+    parts: list[tuple[Dtype, int, int]]
+    """Each one's type and shift, and its own length if it is squeezed."""
     refusal: str = ""
 
 
@@ -80,8 +82,12 @@ def decode_request(data: Bytes, seal: Seal) -> Request:
 
 
 def encode_answer(answer: Tagged, seal: Seal) -> list[Bytes]:
-    head = _Head(answer.count, [(part.dtype, part.shift) for part in answer.parts])
-    return [_closed(seal, msgspec.json.encode(head)), *(_closed(seal, part.data) for part in answer.parts)]
+    forms, frames = [], list[Bytes]()
+    for data, dtype, shift in answer.parts:
+        plain_bytes = len(data) if answer.may_squeeze and dtype == "<i4" else 0
+        forms.append((dtype, shift, plain_bytes))
+        frames.append(_closed(seal, squeezed(data) if plain_bytes else data))
+    return [_closed(seal, msgspec.json.encode(_Head(answer.count, forms))), *frames]
 
 
 def encode_refusal(why: str, seal: Seal) -> list[Bytes]:
@@ -94,5 +100,8 @@ def decode_answer(frames: list[Bytes], seal: Seal) -> Tagged:
     head = msgspec.json.decode(seal.open(frames[0]), type=_Head)
     if head.refusal:
         raise Unavailable(head.refusal)
-    described = zip(frames[1:], head.parts, strict=True)
-    return Tagged(head.count, [SumPart(seal.open(data), *form) for data, form in described])
+    parts = []
+    for frame, (dtype, shift, plain_bytes) in zip(frames[1:], head.parts, strict=True):
+        data = seal.open(frame)
+        parts.append(SumPart(unsqueezed(data, plain_bytes) if plain_bytes else data, dtype, shift))
+    return Tagged(head.count, parts)
