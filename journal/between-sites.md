@@ -1,5 +1,7 @@
 # Storage between sites
 
+Choosing nodes for a write, and passing blobs on, have since been [replaced by pieces](coded-storage.md).
+
 **Problem.** Every figure had been taken on loopback, or in packets of 60 kB. On three sites (round trips of 30, 50 and 70 ms, 0.05% loss,
 1,500-byte packets, TLS) release 0.1.0 gave a receipt p99 of 73 s and a close of 20 s, and told 119 phones that had sent before their deadline
 that they were stale. It forced Reno on blob connections, [to keep the ledger alive on full links](full-storage-links.md), and Reno halves its

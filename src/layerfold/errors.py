@@ -12,11 +12,11 @@ class Unavailable(LayerfoldError):
 
 
 class Missing(Unavailable):
-    """No node gave a blob, and a majority of them, all caught up, said that they do not have it."""
+    """A blob could not be read, although a majority of nodes, all caught up, gave what they have of it."""
 
 
 class Lost(Missing):
-    """Every node answered, and none has a sound copy."""
+    """Every node answered, and they have neither a sound copy nor enough pieces."""
 
 
 def describe(error: Exception) -> str:

@@ -21,7 +21,7 @@ class FirstRound:
     config: records.Config
     secrets: records.Secrets
     write_files: Callable[[records.StorageMap], Awaitable[VersionRef]]
-    """Puts all that the first version needs on a majority. It gives the same reference every time."""
+    """Stores all that the first version needs. It gives the same reference every time."""
     service_age_s: float = 0.0
     restore_revision: int = 0
     more_records: Mapping[str, bytes] = field(default_factory=dict)

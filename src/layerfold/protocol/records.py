@@ -299,7 +299,7 @@ class Reduced(Struct, frozen=True):
     """One attempt at one layer. Its weights and state are published together or not at all."""
 
     epoch: int
-    """Its files were on a majority in this storage epoch."""
+    """Its files were durable in this storage epoch."""
     total_hash: str
     files: LayerFiles
     rate: float

@@ -56,7 +56,7 @@ class Reducer:
                 raise failure
 
     async def keep_copies(self, view: View, work: Snapshot, results: Mapping[int, records.Reduced]) -> bool:
-        """Bring results from earlier storage epochs back to a majority. False if some must be redone."""
+        """Make results from earlier storage epochs durable again. False if some must be redone."""
         layer_of = {
             file.name: layer
             for layer, result in results.items()

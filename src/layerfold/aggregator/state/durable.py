@@ -1,7 +1,7 @@
-"""Keeps blobs on a majority until the ledger names them, while storage nodes come and go.
+"""Keeps blobs durable until the ledger names them, while storage nodes come and go.
 
 A node that starts raises the storage epoch, and copies only what the ledger names by then. So a transaction
-that names a blob compares the epoch, and the blob must have been seen on a majority in that epoch.
+that names a blob compares the epoch, and the blob must have been seen to be durable in that epoch.
 """
 
 from collections.abc import Awaitable, Callable, Collection, Mapping
