@@ -54,7 +54,7 @@ no copy. The check is by layer, and such an aggregator's other layers are still 
 | A replay that doubles values and keeps the counts | Chaos's checker (`--plant double_replay`) |
 
 260 seeded storms, on up to seven aggregators and a seventh of them behind firewalls, published 1,475 versions with no failure. Two chaos seeds of 110 s fired 22 crashes,
-freezes and lost replies at either end of a request or in a replay, over 79 versions, with no violation. A private seed on 9 nodes (14 faults) and 120 private storms passed too.
+freezes and lost replies at either end of a request or in a replay, over 79 versions, with no violation. So did seeds on 5 and 15 nodes, a private one on 9 (29 faults in all), and 120 private storms.
 
 ## Spreading the work
 
