@@ -1,5 +1,7 @@
 # Inviting only what can finish
 
+*This was the rule of 0.2.0. [Admitting by the slowest stage](slowest-stage.md) replaced it.*
+
 Invitations followed the clock, and late phones were replaced by more. On a link shared evenly every download then slows until
 none finishes. With TLS a real round counted 345 of 5,000.
 

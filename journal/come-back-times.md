@@ -1,5 +1,7 @@
 # Telling each phone when it is wanted
 
+*Rests have since gone: see [a phone that keeps asking](nagging.md). So has handing on a lost server's census, which needed every server's beat.*
+
 Phones were told to come back within a round. Two million new TLS connections a round would cost 1,600 core-s or more. The target was 50,
 with a fair chance for every phone, surges still filled, and nothing about a phone in the ledger.
 

@@ -1,9 +1,9 @@
 # Pacing invitations, and sharing them fairly
 
 Two million phones want 5,000 places, and turning one away must write nothing. So each aggregator takes a share of what the
-cluster still wants, once a window, from counts that ride on the heartbeats. [Capacity](capacity.md) bounds that share, and
+cluster still wants, once a window, from counts that ride on the heartbeats. [The slowest stage](slowest-stage.md) bounds that share, and
 [come-back times](come-back-times.md) decide who asks. Figures marked *model* are from `python -m benchmarks.admission`, which
-runs the real `Admission` without tokens, HTTP or a ledger. They are single runs, and `benchmarks/results/admission.txt` has them all.
+runs the real `Admission` without tokens, HTTP or a ledger. They are single runs of 0.2.0, and its `benchmarks/results/admission.txt` has them all.
 `experiments/admission_by_clock.py` runs the earlier rule in the same model.
 
 ## Fairness

@@ -25,6 +25,8 @@ What remains: before a handshake nobody can tell an upload from a check-in. Unde
 
 ## Bytes
 
+*[The door of a link](slowest-stage.md#the-door-of-a-link) has replaced the gauge below.*
+
 A lane serves the oldest connection first, and new downloads are refused while any has waited a quarter of a second for a thread. That covers the processor.
 A full link shows no such wait. Its sign is that more downloads move no more bytes, which `http/full_link.py` watches for. Median seconds for a download, in the model of `tests/aggregator/test_full_link.py`:
 
