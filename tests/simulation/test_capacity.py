@@ -84,6 +84,8 @@ def test_with_too_little_storage_rounds_shrink_receipts_stay_prompt_and_rounds_g
         limit_commits(monkeypatch, servers, per_s := [NEEDED_PER_S / 2])
         crowd = Crowd(world)
         await world.published(1, within_s=120)
+        assert crowd.p99_s() < 8  # Those let in before the first slow receipt cannot be called back.
+        crowd.waits_s.clear()
         await asyncio.sleep(60)
         assert "receipts would take too long" in (await warnings(servers[0]))[0]
         phones = (await world.published(2, within_s=120)).round.phones

@@ -15,13 +15,14 @@ from layerfold.protocol.records import Limit
 from layerfold.protocol.settings import RoundSettings
 
 _FEW = 8
-"""So many transfers are always let in, and so many samples make an average."""
+"""So many transfers are always let in."""
 _TRANSFER_SHARE = 0.25
 """Of `phone_s`, for a download or an upload on average."""
 _STEADY, _JUMP = 0.75, 4
 _LEAST_SLACK_S, _LONGEST_WAIT_S = 1.0, 3.5
 """A receipt may take this much more than the time between commits, or up to that if no server is quick."""
 _NEAR_THE_BEST = 1.4
+_FADING = 0.02
 _OPENING, _CLOSING = 0.2, 0.7
 """How far a receipt moves the window, as a multiple of the share by which its wait was off."""
 
@@ -95,15 +96,11 @@ class Commits:
         self._settings = settings
         self.open, self._used, self._window = 0, 0.0, math.inf
         self._waiting: dict[object, float] = {}
-        self._mean_s = self._deviation_s = 0.0
+        self.receipt_s = 0.0
+        """The longest wait of late. It fades with each receipt, and sooner if those are rare."""
         self.kept_out_s = self._ended_s = self._busy_s = -math.inf
         self._lone_waits_s = deque[float](maxlen=_FEW)
         self._others_s = 0.0, 0.0
-
-    @property
-    def receipt_s(self) -> float:
-        """About the longest wait of late."""
-        return self._mean_s + 2 * self._deviation_s
 
     @property
     def quickest_s(self) -> float:
@@ -146,16 +143,15 @@ class Commits:
         wait_s = max(0.001, now_s - self._waiting.pop(upload))
         if not is_counted:
             return
-        weight = max(1 / _FEW, min(1.0, (now_s - self._ended_s) / _LONGEST_WAIT_S / _FEW))
-        self._deviation_s += weight * ((1 - weight) * abs(wait_s - self._mean_s) - self._deviation_s)
-        self._mean_s += weight * (wait_s - self._mean_s)
+        fading = max(_FADING, min(1.0, (now_s - self._ended_s) / _LONGEST_WAIT_S / _FEW))
+        self.receipt_s = max(wait_s, self.receipt_s + fading * (wait_s - self.receipt_s))
         self._ended_s = now_s
         if was_alone:
             self._lone_waits_s.append(wait_s)
         self._move_window(wait_s, self.allowed_s(now_s))
 
     def _move_window(self, wait_s: float, allowed_s: float) -> None:
-        """One stall cuts it once, however many phones it held up and however long the averages recall it."""
+        """One stall cuts it once, however many phones it held up and however long it is recalled."""
         window, room = self._window, min(2.0, allowed_s / self.receipt_s - 1)
         if room > 0:
             window += _OPENING * room * min(1.0, window)

@@ -13,7 +13,7 @@ from layerfold.aggregator.admission import timetable
 from layerfold.aggregator.admission.lots import Luck
 from layerfold.protocol.settings import RoundSettings
 
-_RESERVE = 2.0
+_RESERVE = 1.75
 """Check-ins for each invitation, while a round invites on schedule."""
 LEEWAY = 0.1
 """A phone may come this much sooner or later. One that always comes sooner does no harm."""
