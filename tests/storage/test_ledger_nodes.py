@@ -101,3 +101,32 @@ async def test_a_new_cluster_with_ledger_nodes_grows_in_both_roles(tmp_path):
         assert await rig.storage() == StorageMap(*({node.name: node.url} for node in rig.nodes[2:]))
         for name in history.needed():
             await until(partial(rig.blobs.get, name))
+
+
+def test_a_new_name_cannot_be_added_at_a_listed_address():
+    """One disk would answer for both names, and count twice."""
+    storage = StorageMap(named("s", 3), named("l", 3))
+    for name, is_ledger_machine in itertools.product(("s2", "l2"), (False, True)):
+        with pytest.raises(LayerfoldError, match=f"nodes replace {name} new"):
+            roles.added(storage, "new", storage.everyone[name], is_ledger_machine)
+    assert roles.added(storage, "s2", storage.nodes["s2"], False) == storage
+
+
+async def test_storage_nodes_follow_the_lists_of_a_ledger_that_has_gone_back(tmp_path):
+    async with Rig(tmp_path, 2, ledger_nodes=1) as rig:
+        first, second, machine = rig.nodes
+        put_back = machine.copy_disk()
+        for _ in range(50):
+            await rig.set({"a": b""})
+        second.kill()
+        await rig.start(second)  # which raises the epoch past any revision that the copy reaches here
+        epoch = (await second.info()).epoch
+
+        async def all_know_it():
+            return all([(await node.info()).epoch == epoch for node in rig.nodes])
+
+        await until(all_know_it)
+        put_back()
+        await rig.start(machine)
+        await membership.retire(rig.cluster, second.name)
+        assert (await first.info()).nodes == {first.name: first.url}

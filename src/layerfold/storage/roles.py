@@ -24,6 +24,8 @@ def added(storage: StorageMap, name: str, url: str, is_ledger_machine: bool) -> 
         raise LayerfoldError(f"{name} is already at {storage.everyone[name]}: use `layerfold nodes replace`")
     if name in storage.everyone:
         return storage
+    if there := [other for other, listed in storage.everyone.items() if listed == url]:
+        raise LayerfoldError(f"{url} is {there[0]}'s: use `layerfold nodes replace {there[0]} {name} {url}`")
     if not is_ledger_machine:
         return checked(StorageMap({**storage.nodes, name: url}, storage.ledger_nodes))
     if not storage.ledger_nodes:

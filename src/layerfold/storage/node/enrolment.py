@@ -62,6 +62,8 @@ class Enrolment:
         storage = msgspec.json.decode(snapshot.entries[records.STORAGE].value, type=records.StorageMap)
         epoch = snapshot.revision_of(records.STORAGE)
         self._peers.use(storage)
+        if snapshot.revision < self._state.epoch:
+            self._state.epoch = 0  # A rescued ledger has gone back, and its next lists will have low numbers.
         self._state.learn_nodes(storage, epoch)
         with contextlib.suppress(OSError):  # A full disk needs its sweep most.
             self._state.data.remember(nodes=storage.nodes, ledger_nodes=storage.ledger_nodes, epoch=epoch)
