@@ -314,3 +314,17 @@ def check_groups(count, dead):
         fetches.update({helper: len(group) - 1 for helper, group in groups.items()})
     assert fetches.total() == 24 * (len(owners) - 1)
     assert max(fetches.values()) <= fetches.total() / count + 2
+
+
+@pytest.mark.parametrize("reply", [lambda request: [request], lambda _: [b"x"], lambda _: [b""]])
+@simulated
+async def test_an_answer_that_is_no_sum_only_sends_the_close_by_storage(world, reply):
+    """Such as an echo, from whatever has taken over an aggregator's address."""
+    servers = await world.start(3)
+    await fill(world, servers)
+
+    async def answer(request):
+        return reply(request)
+
+    servers[2].link._answer = answer
+    await close(world, 6)

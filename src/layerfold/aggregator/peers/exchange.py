@@ -6,6 +6,8 @@ import math
 from collections.abc import Awaitable, Callable
 from typing import Protocol
 
+import msgspec
+
 from layerfold.aggregator.peers import messages
 from layerfold.aggregator.peers.messages import Greeting, Question, Request, Tagged
 from layerfold.aggregator.state.incarnation import Incarnation
@@ -94,7 +96,8 @@ class Exchange:
             frames = call.result()
             size_bytes = sum(map(len, frames))
             return await compute(self._me, size_bytes, messages.decode_answer, frames, self._seal(asks))
-        except Unavailable as error:  # `Lost` too, from another seal key: it says nothing of storage
+        # `Lost` too, from another seal key: it says nothing of storage. The others are bytes that are no sum.
+        except (Unavailable, ValueError, msgspec.DecodeError) as error:
             raise Unavailable(f"{record.name} at {record.address}: {error}") from None
         finally:
             call.cancel()
@@ -103,7 +106,7 @@ class Exchange:
         """Nothing for one who lacks the seal key, as storage nodes do, whose certificates are as good."""
         try:
             request = messages.decode_request(data, self._requests)
-        except (Lost, ValueError):
+        except (Lost, ValueError, msgspec.DecodeError):
             return []
         asks, seal = request.asks, self._seal(request.asks)
         if request.receiver != self._me.id:
