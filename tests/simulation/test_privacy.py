@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from layerfold.aggregator.peers import messages
 from layerfold.privacy import noised_scores
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.privacy.turns import Turns
@@ -23,6 +24,7 @@ from layerfold.storage import garbage, transactions
 from layerfold.storage.interfaces import under
 from layerfold.trust.seal import SealKey
 from tests.simulation import world as worlds
+from tests.simulation.peers import PeerLink
 from tests.simulation.storm import run_seed
 from tests.simulation.world import counted, simulate, simulated, why_late
 
@@ -223,3 +225,40 @@ def test_a_publisher_that_cannot_read_the_last_scores_releases_none(is_found):
 
     with mock.patch.object(worlds.History, "_check_scores"):
         simulate(main)
+
+
+def lengths_between_aggregators(values, count, owner_dies):
+    """Of every frame of a private round's close, by the kind of question."""
+    seen, real_call = [], PeerLink.call
+
+    async def call(link, member, request):
+        frames = await real_call(link, member, request)
+        seen.append((type(messages.decode_request(request, link._seal).asks), list(map(len, frames))))
+        return frames
+
+    async def main(world):
+        servers = await world.start(count, goal=count, privacy=BUDGET)
+        world.log_chance = 1
+        for number, server in enumerate(servers):
+            update, deltas = world.update(f"p{number}", range(3)), dict.fromkeys(range(3), values)
+            body = encode_update(world.layout, deltas, 1, "float32")
+            world.history.sent[1, f"p{number}", names.digest(body)] = deltas
+            await counted(server, worlds.Update(update.ticket, body, names.digest(body)))
+        if owner_dies:
+            await world.until(lambda: world.history.round.phase == "sealed")
+            servers[-1].crash()
+        await world.published(1)
+
+    with mock.patch.object(PeerLink, "call", call):
+        simulate(main)
+    return seen
+
+
+@pytest.mark.parametrize(
+    ("count", "owner_dies", "kind"), [(9, False, messages.Group), (3, True, messages.Logs)]
+)
+def test_no_length_between_aggregators_differs_with_the_phones_text(count, owner_dies, kind):
+    texts = [[0, 0, 0, 0], [1, -2, 3, 0.1234567], [np.nan, 1, np.inf, 1]]
+    first, *others = (lengths_between_aggregators(np.array(t, np.float32), count, owner_dies) for t in texts)
+    assert {messages.Live, kind} <= {asked for asked, _ in first}
+    assert others == [first] * len(others)

@@ -102,7 +102,8 @@ class Claims:
 
 async def sweep(ledger: Ledger, opened: records.Round, rest_s: float) -> None:
     """Delete the claims of earlier rounds. All at once, 200,000 would hold the ledger up for two seconds."""
-    current = replace(opened, is_upgraded=False).claims  # also if its own are where format 2 kept them
+    # Never format 2's place for them, as most of the ledger's other keys sort between that and `CLAIMS`.
+    current = replace(opened, format=records.LEDGER_FORMAT, is_upgraded=False).claims
     while old := (await ledger.read(Span(records.CLAIMS, current, _CLAIMS_A_SWEEP))).entries:
         await ledger.write(transactions.sweep(max(old)))
         if len(old) < _CLAIMS_A_SWEEP:
