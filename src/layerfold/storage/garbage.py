@@ -42,20 +42,25 @@ class _RoundNumber(msgspec.Struct):
     base: VersionRef
 
 
+def published(snapshot: Snapshot) -> int:
+    """The latest version, or -1 before the first."""
+    if (entry := snapshot.entries.get(records.ROUND)) is None:
+        return -1
+    return formats.decode(entry.value, _RoundNumber, records.LEDGER_FORMAT, "the ledger").base.version
+
+
 def garbage_sums(held: Iterable[str], snapshot: Snapshot) -> list[str]:
     """List `held` before reading `snapshot`, or an incarnation that has just joined would seem fenced."""
     entries = snapshot.entries
     if records.ROUND not in entries:
         return []
-    current = formats.decode(entries[records.ROUND].value, _RoundNumber, records.LEDGER_FORMAT, "the ledger")
-    published = current.base.version
-    live = live_sums(snapshot)
+    latest, live = published(snapshot), live_sums(snapshot)
 
     def is_garbage(name: str) -> bool:
         commit = names.parse(name)
-        if not isinstance(commit, names.SumName) or commit.round > published + 1 or name in live:
+        if not isinstance(commit, names.SumName) or commit.round > latest + 1 or name in live:
             return False
-        if commit.round <= published or records.MEMBER + commit.incarnation not in entries:
+        if commit.round <= latest or records.MEMBER + commit.incarnation not in entries:
             return True
         last = entries.get(records.SEQUENCE + commit.incarnation)
         return last is not None and int(last.value) >= commit.sequence

@@ -1,6 +1,7 @@
 """Makes a node's disk match the ledger: it fetches what is needed, and sweeps what never will be."""
 
 import asyncio
+import random
 import sqlite3
 import time
 from collections.abc import Collection
@@ -29,6 +30,8 @@ BUSY_S = 8.0
 """After one change another is likely: a close follows its beginning."""
 SWEEP_S = 30.0
 """Writers delete what they replace, and a publication ends the rest, so this is for what a crash leaves."""
+SWEPT_KEYS_PER_S = 2000
+"""All nodes' sweeps together read about this many at most. With many aggregators they are put off."""
 NEWS = (records.STORAGE, records.RESHAPED, records.ROUND, records.PRUNED)
 CENSUS_S = 2.0
 REREAD_S = 600.0
@@ -59,6 +62,7 @@ class Keeper:
         self._reread_at = 0.0
         self._round_revision, self._pruned_revision = 0, -1
         self._news, self._busy_until, self._sweep_at = 0, 0.0, 0.0
+        self._sums_at, self._sums_seen = 0.0, (0, -1)
         self._wanted: set[str] = set()
         """Version files that are needed and not here."""
         self._renewal = Renewal(state.settings.name)
@@ -89,7 +93,7 @@ class Keeper:
             await asyncio.sleep(pause_s)
 
     async def _is_due(self) -> bool:
-        """A turn lists the disk and reads every share's record, so it waits until something has changed."""
+        """A turn may list the disk and read many records, so it waits until something has changed."""
         is_due = time.monotonic() >= self._sweep_at or not self._state.is_settled
         return is_due or max(map((await self._ledger.read(*NEWS)).revision_of, NEWS)) != self._news
 
@@ -97,27 +101,20 @@ class Keeper:
         """Return whether there is more to do at once."""
         self._sweep_at = 0.0  # Until a turn has ended well, and left nothing to do.
         catalogue = self._catalogue
-        sums = await asyncio.to_thread(self._disk.names, None)
-        snapshot = await self._ledger.read(*NEWS, *garbage.SUM_KEYS)
+        snapshot, sums = await self._ledger.read(*NEWS), None
+        if self._are_sums_due(snapshot):
+            self._sums_at = 0.0
+            sums = await asyncio.to_thread(self._disk.names, None)
+            snapshot = await self._ledger.read(*NEWS, *garbage.SUM_KEYS)
         if (news := max(map(snapshot.revision_of, NEWS))) != self._news:
             self._news, self._busy_until = news, time.monotonic() + BUSY_S
         self._enrolment.follow(snapshot)
-        if dead := garbage.garbage_sums(set(map(pieces.blob_of, sums)), snapshot):
-            # A stale read could lack an incarnation that has just joined, so a second one must agree.
-            dead = garbage.garbage_sums(dead, await self._ledger.read(*garbage.SUM_KEYS))
-            await asyncio.to_thread(self._sweep, _files_of(set(dead), sums))
         if records.ROUND in snapshot.entries:
             await self._read_entries(
                 snapshot.revision_of(records.ROUND), snapshot.revision_of(records.PRUNED)
             )
 
-        live = garbage.live_sums(snapshot)
-        if (epoch := snapshot.revision_of(records.STORAGE)) != self._epoch:
-            if not self._epoch:
-                await asyncio.to_thread(self._check_newest, _files_of(live, sums))
-            self._epoch, self._latest_at_epoch = epoch, catalogue.latest
-
-        progress = await self._renew(live, snapshot)
+        progress = set[str]() if sums is None else await self._match_sums(sums, snapshot)
         if records.ROUND in snapshot.entries:
             progress |= await self._match_versions()
         self._report()
@@ -126,6 +123,28 @@ class Keeper:
         elif self._pruned_revision == snapshot.revision_of(records.PRUNED) or not catalogue.entries:
             self._sweep_at = time.monotonic() + SWEEP_S
         return bool(progress and has_work)
+
+    def _are_sums_due(self, snapshot: Snapshot) -> bool:
+        """Every share's record is a large read, and all nodes would make it in the middle of a close."""
+        has_changed = self._sums_seen != (snapshot.revision_of(records.STORAGE), garbage.published(snapshot))
+        has_work = bool(self._renewal.owed or self._disk.set_aside)
+        return has_changed or has_work or time.monotonic() >= self._sums_at
+
+    async def _match_sums(self, sums: set[str], snapshot: Snapshot) -> set[str]:
+        if dead := garbage.garbage_sums(set(map(pieces.blob_of, sums)), snapshot):
+            # A stale read could lack an incarnation that has just joined, so a second one must agree.
+            dead = garbage.garbage_sums(dead, await self._ledger.read(*garbage.SUM_KEYS))
+            await asyncio.to_thread(self._sweep, _files_of(set(dead), sums))
+        live = garbage.live_sums(snapshot)
+        if (epoch := snapshot.revision_of(records.STORAGE)) != self._epoch:
+            if not self._epoch:
+                await asyncio.to_thread(self._check_newest, _files_of(live, sums))
+            self._epoch, self._latest_at_epoch = epoch, self._catalogue.latest
+        stored = await self._renew(live, snapshot)
+        self._sums_seen = epoch, garbage.published(snapshot)
+        cost_s = len(snapshot.entries) * len(self._state.nodes) / SWEPT_KEYS_PER_S
+        self._sums_at = time.monotonic() + max(SWEEP_S, cost_s * random.uniform(0.5, 1.5))
+        return stored
 
     async def _renew(self, live: set[str], snapshot: Snapshot) -> set[str]:
         state, renewal = self._state, self._renewal

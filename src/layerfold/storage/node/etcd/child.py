@@ -34,12 +34,12 @@ def find_etcd() -> str | None:
     return shutil.which("etcd") or shutil.which("etcd", path=Path(sys.executable).parent)
 
 
-def _environment() -> dict[str, str]:
+def _environment(threads: int = 1) -> dict[str, str]:
     """etcd refuses a flag that is also set in the environment, and would call its peers through a web proxy.
 
-    More threads would only spin.
+    Beside a blob server, more threads than one would only spin.
     """
-    ours = {"GOMAXPROCS": "1"}
+    ours = {"GOMAXPROCS": str(threads)}
     if platform.machine() in ("aarch64", "arm64"):
         ours["ETCD_UNSUPPORTED_ARCH"] = "arm64"  # 3.4 does not start there without it
     return ours | {
@@ -154,7 +154,7 @@ class Etcd:
 
 
 @contextlib.asynccontextmanager
-async def running(arguments: list[str]) -> AsyncIterator[Etcd]:
+async def running(arguments: list[str], threads: int) -> AsyncIterator[Etcd]:
     prctl = ctypes.CDLL(None).prctl if sys.platform == "linux" else None
     parent = os.getpid()
 
@@ -170,7 +170,7 @@ async def running(arguments: list[str]) -> AsyncIterator[Etcd]:
         stdin=asyncio.subprocess.DEVNULL,
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.STDOUT,
-        env=_environment(),
+        env=_environment(threads),
         preexec_fn=prepare,
         limit=16 << 20,
     )
