@@ -4,7 +4,7 @@ import asyncio
 import shutil
 
 from tests.audit.drills.drill import Drill, check_doors, one
-from tests.audit.faults import ended
+from tests.audit.faults import STALL_S, ended
 from tests.audit.formats import file_hash
 from tests.audit.operating import BUDGET, options
 from tests.audit.private import check_account, is_private
@@ -118,7 +118,7 @@ class Losses(Drill):
         async def declared():
             return await self.command("nodes", "declare-lost", *(node.host for node in lost)) is not None
 
-        await self.faults.until("declare-lost", declared)
+        await asyncio.wait_for(self.faults.until("declare-lost", declared), STALL_S)
         await self.connect()
         self.faults.start(cluster.aggregators)
         await self.stays_shut("most disks were lost")
