@@ -23,9 +23,10 @@ NEEDED_PER_S = 10
 
 
 class Crowd:
-    """Invited phones train for about 12 s, and take their update to any server that will have it."""
+    """Invited phones queue for a link that no server can see, train for about 12 s, and upload anywhere."""
 
-    def __init__(self, world):
+    def __init__(self, world, link_per_s=1000):
+        self.link_per_s, self._link = link_per_s, asyncio.Lock()
         self.invited, self.counted_by, self.waits_s, self.lost = Counter(), Counter(), [], None
         self._world = world
         watched(self._arrive())
@@ -43,6 +44,9 @@ class Crowd:
         if not isinstance(invitation := await server.check_in(phone), Invitation):
             return
         self.invited[invitation.round] += 1
+        async with self._link:
+            if world.history.round.number == invitation.round:
+                await asyncio.sleep(1 / self.link_per_s)
         await asyncio.sleep(world.rng.uniform(8, 16))
         update = invited_update(world, phone, invitation)
         while server is not self.lost:
@@ -94,6 +98,23 @@ def test_with_too_little_storage_rounds_shrink_receipts_stay_prompt_and_rounds_g
         assert crowd.p99_s() < 5
         per_s[0] = 1000
         assert (await world.published(3, within_s=120)).round.phones >= 0.95 * ROUND["goal"]
+
+    simulate(main)
+
+
+@pytest.mark.parametrize("times", [2, 3])
+def test_on_a_full_link_that_no_server_sees_rounds_shrink_to_what_it_carries_and_grow_back(times):
+    async def main(world):
+        server, _ = await world.start(**ROUND)
+        crowd = Crowd(world, NEEDED_PER_S / times)
+        await world.published(1, within_s=110)
+        await asyncio.sleep(60)
+        assert "from invitation to receipt" in (await warnings(server))[0]
+        phones = (await world.published(2, within_s=110)).round.phones
+        assert phones >= 0.8 * crowd.link_per_s * (100 - 12)
+        assert phones >= 0.9 * crowd.invited[2]
+        crowd.link_per_s = 1000
+        assert (await world.published(4, within_s=220)).round.phones >= 0.95 * ROUND["goal"]
 
     simulate(main)
 

@@ -14,7 +14,7 @@ _SMALL = 16
 """So many places may always be on offer among the servers, so that a small round fills through any one."""
 _LEAST_HASTE, _MOST_HASTE = 1.1, 2.0
 """A round that is behind goes this much faster than its schedule, by how little time is left."""
-_JAMMED = 0.6
+_NEARLY = 0.9
 _SPARE = 0.01
 """Of the goal. Aiming at it exactly leaves a round a few phones short, waiting a whole trip for them."""
 
@@ -32,13 +32,12 @@ class Quota:
         self.is_cut = self._aim < book.settings.goal
         self.was_held = False
         """A stage of this server held its invitations back."""
-        is_usual = last and not (self.is_cut or last.was_held)
-        self.spread_s = timetable.spread_s(book.settings, (last and is_usual and last.trip_s) or 0.0)
+        self.spread_s = timetable.spread_s(book.settings, (last and not last.was_held and last.trip_s) or 0.0)
         self._due_s: float | None = None
         self._busy: dict[str, float] = {}
         self._open: dict[str, int] = {}
         """By maker: invitations within `phone_s`."""
-        self.wanted, self._haste = 0, 1.0
+        self.wanted, self._haste, self._counted_early = 0, 1.0, 0
         self.trip_s: float | None = None
         """The median, once enough phones are back to tell."""
         self.is_too_late = False
@@ -52,8 +51,12 @@ class Quota:
         """For a stage that no server sees, such as a CDN. Its sign is long trips, many of them too late."""
         counted, settings, trip_s = self._book.counted, self._book.settings, self.trip_s or 0.0
         expected = min(self._aim, settings.return_rate * self._invitations.total())
-        if self.spread_s and not self.was_held and trip_s > settings.phone_s and counted < _JAMMED * expected:
-            return max(1.0, math.sqrt(counted * expected))
+        if self.spread_s and not self.was_held and trip_s > settings.phone_s:
+            if counted < expected / 3:  # Transfers that share a link evenly finish far fewer than it could.
+                return max(1.0, math.sqrt(counted * expected))
+            was_still_busy = counted - self._counted_early > _NEARLY * (1 - _NEARLY) * counted
+            if was_still_busy and counted < _NEARLY * expected:
+                return counted
         growth = min(1.0, settings.phone_s / 2 / trip_s) ** 2 if trip_s else 1.0
         return self._aim * (1 + growth) if self.is_cut else math.inf
 
@@ -75,6 +78,8 @@ class Quota:
             self._busy[maker] = float(counts @ at_work)
             self._open[maker] = int(counts @ (ages_s < settings.phone_s))
         busy, elapsed_s = sum(self._busy.values()) + invitations.unheard, book.elapsed_s(now_s)
+        if elapsed_s < _NEARLY * settings.deadline_s:
+            self._counted_early = book.counted
         if self.is_due:
             # Twice the shortfall, because a phone may vanish or choose another layer.
             self.wanted, self.is_too_late = max(0, round(2 * sum(book.shortfalls().values()) - busy)), False
@@ -82,6 +87,8 @@ class Quota:
         progress = min(1.0, (elapsed_s + self._window_s) / self.spread_s) if self.spread_s else 1.0
         target = progress * (self._aim + math.floor(_SPARE * self._aim))
         invited = invitations.total() + invitations.unheard
+        if self.is_cut or (trip_s or 0.0) > settings.phone_s:
+            busy = invited  # Those who are missing may be in a queue, which more would only lengthen.
         wanted = timetable.missing(target, settings.return_rate, book.counted, invited, busy)
         left_s = max(self._window_s, timetable.last_call_s(settings, trip_s or 0.0) - elapsed_s)
         behind_s = (wanted * settings.return_rate / self._aim + 1 - progress) * self.spread_s
