@@ -58,8 +58,8 @@ What a sceptic should still hold against the claim:
 
 | Test | Verdict |
 |---|---|
-| A full link that no server sees, such as a CDN's | **Weaker, and the old test failed.** It asked that round 2 count 90% of those invited. At half the link, rounds 2 to 4 counted 437 of 887, 441 of 913 and 439 of 921, and at a third 294 of 524, 294 of 623 and 288 of 710 (at `6e7cab1`). The link stayed full and rounds grew back, but half of the phones trained for nothing. Its replacement asked for about half of the link, and not 80%. |
-| Too little storage | New in this release. Its first round's p99 was later given 8 s, where all rounds had shared 5. |
+| A full link that no server sees, such as a CDN's | **It had been replaced by a weaker one, and failed when run again.** It asked that round 2 count 90% of those invited. At half the link, rounds 2 to 4 counted 437 of 887, 441 of 913 and 439 of 921, and at a third 294 of 524, 294 of 623 and 288 of 710 (at `6e7cab1`). The link stayed full and rounds grew back, but half of the phones trained for nothing. Its replacement asked for about half of the link, and not 80%. Admission was mended, and the old test is back with its limits. A first round behind such a link is still worse than in 0.2.0. |
+| Too little storage | New in this release. Its first round's p99 was later given 8 s, where all rounds had shared 5. That is a loosening to fit the system: its author saw 5.3 to 7.1 s over five seeds, so the first round misses the 5. |
 | A commit that misses the seal | The upload is now told `in_progress`, since the close waits longer than a request. A look-up before the publication must still say `stale`. |
 | Chaos | It runs one or two bookkeepers, so the default of three meets faults only in the storms and the audit. Faults at a stored replay now come before the seal. |
 | The flush, the log's bound, the flipped bit, the restarting node, rotten blobs, repair, nagging, the makers' steps, a restore's budget | As strict or stricter, for the mechanism that replaced the old one. |
