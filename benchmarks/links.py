@@ -55,6 +55,7 @@ CASES = {
     "slow": Case(fault="slow"),
     "lost": Case(fault="lost", commit_limit_s=6, ledger_limit_s=5),
     "narrow": Case(writers=1, blob_mb=4, blobs_at_once=12, every_s=0, writer_mbit=200, commit_limit_s=10),
+    "thin": Case(writers=2, blob_mb=5, every_s=0, storage_mbit=15, sites=False, commit_limit_s=5),
     "full": FULL._replace(sites=False),
     "full-sites": FULL,
     "one-slow": FULL._replace(sites=False, fault="one-slow"),
