@@ -49,6 +49,21 @@ def test_what_it_reads_does_not_grow_with_the_aggregators():
     assert simulate(lambda world: main(world, 12)) == simulate(lambda world: main(world, 3))
 
 
+@simulated
+async def test_neither_a_close_nor_a_death_has_it_read_the_other_beats(world):
+    leader, dying, other, server = await world.start(servers=4, goal=1, aggregator=ONE)
+    await asyncio.sleep(2)
+    replies, watched_ids = keys_read(server), {leader.core.me.id, server.core.me.id}
+    dying.crash()
+    for number in (1, 2):
+        await counted(other, world.update("a"))
+        await world.published(number)
+        await asyncio.sleep(2)
+    beats = {key for reply in replies for key in reply if key.startswith(records.BEAT)}
+    assert beats == {records.BEAT + one for one in watched_ids}
+    assert len(server.core.tracker.state.view.members) == 3
+
+
 @pytest.mark.parametrize("bookkeepers", [1, 2])
 def test_a_busy_aggregator_in_a_long_round_makes_two_calls_a_commit(bookkeepers):
     async def main(world):

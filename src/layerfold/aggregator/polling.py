@@ -9,9 +9,10 @@ from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import State
 
 _CLOSING_SPEED_UP = 8
-_CLOSING_READS_PER_S = 250
+_CLOSING_READS_PER_S = 120
 """By all aggregators together."""
 _LEADERS_SPEED_UP = 4
+_LONGEST_CLOSING_IN_POLLS = 2
 _LONGEST_IN_POLLS, _LONGEST_IN_FENCINGS = 3, 0.6
 _SPACINGS_A_ROUND = 40
 """A check-in waits for the next read, which a round of a few seconds would feel."""
@@ -21,13 +22,13 @@ _LAST_PHONES, _LAST_SHARE = 3, 0.03
 
 def spacing_s(settings: AggregatorSettings, state: State, leads: bool, now_s: float) -> float:
     (view, book), poll_s = state, settings.poll_s
-    if view.round.phase != "open" or rules.hold(view, book, 0.0 if book.is_due(now_s) else None) is None:
-        crowd_s = len(view.members) / _CLOSING_READS_PER_S / (_LEADERS_SPEED_UP if leads else 1)
-        return min(poll_s, max(poll_s / _CLOSING_SPEED_UP, crowd_s))
     longest_s, goal = (
         min(_LONGEST_IN_POLLS * poll_s, _LONGEST_IN_FENCINGS * settings.fence_after_s),
         book.settings.goal,
     )
+    if view.round.phase != "open" or rules.hold(view, book, 0.0 if book.is_due(now_s) else None) is None:
+        crowd_s = len(view.members) / _CLOSING_READS_PER_S / (_LEADERS_SPEED_UP if leads else 1)
+        return min(_LONGEST_CLOSING_IN_POLLS * poll_s, longest_s, max(poll_s / _CLOSING_SPEED_UP, crowd_s))
     is_near = book.counted + max(_LAST_PHONES, _LAST_SHARE * goal) >= goal or book.is_due(now_s + longest_s)
     if view.leader is None or (is_near and book.counted and not view.config.paused):
         return poll_s

@@ -55,6 +55,10 @@ class _Reply(NamedTuple):
     snapshot: Snapshot
 
 
+def _number_in(snapshot: Snapshot) -> int:
+    return records.decode_round(snapshot.entries[records.ROUND].value).number
+
+
 def now_s() -> float:
     return asyncio.get_running_loop().time()
 
@@ -179,9 +183,14 @@ class Tracker:
         async with self._taking_in:
             if self.state and self.state.view.revision > reply.snapshot.revision:
                 return self.state
-            if (view := self._view_of(reply)) is None:
+            if (view := self._view_of(reply)) is None and self._is_roster_old(reply.snapshot):
+                asked = [*reply.asked[: MAX_OPERATIONS - 3], under(records.MEMBER), under(records.SEQUENCE)]
+                reply = _Reply(asked, await self.ledger.read(*asked, after=transactions.nothing()))
+                self._keep_roster(View(reply.snapshot), reply.snapshot)
+                view = self._view_of(reply)
+            if view is None:
                 reply = await self._call(None, whole=True)
-                view = self._whole_view(reply.snapshot)
+                view = self._keep_roster(View(reply.snapshot), reply.snapshot)
             self.blobs.use(view.storage)
             same_round = self.state and self.state.book.number == view.round.number
             book = self.state.book if self.state and same_round else await self._open(view)
@@ -198,18 +207,22 @@ class Tracker:
         """None if the members have changed, or if this aggregator has become a bookkeeper."""
         (asked, snapshot), roster = reply, self._roster
         if under(records.LIVE) in asked:
-            return self._whole_view(snapshot)
-        if roster is None or any(
-            roster.revision_of(key) != snapshot.revision_of(key) for key in (records.ROSTER, records.ROUND)
-        ):
+            return self._keep_roster(View(snapshot), snapshot)
+        if roster is None or self._is_roster_old(snapshot):
             return None
+        if _number_in(roster) != _number_in(snapshot):  # Publishing deletes every sequence.
+            members = {key: one for key, one in roster.entries.items() if key.startswith(records.MEMBER)}
+            roster = roster._replace(entries=members)
         kept = {key: entry for key, entry in roster.entries.items() if key not in asked}
         view = View(Snapshot(snapshot.revision, kept | snapshot.entries), is_whole=False)
         return None if self.is_bookkeeper(view) or records.MEMBER + self.my_id not in asked else view
 
-    def _whole_view(self, snapshot: Snapshot) -> View:
-        """It keeps what cannot change while the roster and the round stay as they are."""
-        view = View(snapshot)
+    def _is_roster_old(self, snapshot: Snapshot) -> bool:
+        roster = self._roster
+        return roster is None or roster.revision_of(records.ROSTER) != snapshot.revision_of(records.ROSTER)
+
+    def _keep_roster(self, view: View, snapshot: Snapshot) -> View:
+        """The members, and the sequences of the fenced, cannot change while the roster stays as it is."""
         keys = [records.ROSTER, records.ROUND, *(records.MEMBER + one for one in view.members)]
         keys += (records.SEQUENCE + one for one in view.sequences if one not in view.members)
         entries = snapshot.entries
