@@ -17,6 +17,7 @@ from layerfold.privacy.accounting import epsilon_of
 from layerfold.protocol import tickets, tokens
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.privacy import BudgetSettings
+from layerfold.storage import membership
 from tests.trust.callers import call
 
 BUDGET = BudgetSettings(epsilon=8, rounds=10, layers=2)
@@ -124,7 +125,7 @@ async def test_declaring_disks_lost_gives_no_budget_back(cli, start_cluster, tin
 
 
 async def test_a_ledger_that_went_back_takes_up_the_versions_that_storage_nodes_hold(
-    cli, start_cluster, tiny_settings
+    cli, start_cluster, tiny_settings, monkeypatch
 ):
     cli.use(
         cluster := await start_cluster(
@@ -142,9 +143,18 @@ async def test_a_ledger_that_went_back_takes_up_the_versions_that_storage_nodes_
     await asyncio.gather(*(node.kill() for node in lost + cluster.aggregators))
     for node in lost:
         shutil.rmtree(node.data_dir)
-    await asyncio.gather(*(node.start() for node in cluster.ledger_nodes))
+    await asyncio.gather(lagging.start(), lost[0].start())
+    declare, real = ("nodes", "declare-lost", *(node.name for node in lost)), membership.declare_lost
+    loop = asyncio.get_running_loop()
+
+    async def start_the_last_too_late(*arguments):
+        monkeypatch.setattr(membership, "declare_lost", real)
+        await real(*arguments)
+        await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(lost[1].start(), loop))
+
+    monkeypatch.setattr(membership, "declare_lost", start_the_last_too_late)
     for _ in range(2):  # as if it had been cut short
-        await cli.text("nodes", "declare-lost", *(node.name for node in lost))
+        await cli.text(*declare)
     await cluster.aggregators[0].start()
     await cluster.ready()
     assert [await cluster.operator.version(number) for number in (2, 3, 4)] == refs

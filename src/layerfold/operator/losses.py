@@ -47,7 +47,9 @@ async def declare_lost(cluster: Cluster, names: Collection[str], servers: Server
                 except Missing:
                     insists_until_s = min(insists_until_s, time.monotonic() + _FILES_PATIENCE_S)
                 except Unavailable:
-                    pass
+                    # A node that was still starting has not heard, and the others wait for it.
+                    with contextlib.suppress(LayerfoldError):
+                        await membership.declare_lost(cluster, names)
                 await asyncio.sleep(0.2)
     except TimeoutError:
         raise Unavailable(
