@@ -17,7 +17,7 @@ outlasted it, and the next routine retry retired two healthy servers. It now run
 
 A commit's updates are one ledger value, so a receipt cannot be looked up by key. Every aggregator instead reads every
 commit once, into its book. That is 30 MB of JSON each in a round of 50,000, and gives the counts for pacing, the quorum
-and the close at no further cost.
+and the close at no further cost. With many aggregators that became the ledger's largest load, so [now only three do](bookkeepers.md).
 
 ## The cap
 

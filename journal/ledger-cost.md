@@ -21,6 +21,8 @@ flow within about 2 s of a leader's death.
 Every read wakes all five members, so the nodes' own poll, once a second, was about a fifth of the idle cost. Between
 publications they now poll every 3 s.
 
+[A later entry](bookkeepers.md) halves the calls again, and covers many aggregators.
+
 ## Fewer calls
 
 etcd still took 98 to 110 of the ten-minute round's core-seconds. We counted the calls of a short round at the real pace:
