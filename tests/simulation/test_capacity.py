@@ -190,6 +190,13 @@ def test_a_stall_of_storage_is_not_taken_for_its_capacity():
     assert play(cluster, crowds, 1)[0].counted >= 950
 
 
+def test_commits_that_become_slow_at_any_load_do_not_shrink_the_round():
+    cluster, crowds = model(servers=6)
+    play(cluster, crowds, seconds=60)
+    cluster.commit_latency_s = 2.3
+    assert play(cluster, crowds, 1)[0].counted >= 950
+
+
 def test_behind_a_jammed_cdn_the_next_round_is_smaller_and_counts_more():
     cluster, crowds = model(capacity_per_s={"cdn": 1000 / 180 / 3})
     first, second = play(cluster, crowds, 2)

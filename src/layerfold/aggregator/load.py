@@ -19,9 +19,11 @@ _FEW = 8
 _TRANSFER_SHARE = 0.25
 """Of `phone_s`, for a download or an upload on average."""
 _STEADY, _JUMP = 0.75, 4
-_LEAST_SLACK_S, _LONGEST_WAIT_S = 1.0, 3.5
+_LEAST_SLACK_S, _LONGEST_WAIT_S = 1.0, 4.0
 """A receipt may take this much more than the time between commits, or up to that if no server is quick."""
 _NEAR_THE_BEST = 1.4
+_FIXED_PARTS, _MOST_SLACK_S = 2.5, 3.0
+_TOGETHER_S = 0.1
 _FADING = 0.02
 _OPENING, _CLOSING = 0.2, 0.7
 """How far a receipt moves the window, as a multiple of the share by which its wait was off."""
@@ -99,17 +101,16 @@ class Commits:
         self.receipt_s = 0.0
         """The longest wait of late. It fades with each receipt, and sooner if those are rare."""
         self.kept_out_s = self._ended_s = self._busy_s = -math.inf
-        self._lone_waits_s = deque[float](maxlen=_FEW)
+        self._lone_waits_s, self._least_waits_s = deque[float](maxlen=_FEW), deque[float](maxlen=2 * _FEW)
+        self.quickest_s = 0.0
+        """What the quicker of the last commits took. The very quickest may have been a duplicate's."""
         self._others_s = 0.0, 0.0
 
-    @property
-    def quickest_s(self) -> float:
-        """Of the last few phones that had a commit to themselves. Keeping others out cannot shorten it."""
-        return min(self._lone_waits_s, default=0.0)
-
     def receipt_to_tell_s(self, now_s: float) -> float:
-        """A server that is quick only by keeping phones out has no room for those of others."""
-        return max(self.receipt_s, _LONGEST_WAIT_S * (now_s < self.kept_out_s + _LONGEST_WAIT_S))
+        """A server has no room to offer if it keeps phones out, and shows none while it is idle."""
+        if now_s < self.kept_out_s + _LONGEST_WAIT_S:
+            return max(self.receipt_s, _LONGEST_WAIT_S)
+        return self.receipt_s if now_s < self._ended_s + _LONGEST_WAIT_S else 0.0
 
     def hear(self, receipt_s: float, quickest_s: float) -> None:
         """The best of the other servers."""
@@ -120,8 +121,10 @@ class Commits:
         interval_s = settings.commit_interval_s
         if interval_s and now_s < self._busy_s + _LONGEST_WAIT_S:
             interval_s = max(interval_s, settings.busy_commit_interval_s)
-        quickest_s = min(others_quickest_s or math.inf, self.quickest_s or others_quickest_s)
-        least_s = interval_s + max(_LEAST_SLACK_S, 2 * quickest_s)
+        # Fewer phones would not shorten the fixed part of a commit. A lone one shows that part for certain.
+        fixed_s = min(others_quickest_s or math.inf, self.quickest_s or others_quickest_s)
+        lone_s = min(others_quickest_s or math.inf, min(self._lone_waits_s, default=0.0))
+        least_s = interval_s + max(_LEAST_SLACK_S, min(_MOST_SLACK_S, _FIXED_PARTS * fixed_s), 2 * lone_s)
         return max(least_s, min(_LONGEST_WAIT_S, _NEAR_THE_BEST * (best_s or math.inf)))
 
     def is_full(self, now_s: float) -> bool:
@@ -145,6 +148,9 @@ class Commits:
             return
         fading = max(_FADING, min(1.0, (now_s - self._ended_s) / _LONGEST_WAIT_S / _FEW))
         self.receipt_s = max(wait_s, self.receipt_s + fading * (wait_s - self.receipt_s))
+        least = self._least_waits_s  # One for each commit, whose receipts go out together.
+        least.append(min(wait_s, least.pop()) if now_s < self._ended_s + _TOGETHER_S else wait_s)
+        self.quickest_s = sorted(least)[len(least) // _FEW]
         self._ended_s = now_s
         if was_alone:
             self._lone_waits_s.append(wait_s)

@@ -9,7 +9,7 @@ import math
 from layerfold.aggregator.load import Load
 
 _PROBE = 1.5
-_CAUTION = 0.3
+_CAUTION = 0.4
 """A phone that is kept out tries many times, so the pace falls only with a root of the share let in."""
 _LEAST_SHARE = 0.02
 
