@@ -77,7 +77,9 @@ def summary(curves: Mapping[str, Curve]) -> dict[str, float]:
     for name, prefix in ("ours", ""), ("unreached", "unreached_"), ("unreached_released", "released_"):
         if (curve := curves.get(name)) and LONG in curve.rounds:
             found[f"{prefix}late_gain"] = curve.gain(SHORT, LONG)
-            found[f"{prefix}worst_rise"] = (curve.losses - np.minimum.accumulate(curve.losses)).max()
+            losses = curve.losses[curve.rounds.index(SHORT) :]
+            found[f"{prefix}worst_rise"] = (losses - np.minimum.accumulate(losses)).max()
+            found[f"{prefix}worst_maker_gain"] = curve.gains(0, LONG).min()
             late = np.array(curve.moved[curve.rounds.index(SHORT) + 1 :]).mean(axis=0)
             found[f"{prefix}bottom_over_top_movement"] = late[:8].mean() / late[16:24].mean()
     for case, variant in itertools.product(("shuffled", "thin", "unreached"), ("", "_unreached")):

@@ -69,8 +69,8 @@ def test_coverage_evens_out_by_itself_as_phones_come_to_reach_every_layer():
         receipts = [receipt([4, 5], profile=Profile(2, lowest)) for lowest in (0, reach)] * times
         return policy(policy().advance(receipts, {})).targets(receipts)[0] / len(receipts)
 
-    assert bottom_target(reach=0, times=500) == pytest.approx(1 / 3)
-    assert bottom_target(reach=3, times=500) < 0.1 and bottom_target(reach=0, times=50) < 0.1
+    assert bottom_target(reach=0, times=1125) == pytest.approx(1 / 3)
+    assert bottom_target(reach=3, times=1125) < 0.1 and bottom_target(reach=0, times=50) < 0.1
 
 
 def test_a_state_of_the_second_format_keeps_its_weights_and_its_sunken_rates_recover():

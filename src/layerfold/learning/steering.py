@@ -15,8 +15,10 @@ MAX_BOOST = 50.0
 """How far a layer's odds may be raised to lift it above the quorum, beyond the top layer's if need be."""
 LEAST_SHARE = 0.05
 """Of the phones, for each layer. With fewer, chance alone would often put a layer far from its target."""
+EVEN_PHONES = 750
+"""With so many for each layer, a round does best to spread them evenly. With 160 the stand-in lost by it."""
 AMPLE_PHONES = 160
-"""With so many for each layer, a round does best to spread them evenly."""
+"""A block with so many can bear its whole floor."""
 
 
 class Controller(Struct, frozen=True):
@@ -29,7 +31,7 @@ class Controller(Struct, frozen=True):
 
 def loosened(slope: float, freedom: Reals, cohort: Cohort) -> float:
     """Phones go to the top only while the bottom may hardly move, or they are too few for all layers."""
-    plenty = min(1.0, int(cohort.slots.sum()) / cohort.layer_count / AMPLE_PHONES)
+    plenty = min(1.0, int(cohort.slots.sum()) / cohort.layer_count / EVEN_PHONES)
     return slope * (1 - plenty * float(freedom.min()))
 
 
