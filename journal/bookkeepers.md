@@ -64,6 +64,7 @@ What each step gave with 64 aggregators:
 
 On separate machines, 96 aggregators and 55 storage nodes then kept every member at 0.8 of a core, and a close met time-outs. The aggregators' part of that was a read of every beat at each change of
 phase, and 250 polls a second while closing. They now read only the members, only when those change, and poll 120 times a second in all.
+With 64 aggregators here, that took a close from 4,988 calls and 50 MB to 3,629 and 29 MB, in the same 15 s. It was not measured again on separate machines.
 
 ## Failover
 
