@@ -158,7 +158,8 @@ class Policy:
         supply = steering.supply(weighting.usual_trainers(self._state.coverage, cohort)[blocks])
         for index, share in zip(blocks, supply.tolist(), strict=True):
             anchors[index] = share * max(anchors[index], min(top, ranges[index].first))
-        return list(map(rates.floor, self._layers, paces, anchors))
+        plenty = steering.plenty(cohort)
+        return [rates.floor(*each, plenty) for each in zip(self._layers, paces, anchors, strict=True)]
 
     def _freedom(self, makers: Mapping[str, votes.Maker]) -> Reals:
         """Each layer's most rate, as a share of the fastest block's.

@@ -40,6 +40,8 @@ SEARCH_STEPS = 50
 """A layer's anchor is its mean rate over the second half of these."""
 FLOORS = {"block": 1.5, "head": 3.0}
 """In anchors. Feedback finds the best rate for the next few rounds, and an average can bear more."""
+THIN_FLOOR = 0.7
+"""What those fall to as rounds get smaller. With 1,024 phones the stand-in stalled on the full ones."""
 FLOOR_STEPS = 150
 """The floor rises until then, while Muon's memory lengthens."""
 
@@ -65,9 +67,9 @@ def anchored(pace: Pace, within: Range) -> Pace:
     return replace(pace, anchor=max(pace.rate, within.first))
 
 
-def floor(layer: Layer, pace: Pace, anchor: float) -> float:
-    steps = pace.steps + 1
-    return anchor * FLOORS[layer.kind] * min(1, steps / FLOOR_STEPS) if steps > SEARCH_STEPS else 0.0
+def floor(layer: Layer, pace: Pace, anchor: float, plenty: float) -> float:
+    steps, multiple = pace.steps + 1, THIN_FLOOR + plenty * (FLOORS[layer.kind] - THIN_FLOOR)
+    return anchor * multiple * min(1, steps / FLOOR_STEPS) if steps > SEARCH_STEPS else 0.0
 
 
 def usual_anchor(paces: Sequence[Pace]) -> float:

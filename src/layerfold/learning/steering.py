@@ -29,10 +29,14 @@ class Controller(Struct, frozen=True):
     damping: float = 1.0
 
 
+def plenty(cohort: Cohort) -> float:
+    """From 0 for a round of a few phones, to 1 for one that has EVEN_PHONES for each layer."""
+    return min(1.0, int(cohort.slots.sum()) / cohort.layer_count / EVEN_PHONES)
+
+
 def loosened(slope: float, freedom: Reals, cohort: Cohort) -> float:
     """Phones go to the top only while the bottom may hardly move, or they are too few for all layers."""
-    plenty = min(1.0, int(cohort.slots.sum()) / cohort.layer_count / EVEN_PHONES)
-    return slope * (1 - plenty * float(freedom.min()))
+    return slope * (1 - plenty(cohort) * float(freedom.min()))
 
 
 def supply(phones: Reals) -> Reals:
