@@ -72,6 +72,9 @@ Its phones, check-ins, downloads, churn and kill ask the same of the servers as 
 But it measures a cluster's first round, and two new costs begin later. Updates are probed for `agreement` once a layer has stepped. And from a layer's 51st step every version has an
 average, which is 180 MB more for the Tallow shape to be read, written in pieces and rebuilt by every node. Neither is in the figure, and `1ad06cc` has neither, so the ratio flatters by an amount that was not measured.
 
-## Not checked
+## Left as it is, and not checked
 
-Parity is not decoded before a receipt, so a fault in the encoder or in memory would show only after a loss. The learning rule was read only for what it publishes. Nothing here ran on separate machines.
+A `declare-lost` that reaches a node after its member serves again is remembered until that member next serves or the node restarts. That weakens the start-up rule
+only if a majority of members restart inside processes that all remember it.
+
+The reading covers the code through `b0fd84b`. Parity is not decoded before a receipt, so a fault in the encoder or in memory would show only after a loss. The learning rule was read only for what it publishes. Nothing here ran on separate machines.
