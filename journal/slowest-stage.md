@@ -11,21 +11,21 @@ Figures marked *model* are from `python -m benchmarks.admission`, which runs the
 
 A server can see three stages itself: its downloads, its uploads and the wait for a receipt. Each has a **door**, which keeps a phone out before
 it has sent anything. The **pace** of invitations is 1.5 times what the server has been seen to count, times the share of uploads let in
-to the power 0.3. Until a server keeps an upload out it has no limit. So a cold start and slow phones cost nothing, and a slow server
+to the power 0.4. Until a server keeps an upload out it has no limit. So a cold start and slow phones cost nothing, and a slow server
 loses its phones to the others without anybody deciding so.
 
 Both halves are needed (`experiments/admission_variants.py`; model, lean phones, second round):
 
 | | Storage at a third: of what it carries; on-time counted; p99 | Storage at two thirds | Download link at a third |
 |---|---|---|---|
-| The clock alone | the close drains a queue for 21 minutes | p99 605 s | 17% in the first round |
-| Doors alone | 94%; **27%**; 4.5 s | 97%; **64%**; 4.3 s | 97%; **29%** |
-| Pace alone | 101%; 100%; **227 s** | 86%; 100%; **16 s** | 96%; 99% |
-| Doors, and no invitations while one is shut | 87%; 91%; 4.7 s | **77%**; 98%; 4.2 s | 96%; 99% |
-| **Doors and pace** | 92%; 100%; 4.2 s | 94%; 100%; 4.4 s | 96%; 99% |
+| The clock alone | p99 of 30 minutes | p99 621 s | 20% in the first round |
+| Doors alone | 100%; **29%**; 5.2 s | 100%; **69%**; 5.2 s | 96%; **29%** |
+| Pace alone | 90%; 100%; **145 s** | 83%; 100%; **39 s** | 97%; 99% |
+| Doors, and no invitations while one is shut | 88%; 100%; 5.3 s, after **38 s** at the door | **78%**; 100%; 5.0 s | 96%; 99% |
+| **Doors and pace** | 94%; 100%; 5.4 s, after 6 s at the door | 97%; 100%; 5.2 s | 96%; 99% |
 
 An invitation reaches storage a minute later, so no rule at the invitation alone can hold the p99, and stopping and going leaves a minute idle in each cycle.
-A download follows at once, so there stopping is enough, and is what we do. In steady overload a phone still waits 10 to 15 s at the upload's door.
+A download follows at once, so there stopping is enough, and is what we do. In steady overload a phone still waits about 10 s at the upload's door.
 That standing queue is what keeps storage busy and shows when it has grown.
 
 Two were not built. Estimating storage's capacity from the duration of quiet commits fails because every server then claims all of a shared link.
@@ -33,15 +33,17 @@ A window of phones at work needs to know who has vanished, which was the larger 
 
 ## The door of commits
 
-It is a window of open uploads, which each receipt opens or closes by how the recent waits (mean plus two deviations) compare with the limit.
+It is a window of open uploads, which each receipt opens or closes by how the longest recent wait compares with the limit.
 It is also shut while any phone has waited longer than that. The limit is stricter while another server is quick, since steering is then free.
-It is looser when a lone commit is itself slow, as between sites, where fewer phones would not help.
+It is looser when even small commits are slow, as between sites, where fewer phones would not help.
 
 | What went wrong | Result | Now |
 |---|---|---|
 | The window was cut to the uploads open, while a batch's receipts were emptying it | It fell to 1, and rounds used 62% of storage | It is cut to the recent peak: 94% |
 | Each phone that a stall had held up cut it again | After a 30 s stall the round counted 1,942 of 5,000 | One stall cuts once: 4,853 |
 | Equal steps up and down | p99 of 5.1 to 5.5 s, and 3.7 s with one slow server of two | Down 3.5 times as fast: 4.2 s and 2.2 s |
+| The signal was the mean plus two deviations | One quick receipt looked like slow ones, and storage stayed at 67% | The longest wait, fading by 2% a receipt |
+| The fixed part of a commit was taken from the quickest wait anywhere, and an idle server could set the standard | With commits of 1.3 s at any load, three sites counted 86% of the goal, and 96 aggregators ran at half their pace | The third quickest of 16 commits. With a step to 2.3 s the model counts 4,942 of 5,000, not 3,392. **It raised the model's p99 on too little storage from 4.4 to 5.4 s.** |
 | Waits during a close moved it | The next round began throttled | They are ignored |
 
 ## The door of a link
@@ -54,9 +56,15 @@ and that rate swung from 3.4 to 0.9 MB/s on a steady link of 2.3. Each dip passe
 Capping the allowance at twice the limit cured that, and starved phones three times as slow (258 of 5,000 in the model). A fall now counts only once a quarter of the transfers have left,
 and an allowance that fills up is withdrawn.
 
+## A link that no server sees
+
+Behind a CDN the only sign is still the trip. We first cut the next round's aim only after a collapse, and the test of 0.2.0 showed half of the invited phones
+working in vain in every milder round. Now a round with long trips that was still counting at full rate at its deadline sets the next aim to what it counted. Slow phones
+do not meet that condition for long, because their next round invites sooner. In the model, at a third of the link, rounds count 21%, 64%, 70% and 74% of what it carries.
+
 ## Trips
 
-Trips now only decide who has vanished. A ticket carries the time of its invitation, so any server can time a phone, and the cluster shares one sum and one count.
+Otherwise trips only decide who has vanished, and when it is too late to invite. A ticket carries the time of its invitation, so any server can time a phone, and the cluster shares one sum and one count.
 The phones that are back are the quick ones. Taking their mean as it is replaced too many, and a three-minute round closed on 88% of its on-time phones.
 Fitting a log-logistic curve to that mean and to the invitations' ages gives 97% to 100%.
 
@@ -65,8 +73,32 @@ at least eight places a window. Catching up is now 1.1 times the pace unless tim
 
 ## Results
 
-RESULTS
+Real runs have 2 aggregators, 5 storage nodes, a tenth of the model and three times the speed. Each cell is a round: phones counted, the share of on-time phones counted, and the p99.
+All totals were verified. `benchmarks/results/admission.txt` has the model's tables.
+
+| Case | Goal | First round | Second round | For comparison |
+|---|---|---|---|---|
+| Calm, with downloads* | 1,500 | 1,500; 99.7%; 1.8 s | | |
+| Phones twice as slow as expected* | 1,000 | 1,000; 98%; 1.7 s | 1,016; 98%; 1.8 s | |
+| Three minutes, with the other settings left alone* | 1,000 | 1,048; 98%; 1.8 s | 1,028; 99%; 1.8 s | |
+| One aggregator of three on 8 Mbit/s | 1,500 | 1,500; 99.8%; **3.4 s** | 1,500; 99%; 2.4 s | 0.2.0: 98 s |
+| A tenth of the link to the phones* | 1,500 | 187; 100%; 1.8 s | 194; 100%; 1.7 s | It carries about 210 |
+| The same, falling after a calm round* | 1,500 | 219; 99%; 1.9 s | | |
+| Storage nodes on 15 Mbit/s | 1,500 | 1,281; 99%; **7.2 s** | 1,179; 100%; **5.3 s** | Flat out with 24 phones open, about 1,080. 0.2.0: 1,512, with 38 s |
+| Two of five killed, the rest on 30 Mbit/s | 1,500 | 990; 98%; **10.9 s** | 1,023; 100%; **6.4 s** | Flat out, about 890 |
+
+\* Before the last changes to the door of commits and to the pace.
+
+In the model, a cold cluster counted the whole goal in 450 to 480 s: 5,000 and 50,000 phones on 2 to 64 aggregators, and 200,000 on 64. So did the next round, with one killed.
 
 ## Misses and costs
 
-MISSES
+- **With too little storage the p99 is 5 to 7 s, where the target was 5,** and up to 11 s in the round in which it falls. A limit of 2.75 s gave 6.7 and 3.8 s in real rounds, and only 64% to 77% of storage in the model.
+  Part of the real tail is single commits that [storage's pacer](late-writes.md) starves. The rest is the price of not throttling distant storage: from its own waits, a server cannot
+  tell a commit that is slow at any load from one that shares a full link. Comparing commits of different sizes could, and was not built.
+- Learning that a server is slow costs about 16 phones. That is over 1% of a round of 1,500.
+- At a tenth of the storage, those invited before the first slow receipt are more than the round can count: a third to two thirds of them are wasted, and the p99 is 14 to 59 s.
+- **The first round behind a jammed CDN is worse than with 0.2.0's slow start:** 21% of what it carries, against 86%. At a tenth that round stays open for its quorum, for two hours in the model.
+- With float32 files, phones three times as slow give 75% of the goal. If a site's loss leaves 87% of the links needed, rounds fill, but up to 13% of on-time phones are surplus.
+- A phone that has waited long at the door gets no precedence over a new one.
+- **It is not smaller.** With `load.py` and the link's gauge, 49 named constants in 1,172 lines became 41 in 1,314. Of those, `admission/` went from 43 to 28.
