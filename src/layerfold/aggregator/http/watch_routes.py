@@ -14,7 +14,7 @@ from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import bearer, caller, json_answer, problem_answer, whole_number
 from layerfold.aggregator.http.cluster_metrics import ClusterMetrics
 from layerfold.aggregator.http.status import Reporter
-from layerfold.aggregator.state.tracker import now_s
+from layerfold.aggregator.state.tracker import State, now_s
 from layerfold.errors import Unavailable
 from layerfold.protocol import tokens
 from layerfold.protocol.operator import NodeHealth, Status
@@ -58,6 +58,14 @@ class WatchRoutes:
         text += generate_latest(metrics.registry)
         return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
+    async def _with_counts(self, state: State) -> State:
+        """A server that starts beside dead bookkeepers knows of no commit until those are fenced."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(2 * _PATIENCE_S):
+                while not state.book.is_informed:
+                    state = await self._tracker.fresh_soon()
+        return state
+
     async def _survey(self, request: web.Request, history: int) -> Status | list[NodeHealth]:
         """Without the ledger there is only the nodes' health, for a token that the last read accepts."""
         if why := self._aggregator.barred:  # It fences nobody, so the members that it reads may all be dead.
@@ -65,7 +73,7 @@ class WatchRoutes:
         try:
             async with asyncio.timeout(_PATIENCE_S):
                 state, _ = await caller(request, *_ROLES)
-            return await self._reporter.status(state, history)
+            return await self._reporter.status(await self._with_counts(state), history)
         except (Unavailable, TimeoutError):
             if self._tracker.state:
                 authenticate(self._tracker.state, bearer(request), *_ROLES)
