@@ -102,6 +102,18 @@ def test_with_too_little_storage_rounds_shrink_receipts_stay_prompt_and_rounds_g
     simulate(main)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known miss: see journal/slowest-stage.md")
+def test_with_too_little_storage_even_the_first_round_has_its_receipts_within_5_s(monkeypatch):
+    async def main(world):
+        servers = await world.start(**ROUND, aggregator={"commit_interval_s": 1.5})
+        limit_commits(monkeypatch, servers, [NEEDED_PER_S / 2])
+        crowd = Crowd(world)
+        await world.published(1, within_s=120)
+        assert crowd.p99_s() < 5
+
+    simulate(main)
+
+
 @pytest.mark.parametrize("times", [2, 3])
 def test_on_a_full_link_that_no_server_sees_rounds_shrink_to_what_it_carries_and_grow_back(times):
     async def main(world):
@@ -142,9 +154,9 @@ def test_a_server_whose_downloads_queue_invites_nobody_says_so_and_recovers_at_o
             await asyncio.sleep(1)
         assert (before := crowd.invited[1]) <= 2 * NEEDED_PER_S
         assert "downloads are queueing" in (await warnings(server))[0]
-        await asyncio.sleep(9)
+        await asyncio.sleep(5)
         assert not await warnings(server)
-        assert crowd.invited[1] - before >= 5 * NEEDED_PER_S
+        assert crowd.invited[1] - before >= 3 * NEEDED_PER_S
 
     simulate(main)
 

@@ -23,6 +23,8 @@ _LEAST_SLACK_S, _LONGEST_WAIT_S = 1.0, 4.0
 """A receipt may take this much more than the time between commits, or up to that if no server is quick."""
 _NEAR_THE_BEST = 1.4
 _FIXED_PARTS, _MOST_SLACK_S = 2.5, 3.0
+_RETRY_S = 2.5
+"""A download that was kept out is told to come back after 2 s."""
 _TOGETHER_S = 0.1
 _FADING = 0.02
 _OPENING, _CLOSING = 0.2, 0.7
@@ -222,8 +224,7 @@ class Load:
         return not is_full
 
     def downloads_wait(self, now_s: float) -> bool:
-        """One that was kept out is back within `_LONGEST_WAIT_S`."""
-        return self.downloads.is_full or now_s < self._download_kept_out_s + _LONGEST_WAIT_S
+        return self.downloads.is_full or now_s < self._download_kept_out_s + _RETRY_S
 
     def has_room_for_upload(self, now_s: float) -> bool:
         if self.is_paced and self.uploads.is_full:

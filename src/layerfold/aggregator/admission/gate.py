@@ -232,7 +232,8 @@ class Admission:
         if (most := per_s * self._window_s / settings.return_rate + self._odd_place) < places:
             places, self._odd_place = int(most), most % 1
             self._limit, self._limited_s, quota.was_held = limit, now_s, True
-        if now_s - self._limited_s > 2 * self._window_s and not quota.is_too_late:
+        lingers_s = 0.0 if self._limit == "downloads" else 2 * self._window_s  # That one is slow to end.
+        if now_s - self._limited_s > lingers_s and not quota.is_too_late:
             self._limit = "trips" if quota.is_cut else None
         self._draw.next_window(places)
         self._left_by_maker = quota.places_by_maker(view.config.makers, places, servers, now_s)
