@@ -15,12 +15,18 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [The width of the sums, and the passes over an update](fold-arithmetic.md)
 - [Making every close finish, with all that had arrived](finishing-every-close.md)
 - [Upgrading a running cluster's ledger](ledger-format-2.md)
+- [Shares as records, and a close from live sums](live-sums.md)
+- [Counting what had arrived before the close](arrived-work.md)
+- [The GIL and the way from a body to its sums](checking-an-update.md)
+- [A ledger load that grows with the aggregators, and not with their square](bookkeepers.md)
 
 ## Admission
 
 - [Pacing invitations, and sharing them fairly](invitations.md)
 - [Inviting only what can finish](capacity.md)
 - [Telling each phone when it is wanted](come-back-times.md)
+- [Admitting by the slowest stage](slowest-stage.md)
+- [A phone that keeps asking](nagging.md)
 
 ## Moving bytes
 
@@ -33,6 +39,8 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Sending 900 GB a round](send-path.md)
 - [How the client retries, and what its downloads cost](client-retries.md)
 - [Leaving a silent server](client-time-outs.md)
+- [One stranger could stop a server](one-stranger.md)
+- [Which code costs loss, and the matrices that 6 bits harm](fragile-matrices.md)
 
 ## Storage
 
@@ -42,6 +50,12 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Storage across distant sites](between-sites.md)
 - [Telling our nodes from another cluster's](cluster-identity.md)
 - [A failed read, and etcd's space alarm](damaged-blobs-and-etcd.md)
+- [Pieces in place of copies](coded-storage.md)
+- [Coded logs against slice owners](slice-owners.md)
+- [Who makes up for a lost disk](renewing-pieces.md)
+- [When a write gives up on a node](late-writes.md)
+- [The ledger on machines of its own](ledger-machines.md)
+- [A rescued ledger that has forgotten versions](forgotten-versions.md)
 
 ## Learning
 
@@ -53,6 +67,8 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Letting each layer find its rate](feedback-rates.md)
 - [Limiting what one maker's faults can do](one-vote-a-maker.md)
 - [Scoring versions on the phones](scores-on-phones.md)
+- [Learning for thousands of rounds](long-runs.md)
+- [One maker could steer the rate](steering-by-one-maker.md)
 
 ## Models and phones
 
@@ -69,6 +85,9 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [One authority, and the price of a handshake](certificates.md)
 - [One pinned key, which no server holds](replaceable-keys.md)
 - [Signing receipts without storing anything](signed-receipts.md)
+- [Privacy after a restore or a rescue](privacy-after-a-loss.md)
+- [Tickets that a backup cannot forge](private-tickets.md)
+- [Refusing a budget that cannot teach](useless-budgets.md)
 
 ## Operating
 
@@ -79,6 +98,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Rehearsing the operations page](operations-rehearsal.md)
 - [Where the commands spent their time](operator-timings.md)
 - [Local clusters that leave nothing behind](local-cluster-processes.md)
+- [Commands that ask first, trials, and what phones may read](safe-shipping.md)
 
 ## Cost
 
@@ -89,6 +109,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Bringing down the cost of the close](cost-of-the-close.md)
 - [What etcd costs](ledger-cost.md)
 - [Making and checking 150 GB a round](load-generator.md)
+- [Waking cold: the event loop and the downloads](waking-cold.md)
 
 ## Checking
 
@@ -99,3 +120,5 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Auditing logs, endings, keys and privacy from outside](second-audit.md)
 - [Reading the code against what its foundations guarantee](reading-against-guarantees.md)
 - [Checks that need separate machines](separate-machines.md)
+- [Reading the scale-out against the promises](reading-the-scale-out.md)
+- [Auditing coded storage, and drills](audit-drills.md)
