@@ -16,6 +16,18 @@ def record_closes(cluster, record):
                 record.add("upset", at=at, host=event.get("name", node.host), what=event["event"])
 
 
+def waited_its_turn(answer, closing_at, history):
+    """A phone has one upload open on a server, so a body behind its own unfinished one has not been taken."""
+    whole = [e["answer"] for e in history.ops["whole"] if e["at"] + ON_ITS_WAY_S < closing_at]
+    return any(
+        all(other[name] == answer[name] for name in ("round", "maker", "phone", "server"))
+        and other["method"] in ("PUT", "PATCH")
+        and other["start"] < closing_at < other["end"] + ON_ITS_WAY_S
+        and other not in whole
+        for other in history.ops["update"]
+    )
+
+
 def check_arrivals(history, report):
     """A server that was frozen, fenced or stopped meanwhile is excused, as is one that had answered."""
     began = {}
@@ -33,6 +45,9 @@ def check_arrivals(history, report):
         if answer.get("Layerfold-Reason") not in ("stale", "round_closing"):
             continue
         if (answer["round"], answer["maker"], answer["phone"]) in counted:
+            continue
+        if waited_its_turn(answer, closing_at, history):
+            report.seen["bodies behind their phone's other upload"] += 1
             continue
         host, first, last = urlsplit(answer["server"]).hostname, answer["start"], answer["end"]
         excused = any(e["host"] == host and first < e["at"] < last + 1 for e in history.ops["upset"])
