@@ -36,6 +36,8 @@ def check_arrivals(history, report):
     counted = {
         (r["round"], r["maker"], r["phone"]) for receipts in history.counted.values() for r in receipts
     }
+    full = [event for event in history.ops["update"] if event.get("Layerfold-Reason") == "maker_full"]
+    capped = {(event["round"], event["maker"], event["phone"]) for event in full}
     for event in history.ops["whole"]:
         answer = event["answer"]
         closing_at = began.get(answer["round"], 0)
@@ -45,6 +47,8 @@ def check_arrivals(history, report):
         if answer.get("Layerfold-Reason") not in ("stale", "round_closing"):
             continue
         if (answer["round"], answer["maker"], answer["phone"]) in counted:
+            continue
+        if (answer["round"], answer["maker"], answer["phone"]) in capped:
             continue
         if waited_its_turn(answer, closing_at, history):
             report.seen["bodies behind their phone's other upload"] += 1

@@ -26,7 +26,14 @@ LONG_SERIES = (
     ],
     [
         *SHORT_SERIES[1],
-        *["stutter_aggregators", "cut_peers", "kill_in_close", "freeze_in_close", "cut_peers_in_close"],
+        *[
+            "stutter_aggregators",
+            "cut_from_blobs",
+            "cut_peers",
+            "kill_in_close",
+            "freeze_in_close",
+            "cut_peers_in_close",
+        ],
     ],
 )
 
@@ -174,6 +181,11 @@ class Faults:
         sides = self.some([self.aggregator(), self.cluster.stores], 2)
         with self.cluster.cut(*sides, both_ways=self.rng.random() < 0.5):
             await self.progress()
+
+    async def cut_from_blobs(self):
+        """Where the ledger has its own nodes, the aggregator is not fenced, and can store nothing."""
+        with self.cluster.cut(self.aggregator(), self.cluster.storage):
+            await self.progress(3)
 
     async def drain_aggregator(self):
         await self.terminate(node := self.aggregator()[0])

@@ -13,7 +13,7 @@ from tests.audit.drills.readings import check_sums, counted_in, files_of, read
 from tests.audit.formats import F32
 from tests.audit.private import size_of
 
-ROUNDS, GOAL = 64, 12
+ROUNDS, GOAL = 130, 12
 LEAST_AND_MOST = {"block": (1e-6, 0.2), "head": (1e-8, 0.02)}
 
 
@@ -34,7 +34,7 @@ class Learning(Drill):
             layers = layers[1:] if number == ROUNDS else layers
             makers = [*MAKERS[:2] * 5, *MAKERS[2:] * 2] if number % 5 == 0 else MAKERS * 4
             await asyncio.gather(*(self.step(maker, layers) for maker in makers))
-            if number % 20 == 0:
+            if number % 40 == 0:
                 await self.faults.bounce_aggregators()
             await self.published(number)
         await read(self, "at the end")
@@ -128,11 +128,12 @@ class Rule:
     def floor(self, rules):
         if len(self.rates) < 50:
             return 0
+        p, ramp = GOAL / 750, min(1, (len(self.rates) + 1) / 150)
         if self.layer["kind"] == "head":
-            return 0.7 * self.anchor
+            return (0.7 + 2.3 * p) * ramp * self.anchor
         blocks = [rule for rule in rules if rule.layer["kind"] == "block"]
         top = statistics.geometric_mean(rule.anchor for rule in blocks[-(len(blocks) // 3) :])
-        return 0.7 * max(self.anchor, min(top, self.first))
+        return (0.7 + 0.8 * p) * ramp * max(self.anchor, min(top, self.first))
 
     def feedback(self, stated, parts, g):
         n, vote = len(self.rates), vote_of(parts, stated["clip"])
@@ -161,4 +162,5 @@ class Rule:
         report.seen["rates"] += 1
         self.rates.append(stated["rate"])
         direction, self.state = formats.direction("muon", self.layer, g, self.state, len(self.rates))
-        self.trace = formats.widen(formats.bfloat16_bits(0.99 * self.trace + 0.01 * direction))
+        new = 0.02 if len(self.rates) > 100 else 0.01
+        self.trace = formats.widen(formats.bfloat16_bits((1 - new) * self.trace + new * direction))
