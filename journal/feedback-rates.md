@@ -11,6 +11,8 @@ every layer at 1e-4 with a gain of `1 / sqrt(steps)`. It harmed no model, but to
 generated study at 0.287 against the table's 0.262. Steps as a share of each tensor's norm, distance over gradients, feedback from the last step
 alone, one rate for all blocks, and publishing averaged weights had already failed.
 
+Feedback alone stalls in long runs, and has since been given [a floor](long-runs.md).
+
 ## Starting faster
 
 Each cell is one run. `experiments/rate_rules.py` has the losing rules. Other defaults changed between rows, as noted.

@@ -21,7 +21,7 @@ Width 16, the first text, 5,000 phones, 600 rounds, one run each, from 4.968. Mo
 | That, with every phone recomputing and a slope of 2 | 4.253 | 4.212 |
 | That, with even coverage, and the top blocks' anchor for all | 4.261 | 4.201 |
 | The product | | 4.208 |
-| Full-model FedAdam, fading from 0.02 and from 0.04 | 4.104, FEDFIRST | |
+| Full-model FedAdam, fading from 0.02 and from 0.04 | 4.104, 4.065 | |
 | FedAdam on 800 phones, so equal uploads, from 0.01, 0.02, 0.04 and 0.08 | 4.234, 4.191, 4.155, 4.151 | |
 
 **Reach is the largest part**, so the recipe asks phones to recompute. It costs the cheapest phones [2.1 times the arithmetic](probe-memory.md).
@@ -46,6 +46,20 @@ was tuned on, and a third was added to report on. A floor of two anchors from st
 **The top blocks' anchor for all** failed twice. With 256 recomputing phones it gave 4.517 against the released rule's 4.488, since blocks with 13 phones took the steps of blocks with 100.
 And the stand-in's blocks want rates from 0.003 to 0.08. So a block borrows the top's anchor only up to its own first rate, and its floor falls with its supply of phones: 4.427.
 Capping the rate itself by supply did as well on the narrow model, but held the stand-in's search back.
+
+## The stand-in did not agree
+
+The narrow model's constants were wrong for the 21M-parameter stand-in with 1,024 phones, which is 160 for each layer.
+
+| Round | 50 | 100 | 150 | 200 |
+|---|---|---|---|---|
+| Release 0.2.0, from other pre-trained weights | 4.142 | 3.904 | 3.796 | 3.752 |
+| Even coverage, and the whole floor | 4.215 | 3.974 | 3.927 | stopped |
+| **Both in proportion to the phones for each layer, up to 750** | 4.140 | 3.921 | 3.798 | 3.751 |
+
+Even coverage cost the first 0.07, before any floor. The two changes were made together, so the floor's part in the rest is a guess. They leave rounds of 5,000 as they were.
+So on the stand-in the new rule only ties for 200 rounds. **A wide model with 5,000 phones gets the even coverage and the whole floor, and that has not been run.** It is the next
+measurement to make, at about 200 core-seconds a round. If it falls behind, `learning.rate` lowers the floor.
 
 ## Why equal uploads still win
 
@@ -73,3 +87,21 @@ Phones that trained four adjacent layers did no better by round 300 (4.317 again
 | A clip of 12 usual norms, or weights by maker alone, at round 200 | under 0.005 |
 
 None of those paid for a change to the step that auditors recompute.
+
+## Gradient importance, and privacy
+
+Phones that prefer their own large gradients gained 0.628 and 0.633 by round 200, against 0.642 and 0.641, and one block's rate climbed to three times the others'.
+Prices fix how many phones train a layer, so importance only picks which. We think that gives each layer a slightly different loss, as [a cut by layer](steering-by-one-maker.md) did. The recipe now turns it off.
+A phone here has 16 tokens, whose norms vary more than a real batch's. We found no case in which it helps, and did not try models with sparse layers.
+
+Private rounds were not changed. At ε = 8 and 300 rounds they keep 73% of the new rule's gain, and 80% of the released rule's. The aim of 80% needs the phones to whiten
+their inputs and a longer noise filter, by the earlier study. That is a new protocol and a new proof, and we did not build it.
+
+## What it costs the servers
+
+| For a round of 5,000 on the Tallow shape | core-s |
+|---|---|
+| Storing and reading the average, from `benchmarks.close` with and without it: two pairs of three rounds, on a busy machine and a disk in memory | 1.8 and 2.4 |
+| Measuring 20,000 layers against the probe, at about 25 µs each | 0.5 |
+
+That is 0.6% of release 0.2.0's lean round of 455, and 1% of 250. A benchmark of a cluster's first rounds does not include the average.

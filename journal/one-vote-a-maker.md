@@ -35,4 +35,4 @@ On generated text, letting the rate rise regardless gave 0.280 against 0.279.
 - Weights are fixed when an update arrives, from earlier rounds. So a maker's first round of faults goes in at up to four times the usual weight
   and three times the usual norm. On a thin layer that turns the mean for one round, with a shortened step.
 - With one or two makers there is no majority. The lower of two is believed.
-- A maker that stays within every limit and sends a consistent wrong direction biases the model. Only scores can show that.
+- A maker that stays within every limit and sends a consistent wrong direction biases the model. That has since been [measured and bounded](steering-by-one-maker.md).

@@ -50,14 +50,15 @@ maker's in the first eight rounds, which is why 0.015 is always allowed. A push 
 | The whole clip in every twentieth round | 0.680 | yes |
 
 Large pushes cost the others nothing, because the model stops serving that maker. Its own loss rose by 0.3. When a push of the whole clip stopped at round 100, the model was within
-0.013 of the honest run by round 200. The worst push is the largest that goes unnoticed. `benchmarks/learning.md` has it on a text that nothing was tuned on.
+0.013 of the honest run by round 200. The worst push is the largest that goes unnoticed. On the second text
+0.007 against already cost 8%, so the bound went from four times the median maker's lean, as in these tables, to 2.5. `benchmarks/learning.md` has it on a text that nothing was tuned on.
 
 Two details were reasoned and not ablated. A usual phone now weighs 256 and not 16, since no weight is below 1 and a sixteenth of a whole clip still outweighs the mean.
 And weights are fixed when an update arrives, so the first round of a push would sit in the momentum for twenty more. That round's mean is damped.
 
 ## What it does not do
 
-- It cannot tell a push from an honest maker whose text is far from everyone else's. Nine sources in up to six languages were never named. One foreign maker among eight alike was not run.
+- It cannot tell a push from an honest maker whose text is far from everyone else's. Nine sources in up to six languages were never named. Nor was one Finnish maker among eight English ones cut, on the narrow model.
 - Two makers that push together set each other's bound in the vote. They are still cut.
 - With fewer than three makers of four phones on a layer, the rate follows the mean's agreement as before.
 - Private rounds measure nothing, since a maker's lean would be a release that the account does not pay for.
