@@ -7,6 +7,7 @@ from collections import Counter
 
 from layerfold.errors import Lost, Missing, Unavailable
 from layerfold.protocol import names, records
+from layerfold.protocol.operator import NodeHealth
 from tests.simulation.loop import watched
 
 
@@ -158,6 +159,10 @@ class Link:
         )
         if not await self._call("put", list(copies), lambda: self._storage.put(copies)):
             raise Unavailable("no majority of storage nodes")
+
+    async def health(self):
+        answers = (node.up and not self.refuses("health") for node in self._storage.nodes)
+        return [NodeHealth("", "", is_up, "", fault=None if is_up else "down") for is_up in answers]
 
     async def short_of_copies(self, listed, storage):
         def short():

@@ -59,3 +59,18 @@ async def test_a_commit_that_has_stored_its_sums_gets_its_full_time_to_land(worl
     await slow.release()
     assert isinstance(await sending, Receipt)
     assert not me.retired.is_set()
+
+
+@simulated
+async def test_a_server_that_reaches_only_the_ledger_stays_out_until_it_reaches_storage(world):
+    sound, cut = await world.start(goal=1)
+    cut.link.refuses = lambda label: label in ("put", "get", "held", "health")
+    watched(cut.upload(world.update("a")))
+    await asyncio.sleep(30)
+    assert list((await sound.core.tracker.fresh()).view.members) == [sound.core.me.id]
+    assert await cut.upload(world.update("b")) == "unavailable"
+    await counted(sound, world.update("a"))
+    await world.published(1, within_s=5)
+    cut.link.refuses = lambda label: False
+    await asyncio.sleep(5)
+    await counted(cut, world.update("c"))

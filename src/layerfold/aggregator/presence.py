@@ -17,7 +17,7 @@ from layerfold.aggregator.state.view import View
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.protocol.operator import Absence
-from layerfold.storage import transactions
+from layerfold.storage import outage, transactions
 from layerfold.storage.interfaces import Transaction
 from layerfold.support import logs
 from layerfold.support.sharing import wait_for_event
@@ -95,6 +95,9 @@ class Presence:
                 self._excuse_at_s = now_s() + _EXCUSE_EVERY_S
                 await self.leave(self.barred)
             raise Unavailable(self.barred)
+        # It may have given up for this reason, and would only take uploads and hold up every close again.
+        if self.me and not outage.reaches_most(await self._tracker.blobs.health()):
+            raise Unavailable("it reaches the ledger, but not most of the storage nodes")
         if view.round.format < records.LEDGER_FORMAT:
             await self._upgrade(view)
             view = (await self._tracker.fresh()).view

@@ -10,6 +10,12 @@ def _with(nodes: Sequence[NodeHealth], *faults: Fault) -> list[str]:
     return [node.name for node in nodes if node.fault in faults]
 
 
+def reaches_most(nodes: Sequence[NodeHealth]) -> bool:
+    """A full disk counts as reached, since it takes a leader to apply the retention that empties it."""
+    storing = [node for node in nodes if node.holds != "ledger"]
+    return len(storing) - len(_with(storing, "down", "stranger")) >= majority(len(storing))
+
+
 def cannot_store(nodes: Sequence[NodeHealth]) -> str | None:
     """What stops rounds although the ledger can be read, if anything does."""
     if alarmed := [node for node in nodes if node.fault == "ledger_full"]:
