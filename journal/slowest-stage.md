@@ -71,6 +71,14 @@ Fitting a log-logistic curve to that mean and to the invitations' ages gives 97%
 On 32 separate machines a round that began late caught up at their ceiling, and the p99 was 4 to 5 s: each server could double its pace, and offered
 at least eight places a window. Catching up is now 1.1 times the pace unless time is short.
 
+## A restart in the middle of a round
+
+With one of two aggregators killed halfway and restarted, a real round of 5,000 invited 6,831 phones and counted 89% of those on time. Fencing deletes a beat, and with
+three members or fewer no digest kept its invitations. The new process never heard of them, and went on inviting until the goal was counted. The leader now writes the digest
+whenever a process of the round has gone. The new process also dated every earlier invitation to its own start, took a trip of 60 s for about 800 s, and invited nobody for a minute.
+It now spreads them over the round so far. In virtual time, with real aggregators and a goal of 2,000, a restart after 5 s invited 2,760 phones before and 2,531 after, against 2,533 with no kill.
+If every aggregator is down before that digest is written, the fenced process's invitations are still forgotten.
+
 ## Results
 
 Real runs have 2 aggregators, 5 storage nodes, a tenth of the model and three times the speed. Each cell is a round: phones counted, the share of on-time phones counted, and the p99.

@@ -173,6 +173,23 @@ def test_a_round_that_loses_a_site_with_its_phones_still_fills():
     simulate(main)
 
 
+def test_a_server_that_restarts_after_it_was_fenced_knows_how_many_were_invited_and_when():
+    async def main(world):
+        _, killed = await world.start(**ROUND)
+        crowd = Crowd(world)
+        await asyncio.sleep(35)
+        crowd.lost = world.servers.pop()
+        killed.crash()
+        await asyncio.sleep(5)
+        world.servers.append(restarted := world.new_server(1))
+        await asyncio.sleep(5)
+        view, book = await restarted.core.tracker.fresh()
+        assert restarted.core.admission.invited(view, book, now_s()) >= 0.95 * crowd.invited[1]
+        assert 10 < restarted.core.admission._round.quota.trip_s < 16
+
+    simulate(main)
+
+
 SMALL = RoundSettings(goal=1000, quorum=4, deadline_s=300, invite_s=180, phone_s=90, quorum_wait_s=30)
 
 

@@ -196,6 +196,9 @@ class Admission:
         last = self._round
         if last is None or book.number > last.book.number:
             self._round = _Round(book, self._window_s, last, now_s)
+            if last is None:
+                missed_s = min(book.elapsed_s(now_s), self._round.quota.spread_s)
+                self._round.invitations.catch_up(view.others, missed_s, now_s)
             self._last_round_s = now_s - last.seen_s if last else math.inf
             self._pace.new_round()
             self._load.plan(book.settings)

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from layerfold.aggregator.state.others import Others
 
-_DETAIL = 2000
+_DETAIL, _STEPS = 2000, 100
 
 
 class Invitations:
@@ -27,6 +27,13 @@ class Invitations:
     def add(self, maker: str, now_s: float) -> None:
         self.own[maker] += 1
         self._rise(maker, 1, now_s)
+
+    def catch_up(self, others: Others, over_s: float, now_s: float) -> None:
+        """Those made before this process began are taken to have been spread evenly over so long."""
+        for step in range(1, _STEPS + 1):
+            for maker, count in others.invited.items():
+                if more := count * step // _STEPS - self.by_maker[maker]:
+                    self._rise(maker, more, now_s - over_s * (1 - step / _STEPS))
 
     def hear(self, others: Others, servers: int, now_s: float) -> None:
         """Counts only rise. The others are taken to have kept step with this server since."""

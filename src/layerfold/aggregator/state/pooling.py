@@ -46,10 +46,13 @@ class Pooling:
 
     def digest(self, view: View, counts: Counts) -> Digest:
         """`view` must be whole, and the last that `others` was given."""
-        speaking = {beat.process for beat in view.beats.values()}
-        gone = {key: n for key, n in self._invited.items() if key.partition("/")[0] not in speaking}
         pooled = self._pooled(view, _NOBODY)
-        return Digest(self._round, view.revision, counts, pooled, gone, view.awaits_resends)
+        return Digest(self._round, view.revision, counts, pooled, self.gone(view), view.awaits_resends)
+
+    def gone(self, view: View) -> dict[str, int]:
+        """The invitations that no beat tells of any more, which a process that starts now must be told."""
+        speaking = {beat.process for beat in view.beats.values()}
+        return {key: n for key, n in self._invited.items() if key.partition("/")[0] not in speaking}
 
     def _pooled(self, view: View, without: str) -> Others:
         remembered = Beat(round=self._round, invited=self._invited)

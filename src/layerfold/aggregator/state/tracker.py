@@ -120,9 +120,9 @@ class Tracker:
         return State(view, state.book)
 
     def digests(self, state: State) -> dict[str, bytes]:
-        """What the leader writes with its beat, by key."""
+        """What the leader writes with its beat, by key. Even a bookkeeper needs it if a beat has gone."""
         view, book = state
-        if len(view.members) <= self._settings.bookkeepers:
+        if len(view.members) <= self._settings.bookkeepers and not self._pooling.gone(view):
             return {}
         written = {records.DIGEST: digest.encode(self._pooling.digest(view, book.counts))}
         if view.is_booked and book.settings.max_maker_share < 1:
