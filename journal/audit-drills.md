@@ -9,7 +9,7 @@ The audit knew only whole copies on 3 to 7 nodes, and never restored, upgraded o
 | Count the pieces on the disks, or destroy disks? | Destroy them, with every aggregator, as a phone reads a receipt. | A count would repeat the writer's own rule, and the audit cannot know which blobs were acknowledged. A live aggregator would hide a lost log behind its live sums. |
 | Put restores and upgrades under load? | No. They are drills on a quiet cluster. | The main checker rests on one history in which numbers are never reused, which `declare-lost` breaks. And 0.1.0 has no keyring, packed codes or `end-round`. |
 | When did a close begin? | The leader's `closing` line. | No answer to a phone shows it. So `arrived` cannot run on someone else's cluster. |
-| How to check the rate? | 64 rounds of updates that step toward fixed weights. | The load's norms run from 1e-30 to 1e30, and its reverts keep every layer under step 51, where floors and averages begin. |
+| How to check the rate? | 130 rounds of updates that step toward fixed weights. | The load's norms run from 1e-30 to 1e30, and its reverts keep every layer under step 51, where floors and averages begin. |
 
 The first loss during `nodes add` waited for a receipt, and came after the command had ended in two tries of two. It now follows the first line that a
 node logs, and fell inside the command in all six tries of the next run.
@@ -17,13 +17,19 @@ node logs, and fell inside the command in all six tries of the next run.
 `arrived` excuses an aggregator that was fenced or frozen. In two runs it excused 11 of 1,224 bodies that were waiting at a close. Each was read in the record,
 and each server had been fenced while it held the body.
 
+Two more excuses came from six flags in a full run. In five, the body waited unread behind another upload of the same phone, and a phone has only one open on a server.
+In the sixth its maker was at its cap. Two flags are undecided: bodies written 1.0 and 1.4 s before a close, to aggregators with 32 MB that were over a second behind.
+A phone cannot tell when a server has read its last byte.
+
 ## What it found
 
-No receipt was lost or counted twice. The manual was enough to recompute all 447 rates to 1%, and 97 averages.
+No receipt was lost or counted twice. The manual was enough to recompute every rate to 1%, and every average.
 
 | Finding | How it showed |
 |---|---|
 | `move-ledger` could not work from 3 or 5 storage nodes. | `certs --ledger` added five addresses that were in no cluster yet, so no cluster had most of them. Every command and restarted aggregator waited for good. |
 | A phone that kept asking had 5.5 turns in 12 rounds, and others 0.6. | 15 phones among 500, on two aggregators, in rounds of a few seconds. Once mended it had 3.2 on three aggregators, against 0.7, which is within the two draws on each that the manual allows. |
 | `declare-lost` stalled for good when the ledger had its own machines. | The ledger that was left lagged by three versions, and the sound storage nodes had deleted the record of turns that it named. |
+| One aggregator held every close for a minute, if it reached the ledger's own nodes and no storage node. | By luck: a cut from storage outlasted `move-ledger`. It gave up after 15 s, joined again at once and took more uploads. Now it stays out, and only the first close is held, for about 40 s. `cut_from_blobs` repeats it. |
+| A close took 61 s when aggregators were cut from each other just as it began. | Only the longest gap in receipts showed it, as a stall takes 90 s. A reducer whose request was already out waited its whole minute, and then replayed in 0.1 s. |
 | A call that spans `keys replace` can fail on a signature, even with the root key. | The invitation was signed by the old key, and the keyring named the new. Its ticket was revoked anyway, so the check allows it. |
