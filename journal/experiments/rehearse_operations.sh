@@ -1,14 +1,14 @@
 #!/bin/bash
 # Follows docs/operations.md on hosts that are network namespaces, while simulated phones play rounds.
 # Each host has its own name, address, /etc/layerfold and /var/lib/layerfold, and runs the systemd units'
-# ExecStart as an unprivileged user. The hosts are those of deploy/compose.yaml, and two more added later.
+# ExecStart as an unprivileged user. The hosts are those of deploy/compose.yaml, and five more added later.
 #
 # As root: rehearse_operations.sh PREFIX SCRATCH. PREFIX is an installation made for /opt/layerfold, with etcd
 # in its bin/. The empty folders /opt/layerfold, /etc/layerfold and /var/lib/layerfold must exist.
-set -eu
+set -euo pipefail
 prefix=$(realpath "$1") deploy=$(realpath "$(dirname "$0")/../../deploy")
 mkdir "$2" && cd "$2"
-hosts=(storage-1 storage-2 storage-3 storage-4 aggregator-1 aggregator-2 aggregator-3 admin)
+hosts=(storage-{1..4} aggregator-{1..3} ledger-{1..3} admin)
 net=rehearsal-$$
 declare -A pid
 
@@ -46,16 +46,17 @@ step() { echo "[$SECONDS s] $*"; }
 admin() { step "$*"; (become admin "$@"); }
 copy() { cp -a "admin/data/certs/hosts/$1/." "$1/etc/"; }
 start() {
-    become "$1" $(sed -n 's/^ExecStart=//p' "$deploy/layerfold-${1%-*}.service") >> "$1.log" 2>&1 &
+    local role=${1%-*}
+    become "$1" $(sed -n 's/^ExecStart=//p' "$deploy/layerfold-${role/ledger/storage}.service") >> "$1.log" 2>&1 &
     pid[$1]=$!
 }
 stop() { step "stop $1 ${2:-}"; kill "${2:--TERM}" "${pid[$1]}"; wait "${pid[$1]}" || step "exit $?"; unset "pid[$1]"; }
 get() {
     (become admin curl --silent --fail --retry 120 --retry-delay 1 --retry-all-errors --cacert certs/operator/ca.crt \
         --cert certs/operator/cluster.crt --key certs/operator/cluster.key \
-        "https://$1:$([ "${1%-*}" = storage ] && echo 7400 || echo 8443)$2")
+        "https://$1:$([ "${1%-*}" = aggregator ] && echo 8443 || echo 7400)$2")
 }
-ready() { for host; do step "$host: $(get "$host" /readyz)"; done; }
+ready() { for host; do answer=$(get "$host" /readyz); step "$host: $answer"; done; }
 phones() {
     (echo 'maker_keys = "../../makers"'; cat admin/data/certs/operator/operator.toml) > admin/data/certs/operator/phones.toml
     become admin layerfold simulate -c certs/operator/phones.toml --rounds "$1" --workers 3 --json >> phones.log 2>> phones.err &
@@ -72,14 +73,21 @@ servers=(storage-{1,2,3} aggregator-{1,2})
 for host in "${servers[@]}"; do copy "$host"; start "$host"; done
 ready storage-{1,2,3}
 admin layerfold nodes list
-admin layerfold init tallow --set goal=12 --set quorum=2 --set quorum_wait_s=0 --set invite_s=0 \
-    --set return_rate=0.3 --set learning.optimiser=mean | tail -n 2
+(become admin python -c '
+import os, numpy, safetensors.numpy
+os.mkdir("model")
+layers = numpy.random.default_rng(0).standard_normal((24, 256, 256), "float32")
+safetensors.numpy.save_file({f"blocks.{i}.weight": w for i, w in enumerate(layers)}, "model/model.safetensors")')
+admin layerfold init ./model --set goal=12 --set quorum=2 --set quorum_wait_s=0 --set invite_s=0 \
+    --set return_rate=0.3 --set learning.optimiser=mean --set privacy=off | tail -n 2
 ready aggregator-{1,2}
+admin layerfold keys generate root.key
+admin layerfold keys endorse root.key
 for i in {0..8}; do
     admin layerfold keys generate "makers/maker-$i.pem"
     admin layerfold makers add "maker-$i" "makers/maker-$i.pem.pub"
 done | tail -n 2
-admin layerfold retention --versions 6
+admin layerfold retention --versions 200 --thin --yes
 touch phones.log; phones 1000; rounds 2
 admin layerfold status | sed -n 2p
 
@@ -103,6 +111,7 @@ step "== a lost aggregator, and a new one"
 stop aggregator-2 -KILL
 admin layerfold certs certs --aggregator aggregator-3 --forget aggregator-2
 copy aggregator-3; start aggregator-3; ready aggregator-3; rounds 1
+admin layerfold nodes forget aggregator-2
 
 step "== backup"
 admin layerfold backup backups --versions 1
@@ -122,7 +131,10 @@ for host in "${servers[@]}"; do start "$host"; done
 ready storage-{1,2,4}
 admin layerfold restore backups
 admin layerfold makers list | tail -n 1
-admin layerfold resume
+admin layerfold keys replace root.key
+admin layerfold release "$( (become admin layerfold status --json) | jq .version)"
+if admin layerfold resume; then exit 1; fi  # it must ask about the lost rounds
+admin layerfold resume --without-privacy
 phones 2; wait "${pid[phones]}"; unset "pid[phones]"
 
 step "== a new operator key"
@@ -131,12 +143,25 @@ admin layerfold keys generate certs/operator/operator.key
 admin layerfold keys adopt
 admin layerfold status | sed -n 2p
 
-step "== a new authority"
-mv admin/data/certs{,.old}
-admin layerfold certs certs --storage storage-1,storage-2,storage-4 --aggregator aggregator-1,aggregator-3
-for host in "${servers[@]}"; do stop "$host"; done
-for host in "${servers[@]}"; do copy "$host"; start "$host"; done
+step "== after a leak"
+become admin layerfold keys replace-all certs root.key > leak.log 2>&1 &
+pid[leak]=$!
+until grep -q "Copy each folder" leak.log; do kill -0 "${pid[leak]}"; sleep 0.5; done
+for host in "${servers[@]}"; do stop "$host"; copy "$host"; start "$host"; done
+wait "${pid[leak]}"; unset "pid[leak]"; cat leak.log
 ready "${servers[@]}"
-admin layerfold keys adopt
-phones 1; wait "${pid[phones]}"; unset "pid[phones]"
+admin layerfold makers list | tail -n 1
+admin layerfold settings | sed -n 2p
+admin layerfold resume
+admin layerfold backup backups --versions 1
+phones 1000; rounds 1
+
+step "== the ledger moves to machines of its own"
+admin layerfold certs certs --ledger ledger-1,ledger-2,ledger-3
+for host in ledger-{1..3}; do copy "$host"; start "$host"; done
+for host in ledger-{1..3}; do get "$host" /healthz; done
+admin layerfold nodes move-ledger $(for host in ledger-{1..3}; do echo "$host=https://$host:7400"; done)
+for host in "${servers[@]}"; do copy "$host"; done
+admin layerfold nodes list
+rounds 1; stop phones
 step "versions verified: $(grep -c '"verified": true' phones.log) of $(wc -l < phones.log)"
