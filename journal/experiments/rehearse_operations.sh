@@ -162,6 +162,22 @@ for host in ledger-{1..3}; do copy "$host"; start "$host"; done
 for host in ledger-{1..3}; do get "$host" /healthz; done
 admin layerfold nodes move-ledger $(for host in ledger-{1..3}; do echo "$host=https://$host:7400"; done)
 for host in "${servers[@]}"; do copy "$host"; done
-admin layerfold nodes list
-rounds 1; stop phones
+rounds 1
+
+step "== a node added, and one retired"
+admin layerfold certs certs --storage storage-3
+rm -r storage-3/data/*; copy storage-3; start storage-3; get storage-3 /healthz
+admin layerfold nodes add storage-3 https://storage-3:7400
+admin layerfold nodes retire storage-4
+stop storage-4
+admin layerfold certs certs --forget storage-4
+rounds 1
+
+step "== a power cut that one ledger node does not survive"
+for host in ledger-{1..3}; do stop "$host" -KILL; done
+for host in ledger-{1,2}; do start "$host"; get "$host" /healthz; done
+if admin layerfold status; then exit 1; fi
+admin layerfold nodes declare-lost ledger-3
+ready ledger-{1,2} aggregator-{1,3}
+rounds 2; stop phones
 step "versions verified: $(grep -c '"verified": true' phones.log) of $(wc -l < phones.log)"
