@@ -120,5 +120,6 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Auditing logs, endings, keys and privacy from outside](second-audit.md)
 - [Reading the code against what its foundations guarantee](reading-against-guarantees.md)
 - [Checks that need separate machines](separate-machines.md)
+- [What separate machines showed of the scale-out](scaling-out.md)
 - [Reading the scale-out against the promises](reading-the-scale-out.md)
 - [Auditing coded storage, and drills](audit-drills.md)

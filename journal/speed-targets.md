@@ -29,3 +29,15 @@ fewer checkpoints of sums in a lean round. The float32 receipt wait probably com
 Under a flood of handshakes, most "answers" are a closed connection. The round's count falls from 781 to 525 as the flood grows eightfold, partly because its phones take invitations.
 
 Flower does no hashing, checking, sealing or storing. The target assumed that all of those cost little beside TLS, but without TLS they alone came to about 0.9 core-s a GB on this kind of processor.
+
+## Release 0.3.0
+
+| Target | Measured | |
+|---|---|---|
+| The lean round at 0.55 of 0.2.0 | 0.80 on an idle machine with 1,700 phones. With 5,000, on three shared machines: 460, 531 and 496 core-s became 323, 377 and 374 at 6342e16, in pairs, and 370, 383 and 422 at 444b4e7, a few minutes later. | **Missed** |
+| 1,000 lean updates a second | 481, against 381 in turns. The one quiet pair gave 497 and 461. | **Missed** |
+| The fleet's check-ins, 50 core-s | 51.5, where 0.2.0 took 36 | **Missed** |
+| float32 flat out | 2.04 core-s a GB, against 1.96 | Worse |
+
+One round of 377 divided into downloads 97, the aggregators' working threads 88, blob servers 58, the event loop 56, etcd 54, uploads 14 and handshakes 10. No part is over about a quarter, and
+downloads and etcd's idle timers alone are half of the target. [The loop and the downloads](waking-cold.md), [pieces](coded-storage.md) and [etcd](ledger-machines.md#etcds-own-timers) have what each change gained.
