@@ -146,10 +146,14 @@ class Rule:
         g, due = mean * F32(stated["damping"]), self.first
         if self.rates:
             signs = np.sign(self.trace)
+            # A value of the trace that is next to zero may have the other sign here.
+            unsure = abs(self.trace) < 0.01 * self.trace.std()
             for entry, arrays in parts:
-                cosine = formats.flat(arrays) @ signs / entry["norm"] / np.linalg.norm(signs)
-                # A value of the trace that is next to zero may have the other sign here.
-                is_near = abs(entry.get("agreement", 0) / 1e4 - cosine) < 0.02
+                values = formats.flat(arrays) / entry["norm"] / np.linalg.norm(signs)
+                cosine = values @ signs
+                is_near = (
+                    abs(entry.get("agreement", 0) / 1e4 - cosine) < 0.002 + 2 * abs(values[unsure]).sum()
+                )
                 report.require(is_near, "agreement", where, entry, "is not", cosine)
                 report.seen["agreements"] += 1
             least, most = LEAST_AND_MOST[self.layer["kind"]]
