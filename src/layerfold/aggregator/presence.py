@@ -95,8 +95,8 @@ class Presence:
                 self._excuse_at_s = now_s() + _EXCUSE_EVERY_S
                 await self.leave(self.barred)
             raise Unavailable(self.barred)
-        # It may have given up for this reason, and would only take uploads and hold up every close again.
-        if self.me and not outage.reaches_most(await self._tracker.blobs.health()):
+        # It would only take uploads that it cannot store, and hold up every close.
+        if not outage.reaches_most(await self._tracker.blobs.health()):
             raise Unavailable("it reaches the ledger, but not most of the storage nodes")
         if view.round.format < records.LEDGER_FORMAT:
             await self._upgrade(view)
