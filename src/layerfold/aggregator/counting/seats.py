@@ -47,8 +47,20 @@ class Seats:
                 await self._ask_for_block(maker, limit)
         raise Refusal(Reason.OVERLOADED, "other servers keep taking this maker's seats first")
 
-    def give_back(self, maker: str) -> None:
+    async def give_back(self, maker: str) -> None:
+        """The end of a block goes back to everyone, or a retry of a counted update would keep a last seat."""
         self._used[maker] -= 1
+        async with self._turns[maker]:
+            if self._held[maker] != self._used[maker] + 1:
+                return
+            self._held[maker] -= 1
+            ledger, key = self._tracker.ledger, _prefix(maker) + self._me.id
+            view, book = await self._tracker.recent()
+            if book is self._book and view.round.phase != "sealed":
+                fewer = transactions.seats(
+                    view, self._me.guard, await ledger.read(key), key, self._held[maker]
+                )
+                await ledger.read(key, after=fewer)
 
     async def _ask_for_block(self, maker: str, limit: int) -> None:
         ledger, held = self._tracker.ledger, self._held[maker]

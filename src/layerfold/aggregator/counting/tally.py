@@ -129,10 +129,9 @@ class Tally:
         self._arriving[arrived] = len(update.body)
         self._nudge.set()
         try:
-            if await self._claims.claim(phone, now=self._is_urgent()):
+            if is_mine := await self._claims.claim(phone, now=self._is_urgent()):
                 await self._fold_with_others(update)
             else:
-                self._seats.give_back(receipt.maker)
                 self._settle(phone)
         except BaseException:
             self.task.cancel()  # before it can take the lock and store half an update
@@ -142,6 +141,8 @@ class Tally:
         finally:
             del self._arriving[arrived]
             arrived.set_result(None)
+        if not is_mine:
+            await self._seats.give_back(receipt.maker)
 
     def _is_urgent(self) -> bool:
         """Claims wait for the next commit, to share a transaction, unless time or memory is short."""
