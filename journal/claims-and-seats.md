@@ -34,4 +34,8 @@ aggregators broke it at once: N aggregators allowed N shares.
 An idle aggregator can sit on a quarter of its slice, so others may say `maker_full` a little early. The cap also has to
 yield: with every maker full and no layer at Q, a round could never close, so it is lifted in that state alone.
 
+A seat is taken before the claim. So a retry of a counted update, at a server that did not know of it, took a seat and then kept it, though it had lost the claim. If that was the maker's last, the maker stayed one short
+for the whole round. It showed as a test of stored clusters that hung only on two cores. Such a server now lowers its request in the ledger, but only if the seat was its one spare: that costs two calls,
+and spare seats in a larger block are expected anyway.
+
 The cap on a layer's weight needs no coordination. It is applied at the close, by shrinking the step.

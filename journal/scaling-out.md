@@ -36,6 +36,9 @@ different rules all reached. The flood then gave the slowest nodes the same 40 M
 - **An aggregator can now reach the ledger and no storage node.** While each node was both, that could hardly happen. It gave up, joined again at once, and held every close for a minute. The audit found it, and it now stays out until it reaches most nodes.
 - **A restarted aggregator repeated its invitations**, in one whole round of three on two aggregators: 89% of on-time phones were counted, and 217 GB downloaded. Short rounds had not shown it.
 
+As a control, the sixteen ran again in 60,000-byte packets under the same 1 Gbit/s limit. They counted 50,011 in 520 s with a p99 of 3.5 s, against 44,728 and 11.2 s, so the tunnel does explain the shortfall in count.
+It does not explain the close, which took 10.5 s: most reducers were done in under 5 s, and the last two waited 7.6 s for sums.
+
 ## What is left
 
 Every blob touches every node, so a commit waits for nearly the slowest of N, and a node answers A requests a commit. At 55 and 96 that is a commit of 1.1 to 1.5 s for 8 MB. A commit interval that grows with the cluster would trade

@@ -102,3 +102,15 @@ async def test_the_request_of_a_server_that_joined_after_the_view_was_read_is_co
     assert await first == "maker_full"
     await storing.release()
     assert isinstance(await second, Receipt)
+
+
+@simulated
+async def test_a_retry_that_loses_its_claim_leaves_the_last_seat_to_another_server(world):
+    first, second = await world.start(servers=2, makers=MAKERS, goal=4, max_maker_share=0.5)
+    update, claiming = world.update("a"), second.link.trap("claim")
+    retry = watched(second.upload(update))
+    await claiming.sprung.wait()
+    await counted(first, update)
+    await claiming.release()
+    await retry
+    assert isinstance(await first.upload(world.update("b")), Receipt)
