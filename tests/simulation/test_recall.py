@@ -88,16 +88,18 @@ def test_rounds_fill_even_if_no_phone_keeps_its_time():
 
 
 def test_a_stranger_cannot_make_a_phone_seem_early():
+    """The draws are random. In these rounds a phone that is early gets 2 turns, and any other about 10."""
+
     async def main(world):
         [server] = await world.start(servers=1, **BRISK)
         phones = Phones(world)
         for number in range(20):
             watched(phones.live("polite", number, told_wait_s))
-        while world.history.round.number < 6:
+        while world.history.round.number < 16:
             with contextlib.suppress(Refusal):
                 await server.core.desk.answer(token("polite0", "acme")[:-4] + "AAAA", CheckIn(PROFILE))
             await asyncio.sleep(0.1)
-        assert sum(phone == "polite0" for _, phone, _ in phones.turns) >= 2
+        assert sum(phone == "polite0" for _, phone, _ in phones.turns) >= 4
 
     simulate(main)
 
