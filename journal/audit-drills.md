@@ -33,3 +33,6 @@ No receipt was lost or counted twice. The manual was enough to recompute every r
 | One aggregator held every close for a minute, if it reached the ledger's own nodes and no storage node. | By luck: a cut from storage outlasted `move-ledger`. It gave up after 15 s, joined again at once and took more uploads. Now it stays out, and only the first close is held, for about 40 s. `cut_from_blobs` repeats it. |
 | A close took 61 s when aggregators were cut from each other just as it began. | Only the longest gap in receipts showed it, as a stall takes 90 s. A reducer whose request was already out waited its whole minute, and then replayed in 0.1 s. |
 | A call that spans `keys replace` can fail on a signature, even with the root key. | The invitation was signed by the old key, and the keyring named the new. Its ticket was revoked anyway, so the check allows it. |
+
+Keeping out only an aggregator that had given up was too narrow. A restarted one had no memory of that, and three restarts each held a close: 2 versions came in 90 s, where 3 were due.
+So every join now asks the storage nodes first, which costs a request to each. That run's variant then passed on both seeds.

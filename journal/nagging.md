@@ -33,3 +33,8 @@ brings back, which phones of earlier releases do not, or shared state for every 
 An unsigned token got `bad_token` if its name had been invited, and `not_sampled` if not. Hiding that was not enough: `bad_token` also showed a winning lot, and a losing one
 means that the phone did not take part. Now a forged token is called bad by a draw on its own bytes, at the same odds, and a name's past is consulted only after its signature.
 The check takes about 0.1 ms, so with many timed tries a stranger might still learn a lot, or that a name was used of late.
+
+## Testing that a stranger cannot make a phone seem early
+
+The first test asked for 2 turns in 6 rounds. It failed in 27 of 200 runs, both with the stranger and without, and a phone that really was early got exactly 2 and so passed it.
+In 16 rounds the victim got 6 to 13 turns in 112 runs, and an early phone still 2 in all 56. The test now asks for 4. The draws still differ between runs with one seed.
