@@ -12,7 +12,8 @@ from safetensors.numpy import save_file
 
 from layerfold.errors import LayerfoldError
 from layerfold.local import LocalCluster, Placement
-from layerfold.local.ports import Ports
+from layerfold.local.ports import BLOCK, BLOCKS, Ports
+from layerfold.trust.hosts import peer_port
 
 
 async def up(folder, *options):
@@ -94,3 +95,8 @@ def test_ports_stay_reserved_while_nothing_listens():
     with pytest.raises(LayerfoldError, match="in use"):
         theirs.reserve(port)
     ours.release()
+
+
+def test_no_block_holds_the_port_on_which_an_aggregator_of_another_hears_its_peers():
+    ports = {block + offset for block in BLOCKS for offset in range(BLOCK)}
+    assert ports.isdisjoint(map(peer_port, ports))

@@ -239,6 +239,7 @@ class World:
 def simulate(main, seed=0):
     """Run `await main(world)`. An error that a server only logs fails it too."""
     rng = random.Random(seed)
+    random.seed(seed)  # The client draws its waits from there.
     loop, world = VirtualLoop(rng), World(rng)
 
     def on_log(logger, record):
