@@ -213,17 +213,18 @@ class Aggregator:
         if tally and view.round.phase == "sealed":
             tally.task.cancel()
         if view.round.phase == "closing":
-            said, now = view.beats.get(me.id, records.Beat()), self._flushing(state)
+            said, now = view.beats.get(me.id, records.Beat()), self._with_flushing(records.Beat(), state)
             if _for_the_leader(said) != _for_the_leader(now):
                 self._presence.beat_now.set()
 
-    def _flushing(self, state: State) -> records.Beat:
-        """The part of a beat that the close rests on. Sums that not everyone can fetch are stored first."""
+    def _with_flushing(self, beat: records.Beat, state: State) -> records.Beat:
+        """Adds the part that the close rests on. Sums that not everyone can fetch are stored first."""
         tally, (unsaved, waited_s, lost) = self._tally_for(state), self.uploads.unsaved(state)
         if tally and state.view.round.phase == "closing":
             tally.hurry(flush=bool(self._cut_off_from(state.view)))
         is_flushed = not unsaved and bool(tally and tally.is_flushed)
-        return records.Beat(
+        return replace(
+            beat,
             round=state.book.number,
             flushed=state.view.round.phase != "open" and is_flushed,
             commit_s=max(waited_s, tally.commit_s if tally else 0.0),
@@ -232,14 +233,8 @@ class Aggregator:
         )
 
     def _describe(self, state: State) -> records.Beat:
-        flushing = self._flushing(state)
         return replace(
-            self.admission.beat(*state, now_s()),
-            round=flushing.round,
-            flushed=flushing.flushed,
-            commit_s=flushing.commit_s,
-            unsaved=flushing.unsaved,
-            awaits_resends=flushing.awaits_resends,
+            self._with_flushing(self.admission.beat(*state, now_s()), state),
             cut_off_from=tuple(self._cut_off_from(state.view)[:3]),
             lost_blob=self._losses.of(state.book.number),
             open_uploads=self.uploads.open,

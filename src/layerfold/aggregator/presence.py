@@ -101,10 +101,6 @@ class Presence:
         if view.round.format < records.LEDGER_FORMAT:
             await self._upgrade(view)
             view = (await self._tracker.fresh()).view
-        if view.config.proofs_from is None:
-            marked = replace(view.config, proofs_from=view.round.number + 1)
-            if not await self._tracker.ledger.write(transactions.configure(view, marked)):
-                raise Unavailable("the settings changed while their format was being raised")
         former, new_id = [known for known in self._former_ids if known in view.members], self._new_id()
         self._former_ids = [*former, new_id]
         said = self._describe(await self._tracker.recent()) if self.me else records.Beat()
@@ -128,8 +124,8 @@ class Presence:
         if old := [node.name for node in nodes if 0 < node.ledger_format < records.LEDGER_FORMAT]:
             self.barred = f"upgrade the storage nodes first: an older release runs on {', '.join(old)}"
             raise Unavailable(self.barred)
-        if not await self._tracker.ledger.write(transactions.upgrade(view, view.round)):
-            raise Unavailable("the round changed while its format was being raised")
+        if not await self._tracker.ledger.write(transactions.upgrade(view, view.round, view.config)):
+            raise Unavailable("the ledger changed while its format was being raised")
         logs.event(logger, "upgraded", ledger_format=records.LEDGER_FORMAT, round=view.round.number)
 
     async def leave(self, why: str = "it was stopped") -> None:

@@ -152,8 +152,8 @@ async def _read_ledger(ledger: Ledger, newest: int | None) -> Index:
     return Index(
         taken_at=time.time(),
         service_age_s=current.service_age_s,
-        config=json.decode(snapshot.entries[records.CONFIG].value, type=records.Config),
-        secrets=json.decode(snapshot.entries[records.SECRETS].value, type=records.Secrets),
+        config=snapshot.required(records.CONFIG, records.Config),
+        secrets=snapshot.required(records.SECRETS, records.Secrets),
         release=release,
         open_settings=current.settings,
         versions=[entry for entry in versions if entry.has_weights or entry.has_receipts],

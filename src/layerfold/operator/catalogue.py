@@ -1,6 +1,5 @@
 """What operators do straight on the ledger, with no aggregator between."""
 
-from msgspec import json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Unavailable
@@ -45,7 +44,7 @@ async def set_operators(ledger: Ledger, operators: dict[str, str]) -> None:
     for _ in range(_ATTEMPTS):
         snapshot = await ledger.read(records.ROUND, records.CONFIG)
         current_round(snapshot)
-        config = json.decode(snapshot.entries[records.CONFIG].value, type=records.Config)
+        config = snapshot.required(records.CONFIG, records.Config)
         if config.operators == operators:
             return
         await ledger.write(transactions.configure(snapshot, replace(config, operators=operators)))

@@ -80,7 +80,7 @@ def refuse_if_it_has_a_model(snapshot: Snapshot) -> None:
 def _storage(snapshot: Snapshot) -> records.StorageMap:
     if records.STORAGE not in snapshot.entries:
         raise Unavailable("the storage nodes have not formed a cluster yet")
-    return json.decode(snapshot.entries[records.STORAGE].value, type=records.StorageMap)
+    return snapshot.required(records.STORAGE, records.StorageMap)
 
 
 async def _is_published(ledger: Ledger, ref: VersionRef) -> bool:

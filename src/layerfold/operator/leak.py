@@ -91,10 +91,7 @@ async def replace_all(
 
 def _records(seen: Snapshot) -> tuple[records.Config, records.Secrets]:
     catalogue.current_round(seen)
-    return (
-        json.decode(seen.entries[records.CONFIG].value, type=records.Config),
-        json.decode(seen.entries[records.SECRETS].value, type=records.Secrets),
-    )
+    return seen.required(records.CONFIG, records.Config), seen.required(records.SECRETS, records.Secrets)
 
 
 async def _reseal(ledger: Ledger, seen: Snapshot, notes: Path) -> None:

@@ -7,7 +7,6 @@ import time
 from collections.abc import Collection
 
 import aiohttp
-from msgspec import json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Missing, Unavailable
@@ -76,9 +75,9 @@ async def _note_loss(cluster: Cluster, insists: bool) -> bool:
     if records.ROUND not in seen.entries:
         return True
     opened = current_round(seen)
-    config = json.decode(seen.entries[records.CONFIG].value, type=records.Config)
-    secrets = json.decode(seen.entries[records.SECRETS].value, type=records.Secrets)
-    cluster.blobs.use(json.decode(seen.entries[records.STORAGE].value, type=records.StorageMap))
+    config = seen.required(records.CONFIG, records.Config)
+    secrets = seen.required(records.SECRETS, records.Secrets)
+    cluster.blobs.use(seen.required(records.STORAGE, records.StorageMap))
     later = await forgotten.versions(salvage.Servers(cluster), opened, secrets, insists)
     if not await ledger.write(transactions.keys(seen, replace(secrets, may_be_replaced=True))):
         return False
@@ -130,7 +129,7 @@ async def settle(ledger: Ledger, blobs: Blobs, word: losses.Word) -> Settlement 
     for _ in range(_ATTEMPTS):
         seen = await ledger.read(records.ROUND, records.CONFIG)
         opened = current_round(seen)
-        config = json.decode(seen.entries[records.CONFIG].value, type=records.Config)
+        config = seen.required(records.CONFIG, records.Config)
         if config.loss is None or config.loss.settlement:
             raise LayerfoldError("no lost rounds are waiting to be paid for: run `layerfold resume` alone")
         known = decode_manifest(await blobs.get(config.loss.manifest or opened.base.manifest))

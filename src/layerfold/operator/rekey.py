@@ -5,7 +5,6 @@ import os
 import time
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from msgspec import json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Unavailable
@@ -69,8 +68,8 @@ async def endorse(
     for _ in range(_ATTEMPTS):
         snapshot = await ledger.read(records.ROUND, records.SECRETS, records.CONFIG)
         open_round = current_round(snapshot).number
-        secrets = json.decode(snapshot.entries[records.SECRETS].value, type=records.Secrets)
-        config = json.decode(snapshot.entries[records.CONFIG].value, type=records.Config)
+        secrets = snapshot.required(records.SECRETS, records.Secrets)
+        config = snapshot.required(records.CONFIG, records.Config)
         root_key = tokens.public_hex(root)
         check_root(root_key, config, secrets, new_root)
         if secrets.may_be_replaced and not (new_keys or never_leaked):

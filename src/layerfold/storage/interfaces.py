@@ -42,9 +42,12 @@ class Snapshot(NamedTuple):
         entry = self.entries.get(key)
         return entry.revision if entry else 0
 
+    def required(self, key: str, kind: type[T]) -> T:
+        """For a record that is known to be there."""
+        return msgspec.json.decode(self.entries[key].value, type=kind)
+
     def decoded(self, key: str, kind: type[T]) -> T | None:
-        entry = self.entries.get(key)
-        return msgspec.json.decode(entry.value, type=kind) if entry else None
+        return self.required(key, kind) if key in self.entries else None
 
     def decoded_under(self, prefix: str, kind: type[T]) -> dict[str, T]:
         """By the rest of each key."""

@@ -2,7 +2,7 @@
 
 | Transaction | Lands only while these are unchanged | Writes |
 |---|---|---|
-| upgrade | round | the round in today's format; fences every member |
+| upgrade | round; config | both in today's format; fences every member |
 | join | no such member; seal | member, beat, seal; fences its former ids |
 | unseal | round; seal; each member's sequence | deletes the seal's fingerprint; fences every member |
 | beat | me | beat, and the leader's clock and digest. It rides on reads, claims and commits. |
@@ -80,11 +80,14 @@ def together(first: Transaction, rider: Transaction) -> Transaction:
     )
 
 
-def upgrade(seen: Seen, opened: records.Round) -> Transaction:
+def upgrade(seen: Seen, opened: records.Round, config: records.Config) -> Transaction:
     """An older aggregator exits when it reads the new format. What it committed stays."""
-    puts = {records.ROUND: encode(replace(opened, format=records.LEDGER_FORMAT, is_upgraded=True))}
+    puts = {
+        records.ROUND: encode(replace(opened, format=records.LEDGER_FORMAT, is_upgraded=True)),
+        records.CONFIG: encode(replace(config, proofs_from=config.proofs_from or opened.number + 1)),
+    }
     deletes = [under(records.MEMBER), under(records.BEAT), under(records.REDUCED)]
-    return Transaction("upgrade", unchanged(seen, records.ROUND), puts | _NEW_ROSTER, deletes)
+    return Transaction("upgrade", unchanged(seen, records.ROUND, records.CONFIG), puts | _NEW_ROSTER, deletes)
 
 
 def join(

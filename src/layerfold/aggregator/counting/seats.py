@@ -13,7 +13,7 @@ from layerfold.aggregator.state import digest
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.digest import Seated
 from layerfold.aggregator.state.incarnation import Incarnation
-from layerfold.aggregator.state.tracker import Tracker
+from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.protocol import records
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.storage import transactions
@@ -54,20 +54,23 @@ class Seats:
             if self._held[maker] != self._used[maker] + 1:
                 return
             self._held[maker] -= 1
-            ledger, key = self._tracker.ledger, _prefix(maker) + self._me.id
-            view, book = await self._tracker.recent()
-            if book is self._book and view.round.phase != "sealed":
-                fewer = transactions.seats(
-                    view, self._me.guard, await ledger.read(key), key, self._held[maker]
-                )
-                await ledger.read(key, after=fewer)
+            ledger, key, state = self._tracker.ledger, self._key(maker), await self._tracker.recent()
+            if self._can_count(state):
+                before, held = await ledger.read(key), self._held[maker]
+                await ledger.write(transactions.seats(state.view, self._me.guard, before, key, held))
+
+    def _key(self, maker: str) -> str:
+        return _prefix(maker) + self._me.id
+
+    def _can_count(self, state: State) -> bool:
+        return state.book is self._book and state.view.round.phase != "sealed"
 
     async def _ask_for_block(self, maker: str, limit: int) -> None:
         ledger, held = self._tracker.ledger, self._held[maker]
-        requests, key = under(_prefix(maker)), _prefix(maker) + self._me.id
-        view, book = await self._tracker.recent()
+        requests, key = under(_prefix(maker)), self._key(maker)
+        view, book = state = await self._tracker.recent()
         before = await ledger.read(requests, *(() if view.is_booked else [records.SEATED]))
-        if book is not self._book or view.round.phase == "sealed":
+        if not self._can_count(state):
             raise Refusal(Reason.ROUND_CLOSING, f"round {self._book.number} takes no new updates")
         seated = book.seated(view) if view.is_booked else self._told(before)
         free = limit - held - self._others(before, seated, maker)

@@ -1,13 +1,13 @@
 """What one aggregator asks of another, and the answer. Both travel sealed."""
 
 import msgspec
-import numpy as np
 from msgspec import Struct
 
 from layerfold.errors import Unavailable
 from layerfold.learning.sums import Dtype, SumPart, squeezed, unsqueezed
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import Count
+from layerfold.support.pages import uncleared_buffer
 from layerfold.trust.seal import Seal, SealKey, sealed_bytes
 
 
@@ -68,7 +68,7 @@ def seal_of_requests(key: SealKey) -> Seal:
 
 
 def _closed(seal: Seal, plain: Bytes) -> memoryview:
-    sealed = np.empty(sealed_bytes(len(plain)), np.uint8).data
+    sealed = uncleared_buffer(sealed_bytes(len(plain)))
     seal.close(plain, sealed)
     return sealed
 

@@ -13,8 +13,6 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
-import numpy as np
-
 from layerfold.aggregator.peers import addresses
 from layerfold.aggregator.peers.exchange import Answerer
 from layerfold.aggregator.settings import AggregatorSettings
@@ -23,6 +21,7 @@ from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import Member
 from layerfold.storage import pacing
 from layerfold.support import logs
+from layerfold.support.pages import uncleared_buffer
 from layerfold.support.sharing import spawn
 from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.stream import Stream
@@ -49,7 +48,7 @@ def _send(stream: Stream, frames: Sequence[Bytes]) -> None:
 
 def _receive(stream: Stream, most_bytes: int) -> list[Bytes]:
     def take(size_bytes: int) -> memoryview:
-        if data := np.empty(size_bytes, np.uint8).data:
+        if data := uncleared_buffer(size_bytes):
             stream.fill(data)
         return data
 

@@ -2,8 +2,6 @@
 
 import functools
 
-import msgspec
-
 from layerfold.aggregator.state import digest
 from layerfold.aggregator.state.others import Others
 from layerfold.errors import Unavailable
@@ -42,9 +40,9 @@ class View:
         self.revision = snapshot.revision
         self.revision_of = snapshot.revision_of
         self.round = records.decode_round(entries[records.ROUND].value)
-        self.config = msgspec.json.decode(entries[records.CONFIG].value, type=records.Config)
-        self.secrets = msgspec.json.decode(entries[records.SECRETS].value, type=records.Secrets)
-        self.storage = msgspec.json.decode(entries[records.STORAGE].value, type=records.StorageMap)
+        self.config = snapshot.required(records.CONFIG, records.Config)
+        self.secrets = snapshot.required(records.SECRETS, records.Secrets)
+        self.storage = snapshot.required(records.STORAGE, records.StorageMap)
         self.epoch = snapshot.revision_of(records.STORAGE)
         self.shipping = snapshot.decoded(records.RELEASE, Shipping) or Shipping()
         self.release = self.shipping.general
