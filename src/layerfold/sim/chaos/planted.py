@@ -9,7 +9,9 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from layerfold.aggregator.counting import log
+from layerfold.aggregator.counting.layer_sums import Sums
 from layerfold.aggregator.counting.tally import Tally
+from layerfold.aggregator.peers.messages import Tagged
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.sums import RunningSum
 from layerfold.protocol import records, tickets
@@ -30,12 +32,14 @@ BUGS = {
 """Each bug, and the promise that it breaks."""
 PIECE_TOO_FEW = "piece_too_few"
 """No answer shows this one until disks are lost, and the run then stops at the blob that is gone."""
+LOST_COMMIT = "lost_commit"
+"""The switch that makes a zombie."""
 
 
 def plant(ledger: Ledger, is_on: Switch, once: Switch) -> None:
     _miscount_one_layer(once)
     _replay_twice(is_on)
-    _serve_uncommitted_updates(once)
+    _serve_uncommitted_updates(is_on, once)
     _misread_the_round(ledger, is_on)
     _cache_latest(is_on)
     _store_a_piece_too_few(is_on)
@@ -68,19 +72,31 @@ def _replay_twice(is_on: Switch) -> None:
     patch.object(log, "read", read).start()
 
 
-def _serve_uncommitted_updates(once: Switch) -> None:
-    """One commit never lands, and the live sums that hold its updates are tagged as of the one before."""
-    real_commit = Tally._commit
+def _serve_uncommitted_updates(is_on: Switch, once: Switch) -> None:
+    """One commit never lands, and the live sums that hold its updates are tagged as of the one before.
+
+    The bug has been felt only once a sum that is wrong has been handed to a close. The lost updates may be
+    all zero, or lie in layers of which the ledger lists nothing.
+    """
+    real_commit, real_freeze, wrong = Tally._commit, Sums.freeze, set[tuple[Sums, int]]()
 
     async def commit(self: Tally) -> bool:
         counted = self._committer._counted
         async with self._sums_lock:
-            if any(counted[layer].phones for layer in self._drafts[0].touched) and once("zombie_live_sum"):
+            lost = [one for receipt in self._drafts[0].receipts for one in receipt.layers if one.norm]
+            if (layers := [one.layer for one in lost if counted[one.layer].phones]) and once(LOST_COMMIT):
+                wrong.update((self.sums, layer) for layer in layers)
                 self.sums.counts, self.sums.is_frozen = list(counted), True
                 return False
         return await real_commit(self)
 
+    def freeze(self: Sums, layer: int) -> Tagged:
+        if (self, layer) in wrong:
+            is_on("zombie_live_sum")
+        return real_freeze(self, layer)
+
     patch.object(Tally, "_commit", commit).start()
+    patch.object(Sums, "freeze", freeze).start()
 
 
 def _store_a_piece_too_few(is_on: Switch) -> None:
