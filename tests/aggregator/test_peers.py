@@ -9,21 +9,24 @@ from unittest import mock
 import pytest
 
 from layerfold.aggregator.peers import addresses
+from layerfold.aggregator.peers.exchange import OutOfReach
 from layerfold.aggregator.peers.sockets import Sockets
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.errors import Unavailable
+from layerfold.protocol.records import Member
 from layerfold.trust.authority import Authority
 from tests.aggregator.phones import Phones, until
 
 
-@contextlib.asynccontextmanager
-async def listening(identity, **settings):
-    async def echo(request):
-        return [request, b"", bytes(3 << 20)]
+async def echo(request):
+    return [request, b"", bytes(3 << 20)]
 
+
+@contextlib.asynccontextmanager
+async def listening(identity, answer=echo, **settings):
     sockets = Sockets(AggregatorSettings(storage=["127.0.0.1:1"], cluster_tls=identity, **settings))
     try:
-        yield sockets, await sockets.listen("a", echo)
+        yield sockets, await sockets.listen("a", answer)
     finally:
         sockets.close()
 
@@ -49,6 +52,40 @@ async def test_a_connection_is_used_again_unless_its_call_was_given_up():
             given_up.cancel()
             assert (await sockets.call(member, b"four"))[0] == b"four"
         assert connect.call_count == 2
+
+
+async def test_a_caller_hears_that_a_slow_answer_is_coming_and_gives_up_at_a_silence():
+    """The answer is ready only once the caller has been told twice that it is coming."""
+    ready = asyncio.Event()
+
+    async def slow(request):
+        await ready.wait()
+        return [request]
+
+    async def relay(reader, writer):
+        there, back = await asyncio.open_connection(*addresses.split(member.address))
+        with contextlib.closing(back), contextlib.closing(writer):
+            back.write(await reader.readexactly(16 + 5))
+            writer.write(await there.readexactly(16))
+            ready.set()
+            while not is_cut and (byte := await there.read(1)):
+                writer.write(byte)
+                await asyncio.sleep(0)
+            await reader.read()
+
+    async with (
+        listening(None, slow) as (sockets, member),
+        await asyncio.start_server(relay, "127.0.0.1") as way,
+    ):
+        member_by_way = Member("a", f"127.0.0.1:{way.sockets[0].getsockname()[1]}")
+        with mock.patch("layerfold.aggregator.peers.sockets._WORKING_EVERY_S", 0.01):
+            is_cut = False
+            assert await sockets.call(member_by_way, b"hello") == [b"hello"]
+            sockets._take(*sockets._idle).close()
+            is_cut = True
+            ready.clear()
+            with mock.patch("layerfold.aggregator.peers.sockets.SILENCE_S", 0.2), pytest.raises(OutOfReach):
+                await sockets.call(member_by_way, b"hello")
 
 
 async def test_a_caller_needs_the_clusters_certificate_and_checks_the_others(tmp_path):

@@ -4,7 +4,7 @@ import asyncio
 import contextvars
 
 from layerfold.aggregator.peers import messages
-from layerfold.errors import Unavailable
+from layerfold.aggregator.peers.exchange import SILENCE_S, OutOfReach
 from layerfold.protocol.records import Member
 from tests.simulation.link import Link
 
@@ -41,7 +41,7 @@ class PeerLink(Link):
         label, other = type(asks).__name__.lower(), self._world.listeners[member.address]
         await self._between(other, label, asks, lambda: None)
         if other.is_firewalled:
-            await asyncio.sleep(3)
-            raise Unavailable("timed out")
+            await asyncio.sleep(SILENCE_S)
+            raise OutOfReach("timed out")
         frames = await asyncio.shield(contextvars.Context().run(other._process.start, other._answer(request)))
         return await self._between(other, f"{label}_answer", asks, lambda: frames)

@@ -10,6 +10,7 @@ import pytest
 from layerfold.aggregator.closing import replay, rules, shares
 from layerfold.aggregator.counting.layer_sums import Sums
 from layerfold.aggregator.peers import messages
+from layerfold.aggregator.peers.exchange import SILENCE_S
 from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import records
 from layerfold.protocol.privacy import BudgetSettings
@@ -112,6 +113,20 @@ async def test_a_firewall_that_nobody_has_noticed_yet_is_got_round_by_replays(wo
         server.link.is_firewalled = True
     await close(world, 6)
     assert all(server.link.logs_read for server in servers)
+
+
+@pytest.mark.parametrize("log_chance", [0, 1])
+@pytest.mark.parametrize(("count", "senders", "cut"), [(2, 2, 2), (3, 3, 1), (9, 9, 9), (9, 6, 9), (9, 9, 4)])
+@simulated
+async def test_aggregators_cut_from_each_other_in_a_close_soon_go_by_storage(
+    world, count, senders, cut, log_chance
+):
+    """Not one after another for its sum, its group and its logs. Those with no sums still help with logs."""
+    servers = await world.start(count)
+    await fill(world, servers[:senders], each=9, log_chance=log_chance)
+    for server in servers[-cut:]:
+        server.link.is_firewalled = True
+    assert await close(world, 9 * senders) < 2 * SILENCE_S + 2
 
 
 @simulated

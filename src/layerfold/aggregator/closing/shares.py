@@ -17,7 +17,7 @@ from layerfold.aggregator.closing import holdings, rules
 from layerfold.aggregator.closing.holdings import Holding
 from layerfold.aggregator.closing.replay import Replayed, Replayer, miscount
 from layerfold.aggregator.counting.layer_sums import Sums
-from layerfold.aggregator.peers.exchange import Exchange
+from layerfold.aggregator.peers.exchange import Exchange, OutOfReach
 from layerfold.aggregator.peers.messages import Group, Live, Logs, Question, Tagged
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
@@ -41,7 +41,7 @@ _FETCHES_AT_ONCE = range(4, 17)
 _FLOWS = 6
 _BYTES_AT_ONCE = 300 << 20
 _LONGEST_WAIT = 12
-"""In `rules.patience_s`. When everyone is slow, going by storage would only add bytes."""
+"""In `rules.patience_s`, for one who is heard from. When all are slow, going by storage only adds bytes."""
 _LATE_TIMES = 3
 
 
@@ -223,21 +223,21 @@ class Shares:
     async def _ask(
         self, member: str, asks: Question, limit_s: Callable[[], float] | None = None
     ) -> Tagged | None:
-        def is_late(waited_s: float) -> bool:
-            return member in self._failed or waited_s > (
-                limit_s() if limit_s else _LONGEST_WAIT * self._patience_s
-            )
+        def is_avoided() -> bool:
+            is_needless = member in self._exchange.unreachable and not isinstance(asks, Live)
+            return member in self._failed or is_needless
 
-        members = (await self._tracker.recent()).view.members
-        is_avoided = member in self._exchange.unreachable and not isinstance(asks, Live)
-        if member in self._failed or member not in members or is_avoided:
+        def is_late(waited_s: float) -> bool:
+            return is_avoided() or waited_s > (limit_s() if limit_s else _LONGEST_WAIT * self._patience_s)
+
+        if member not in (await self._tracker.recent()).view.members or is_avoided():
             return None
         try:
             return await self._exchange.ask(member, asks, is_late)
         except Unavailable as error:
             if member not in self._failed:
                 logs.event(logger, "peer_failed", logging.WARNING, round=asks.round, why=str(error))
-            if isinstance(asks, Live):  # A helper may have failed for another's fault.
+            if isinstance(asks, Live) or isinstance(error, OutOfReach):  # Else the fault may be another's.
                 self._failed.add(member)
             return None
 

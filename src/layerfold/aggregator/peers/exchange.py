@@ -3,8 +3,8 @@
 import asyncio
 import logging
 import math
-from collections.abc import Awaitable, Callable
-from typing import Protocol
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, Protocol
 
 import msgspec
 
@@ -26,9 +26,15 @@ logger = logging.getLogger(__name__)
 GREET_EVERY_S = 120.0
 GREET_AGAIN_S = 5.0
 """After a failure. It is also how long a greeting may take, and how long a newcomer has for its first."""
+SILENCE_S = 3.0
+"""A call ends when no byte has come for this long. One who is working on an answer keeps saying so."""
 _LOOK_EVERY_S = 0.25
 
-Answerer = Callable[[Bytes], Awaitable[list[Bytes]]]
+Answerer = Callable[[Bytes], Coroutine[Any, Any, list[Bytes]]]
+
+
+class OutOfReach(Unavailable):
+    """The way to a member failed, so no other question would fare better."""
 
 
 class Transport(Protocol):
@@ -36,7 +42,7 @@ class Transport(Protocol):
         """Start answering, unless it has already. The record has no address if that was impossible."""
 
     async def call(self, member: Member, request: Bytes) -> list[Bytes]:
-        """It waits until it is cancelled. Failures raise `Unavailable`."""
+        """It waits as long as the other end is heard from. Failures and silence raise `OutOfReach`."""
 
 
 class Exchange:
@@ -98,7 +104,8 @@ class Exchange:
             return await compute(self._me, size_bytes, messages.decode_answer, frames, self._seal(asks))
         # `Lost` too, from another seal key: it says nothing of storage. The others are bytes that are no sum.
         except (Unavailable, ValueError, msgspec.DecodeError) as error:
-            raise Unavailable(f"{record.name} at {record.address}: {error}") from None
+            kind = OutOfReach if isinstance(error, OutOfReach) else Unavailable
+            raise kind(f"{record.name} at {record.address}: {error}") from None
         finally:
             call.cancel()
 

@@ -1,7 +1,8 @@
 """Carries requests and their answers, in threads, under the cluster's mutual TLS.
 
 A message is a count of frames, their lengths, and their bytes. A connection is kept for a moment, because
-between sites a new one takes most of a second to reach its speed.
+between sites a new one takes most of a second to reach its speed. Until an answer is ready, a count of
+`_WORKING` goes in its place now and then, so that silence means a broken way and never a long task.
 """
 
 import asyncio
@@ -14,9 +15,8 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 from layerfold.aggregator.peers import addresses
-from layerfold.aggregator.peers.exchange import Answerer
+from layerfold.aggregator.peers.exchange import SILENCE_S, Answerer, OutOfReach
 from layerfold.aggregator.settings import AggregatorSettings
-from layerfold.errors import Unavailable
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import Member
 from layerfold.storage import pacing
@@ -34,7 +34,9 @@ CONNECT_S = 3.0
 REQUEST_S = 5.0
 """For a handshake and a whole request."""
 _KEPT_S = 2.0
-_SILENCE_S = 30.0
+_UNREAD_S = 30.0
+_WORKING = struct.pack("<q", -1)
+_WORKING_EVERY_S = 0.75
 _MAX_FRAMES = 16
 _MAX_REQUEST_BYTES = 1 << 16
 _MAX_ANSWER_BYTES = 1 << 36
@@ -46,13 +48,16 @@ def _send(stream: Stream, frames: Sequence[Bytes]) -> None:
         stream.sendall(frame)
 
 
-def _receive(stream: Stream, most_bytes: int) -> list[Bytes]:
+def _receive(stream: Stream, is_answer: bool) -> list[Bytes]:
     def take(size_bytes: int) -> memoryview:
         if data := uncleared_buffer(size_bytes):
             stream.fill(data)
         return data
 
-    [count] = struct.unpack("<Q", take(8))
+    while (head := take(8)) == _WORKING and is_answer:
+        pass
+    [count] = struct.unpack("<Q", head)
+    most_bytes = _MAX_ANSWER_BYTES if is_answer else _MAX_REQUEST_BYTES
     if count > _MAX_FRAMES or sum(lengths := struct.unpack(f"<{count}Q", take(8 * count))) > most_bytes:
         raise ConnectionError("the other end is no aggregator")
     return [take(length) for length in lengths]
@@ -108,14 +113,14 @@ class Sockets:
     async def call(self, member: Member, request: Bytes) -> list[Bytes]:
         def exchange() -> list[Bytes]:
             _send(stream, [request])
-            return _receive(stream, _MAX_ANSWER_BYTES)
+            return _receive(stream, is_answer=True)
 
         kept = next((one for one, (address, _) in self._idle.items() if address == member.address), None)
         try:
             stream = self._take(kept) if kept else await self._connect(member)
             frames = await _on_thread(self._calling, stream, exchange)
         except OSError as error:
-            raise Unavailable(str(error) or type(error).__name__) from None
+            raise OutOfReach(str(error) or type(error).__name__) from None
         if not frames:
             stream.close()
             return frames
@@ -130,7 +135,7 @@ class Sockets:
         connected = await asyncio.wrap_future(connecting)
         connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         stream = Stream(connected, self._as_client, member.certified_name)
-        stream.settimeout(None)
+        stream.settimeout(SILENCE_S)
         return stream
 
     async def _accept_forever(self, listener: socket.socket, answer: Answerer) -> None:
@@ -152,7 +157,7 @@ class Sockets:
         with contextlib.suppress(OSError):  # The caller has gone, or hears of it and says so.
             accepted.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             stream = Stream(accepted, self._as_server)
-            stream.settimeout(_SILENCE_S)
+            stream.settimeout(_UNREAD_S)
             while await self._serve_one(stream, answer):
                 pass
             stream.close()
@@ -160,11 +165,15 @@ class Sockets:
     async def _serve_one(self, stream: Stream, answer: Answerer) -> bool:
         """False for a caller who gets no answer."""
         async with asyncio.timeout(REQUEST_S):
-            request = await _on_thread(self._serving, stream, lambda: _receive(stream, _MAX_REQUEST_BYTES))
+            request = await _on_thread(self._serving, stream, lambda: _receive(stream, is_answer=False))
+        answering = spawn(answer(b"".join(request)))
         try:
-            frames = await answer(b"".join(request))
+            while not (await asyncio.wait([answering], timeout=_WORKING_EVERY_S))[0]:
+                await _on_thread(self._serving, stream, lambda: stream.sendall(_WORKING))
+            frames = answering.result()
             pacing.pace(stream)
         except BaseException:
+            answering.cancel()
             stream.close()
             raise
         await _on_thread(self._serving, stream, lambda: _send(stream, frames))
