@@ -36,6 +36,27 @@ The price: a server that dies with unsaved bodies just before a close adds up to
 **A wrong first try.** The beat said only *whether* it had unsaved bodies. A beat that rides on a commit still says so, though that commit saves them, and a
 phone that had been counted elsewhere did not end the wait. Nine cases of `test_the_leader_can_crash_at_any_step` then took 10 s longer. A count of phones mended five. Names mended the rest.
 
+## Bodies that the server had not read
+
+The audit then found bodies, written whole 1 to 2 s before a close, that got `round_closing` or `stale`: 29 of 3,569, nearly all on aggregators with 32 MB of memory. "Arrived" had meant
+"read by the server", so the server's own delays counted against the phone. There were three causes.
+
+| Evidence | Cause | Mend |
+|---|---|---|
+| Every flagged body on a cramped server was 1.0 to 1.9 s old at the close, and an upload waits up to 2 s for memory. Two uploads and room for one reproduce it (`tests/aggregator/test_unread.py`). | Nothing reads the socket during that wait. | The close waits for uploads that the server has held up. One that runs out of patience in a close goes to a file. |
+| Three bodies on one server, whose ledger calls timed out from the moment that the round opened, were answered after 7.6 s. One was not finite and still got `stale`, so it was never checked. | The request waited for the server to learn of its round, and the beat said that nothing was waiting. | A beat gives the longest wait of any upload, whatever round the server believes is open. |
+| Two bodies of a maker that had 9 of its 10 seats were told `round_closing`, after a pause of the ledger. A third took the last seat. | They had no seat. The look-up that follows replaced `maker_full` by the state of the round. | The first reason stands. |
+
+The last two are readings of the record, and each is reproduced in `tests/simulation/test_arrived.py`.
+
+| Way to tell that a body is here | Verdict |
+|---|---|
+| Wait for every upload that has begun | One slow phone holds every close to its limit. |
+| Compare the kernel's count of received bytes with `Content-Length` | TLS and earlier requests blur it by kilobytes, so a small stalled body looks whole. And a socket that nobody reads takes only 128 kB: the rest waits on the phone, by the server's doing. |
+| **Ask whose turn it is** | An upload is late only when the server is reading, `poll` finds nothing, and the time for which it was held up has been given back. |
+
+The price is 0.1 s and a poll, beside the last commit, in a close that has an upload under way. A first version started a body's wait afresh at its last byte. The leader's patience is three times the longest wait, so it sealed at that very moment.
+
 ## Look-ups
 
 A poll carried the claims of at most 90 phones. The others were told `not_received` and sent their bodies again: 70 GB for 45 counted. Look-ups now read

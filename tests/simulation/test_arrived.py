@@ -7,6 +7,7 @@ import pytest
 
 from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol.messages import Receipt
+from layerfold.protocol.reasons import Refusal
 from tests.simulation.loop import watched
 from tests.simulation.world import counted, simulated
 
@@ -56,6 +57,90 @@ async def test_a_body_that_waits_to_be_read_back_and_hashed_is_in_time(world):
     await close_round(world, leader)
     assert isinstance(await sending, Receipt)
     assert (await world.published(1)).round.phones == 2
+
+
+def send(server, update, held_s=0.0, reading_s=0.0, has_unread=False):
+    """As the route does. The server holds the upload up, and then waits `reading_s` for its last byte."""
+    uploads = server.core.uploads
+
+    async def put():
+        @contextlib.asynccontextmanager
+        async def receive():
+            await asyncio.sleep(held_s)
+            upload.note(True, now_s())
+            await asyncio.sleep(reading_s)
+            uploads.note_whole(update.ticket, upload)
+            yield update.body
+
+        with uploads.coming(lambda: has_unread) as upload:
+            uploads.identify(upload, update.ticket)
+            try:
+                return await uploads.submit(update.ticket, update.digest, len(update.body), receive)
+            except Refusal as refusal:
+                return refusal.reason.value
+
+    return server.process.start(put())
+
+
+@pytest.mark.parametrize(
+    "how",
+    [{"held_s": 20}, {"reading_s": 4, "has_unread": True}, {"held_s": 3, "reading_s": 1.5}],
+    ids=["it waits for memory", "it waits for a thread", "the rest waits on the phone behind a full buffer"],
+)
+@simulated
+async def test_a_body_that_the_server_has_not_got_round_to_is_in_time(world, how):
+    leader, other = await world.start(goal=1)
+    sending = send(other, world.update("arrived"), **how)
+    await asyncio.sleep(2)
+    await close_round(world, leader)
+    assert isinstance(await sending, Receipt)
+    assert (await world.published(1, within_s=2)).round.phones == 2
+
+
+@pytest.mark.parametrize(
+    ("how", "early_s", "within_s"),
+    [({}, 2, 2), ({"held_s": 4}, 10, 2), ({"has_unread": True}, 2, 7)],
+    ids=["slow", "held up long ago", "always has more"],
+)
+@simulated
+async def test_a_slow_phone_holds_the_close_for_a_bounded_time(world, how, early_s, within_s):
+    leader, other = await world.start(goal=1)
+    sending = send(other, world.update("late"), reading_s=30, **how)
+    await asyncio.sleep(early_s)
+    await counted(leader, world.update("reaches the goal"))
+    assert (await world.published(1, within_s)).round.phones == 1
+    assert await sending == "stale"
+
+
+@simulated
+async def test_a_body_that_waits_for_its_server_to_learn_of_the_round_is_in_time(world):
+    leader, other = await world.start(goal=1)
+    opening = other.link.trap("get", matches=lambda name: name.startswith("v1-manifest"))
+    await counted(leader, world.update("first"))
+    await opening.sprung.wait()
+    sending = send(other, world.update("arrived"))
+    await close_round(world, leader)
+    await asyncio.sleep(10)
+    await opening.release()
+    assert isinstance(await sending, Receipt)
+    assert (await world.published(2)).round.phones == 2
+
+
+@simulated
+async def test_a_body_that_found_no_seat_is_not_told_that_it_came_late(world):
+    leader, other = await world.start(goal=2, makers=("acme", "bolt"), max_maker_share=0.5)
+    await counted(leader, world.update("a", maker="bolt"))
+    await counted(leader, world.update("b"))
+    await world.published(1)
+    await world.until(lambda: other.core.tracker.state.book.number == 2)
+    asking = other.link.trap("seats")
+    sending = send(other, world.update("one too many"))
+    await asking.sprung.wait()
+    await counted(leader, world.update("has the seat"))
+    await counted(leader, world.update("reaches the goal", maker="bolt"))
+    await world.until(lambda: other.core.tracker.state.view.round.phase == "closing")
+    await asking.release()
+    assert await sending == "maker_full"
 
 
 @pytest.mark.parametrize("goes_to", [0, 1], ids=["another server", "the same server"])

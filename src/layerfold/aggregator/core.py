@@ -219,10 +219,10 @@ class Aggregator:
 
     def _with_flushing(self, beat: records.Beat, state: State) -> records.Beat:
         """Adds the part that the close rests on. Sums that not everyone can fetch are stored first."""
-        tally, (unsaved, waited_s, lost) = self._tally_for(state), self.uploads.unsaved(state)
+        tally, (unsaved, waited_s, lost, has_unread) = self._tally_for(state), self.uploads.unsaved(state)
         if tally and state.view.round.phase == "closing":
             tally.hurry(flush=bool(self._cut_off_from(state.view)))
-        is_flushed = not unsaved and bool(tally and tally.is_flushed)
+        is_flushed = not (unsaved or has_unread) and bool(tally and tally.is_flushed)
         return replace(
             beat,
             round=state.book.number,

@@ -17,6 +17,7 @@ HELD = "/v1/held"  # POST a list of blob names: the copies and pieces of them th
 DELETE = "/v1/delete"  # POST a list of blob names
 CHECK = "/v1/check"  # POST a list of blob names: hash what it has of them, and set aside what is damaged
 PUBLISHED = "/v1/published"  # GET: the names of the node's "published" blobs
+MANIFESTS = "/v1/manifests"  # GET: the names of its manifests, or of their pieces
 
 CLUSTER_HEADER = "Layerfold-Cluster"
 """The id of the caller's cluster, if it knows it."""

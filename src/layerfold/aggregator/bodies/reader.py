@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 from aiohttp import web
 
+from layerfold.aggregator.counting.underway import Coming
 from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.wire.connection import Connection
@@ -21,10 +22,11 @@ class BodyReader:
         request: web.BaseRequest,
         connection: Connection,
         idle_s: float,
+        upload: Coming,
         is_wanted: Callable[[], bool],
         on_last_byte: Callable[[], None],
     ) -> None:
-        self._on_last_byte = on_last_byte
+        self.upload, self._on_last_byte = upload, on_last_byte
         self._connection, self._idle_s, self._is_wanted = connection, idle_s, is_wanted
         self._awaits_continue = request.headers.get("Expect", "").lower() == "100-continue"
         self._content = request.content
@@ -47,7 +49,9 @@ class BodyReader:
             if not count:
                 self._require_alive()
             following_bytes, wait_s = self._unread_bytes - len(space), min(patience_s, self._idle_s / 3)
+            self.upload.note(True, now_s())
             count += await self._connection.receive(space[count:], following_bytes, wait_s)
+            self.upload.note(False, now_s())
         self._unread_bytes -= count
         if count:
             self._heard_s = now_s()

@@ -61,7 +61,7 @@ class Bodies:
                 spool = self.spools.resume(key, offset_bytes, total_bytes)
             else:
                 self.spools.forget(key)
-                async with self._memory(total_bytes) as buffer:
+                async with self._memory(reader, total_bytes) as buffer:
                     held_bytes = await self._while_prompt(reader, buffer) if buffer else 0
                     if held_bytes == total_bytes:
                         await self._check(key[2], buffer)
@@ -89,13 +89,15 @@ class Bodies:
         await self._headers.wait_for_turn(body)
 
     @contextlib.asynccontextmanager
-    async def _memory(self, size_bytes: int) -> AsyncIterator[memoryview]:
+    async def _memory(self, reader: BodyReader, size_bytes: int) -> AsyncIterator[memoryview]:
         """Empty if the body must go to a file."""
         deadline_s = now_s() + _BUFFER_PATIENCE_S
 
         def is_worth_waiting() -> bool:
             """Behind fast uploads it is: the server is busy, and a file would cost it still more."""
             if self._slow_share < 0.5 and now_s() >= deadline_s:
+                if reader.upload.is_in_close:  # The phone could not come again.
+                    return False
                 raise Refusal(Reason.OVERLOADED, "this server's memory for uploads is all in use")
             return self._slow_share < 0.5
 

@@ -20,7 +20,7 @@ _ORPHANED_IN_FLUSHES = 2
 
 @dataclass
 class _Body:
-    whole_s: float
+    waits_from_s: float
     heard_s: float
     settled: asyncio.Event | None = None
     """Set when the attempt that folded it has ended."""
@@ -38,8 +38,9 @@ class Arrived:
     def __contains__(self, phone: str) -> bool:
         return phone in self._bodies
 
-    def came(self, phone: str, now_s: float) -> None:
-        body = self._bodies.setdefault(phone, _Body(now_s, now_s))
+    def came(self, phone: str, waited_s: float, now_s: float) -> None:
+        """The leader's patience rests on the longest wait, so that must not start afresh at the last byte."""
+        body = self._bodies.setdefault(phone, _Body(now_s - waited_s, now_s))
         body.settled, body.heard_s = asyncio.Event(), now_s
 
     def let_go(self, phone: str, settled: asyncio.Event | None, now_s: float) -> None:
@@ -77,7 +78,7 @@ class Arrived:
         return lost
 
     def longest_wait_s(self, now_s: float) -> float:
-        return now_s - next(iter(self._bodies.values())).whole_s if self._bodies else 0.0
+        return now_s - min((body.waits_from_s for body in self._bodies.values()), default=now_s)
 
 
 class Orphans:

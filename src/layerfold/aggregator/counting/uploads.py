@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import itertools
 from collections.abc import Callable, Iterator
-from contextlib import AbstractAsyncContextManager
+from contextlib import AbstractAsyncContextManager, AbstractContextManager
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -19,6 +19,7 @@ from layerfold.aggregator.counting.finder import Finder
 from layerfold.aggregator.counting.log import Checked
 from layerfold.aggregator.counting.seats import maker_full
 from layerfold.aggregator.counting.tally import Tally
+from layerfold.aggregator.counting.underway import Coming, Underway
 from layerfold.aggregator.state.archive import Archive
 from layerfold.aggregator.state.tracker import State, Tracker, now_s
 from layerfold.privacy import blinding
@@ -47,6 +48,8 @@ class Unsaved(NamedTuple):
     longest_wait_s: float
     lost: list[str]
     """The phones that must send theirs again."""
+    has_unread: bool
+    """The close must also wait for bodies that this process has yet to read."""
 
 
 def _phone(ticket: Ticket) -> str:
@@ -77,11 +80,21 @@ class Uploads:
         self._key, self._flush_s, self._finder = key, flush_s, Finder(tracker)
         self._tracker, self._archive, self._tally_for = tracker, archive, tally_for
         self._arrived = 0, Arrived(flush_s)
+        self._underway = Underway(flush_s)
         self._search: asyncio.Task[None] | None = None
         self.open = 0
         """Uploads that were let in and have no answer yet."""
         self.received = 0
         """Those of them whose whole body is here."""
+
+    def coming(self, has_unread: Callable[[], bool]) -> AbstractContextManager[Coming]:
+        """Around a request, from its headers on. `has_unread` says whether its bytes wait for this server."""
+        state = self._tracker.state
+        first_round = state.book.number + (state.view.round.phase != "open") if state else 0
+        return self._underway.during(Coming(first_round, has_unread, now_s()))
+
+    def identify(self, upload: Coming, ticket: Ticket) -> None:
+        self._underway.identify(upload, ticket.round, _phone(ticket))
 
     async def submit(self, ticket: Ticket, digest: str, size_bytes: int, receive: Receive) -> Receipt:
         """An upload from its headers to its answer: screen, receive, fold, and wait for the commit."""
@@ -102,13 +115,21 @@ class Uploads:
             metrics.receipt_seconds.observe(now_s() - received_s)
             return receipt
         except Refusal as refusal:
-            # Seats know nothing of phones, and this one may have been counted by another server.
-            if refusal.reason is Reason.MAKER_FULL and (receipt := await self.look_up(ticket, digest)):
+            if refusal.reason is Reason.MAKER_FULL and (receipt := await self._despite_cap(ticket, digest)):
                 return receipt
             raise
         finally:
             self.open -= 1
             self.received -= received_s is not None
+
+    async def _despite_cap(self, ticket: Ticket, digest: str) -> Receipt | None:
+        """Seats know nothing of phones, and this one may have been counted by another server."""
+        try:
+            return await self.look_up(ticket, digest)
+        except Refusal as refusal:
+            if refusal.reason is not Reason.ROUND_CLOSING:  # That would say that the body came too late.
+                raise
+            return None
 
     async def _screen(self, ticket: Ticket, digest: str, size_bytes: int) -> Receipt | None:
         """Return the receipt if there is one already, or None if the body is wanted."""
@@ -174,10 +195,13 @@ class Uploads:
         state = self._tracker.state
         return state is not None and state.book.number == ticket.round and self._is_in_time(state, ticket)
 
-    def note_whole(self, ticket: Ticket) -> None:
+    def note_whole(self, ticket: Ticket, upload: Coming | None = None) -> None:
         """Call this at the body's last byte, since it may wait long to be read back and hashed."""
         if self.is_wanted(ticket):
-            self._arrived_in(ticket.round).came(_phone(ticket), now_s())
+            waited_s = upload.waited_s(now_s()) if upload else 0.0
+            self._arrived_in(ticket.round).came(_phone(ticket), waited_s, now_s())
+        if upload:
+            self._underway.forget(upload)
 
     def unsaved(self, state: State) -> Unsaved:
         view, book = state
@@ -188,7 +212,9 @@ class Uploads:
         lost = arrived.lost(view.round.phase != "open", now_s())
         if lost and view.round.phase == "closing" and not (self._search and not self._search.done()):
             self._search = spawn(self._forget_the_counted(state, lost))
-        return Unsaved(arrived.phones(), arrived.longest_wait_s(now_s()), lost)
+        has_unread = view.round.phase == "closing" and self._underway.are_awaited(book.number, now_s())
+        waited_s = max(arrived.longest_wait_s(now_s()), self._underway.longest_wait_s(book.number, now_s()))
+        return Unsaved(arrived.phones(), waited_s, lost, has_unread)
 
     async def _forget_the_counted(self, state: State, phones: list[str]) -> None:
         """They may have sent again to another server."""
@@ -206,8 +232,9 @@ class Uploads:
 
     def _is_in_time(self, state: State, ticket: Ticket) -> bool:
         """A phone that must send again may come to any server, and none but the first knows it."""
-        view = state.view
-        is_awaited = view.awaits_resends or _phone(ticket) in self._arrived_in(ticket.round)
+        view, phone = state.view, _phone(ticket)
+        is_here = phone in self._arrived_in(ticket.round) or (ticket.round, phone) in self._underway
+        is_awaited = view.awaits_resends or is_here
         return view.round.phase == "open" or (view.round.phase == "closing" and is_awaited)
 
     @contextlib.contextmanager

@@ -14,6 +14,7 @@ from layerfold.aggregator.bodies.reader import BodyReader
 from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.bodies.spool import UploadKey
 from layerfold.aggregator.core import Aggregator
+from layerfold.aggregator.counting.underway import Coming
 from layerfold.aggregator.http.answers import bearer, connection_of, json_answer, problem_answer, whole_number
 from layerfold.aggregator.http.door import Door
 from layerfold.aggregator.state.tracker import now_s
@@ -52,7 +53,13 @@ class UploadRoutes:
         return answer
 
     async def put(self, request: web.Request) -> web.Response:
+        connection = connection_of(request)
+        with self._uploads.coming(connection.has_unread if connection else bool) as upload:
+            return await self._put(request, upload)
+
+    async def _put(self, request: web.Request, upload: Coming) -> web.Response:
         ticket, digest, key = await self._identify(request)
+        self._uploads.identify(upload, ticket)
         if request.content_length is None:
             raise Refusal(Reason.BAD_REQUEST, "an upload needs a Content-Length")
         offset_bytes = 0
@@ -65,9 +72,9 @@ class UploadRoutes:
             if (connection := connection_of(request)) is None:
                 raise Refusal(Reason.SHORT_BODY, "the connection has ended")
             is_wanted = functools.partial(self._uploads.is_wanted, ticket)
-            on_last_byte = functools.partial(self._uploads.note_whole, ticket)
+            on_last_byte = functools.partial(self._uploads.note_whole, ticket, upload)
             reader = BodyReader(
-                request, connection, self._aggregator.settings.idle_s, is_wanted, on_last_byte
+                request, connection, self._aggregator.settings.idle_s, upload, is_wanted, on_last_byte
             )
             async with contextlib.AsyncExitStack() as stack:
                 with self._arrivals.arriving(key, connection):

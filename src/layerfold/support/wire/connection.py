@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import select
 import socket
 import struct
 import sys
@@ -72,6 +73,14 @@ class Connection(asyncio.Transport):
     @property
     def has_peer_certificate(self) -> bool:
         return openssl.has_peer_certificate(self._link)
+
+    def has_unread(self) -> bool:
+        """Whether the kernel holds enough to wake a reader. All that is left of a `receive` is enough."""
+        if self._is_closing:
+            return False
+        poller = select.poll()
+        poller.register(self._link.fd, select.POLLIN)
+        return bool(poller.poll(0))
 
     def silent_s(self) -> float:
         if self._is_closing:

@@ -1,0 +1,43 @@
+"""A body that waits in a real socket for memory is counted, though the round closes meanwhile."""
+
+import asyncio
+
+import numpy as np
+
+from layerfold.local import LocalCluster
+from layerfold.models import Checkpoint
+from tests.aggregator.conftest import AGGREGATOR, LAYOUT, SETTINGS
+from tests.aggregator.connection import begun, connect
+from tests.aggregator.phones import Phones, until
+
+ROOM_FOR_ONE = AGGREGATOR | {"memory_mb": 2, "idle_s": 60}
+
+
+async def close_over_a_waiting_body(phones):
+    """False if the machine was so slow that the wait for memory ran out while the round was still open."""
+    hog, waiting, small = await phones.cohort((0,), (0,), (1,))
+    async with begun(phones, hog, len(hog.body) - 1), connect(phones) as connection:
+        await connection.head("PUT", waiting.path, waiting.ticket, {"Content-Length": len(waiting.body)})
+        connection.writer.write(waiting.body)
+        answering = asyncio.create_task(connection.answer())
+
+        async def is_let_in():
+            return answering.done() or await phones.metric("layerfold_open_uploads") == 2
+
+        await until(is_let_in)
+        closing = await phones.deliver(small)
+        answer = await answering
+        # The stalled upload is still open, and does not hold the close.
+        await phones.published((closing if closing.status == 200 else answer).receipt.round)
+    return answer.reason != "overloaded" and (answer, [(answer, waiting), (closing, small)])
+
+
+async def test_a_body_that_waits_for_memory_is_in_time(tmp_path):
+    tensors = {s.name: np.zeros(s.shape, np.float32) for layer in LAYOUT.layers for s in layer.tensors}
+    options = {"ledger": "sqlite", "aggregator_settings": ROOM_FOR_ONE, "tls": True}
+    async with LocalCluster(tmp_path, 1, 1, **options) as cluster:
+        await cluster.init(Checkpoint(LAYOUT, tensors), SETTINGS)
+        phones = Phones(cluster, LAYOUT)
+        answer, sent = await until(lambda: close_over_a_waiting_body(phones))
+        counted = [(one.receipt, upload.deltas) for one, upload in sent if one.status == 200]
+        await phones.check_version(answer.receipt.round, counted)
