@@ -1,5 +1,6 @@
 """Blocking streams, against each other and against Python's own TLS."""
 
+import io
 import os
 import select
 import shutil
@@ -10,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from subprocess import PIPE
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -18,7 +20,7 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.hashes import SHA256
 
 from layerfold.errors import LayerfoldError
-from layerfold.storage import bulk
+from layerfold.storage.channel import MAX_HEAD_BYTES, Channel, NotHttp
 from layerfold.support import tls
 from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.stream import Stream
@@ -118,7 +120,7 @@ def test_silence_and_an_early_end_are_told_apart():
 
 @pytest.fixture(params=["plain", "tls"])
 def pair(request, identity):
-    """A sender, a receiver and the receiver's reader, after their first byte."""
+    """A sender, a receiver and the receiver's channel, after their first byte."""
     is_secure = request.param == "tls"
     with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(1) as thread:
         calling = socket.create_connection(listener.getsockname(), 60)
@@ -127,29 +129,51 @@ def pair(request, identity):
         receiver.settimeout(60)
         thread.submit(sender.sendall, b"x")
         assert receiver.recv(1) == b"x"
-    with sender, receiver, receiver.makefile("rb") as reader:
-        yield sender, receiver, reader
-
-
-def receive(receiver, reader, size_bytes):
-    bulk.receive(receiver, reader, view := memoryview(bytearray(size_bytes)))
-    return view.obj
+    with sender, receiver:
+        yield sender, receiver, Channel(receiver)
 
 
 def test_bodies_take_nothing_that_follows_them(pair):
-    sender, receiver, reader = pair
-    bodies = [os.urandom(size) for size in (1 << 20, 0, 5, 40_961, (1 << 20) + 1, (4 << 20) + 12_345)]
+    sender, _, channel = pair
+    bodies = [os.urandom(size) for size in (5, 1 << 20, 0, 5, 40_961, (1 << 20) + 1, (4 << 20) + 12_345)]
+    head = b"POST /one HTTP/1.1\r\nlayerfold-blobs: a\r\nCONTENT-LENGTH: %d\r\n\r\n" % sum(map(len, bodies))
     with ThreadPoolExecutor(1) as thread:
-        thread.submit(sender.sendall, b"".join([b"head\n", *bodies, b"next\n"]))
-        assert reader.readline() == b"head\n"
-        assert [receive(receiver, reader, len(body)) for body in bodies] == bodies
-        assert reader.readline() == b"next\n"
+        thread.submit(sender.sendall, b"".join([head, *bodies, b"GET /next HTTP/1.0\r\n\r\n"]))
+        first = channel.read_head(is_request=True)
+        assert [channel.read(len(body)) for body in bodies] == bodies
+        assert channel.read_head(is_request=True) == ("GET", "/next", 0, {}, 0, False)
+    assert (first.method, first.path, first.headers["Layerfold-Blobs"]) == ("POST", "/one", "a")
+    assert (first.body_bytes, first.keeps_alive) == (sum(map(len, bodies)), True)
+
+
+def test_a_head_may_arrive_a_byte_at_a_time():
+    data = iter(b"HTTP/1.1 409 Conflict\r\nContent-Length: 0\r\n\r\n")
+    channel = Channel(SimpleNamespace(recv=lambda _: bytes([next(data)])))
+    assert channel.read_head(is_request=False).status == 409
+
+
+@pytest.mark.parametrize(
+    "head",
+    [
+        b"",
+        b"SSH-2.0-OpenSSH",
+        b"POST / HTTP/1.1\r\nContent-Length: -1",
+        b"POST / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2",
+        b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked",
+        b"GET /" + b"a" * MAX_HEAD_BYTES + b" HTTP/1.1",
+    ],
+    ids=range(6),
+)
+def test_a_head_that_is_not_plain_http_is_refused(head):
+    channel = Channel(SimpleNamespace(recv=io.BytesIO(head + b"\r\n\r\n").read))
+    with pytest.raises(NotHttp):
+        channel.read_head(is_request=True)
 
 
 def test_a_large_body_that_ends_early_is_an_error(pair):
-    sender, receiver, reader = pair
+    sender, _, channel = pair
     with ThreadPoolExecutor(1) as thread:
-        receiving = thread.submit(receive, receiver, reader, 4 << 20)
+        receiving = thread.submit(channel.read, 4 << 20)
         sender.sendall(bytes(2 << 20))
         sender.shutdown(socket.SHUT_WR)
         with pytest.raises(ConnectionResetError):
@@ -157,21 +181,19 @@ def test_a_large_body_that_ends_early_is_an_error(pair):
 
 
 def test_a_large_body_that_falls_silent_times_out(pair):
-    sender, receiver, reader = pair
+    sender, receiver, channel = pair
     sender.sendall(b"a start")
-    reader.peek()
     receiver.settimeout(0.1)
     with pytest.raises(TimeoutError):
-        receive(receiver, reader, 4 << 20)
+        channel.read(4 << 20)
 
 
 def test_a_send_times_out_and_then_fails_with_its_peer(pair):
-    sender, receiver, reader = pair
+    sender, receiver, _ = pair
     more_than_buffers_hold = bytes(64 << 20)
     sender.settimeout(0.2)
     with pytest.raises(TimeoutError):
         sender.sendall(more_than_buffers_hold)
-    reader.close()
     receiver.close()
     sender.settimeout(60)
     with pytest.raises(ConnectionError):

@@ -7,12 +7,12 @@ import struct
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from http.client import HTTPConnection, HTTPException, HTTPResponse
-from typing import Any, NamedTuple, TypeVar, cast
+from typing import Any, NamedTuple, TypeVar
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import names
-from layerfold.storage import bulk, messages, pacing
+from layerfold.storage import messages, pacing
+from layerfold.storage.channel import Channel, Head
 from layerfold.storage.settings import address
 from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.stream import Stream
@@ -24,6 +24,7 @@ SILENCE_TIMEOUT_S = 15.0
 MAX_TRANSFERS = 32
 MAX_IDLE = 12
 LARGE_BYTES = 1 << 20
+_REASON_BYTES = 4096
 
 
 class HasWhole(Unavailable):
@@ -51,28 +52,26 @@ class Link:
         headers: Callable[[], Mapping[str, str]],
     ) -> None:
         self._url, self._vouch, self._headers = url, vouch, headers
-        self._address = address(url)
+        self._address, self._host = address(url), url.partition("//")[2]
         self._credentials = credentials if url.startswith("https:") else None
-        self._idle: list[HTTPConnection] = []
+        self._idle: list[Channel] = []
         self._threads = ThreadPoolExecutor(MAX_TRANSFERS, "blob-link")
 
     async def put(self, blobs: Mapping[str, memoryview], doomed: Sequence[str]) -> None:
-        def send(connection: HTTPConnection) -> None:
+        def send(channel: Channel) -> None:
             listed = list(blobs)
             for start in range(0, len(listed), messages.MAX_BATCH_BLOBS):
                 sizes = {name: len(blobs[name]) for name in listed[start : start + messages.MAX_BATCH_BLOBS]}
                 described = {
                     messages.BATCH_HEADER: messages.describe_batch(sizes),
-                    "Content-Length": str(sum(sizes.values())),
+                    "Content-Length": sum(sizes.values()),
                 }
                 if doomed and not start:
                     described[messages.DELETE_HEADER] = ",".join(doomed)
-                connection.request("POST", messages.BLOBS, headers={**self._headers(), **described})
                 # A node that refuses hangs up at once. Its reason is still there to read.
                 with contextlib.suppress(ConnectionError):
-                    for name in sizes:
-                        connection.sock.sendall(blobs[name])
-                _accepted(connection.getresponse()).read()
+                    self._ask(channel, f"POST {messages.BLOBS}", described, *(blobs[name] for name in sizes))
+                _words(channel, _accepted(channel, channel.read_head(is_request=False)))
 
         await self._run(send)
 
@@ -81,23 +80,23 @@ class Link:
     ) -> Answer:
         """`on_listing` is called with the names and sizes of what the node is about to send."""
 
-        def fetch(connection: HTTPConnection) -> Answer:
+        def fetch(channel: Channel) -> Answer:
             wanted = {messages.WANT_HEADER: "any" if may_be_whole else "pieces"}
-            connection.request("GET", f"{messages.BLOBS}/{blob}", headers={**self._headers(), **wanted})
-            sock, response = cast(Stream, connection.sock), connection.getresponse()
-            if response.status in (messages.ABSENT, messages.SURELY_ABSENT):
-                response.read()
-                return Answer({}, False, response.status == messages.SURELY_ABSENT)
-            listing = _accepted(response).getheader(messages.BATCH_HEADER)
-            sizes = messages.read_batch(listing) if listing else {blob: response.length or 0}
+            self._ask(channel, f"GET {messages.BLOBS}/{blob}", wanted)
+            head = channel.read_head(is_request=False)
+            if head.status in (messages.ABSENT, messages.SURELY_ABSENT):
+                _words(channel, head)
+                return Answer({}, False, head.status == messages.SURELY_ABSENT)
+            listing = _accepted(channel, head).headers.get(messages.BATCH_HEADER)
+            sizes = messages.read_batch(listing) if listing else {blob: head.body_bytes}
             loop.call_soon_threadsafe(on_listing, sizes)
-            body, start, sound = _body(sock, response), 0, {}
+            body, start, sound = _body(channel, head.body_bytes), 0, {}
             for name, size_bytes in sizes.items():
                 data = body if name == blob else memoryview(body)[start : start + size_bytes]
                 start += size_bytes
                 if names.matches(name, data):
                     sound[name] = data
-            return Answer(sound, len(sound) < len(sizes), messages.CAUGHT_UP_HEADER in response.headers)
+            return Answer(sound, len(sound) < len(sizes), messages.CAUGHT_UP_HEADER in head.headers)
 
         loop = asyncio.get_running_loop()
         return await self._run(fetch)
@@ -105,71 +104,83 @@ class Link:
     def close(self) -> None:
         self._threads.shutdown(wait=False, cancel_futures=True)
         while self._idle:
-            self._idle.pop().close()
+            self._idle.pop().stream.close()
 
-    async def _run(self, exchange: Callable[[HTTPConnection], T]) -> T:
+    def _ask(self, channel: Channel, what: str, headers: Mapping[str, object], *body: memoryview) -> None:
+        channel.send(f"{what} HTTP/1.1", {"Host": self._host, **self._headers(), **headers}, *body)
+
+    async def _run(self, exchange: Callable[[Channel], T]) -> T:
         if self._idle:
             began = time.monotonic()
             try:
-                return await self._on(self._idle.pop(), exchange)
+                return await self._on([self._idle.pop()], exchange)
             except _Broken:
                 # The node may have closed it while it lay idle, or have restarted since.
                 if time.monotonic() - began > CONNECT_TIMEOUT_S:
                     raise
-        return await self._on(HTTPConnection(*self._address), exchange)
+        return await self._on([], exchange)
 
-    async def _on(self, connection: HTTPConnection, exchange: Callable[[HTTPConnection], T]) -> T:
+    async def _on(self, opened: list[Channel], exchange: Callable[[Channel], T]) -> T:
+        """`opened` holds the connection, once there is one."""
+
         def connect() -> None:
             connected = socket.create_connection(self._address, CONNECT_TIMEOUT_S)
             connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            connection.sock = Stream(connected, self._credentials, self._address[0])
-            connection.sock.settimeout(SILENCE_TIMEOUT_S)
-            pacing.pace(connection.sock)
+            opened.append(Channel(stream := Stream(connected, self._credentials, self._address[0])))
+            stream.settimeout(SILENCE_TIMEOUT_S)
+            pacing.pace(stream)
+
+        def close(_: object) -> None:
+            for channel in opened:
+                channel.stream.close()
 
         work: Future[Any]
         reusable, vouched = False, True
         try:
-            if not connection.sock:
+            if not opened:
                 await asyncio.wrap_future(work := self._threads.submit(connect))
                 vouched = await self._vouch(self._url)
-            work = self._threads.submit(exchange, connection)
+            work = self._threads.submit(exchange, opened[0])
             result: T = await asyncio.wrap_future(work)
             reusable = vouched
             return result
         except HasWhole:
             reusable = vouched
             raise
-        except (OSError, HTTPException) as error:
+        except OSError as error:
             raise _Broken(str(error) or type(error).__name__) from None
         finally:
             if reusable and len(self._idle) < MAX_IDLE:
-                self._idle.append(connection)
+                self._idle += opened
             else:
-                if sock := connection.sock:
+                for stream in (channel.stream for channel in opened):
                     with contextlib.suppress(OSError):
                         # Or the kernel would go on pushing what it holds down a link that is too slow.
-                        sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-                        sock.shutdown(socket.SHUT_RDWR)  # wakes the thread
-                work.add_done_callback(lambda _: connection.close())
+                        stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                        stream.shutdown(socket.SHUT_RDWR)  # wakes the thread
+                work.add_done_callback(close)
 
 
 class _Broken(Unavailable):
     pass
 
 
-def _body(sock: Stream, response: HTTPResponse) -> names.Bytes:
-    if not response.length or response.length < LARGE_BYTES:
-        return response.read()
+def _body(channel: Channel, size_bytes: int) -> names.Bytes:
+    if size_bytes < LARGE_BYTES:
+        return bytes(channel.read(size_bytes))
     from layerfold.support.pages import recycled_buffer  # NumPy is slow to import.
 
-    with response:
-        data = recycled_buffer(response.length)
-        bulk.receive(sock, response.fp, data)
+    channel.fill(data := recycled_buffer(size_bytes))
     return data
 
 
-def _accepted(response: HTTPResponse) -> HTTPResponse:
-    if response.status != 200:
-        reason = response.read().decode(errors="replace").strip()
-        raise (HasWhole if response.status == messages.HAS_WHOLE else Unavailable)(reason)
-    return response
+def _words(channel: Channel, head: Head) -> str:
+    if head.body_bytes > _REASON_BYTES:
+        raise ConnectionError(f"status {head.status}, and more words than a storage node says")
+    return channel.read(head.body_bytes).decode(errors="replace").strip()
+
+
+def _accepted(channel: Channel, head: Head) -> Head:
+    if head.status != 200:
+        raise (HasWhole if head.status == messages.HAS_WHOLE else Unavailable)(_words(channel, head))
+    return head

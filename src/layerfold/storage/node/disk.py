@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import io
 import mmap
 import os
 import secrets
@@ -38,7 +39,7 @@ class BadBlob(LayerfoldError):
 class _Spare(NamedTuple):
     """A deleted sum's file. Writing the next sum over it frees and allocates few blocks."""
 
-    path: Path
+    path: str
     size_bytes: int
     since_s: float
 
@@ -46,13 +47,12 @@ class _Spare(NamedTuple):
 class Disk:
     """Sums lie in `sums/` and the files of version N in `vN/`, so either can be listed cheaply.
 
-    A piece lies where its blob would.
+    A piece lies where its blob would. Paths are plain strings, which cost far less than `pathlib`'s.
     """
 
     def __init__(self, root: Path) -> None:
         self.root = root
-        self._incoming = root / "incoming"
-        self._sums = root / "sums"
+        self._incoming, self._sums = f"{root}/incoming", f"{root}/sums"
         self._buffers: deque[memoryview] = deque(maxlen=IDLE_BUFFERS)
         self._spares: list[_Spare] = []
         self._spares_lock = threading.Lock()
@@ -64,50 +64,57 @@ class Disk:
 
     def prepare(self) -> None:
         shutil.rmtree(self._incoming, ignore_errors=True)
-        self._incoming.mkdir(parents=True)
-        self._sums.mkdir(exist_ok=True)
+        os.makedirs(self._incoming)
+        os.makedirs(self._sums, exist_ok=True)
         sync_directory(self.root)
         sync_directory(self.root.parent)
 
-    def write(self, sizes: Sequence[tuple[str, int]], fill: Callable[[memoryview], None]) -> None:
-        """Store these blobs durably. `fill` supplies their bytes in order."""
-        targets = [self._path(name) for name, _ in sizes]
+    def write(
+        self, sizes: Sequence[tuple[str, int]], fill: Callable[[memoryview], None], are_checked: bool = False
+    ) -> None:
+        """Store these blobs durably. `fill` supplies their bytes in order, hashed here unless checked."""
+        folders = [self._folder_of(name) for name, _ in sizes]
         if self.free_bytes() < sum(size for _, size in sizes) + RESERVE_BYTES:
             raise OSError(errno.ENOSPC, "the disk is full")
-        with contextlib.ExitStack() as stack:
-            written, buffer = [], stack.enter_context(self._buffer())
-            for name, size in sizes:
-                temporary = self._take_spare(size) or self._incoming / secrets.token_hex(8)
-                stack.callback(temporary.unlink, missing_ok=True)
-                descriptor = stack.enter_context(_direct(temporary, os.O_WRONLY | os.O_CREAT))
-                _receive(descriptor, name, size, fill, buffer)
-                written.append((temporary, descriptor))
+        temporaries, descriptors = list[str](), list[int]()
+        try:
+            with self._buffer() as buffer:
+                for name, size in sizes:
+                    temporaries.append(self._take_spare(size) or self._temporary())
+                    descriptors.append(_open_direct(temporaries[-1], os.O_WRONLY | os.O_CREAT))
+                    _receive(descriptors[-1], None if are_checked else name, size, fill, buffer)
             # Syncing after the last write lets one journal commit serve the whole batch.
-            for _, descriptor in written:
+            for descriptor in descriptors:
                 os.fsync(descriptor)
-            folders = {target.parent for target in targets}
-            for folder in folders - {self._sums}:
-                folder.mkdir(exist_ok=True)
-            for (temporary, _), target in zip(written, targets, strict=True):
-                temporary.rename(target)
-                self.set_aside.discard(target.name)
-        for folder in folders:
+            for folder in (of_versions := set(folders) - {self._sums}):
+                Path(folder).mkdir(exist_ok=True)
+            for temporary, folder, (name, _) in zip(temporaries, folders, sizes, strict=True):
+                os.rename(temporary, f"{folder}/{name}")
+                self.set_aside.discard(name)
+        except BaseException:
+            for temporary in temporaries:
+                _remove(temporary)
+            raise
+        finally:
+            for descriptor in descriptors:
+                os.close(descriptor)
+        for folder in set(folders):
             sync_directory(folder)
-        if folders != {self._sums}:
+        if of_versions:
             sync_directory(self.root)
 
     def read(self, name: str) -> Iterator[memoryview]:
         """Unchecked chunks. Each is valid until the next is asked for."""
-        with self._buffer() as buffer, _direct(self._path(name), os.O_RDONLY) as descriptor:
-            left = os.fstat(descriptor).st_size
-            while left > 0 and (count := os.readv(descriptor, [buffer[: _whole_blocks(left)]])):
+        with self._buffer() as buffer, io.FileIO(_open_direct(self._path(name), os.O_RDONLY)) as file:
+            left = os.fstat(file.fileno()).st_size
+            while left > 0 and (count := os.readv(file.fileno(), [buffer[: _whole_blocks(left)]])):
                 left -= count
                 yield buffer[:count]
 
     def stored(self, blobs: Collection[str]) -> list[str]:
         """The names of the files that hold these blobs or their pieces."""
         wanted, found = set(blobs), []
-        for folder in {self._path(blob).parent for blob in wanted}:
+        for folder in set(map(self._folder_of, wanted)):
             with contextlib.suppress(FileNotFoundError):
                 found += [name for name in os.listdir(folder) if pieces.blob_of(name) in wanted]
         return found
@@ -117,7 +124,7 @@ class Disk:
         if name in self.set_aside and not self._is_sound(name):
             raise FileNotFoundError(errno.ENOENT, "set aside", name)
         self.set_aside.discard(name)
-        return self._path(name).stat().st_size
+        return os.stat(self._path(name)).st_size
 
     def sizes(self, stored: Iterable[str]) -> dict[str, int]:
         """Of those that are here."""
@@ -128,7 +135,7 @@ class Disk:
         return found
 
     def load(self, name: str) -> bytes:
-        data = self._path(name).read_bytes()
+        data = Path(self._path(name)).read_bytes()
         if not names.matches(name, data):
             raise BadBlob(f"{name} is damaged")
         return data
@@ -138,7 +145,7 @@ class Disk:
         if name in self.set_aside or self._is_sound(name) is not False:
             return False
         self.set_aside.add(name)
-        if not self._path(name).exists():
+        if not os.path.exists(self._path(name)):
             self.set_aside.discard(name)  # It was deleted, and written over, while it was being read.
         return name in self.set_aside
 
@@ -158,15 +165,16 @@ class Disk:
 
     def delete_files(self, stored: Iterable[str]) -> None:
         """One who is still reading a sum may get other bytes, which the hash in its name gives away."""
-        for path in map(self._path, stored):
+        for name in stored:
+            path = f"{(folder := self._folder_of(name))}/{name}"
             with contextlib.suppress(FileNotFoundError):
-                status = path.stat()
+                status = os.stat(path)
                 # A second link is somebody's snapshot.
-                if path.parent == self._sums and status.st_nlink == 1 and path.name not in self.set_aside:
+                if folder == self._sums and status.st_nlink == 1 and name not in self.set_aside:
                     self._keep_spare(path, status.st_size)
                 else:
-                    path.unlink()
-            self.set_aside.discard(path.name)
+                    os.unlink(path)
+            self.set_aside.discard(name)
         self.drop_old_spares()
 
     def drop_old_spares(self) -> None:
@@ -175,7 +183,7 @@ class Disk:
             count = max(len(self._spares) - MAX_SPARES, sum(s.since_s < oldest_s for s in self._spares))
             dropped, self._spares = self._spares[:count], self._spares[count:]
         for spare in dropped:
-            spare.path.unlink(missing_ok=True)
+            _remove(spare.path)
 
     def names(self, version: int | None) -> set[str]:
         """The files that carry this version's number, or with None the sums."""
@@ -195,20 +203,23 @@ class Disk:
     def prune(self, version: int) -> None:
         """Remove the version's folder if it is empty."""
         with contextlib.suppress(OSError):
-            self._folder(version).rmdir()
+            os.rmdir(self._folder(version))
 
     def free_bytes(self) -> int:
         return shutil.disk_usage(self.root).free
 
-    def _keep_spare(self, path: Path, size_bytes: int) -> None:
+    def _temporary(self) -> str:
+        return f"{self._incoming}/{secrets.token_hex(8)}"
+
+    def _keep_spare(self, path: str, size_bytes: int) -> None:
         try:
-            moved = path.rename(self._incoming / secrets.token_hex(8))
+            os.rename(path, moved := self._temporary())
         except OSError:
-            return path.unlink()  # A full disk may have no room even for a name.
+            return os.unlink(path)  # A full disk may have no room even for a name.
         with self._spares_lock:
             self._spares.append(_Spare(moved, size_bytes, time.monotonic()))
 
-    def _take_spare(self, size_bytes: int) -> Path | None:
+    def _take_spare(self, size_bytes: int) -> str | None:
         with self._spares_lock:
             alike = [spare for spare in self._spares if size_bytes / 2 <= spare.size_bytes <= 2 * size_bytes]
             if alike:
@@ -231,46 +242,50 @@ class Disk:
         finally:
             self._buffers.append(buffer)
 
-    def _folder(self, version: int | None) -> Path:
-        return self._sums if version is None else self.root / f"v{version}"
+    def _folder(self, version: int | None) -> str:
+        return self._sums if version is None else f"{self.root}/v{version}"
 
-    def _path(self, name: str) -> Path:
+    def _folder_of(self, name: str) -> str:
         parsed = pieces.parse_blob(name)
         if parsed is None:
             raise BadBlob(f"not a blob's name: {name[:200]!r}")
-        return self._folder(parsed.version if isinstance(parsed, names.VersionFileName) else None) / name
+        return self._folder(parsed.version if isinstance(parsed, names.VersionFileName) else None)
+
+    def _path(self, name: str) -> str:
+        return f"{self._folder_of(name)}/{name}"
 
 
 def _receive(
-    descriptor: int, name: str, size: int, fill: Callable[[memoryview], None], buffer: memoryview
+    descriptor: int, must_match: str | None, size: int, fill: Callable[[memoryview], None], buffer: memoryview
 ) -> None:
-    hasher = names.hasher_for(name)
+    hasher = names.hasher_for(must_match) if must_match else None
     for offset in range(0, size, len(buffer)):
         chunk = buffer[: size - offset]
         fill(chunk)
-        hasher.update(chunk)
+        if hasher:
+            hasher.update(chunk)
         padded = buffer[: _whole_blocks(len(chunk))]
         if os.write(descriptor, padded) < len(padded):
             raise OSError(errno.ENOSPC, "the disk is full")
-    if not name.endswith(hasher.hexdigest()):
-        raise BadBlob(f"the bytes sent for {name} {messages.OTHER_HASH}")
+    if must_match and hasher and not must_match.endswith(hasher.hexdigest()):
+        raise BadBlob(f"the bytes sent for {must_match} {messages.OTHER_HASH}")
     os.ftruncate(descriptor, size)
+
+
+def _remove(path: str) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        os.unlink(path)
 
 
 def _whole_blocks(size: int) -> int:
     return -(-size // BLOCK_BYTES) * BLOCK_BYTES
 
 
-@contextlib.contextmanager
-def _direct(path: Path, flags: int) -> Iterator[int]:
+def _open_direct(path: str, flags: int) -> int:
     """Bypass the page cache where the filesystem can: filling it costs more than all the rest."""
     try:
-        descriptor = os.open(path, flags | getattr(os, "O_DIRECT", 0), 0o600)
+        return os.open(path, flags | getattr(os, "O_DIRECT", 0), 0o600)
     except OSError as error:
         if error.errno != errno.EINVAL:
             raise
-        descriptor = os.open(path, flags, 0o600)
-    try:
-        yield descriptor
-    finally:
-        os.close(descriptor)
+        return os.open(path, flags, 0o600)

@@ -1,22 +1,22 @@
 """A storage node's HTTP routes, with a thread and a blocking socket for each connection."""
 
 import contextlib
-import io
 import logging
 import socket
 import socketserver
 import sqlite3
 import ssl
 import threading
-from collections.abc import Callable, Iterator, Mapping
-from http.server import BaseHTTPRequestHandler
+from collections.abc import Iterator, Mapping
+from http.client import responses
 from typing import Any, TypeVar
 
 import msgspec
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.storage import bulk, gateway, messages, pacing
+from layerfold.storage import gateway, messages, pacing
+from layerfold.storage.channel import Channel, Head, NotHttp
 from layerfold.storage.coding import pieces
 from layerfold.storage.node.disk import BadBlob
 from layerfold.storage.node.sqlite import SqliteLedger
@@ -48,31 +48,37 @@ def _on_the_wire() -> Iterator[None]:
         raise ConnectionAbortedError(str(error)) from None
 
 
-class _Handler(BaseHTTPRequestHandler):
-    server: "_Server"
-    connection: Stream
-    rfile: io.BufferedReader
-    protocol_version = "HTTP/1.1"
-    timeout = SILENCE_TIMEOUT_S
-    disable_nagle_algorithm = True
-    wbufsize = io.DEFAULT_BUFFER_SIZE  # so that a short answer is one packet
+class _Handler:
+    """One connection. Requests are counted in /metrics, and not logged."""
 
-    def do_GET(self) -> None:
-        self._answer(self._get)
+    head: Head
 
-    def do_POST(self) -> None:
-        self._answer(self._post)
+    def __init__(self, connection: Stream, server: "_Server") -> None:
+        self.connection, self.server, self._channel = connection, server, Channel(connection)
+        self.close_connection = False
 
-    def log_message(self, format: str, *args: Any) -> None:
-        """Requests are counted in /metrics instead."""
+    def serve(self) -> None:
+        self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.connection.settimeout(SILENCE_TIMEOUT_S)
+        while not self.close_connection:
+            try:
+                self.head = self._channel.read_head(is_request=True)
+            except NotHttp as error:
+                self.close_connection = True
+                return self._reply(400, str(error).encode())
+            self.path, self.headers = self.head.path, self.head.headers
+            self.close_connection = not self.head.keeps_alive
+            self._answer()
 
-    def _answer(self, route: Callable[[NodeState], None]) -> None:
+    def _answer(self) -> None:
         if self.server.state.settings.cluster_tls and not self.connection.has_peer_certificate:
             return self._answer_outsider()
         try:
             self.connection.settimeout(SILENCE_TIMEOUT_S)
             self._require_own_cluster()
-            route(self.server.state)
+            if self.head.method not in ("GET", "POST"):
+                raise LayerfoldError("no such route")
+            (self._get if self.head.method == "GET" else self._post)(self.server.state)
             return self.connection.settimeout(IDLE_TIMEOUT_S)
         except (ConnectionError, ssl.SSLError):
             raise
@@ -89,7 +95,7 @@ class _Handler(BaseHTTPRequestHandler):
     def _answer_outsider(self) -> None:
         """A monitor needs no certificate, since one opens everything. It learns yes or no, and no more."""
         self.close_connection = True
-        if self.command != "GET" or self.path not in ("/healthz", "/readyz"):
+        if self.head.method != "GET" or self.path not in ("/healthz", "/readyz"):
             return self._reply(403, b"this needs a cluster certificate\n")
         is_well = self.path == "/healthz" or self.server.state.info().ready
         self._reply(*((200, b"ok\n") if is_well else (503, b"not ready\n")))
@@ -144,7 +150,11 @@ class _Handler(BaseHTTPRequestHandler):
             raise Unavailable(state.info().detail)
         sizes = list(messages.read_batch(self.headers.get(messages.BATCH_HEADER, "")).items())
         total = sum(size for _, size in sizes)
-        if len(sizes) > messages.MAX_BATCH_BLOBS or total != self._length() or any(s < 0 for _, s in sizes):
+        if (
+            len(sizes) > messages.MAX_BATCH_BLOBS
+            or total != self.head.body_bytes
+            or any(s < 0 for _, s in sizes)
+        ):
             raise LayerfoldError(f"{messages.BATCH_HEADER} does not describe the body")
         with state.metrics.write_seconds.time():
             state.disk.write(sizes, self._receive)
@@ -152,8 +162,7 @@ class _Handler(BaseHTTPRequestHandler):
         state.stored([name for name, _ in sizes])
         self._reply_json(True)
         if doomed := self.headers.get(messages.DELETE_HEADER):
-            with contextlib.suppress(OSError, BadBlob):  # The answer has gone, or the client has.
-                self.wfile.flush()
+            with contextlib.suppress(OSError, BadBlob):  # The answer has gone.
                 state.disk.delete(doomed.split(","))
 
     def _send_blob(self, state: NodeState, blob: str) -> None:
@@ -175,7 +184,6 @@ class _Handler(BaseHTTPRequestHandler):
         headers = {messages.BATCH_HEADER: messages.describe_batch(sizes)}
         headers |= {messages.CAUGHT_UP_HEADER: "1"} if state.synced_epoch else {}
         self._begin(200, sum(sizes.values()), "application/octet-stream", headers)
-        self.wfile.flush()
         sent = 0
         with contextlib.suppress(OSError):  # Too late for a status: the client sees a short body.
             for name in sizes:
@@ -194,33 +202,26 @@ class _Handler(BaseHTTPRequestHandler):
         self._reply_json(found)
         state.metrics.served_bytes.inc(sum(map(len, found.values())))
 
-    def _length(self) -> int:
-        return int(self.headers.get("Content-Length", 0))
-
     @_on_the_wire()
     def _receive(self, view: memoryview) -> None:
-        bulk.receive(self.connection, self.rfile, view)
+        self._channel.fill(view)
 
     @_on_the_wire()
     def _json(self, kind: type[T]) -> T:
-        if not 0 <= self._length() <= MAX_JSON_BYTES:
+        if self.head.body_bytes > MAX_JSON_BYTES:
             raise LayerfoldError(f"the body is too large: the limit is {MAX_JSON_BYTES} bytes")
-        return msgspec.json.decode(self.rfile.read(self._length()), type=kind)
+        return msgspec.json.decode(self._channel.read(self.head.body_bytes), type=kind)
 
-    def _begin(self, status: int, size: int, content_type: str, headers: Mapping[str, str] = {}) -> None:
-        self.send_response_only(status)
-        for header in headers.items():
-            self.send_header(*header)
-        self.send_header("Content-Type", content_type)
-        self.send_header("Content-Length", str(size))
-        if self.close_connection:
-            self.send_header("Connection", "close")
-        self.end_headers()
+    def _begin(
+        self, status: int, size: int, content_type: str, headers: Mapping[str, str] = {}, body: bytes = b""
+    ) -> None:
+        closes = {"Connection": "close"} if self.close_connection else {}
+        described = {**headers, "Content-Type": content_type, "Content-Length": size, **closes}
+        self._channel.send(f"HTTP/1.1 {status} {responses[status]}", described, body)
 
     @_on_the_wire()
     def _reply(self, status: int, body: bytes, content_type: str = "text/plain; charset=utf-8") -> None:
-        self._begin(status, len(body), content_type)
-        self.wfile.write(body)
+        self._begin(status, len(body), content_type, body=body)
 
     def _reply_json(self, value: object) -> None:
         self._reply(200, msgspec.json.encode(value), "application/json")
@@ -240,7 +241,7 @@ class _Server(socketserver.ThreadingTCPServer):
         host, port = state.settings.listen_address
         self.address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
         try:
-            super().__init__((host, port), _Handler)
+            super().__init__((host, port), socketserver.BaseRequestHandler)
         except OSError as error:
             raise LayerfoldError(f"cannot listen on {host}:{port}: {error.strerror}") from None
 
@@ -254,7 +255,7 @@ class _Server(socketserver.ThreadingTCPServer):
         request = Stream(request, self._credentials)
         self.connections.add(request)
         try:
-            super().finish_request(request, client_address)
+            _Handler(request, self).serve()
         except ssl.SSLError as error:
             logs.event(log, "tls_failed", client=client_address[0], reason=str(error))
         except OSError:

@@ -3,6 +3,7 @@
 import math
 import socket
 import time
+from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 from layerfold.support.wire import openssl
@@ -78,16 +79,20 @@ class Stream(socket.socket):
 
     def recv(self, bufsize: int, flags: int = 0) -> bytes:
         buffer = bytearray(bufsize)
-        return bytes(buffer[: self.recv_into(buffer)])
+        return bytes(memoryview(buffer)[: self.recv_into(buffer)])
 
-    def send(self, data: "ReadableBuffer", flags: int = 0) -> int:
-        size_bytes, link = memoryview(data).nbytes, self._open_link()
-        if link.send([data], self._patience_s()) < size_bytes:
+    def send_each(self, parts: Sequence["ReadableBuffer"]) -> int:
+        """Gives up the GIL once for them all."""
+        size_bytes, link = sum(memoryview(part).nbytes for part in parts), self._open_link()
+        if link.send(parts, self._patience_s()) < size_bytes:
             raise openssl.failure(link)
         return size_bytes
 
+    def send(self, data: "ReadableBuffer", flags: int = 0) -> int:
+        return self.send_each([data])
+
     def sendall(self, data: "ReadableBuffer", flags: int = 0) -> None:
-        self.send(data)
+        self.send_each([data])
 
     def sendfile(self, *_: object, **__: object) -> int:
         raise NotImplementedError("it would pass by TLS")

@@ -1,0 +1,102 @@
+"""HTTP messages on a blocking connection to or from a storage node. httptools parses their heads.
+
+The standard library's classes were a third of a request's Python, which runs from cold caches.
+"""
+
+import contextlib
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import httptools
+
+from layerfold.protocol.names import Bytes
+from layerfold.support.wire.stream import Stream
+
+MAX_HEAD_BYTES = 128 << 10
+_READ_BYTES = 16 << 10
+_END_OF_HEAD = b"\r\n\r\n"
+
+
+class NotHttp(ConnectionError):
+    pass
+
+
+class Head(NamedTuple):
+    method: str
+    path: str
+    status: int
+    headers: dict[str, str]
+    """By their names in title case."""
+    body_bytes: int
+    keeps_alive: bool
+
+
+class _Heard:
+    """What httptools calls."""
+
+    def __init__(self, is_request: bool) -> None:
+        self.targets, self.headers = list[bytes](), dict[bytes, bytes]()
+        self.on_url, self.on_header = self.targets.append, self.headers.__setitem__
+        self.keeps_alive: bool | None = None
+        self.parser: httptools.HttpRequestParser | httptools.HttpResponseParser = (
+            httptools.HttpRequestParser(self) if is_request else httptools.HttpResponseParser(self)
+        )
+
+    def on_headers_complete(self) -> None:
+        self.keeps_alive = self.parser.should_keep_alive()
+
+
+def _parse(data: bytes, is_request: bool) -> Head:
+    heard = _Heard(is_request)
+    parser = heard.parser
+    try:
+        with contextlib.suppress(httptools.HttpParserUpgrade):  # an offer, which may be ignored
+            parser.feed_data(data)
+    except httptools.HttpParserError as error:
+        raise NotHttp(f"this is not plain HTTP: {error}") from None
+    finally:
+        del heard.parser  # or the two would wait for a collection
+    headers = {name.decode().title(): value.decode("latin-1") for name, value in heard.headers.items()}
+    if heard.keeps_alive is None or "Transfer-Encoding" in headers:
+        raise NotHttp("a message needs a head, and a body needs a Content-Length")
+    rest = headers, int(headers.get("Content-Length", 0)), heard.keeps_alive
+    if isinstance(parser, httptools.HttpRequestParser):
+        return Head(parser.get_method().decode(), b"".join(heard.targets).decode("latin-1"), 0, *rest)
+    return Head("", "", parser.get_status_code(), *rest)
+
+
+class Channel:
+    def __init__(self, stream: Stream) -> None:
+        self.stream = stream
+        self._early = b""
+        """What came with the last head, and follows it."""
+
+    def send(self, first_line: str, headers: Mapping[str, object], *body: Bytes) -> None:
+        head = "".join([first_line, *(f"\r\n{name}: {value}" for name, value in headers.items())]).encode()
+        if sum(map(len, body)) <= _READ_BYTES:  # so that a short message is one packet
+            self.stream.sendall(b"".join([head, _END_OF_HEAD, *body]))
+        else:
+            self.stream.send_each([head + _END_OF_HEAD, *body])
+
+    def read_head(self, is_request: bool) -> Head:
+        data, searched = bytearray(self._early), 0
+        while (end := data.find(_END_OF_HEAD, searched, MAX_HEAD_BYTES)) < 0:
+            if len(data) >= MAX_HEAD_BYTES:
+                raise NotHttp(f"a head may have {MAX_HEAD_BYTES} bytes")
+            searched = max(0, len(data) - len(_END_OF_HEAD))
+            if not (more := self.stream.recv(_READ_BYTES)):
+                raise ConnectionResetError("the connection ended")
+            data += more
+        end += len(_END_OF_HEAD)
+        self._early = bytes(data[end:])
+        return _parse(bytes(data[:end]), is_request)
+
+    def fill(self, view: memoryview) -> None:
+        count = min(len(view), len(self._early))
+        view[:count], self._early = self._early[:count], self._early[count:]
+        if count < len(view):
+            self.stream.fill(view[count:])
+
+    def read(self, size_bytes: int) -> bytearray:
+        self.fill(memoryview(data := bytearray(size_bytes)))
+        return data
