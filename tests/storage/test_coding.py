@@ -85,6 +85,16 @@ def test_any_k_pieces_give_the_blob_and_fewer_do_not(size, k):
         assert (pieces.lacking(chosen), pieces.join(blob, chosen)) == (1, None)
 
 
+@pytest.mark.parametrize("size", [2999, 3000, 3001, 3002, 10_000])
+def test_strips_make_the_same_pieces(size, monkeypatch):
+    blob = a_sum(data := os.urandom(size))
+    whole = pieces.cut(blob, data, 3, range(6))
+    monkeypatch.setattr(pieces, "_CACHED_BYTES", 0)
+    monkeypatch.setattr(pieces, "_LEAST_STRIP_BYTES", 500)
+    assert pieces.cut(blob, data, 3, range(6)) == whole
+    assert pieces.cut(blob, data, 3, [1, 5]) == [whole[1], whole[5]]
+
+
 def test_the_widest_code_decodes_from_any_pieces():
     rng, blob = random.Random(2), a_sum(data := os.urandom(10_001))
     cut = pieces.cut(blob, data, 25, range(rule.MAX_PIECES))

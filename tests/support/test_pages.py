@@ -1,6 +1,18 @@
-import numpy as np
+import itertools
+import random
 
+import numpy as np
+import pytest
+
+from layerfold.support import pages
 from layerfold.support.pages import recycled_buffer
+
+
+@pytest.fixture(autouse=True)
+def fresh_pool(monkeypatch):
+    monkeypatch.setattr(pages, "RECYCLED_BYTES", 32 << 20)
+    pool = pages._Pool()
+    monkeypatch.setattr(pages, "_pool", lambda: pool)
 
 
 def address(view):
@@ -16,3 +28,13 @@ def test_a_buffer_is_lent_again_only_when_no_view_of_it_is_left():
         views.pop()
     again = recycled_buffer(7 << 20)
     assert (address(again), len(again)) == (place, 7 << 20)
+
+
+def test_buffers_never_overlap_even_when_more_are_wanted_than_is_kept():
+    rng, held = random.Random(0), []
+    for _ in range(2000):
+        held.append(recycled_buffer(size_bytes := rng.randrange(5 << 20)))
+        assert len(held[-1]) == size_bytes
+        spans = sorted((address(view), address(view) + len(view)) for view in held)
+        assert all(one[1] <= other[0] for one, other in itertools.pairwise(spans))
+        held = rng.sample(held, min(len(held), rng.randrange(12, 20)))

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from layerfold.learning import _kernel
 from layerfold.learning.fixed_point import Scaled
 from layerfold.protocol.update import Values
-from layerfold.support.pages import huge_buffer, uncleared_buffer
+from layerfold.support.pages import huge_buffer, recycled_buffer
 
 _NARROW_LIMIT = 1 << 31
 _WIDE_LIMIT = 1 << 63
@@ -34,12 +34,12 @@ class SumPart(NamedTuple):
 
 def squeezed(narrow: memoryview) -> memoryview:
     """The same 32-bit integers in about a quarter fewer bytes. The length depends on the values."""
-    into = uncleared_buffer(len(narrow) + len(narrow) // 1024 + 2048)
+    into = recycled_buffer(len(narrow) + len(narrow) // 1024 + 2048)
     return into[: _kernel.squeeze(narrow, into)]
 
 
 def unsqueezed(data: memoryview, size_bytes: int) -> memoryview:
-    _kernel.unsqueeze(data, narrow := uncleared_buffer(size_bytes))
+    _kernel.unsqueeze(data, narrow := recycled_buffer(size_bytes))
     return narrow
 
 

@@ -6,6 +6,7 @@ from numpy.typing import NDArray
 from layerfold.learning.sums import SumPart, blocks
 from layerfold.protocol import names
 from layerfold.protocol.weights import Floats
+from layerfold.support.pages import recycled_array
 
 _LOW_BITS = (1 << 32) - 1
 _PLAIN_LIMIT = 1 << 62
@@ -16,7 +17,8 @@ class Total:
     """The sum of any number of parts, as `high * 2^32 + low`. Only the heaviest rounds need `high`."""
 
     def __init__(self, size: int) -> None:
-        self._low = np.zeros(size, np.int64)
+        self._low = recycled_array(size, np.int64)
+        self._low.fill(0)
         self._high: NDArray[np.int64] | None = None
         self._plain_bound = 0
 
@@ -44,7 +46,7 @@ class Total:
             bits = int(np.bitwise_or.reduce(low))
             shift = max(0, (bits & -bits).bit_length() - 1)
             if max(int(low.max()), -int(low.min())) >> shift < 1 << 31:
-                narrow = np.empty(len(low), np.int32)
+                narrow = recycled_array(len(low), np.int32)
                 np.right_shift(low, shift, out=narrow, casting="unsafe")
                 return [SumPart(narrow.data.cast("B"), "<i4", shift)]
         return [SumPart(low.data.cast("B"), "<i8", 0)]
@@ -57,6 +59,6 @@ class Total:
         """Either way, each total is rounded to float64 once."""
         low, high = self._low, self._high
         total = low if high is None else (high + (low >> 32)) * 2.0**32 + (low & _LOW_BITS)
-        mean = np.empty(len(low), np.float32)
+        mean = recycled_array(len(low), np.float32)
         np.multiply(total, 2.0**unit_exponent / weight, out=mean, dtype=np.float64)
         return mean

@@ -88,7 +88,11 @@ def sum_file(commit: SumName, layer: int, part: int, data: Bytes) -> str:
 
 
 def log_file(commit: SumName, segment: int, data: Bytes) -> str:
-    return f"log-{commit.round}-{commit.incarnation}-{commit.sequence}-{segment}.{xxh3_128(data).hexdigest()}"
+    return hashed_log_file(commit, segment, xxh3_128(data))
+
+
+def hashed_log_file(commit: SumName, segment: int, hasher: xxh3_128) -> str:
+    return f"log-{commit.round}-{commit.incarnation}-{commit.sequence}-{segment}.{hasher.hexdigest()}"
 
 
 def parse(name: str) -> VersionFileName | SumName | None:

@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from layerfold.errors import LayerfoldError, Lost
 from layerfold.protocol.names import Bytes
 from layerfold.support import files
-from layerfold.support.pages import uncleared_buffer
+from layerfold.support.pages import recycled_buffer
 
 FILE_NAME = "seal.key"
 
@@ -44,7 +44,7 @@ class Seal:
 
     def open(self, sealed: Bytes) -> memoryview:
         starts = range(0, len(sealed), sealed_bytes(_PIECE_BYTES))
-        plain = uncleared_buffer(len(sealed) - _OVERHEAD_BYTES * len(starts))
+        plain = recycled_buffer(len(sealed) - _OVERHEAD_BYTES * len(starts))
         for number, start in enumerate(starts):
             piece = memoryview(sealed)[start:][: starts.step]
             target = plain[number * _PIECE_BYTES :][:_PIECE_BYTES]

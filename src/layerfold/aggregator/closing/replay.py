@@ -17,7 +17,7 @@ from layerfold.aggregator.closing import holdings, rules
 from layerfold.aggregator.closing.holdings import Holding
 from layerfold.aggregator.closing.losses import Losses
 from layerfold.aggregator.counting import log
-from layerfold.aggregator.counting.layer_sums import Sums, by_layer
+from layerfold.aggregator.counting.layer_sums import SealedPart, Sums, by_layer
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.durable import DurableBlobs
 from layerfold.aggregator.state.incarnation import Incarnation
@@ -28,7 +28,7 @@ from layerfold.errors import Lost, Unavailable
 from layerfold.protocol import names, records
 from layerfold.storage import transactions
 from layerfold.support import logs
-from layerfold.support.pages import huge_buffer
+from layerfold.support.pages import recycled_buffer
 from layerfold.support.tasks import each
 from layerfold.trust.seal import SealKey
 
@@ -141,7 +141,10 @@ class Replayer:
         self, book: Book, holding: Holding, sums: Sums, may_lack: bool
     ) -> tuple[dict[int, records.Share], DurableBlobs]:
         name = names.SumName(book.number, self._me.id, names.REPLAY_SEQUENCE)
-        written = (await sums.sealed(sorted(sums.layers), name, huge_buffer)).values()
+        written = list[SealedPart]()
+        for layer in sorted(sums.layers):  # one at a time, so that the model is not in memory twice
+            written += (await sums.sealed([layer], name, recycled_buffer)).values()
+            del sums.layers[layer]
         shares, added = {}, by_layer(sealed.part for sealed in written)
         for layer, counted in enumerate(holding.counted):
             old = holding.share(layer)

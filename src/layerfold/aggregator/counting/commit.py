@@ -8,7 +8,6 @@ from layerfold.aggregator.state.durable import DurableBlobs
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.view import View
-from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Unavailable
 from layerfold.protocol import names, records
 from layerfold.protocol.messages import Receipt
@@ -38,6 +37,7 @@ class Committer:
         receipts: Sequence[Receipt],
         sums: Mapping[PartKey, SealedPart],
         folded: Sequence[records.Count],
+        log_name: str | None,
         log: memoryview,
         needs_log: Callable[[int], bool],
     ) -> list[str] | None:
@@ -48,7 +48,6 @@ class Committer:
         """
         name, me = self.next_name, self._me
         blobs = {part.name: data for part, data in sums.values()}
-        log_name = await compute(me, len(log) // 100, names.log_file, name, 0, log) if log else None
         logs = {sequence: kept for sequence, kept in self.logs.items() if needs_log(sequence)}
         if log_name:
             blobs[log_name], logs[name.sequence] = log, log_name

@@ -3,8 +3,11 @@
 import functools
 from collections.abc import Callable, Sequence
 
+from xxhash import xxh3_128
+
 from layerfold.aggregator.counting import backlog
 from layerfold.aggregator.counting.log import Checked, Record
+from layerfold.protocol import names
 from layerfold.protocol.messages import Receipt
 from layerfold.support.pages import huge_buffer
 from layerfold.trust.seal import Seal
@@ -22,7 +25,7 @@ class Draft:
         self.receipts: list[Receipt] = []
         self.touched: set[int] = set()
         self._used_bytes = self._log_bytes = 0
-        self._is_logged = True
+        self._is_logged, self._hasher = True, xxh3_128()
 
     def release(self) -> None:
         """Give the memory back before the close needs its own."""
@@ -33,6 +36,9 @@ class Draft:
         """Empty if the sums are smaller."""
         return self._memory[: self._log_bytes]
 
+    def log_name(self, commit: names.SumName) -> str:
+        return names.hashed_log_file(commit, 0, self._hasher)
+
     def add(self, updates: Sequence[Checked]) -> dict[Callable[[], None], int]:
         """Return the work that writes them into the log, with its bytes."""
         self.receipts += [update.receipt for update in updates]
@@ -42,12 +48,15 @@ class Draft:
         sums_bytes = sum(self._sums_bytes[layer] for layer in self.touched)
         if log_bytes > len(self._memory) or not backlog.is_worth_logging(log_bytes, sums_bytes):
             self._is_logged, self._used_bytes, records = False, 0, []
-        work: dict[Callable[[], None], int] = {
-            functools.partial(record.write, self._seal, self.space(record.size_bytes)): record.size_bytes
-            for record in records
-        }
-        self._log_bytes = self._used_bytes
-        return work
+        places = [(record, self.space(record.size_bytes)) for record in records]
+        added_bytes, self._log_bytes = self._used_bytes - self._log_bytes, self._used_bytes
+        return {functools.partial(self._write, places): added_bytes} if places else {}
+
+    def _write(self, places: Sequence[tuple[Record, memoryview]]) -> None:
+        """Each record is hashed while it is still in the processor's cache."""
+        for record, place in places:
+            record.write(self._seal, place)
+            self._hasher.update(place)
 
     def space(self, size_bytes: int) -> memoryview:
         if self._used_bytes + size_bytes > len(self._memory):

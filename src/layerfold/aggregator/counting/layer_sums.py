@@ -62,7 +62,8 @@ class Sums:
             self.counts[layer] += records.Count(len(updates), sum(one.counted.weight for one in updates))
             if layer not in self.layers:
                 self.layers[layer] = RunningSum(self._layout.layers[layer].size)
-            jobs[functools.partial(self.layers[layer].add, *updates)] = self.sizes_bytes[layer] * len(updates)
+            read_bytes = sum(len(data) for one in updates for data, _, _ in one.values)
+            jobs[functools.partial(self.layers[layer].add, *updates)] = self.sizes_bytes[layer] + read_bytes
         await compute_each(self._me, jobs, operator.call)
 
     async def sealed(

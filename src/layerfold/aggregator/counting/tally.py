@@ -240,7 +240,8 @@ class Tally:
         receipts, log = draft.receipts, log if backlog.needs(name.sequence) else log[:0]
         for receipt in receipts:
             self._make_room(phone_key(receipt.maker, receipt.phone))
-        needless = await committer.commit(receipts, sums, folded, log, backlog.needs)
+        log_name = draft.log_name(name) if log else None
+        needless = await committer.commit(receipts, sums, folded, log_name, log, backlog.needs)
         if needless is None:
             return False
         draft.clear()

@@ -7,7 +7,7 @@ from layerfold.errors import Unavailable
 from layerfold.learning.sums import Dtype, SumPart, squeezed, unsqueezed
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import Count
-from layerfold.support.pages import uncleared_buffer
+from layerfold.support.pages import recycled_buffer
 from layerfold.trust.seal import Seal, SealKey, sealed_bytes
 
 
@@ -68,7 +68,7 @@ def seal_of_requests(key: SealKey) -> Seal:
 
 
 def _closed(seal: Seal, plain: Bytes) -> memoryview:
-    sealed = uncleared_buffer(sealed_bytes(len(plain)))
+    sealed = recycled_buffer(sealed_bytes(len(plain)))
     seal.close(plain, sealed)
     return sealed
 

@@ -19,7 +19,8 @@ _SLOWEST_BYTES = 4_000_000
 """Work on this many bytes may take `give_up_s`. That is hundreds of times what the optimiser needs."""
 _SLOWEST_PASSED_BYTES = 400_000_000
 """The same for work that only passes over its bytes once, as folding, sealing and hashing do."""
-_BYTES_A_THREAD = 32 << 20
+_BYTES_A_THREAD = 96 << 20
+"""About 15 ms of work. A commit at the usual pace is not worth waking more than two threads."""
 
 _pool = ThreadPoolExecutor(64, "work")
 """Far more than are used at once, so that threads which overran leave room for the next incarnation's."""

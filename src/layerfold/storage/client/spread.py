@@ -155,11 +155,12 @@ class _Spread:
             self._watch(_Write(transfer, count, task))
 
     def _cut(self, numbers: range) -> list[list[tuple[str, memoryview]]]:
-        cuts = [pieces.cut(name, data, self._k, numbers) for name, data in self._batch.items()]
-        if self._k > 1 and numbers.start == 0:
-            for name, data in self._batch.items():
-                if not names.matches(name, data):  # A node can check only its piece.
-                    raise Unavailable(f"the bytes given for {name} have another hash")
+        cuts = []
+        for name, data in self._batch.items():
+            # A node can check only its piece.
+            if self._k > 1 and numbers.start == 0 and not names.matches(name, data):
+                raise Unavailable(f"the bytes given for {name} have another hash")
+            cuts.append(pieces.cut(name, data, self._k, numbers))
         return cuts
 
     def _watch(self, write: _Write) -> None:

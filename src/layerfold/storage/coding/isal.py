@@ -41,25 +41,36 @@ def _generator(k: int) -> Row:
     return matrix
 
 
+@functools.lru_cache(64)
+def _encoding_tables(k: int, numbers: tuple[int, ...]) -> Row:
+    return _tables(_generator(k)[list(numbers)])
+
+
+def _tables(matrix: Row) -> Row:
+    tables = np.empty(_TABLE_BYTES * matrix.size, np.uint8)
+    _library().ec_init_tables(*reversed(matrix.shape), _at(matrix), _at(tables))
+    return tables
+
+
 def encode(data: Sequence[Row], numbers: Sequence[int], into: Sequence[Row]) -> None:
     """Write the pieces with these numbers. A row of `data` that is too short counts as ending in zeros."""
-    _multiply(_generator(len(data))[list(numbers)], data, into)
+    if numbers:
+        _multiply(_encoding_tables(len(data), tuple(numbers)), data, into)
 
 
 def decode(pieces: Sequence[Row], numbers: Sequence[int], wanted: Sequence[int], into: Sequence[Row]) -> None:
     """From k pieces and their numbers, write the `wanted` rows of the data."""
+    if not wanted:
+        return
     k = len(pieces)
     chosen, inverse = _generator(k)[list(numbers)], np.zeros((k, k), np.uint8)
     if _library().gf_invert_matrix(_at(chosen), _at(inverse), k):
         raise ValueError(f"pieces {numbers} are not distinct")
-    _multiply(inverse[list(wanted)], pieces, into)
+    _multiply(_tables(inverse[list(wanted)]), pieces, into)
 
 
-def _multiply(matrix: Row, sources: Sequence[Row], targets: Sequence[Row]) -> None:
-    if not targets:
-        return
-    tables, shape = np.empty(_TABLE_BYTES * matrix.size, np.uint8), (len(sources), len(targets))
-    _library().ec_init_tables(*shape, _at(matrix), _at(tables))
+def _multiply(tables: Row, sources: Sequence[Row], targets: Sequence[Row]) -> None:
+    shape = len(sources), len(targets)
 
     def run(inputs: Sequence[Row], start: int) -> None:
         outputs = [target[start:] for target in targets]

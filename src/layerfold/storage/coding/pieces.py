@@ -15,6 +15,10 @@ from layerfold.protocol import names
 from layerfold.storage.coding.rule import MAX_PIECES
 
 _PIECE = re.compile(r"([^~]+)~([0-9]{1,3})-([0-9]{1,3})-([0-9]{1,15})\.[0-9a-f]{32}")
+_CACHED_BYTES = 14 << 20
+"""Pieces are hashed a strip at a time, while the code has left it in the processor's cache."""
+_LEAST_STRIP_BYTES = 1 << 20
+"""Each strip gives up the GIL."""
 
 
 class Piece(NamedTuple):
@@ -50,17 +54,21 @@ def cut(blob: str, data: names.Bytes, k: int, numbers: Sequence[int]) -> list[tu
     import numpy as np  # Slow to import, and most commands never get here.
 
     from layerfold.storage.coding import isal
-    from layerfold.support.pages import recycled_buffer
+    from layerfold.support.pages import recycled_array
 
     row_bytes, coded = -(-len(whole) // k), [number for number in numbers if number >= k]
     rows = [np.frombuffer(whole, np.uint8)[row * row_bytes :][:row_bytes] for row in range(k)]
-    parity = list(
-        np.frombuffer(recycled_buffer(len(coded) * row_bytes), np.uint8).reshape(len(coded), row_bytes)
-    )
-    isal.encode(rows, coded, parity)
+    parity = list(recycled_array(len(coded) * row_bytes, np.uint8).reshape(len(coded), row_bytes))
     made = dict(enumerate(rows)) | dict(zip(coded, parity, strict=True))
+    hashers = {number: xxh3_128() for number in numbers}
+    step = max(_LEAST_STRIP_BYTES, _CACHED_BYTES // len(made))
+    for start in range(0, row_bytes, step):
+        strips = {number: row[start : start + step] for number, row in made.items()}
+        isal.encode([strips[number] for number in range(k)], coded, [strips[number] for number in coded])
+        for number, hasher in hashers.items():
+            hasher.update(strips[number].data)
     return [
-        (f"{blob}~{k}-{number}-{len(whole)}.{xxh3_128(made[number].data).hexdigest()}", made[number].data)
+        (f"{blob}~{k}-{number}-{len(whole)}.{hashers[number].hexdigest()}", made[number].data)
         for number in numbers
     ]
 
@@ -82,7 +90,7 @@ def join(blob: str, stored: Mapping[str, names.Bytes]) -> names.Bytes | None:
     import numpy as np
 
     from layerfold.storage.coding import isal
-    from layerfold.support.pages import recycled_buffer
+    from layerfold.support.pages import recycled_array
 
     cuts: dict[tuple[int, int], dict[int, isal.Row]] = defaultdict(dict)
     for name, data in stored.items():
@@ -91,7 +99,7 @@ def join(blob: str, stored: Mapping[str, names.Bytes]) -> names.Bytes | None:
     for (k, size_bytes), found in cuts.items():
         if len(found) >= k:
             numbers, row_bytes = sorted(found)[:k], -(-size_bytes // k)
-            whole = np.frombuffer(recycled_buffer(k * row_bytes), np.uint8)
+            whole = recycled_array(k * row_bytes, np.uint8)
             rows, absent = whole.reshape(k, row_bytes), [row for row in range(k) if row not in found]
             for row in found.keys() & range(k):
                 rows[row, : len(found[row])] = found[row]
