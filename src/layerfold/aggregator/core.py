@@ -236,6 +236,7 @@ class Aggregator:
         return replace(
             self._with_flushing(self.admission.beat(*state, now_s()), state),
             cut_off_from=tuple(self._cut_off_from(state.view)[:3]),
+            stores_bytes_per_s=self.me.stores_bytes_per_s if self.me else 0,
             lost_blob=self._losses.of(state.book.number),
             open_uploads=self.uploads.open,
             refusals=self.refusals,

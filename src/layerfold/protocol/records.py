@@ -26,6 +26,7 @@ PRUNED = "live/pruned"  # empty. Retention rewrites it with each change, so that
 SEAL = "live/seal"  # the fingerprint of the seal key, as a JSON string
 CLOCK = "live/clock"  # Clock
 DIGEST = "live/digest"  # the aggregator's digest.Digest, with more members than bookkeepers or one gone
+PLAN = "live/plan"  # Plan
 ROSTER = "live/roster"  # empty. It is rewritten whenever a member comes or goes.
 MEMBER = "live/member/"  # + incarnation: Member. Deleting it fences the incarnation for good.
 BEAT = "live/beat/"  # + incarnation: Beat
@@ -86,7 +87,7 @@ class Round(Struct, frozen=True, kw_only=True):
     service_age_s: float = 0.0
     """The length of all earlier rounds on monotonic clocks. A jump of the date cannot age receipts."""
     reducers: tuple[str, ...] = ()
-    """Set by the seal: the incarnations that share out the layers."""
+    """Set by the seal: the incarnations that share out the layers, the fastest first."""
     unsettled: tuple[str, ...] = ()
     """Those of them that were still saving updates."""
     is_upgraded: bool = False
@@ -206,6 +207,14 @@ class Clock(Struct, frozen=True):
     age_s: float
 
 
+class Plan(Struct, frozen=True):
+    """The reducers that the leader means to name at the seal, so that they can fetch old weights ahead."""
+
+    round: int
+    roster_revision: int
+    reducers: tuple[str, ...]
+
+
 Limit = Literal["downloads", "uploads", "commits", "trips", "starting"]
 """Only format 2 said "starting"."""
 
@@ -220,6 +229,8 @@ class Beat(Struct, frozen=True, kw_only=True):
     """A few of the aggregators that cannot reach it, by name."""
     commit_s: float = 0.0
     """How long it expects a commit to take, which is at least as long as any body here has waited."""
+    stores_bytes_per_s: int = 0
+    """How fast its commits have gone of late. 0 until they have had enough bytes to tell."""
     rest_s: float = 0.0
     """How much later than usual its next beat may come. It is 0 with a claim."""
     unsaved: tuple[str, ...] = ()
