@@ -11,8 +11,7 @@ from layerfold.support.pages import recycled_buffer
 @pytest.fixture(autouse=True)
 def fresh_pool(monkeypatch):
     monkeypatch.setattr(pages, "RECYCLED_BYTES", 32 << 20)
-    pool = pages._Pool()
-    monkeypatch.setattr(pages, "_pool", lambda: pool)
+    monkeypatch.setattr(pages, "_pool", pages._Pool())
 
 
 def address(view):
@@ -30,9 +29,16 @@ def test_a_buffer_is_lent_again_only_when_no_view_of_it_is_left():
     assert (address(again), len(again)) == (place, 7 << 20)
 
 
+def test_a_borrowed_buffer_goes_back_with_its_block():
+    with pages.borrowed(1 << 20) as first:
+        assert address(recycled_buffer(1 << 20)) != address(first)
+    assert address(recycled_buffer(1 << 20)) == address(first)
+
+
 def test_buffers_never_overlap_even_when_more_are_wanted_than_is_kept():
     rng, held = random.Random(0), []
-    for _ in range(2000):
+    for step in range(2000):
+        pages.keep_room_for(step // 500 << 20)
         held.append(recycled_buffer(size_bytes := rng.randrange(5 << 20)))
         assert len(held[-1]) == size_bytes
         spans = sorted((address(view), address(view) + len(view)) for view in held)

@@ -7,16 +7,18 @@ import mmap
 import threading
 import weakref
 from collections import deque
-from typing import TypeVar
+from collections.abc import Callable, Iterator
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 Number = TypeVar("Number", bound=np.generic)
+Extent = tuple[int, int]
 
 HUGE_PAGE_BYTES = 2 << 20
 RECYCLED_BYTES = 512 << 20
-"""The most that a process keeps for `recycled_buffer`."""
+"""The most that a process keeps for `recycled_buffer`, unless it is asked to keep room for more."""
 _LEAST_RECYCLED_BYTES = 256 << 10
 _PAGE_BYTES = 4096
 
@@ -36,33 +38,55 @@ def uncleared_buffer(size_bytes: int) -> memoryview:
     return np.empty(size_bytes, np.uint8).data
 
 
+class _Arena(NamedTuple):
+    memory: memoryview
+    lent: list[Extent]
+
+
 class _Pool:
     """Lends the lowest gap that fits, so it touches little more than the most that was in use at once."""
 
     def __init__(self) -> None:
-        self._memory, self._lock = huge_buffer(RECYCLED_BYTES), threading.Lock()
-        self._lent: list[tuple[int, int]] = []
-        self._returned = deque[tuple[int, int]]()
+        self._arena, self._lock = _Arena(memoryview(b""), []), threading.Lock()
+        self._returned = deque[tuple[_Arena, Extent]]()
         """A view may go at any moment, also in a thread that holds the lock."""
+        self.size_bytes = RECYCLED_BYTES
 
-    def lend(self, size_bytes: int) -> memoryview | None:
+    def lend(self, size_bytes: int) -> tuple[memoryview, Callable[[], None]]:
+        """The memory, and what gives it back. It is fresh if there is no gap."""
         with self._lock:
             while self._returned:
-                del self._lent[bisect.bisect_left(self._lent, self._returned.pop())]
-            start = 0
-            for next_start, next_end in self._lent:
+                (_, lent), extent = self._returned.pop()
+                del lent[bisect.bisect_left(lent, extent)]
+            if len(self._arena.memory) < self.size_bytes:
+                self._arena = _Arena(huge_buffer(self.size_bytes), [])
+            (memory, lent), start = (arena := self._arena), 0
+            for next_start, next_end in lent:
                 if next_start - start >= size_bytes:
                     break
                 start = next_end
-            if start + size_bytes > len(self._memory):
-                return None
-            bisect.insort(self._lent, extent := (start, start + size_bytes + -size_bytes % _PAGE_BYTES))
-        lent = np.frombuffer(self._memory, np.uint8, size_bytes, start)
-        weakref.finalize(lent, self._returned.append, extent)
-        return lent.data
+            if start + size_bytes > len(memory):
+                return uncleared_buffer(size_bytes), lambda: None
+            bisect.insort(lent, extent := (start, start + size_bytes + -size_bytes % _PAGE_BYTES))
+        return memory[start : start + size_bytes], functools.partial(self._returned.append, (arena, extent))
 
 
-_pool = functools.cache(_Pool)
+_pool = _Pool()
+
+
+def keep_room_for(size_bytes: int) -> None:
+    """For one who will borrow up to this much at once."""
+    _pool.size_bytes = max(_pool.size_bytes, RECYCLED_BYTES + size_bytes)
+
+
+@contextlib.contextmanager
+def borrowed(size_bytes: int) -> Iterator[memoryview]:
+    """A recycled buffer that goes back when the block ends, whatever views of it linger."""
+    memory, give_back = _pool.lend(size_bytes)
+    try:
+        yield memory
+    finally:
+        give_back()
 
 
 def recycled_buffer(size_bytes: int) -> memoryview:
@@ -70,8 +94,11 @@ def recycled_buffer(size_bytes: int) -> memoryview:
 
     Fresh pages cost more than most work on them: they were a fifth of an aggregator's working threads.
     """
-    lent = _pool().lend(size_bytes) if size_bytes >= _LEAST_RECYCLED_BYTES else None
-    return lent or uncleared_buffer(size_bytes)
+    if size_bytes < _LEAST_RECYCLED_BYTES:
+        return uncleared_buffer(size_bytes)
+    memory, give_back = _pool.lend(size_bytes)
+    weakref.finalize(lent := np.frombuffer(memory, np.uint8), give_back)
+    return lent.data
 
 
 def recycled_array(size: int, dtype: type[Number]) -> NDArray[Number]:

@@ -1,69 +1,59 @@
-"""Memory for upload bodies. It is mapped once, because fresh pages cost as much as receiving into them."""
+"""Memory for upload bodies. Its pages are recycled, since fresh ones cost as much as receiving into them.
+
+They come from the process's one pool, so a close works in the memory that the round's uploads have left.
+"""
 
 import asyncio
-import bisect
 import contextlib
 from collections import deque
 from collections.abc import AsyncIterator, Callable
 
-from layerfold.support.pages import huge_buffer
+from layerfold.support import pages
 
-_ALIGNMENT_BYTES = 4096
 _RECONSIDER_S = 0.5
-
-Extent = tuple[int, int]
 
 
 class BufferPool:
-    """Lends the lowest gap that fits, so a quiet server touches little of it. Waiters are served in order."""
+    """Waiters are served in order."""
 
     def __init__(self, budget_bytes: int) -> None:
-        self._arena = huge_buffer(budget_bytes)
-        self._lent: list[Extent] = []
-        self._waiters: deque[tuple[int, asyncio.Future[Extent]]] = deque()
-        self._lent_bytes = 0
+        pages.keep_room_for(budget_bytes)
+        self._budget_bytes, self._lent_bytes = budget_bytes, 0
+        self._waiters: deque[tuple[int, asyncio.Future[None]]] = deque()
 
     @property
     def spare_share(self) -> float:
-        return 1 - self._lent_bytes / len(self._arena)
+        return 1 - self._lent_bytes / self._budget_bytes
 
     @contextlib.asynccontextmanager
     async def lend(self, size_bytes: int, is_worth_waiting: Callable[[], bool]) -> AsyncIterator[memoryview]:
         """The buffer is empty if there is none to be had."""
-        granted: asyncio.Future[Extent] = asyncio.get_running_loop().create_future()
+        granted: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         try:
-            if size_bytes <= len(self._arena):
-                self._waiters.append((size_bytes + -size_bytes % _ALIGNMENT_BYTES, granted))
+            if size_bytes <= self._budget_bytes:
+                self._waiters.append((size_bytes, granted))
                 self._serve()
                 while not granted.done() and is_worth_waiting():
                     await asyncio.wait([granted], timeout=_RECONSIDER_S)
             if granted.cancel():
                 self._serve()
-            yield self._arena[:0] if granted.cancelled() else self._arena[granted.result()[0] :][:size_bytes]
+            if granted.cancelled():
+                yield memoryview(bytearray())
+            else:
+                with pages.borrowed(size_bytes) as buffer:
+                    yield buffer
         finally:
             granted.cancel()
             if not granted.cancelled():
-                start, end = extent = granted.result()
-                del self._lent[bisect.bisect_left(self._lent, extent)]
-                self._lent_bytes -= end - start
+                self._lent_bytes -= size_bytes
             self._serve()
 
     def _serve(self) -> None:
         while self._waiters:
             size_bytes, granted = self._waiters[0]
             if not granted.cancelled():
-                extent = self._lowest_gap(size_bytes)
-                if extent is None:
+                if self._lent_bytes + size_bytes > self._budget_bytes:
                     return
-                bisect.insort(self._lent, extent)
                 self._lent_bytes += size_bytes
-                granted.set_result(extent)
+                granted.set_result(None)
             self._waiters.popleft()
-
-    def _lowest_gap(self, size_bytes: int) -> Extent | None:
-        start = 0
-        for next_start, next_end in [*self._lent, (len(self._arena), 0)]:
-            if next_start - start >= size_bytes:
-                return start, start + size_bytes
-            start = next_end
-        return None

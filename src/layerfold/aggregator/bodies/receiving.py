@@ -153,7 +153,7 @@ class Bodies:
                 buffer = huge_buffer(spool.total_bytes)
             try:
                 await spool.read_into(buffer)
-            except Refusal:
+            except (Refusal, asyncio.CancelledError):
                 if pooled:  # A read that overran may still write to it, so it cannot be lent again yet.
                     self.disk.when_sound(stack.pop_all().aclose)
                 raise

@@ -35,12 +35,15 @@ class ScratchDisk:
         return f"its scratch disk has stalled: mend {self.folder}, or restart it with another scratch_dir"
 
     async def run(self, work: Callable[[], T]) -> T:
-        """After a refusal `work` may still be running."""
+        """After a refusal or a cancellation `work` may still be running, which is `trouble`."""
         if not self.trouble:
             call = self._threads.submit(work)
             try:
                 async with asyncio.timeout(PATIENCE_S) as limit:
                     return await asyncio.wrap_future(call)
+            except asyncio.CancelledError:
+                self._overdue.append(call)
+                raise
             except OSError as error:
                 if not limit.expired():
                     why = f"this server's scratch disk failed: {error.strerror}"

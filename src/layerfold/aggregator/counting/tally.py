@@ -251,7 +251,7 @@ class Tally:
         for receipt in receipts:
             self._settle(phone_key(receipt.maker, receipt.phone))
         log_bytes, sums_bytes = len(log), sum(len(part.data) for part in sums.values())
-        self.me.last_commit = now_s() - began_s, log_bytes + sums_bytes
+        self.me.committed(now_s() - began_s, log_bytes + sums_bytes)
         metrics.updates.inc(len(receipts))
         metrics.commit_bytes.inc(log_bytes + sums_bytes)
         metrics.log_bytes.inc(log_bytes)

@@ -21,7 +21,7 @@ from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import Member
 from layerfold.storage import pacing
 from layerfold.support import logs
-from layerfold.support.pages import uncleared_buffer
+from layerfold.support.pages import recycled_buffer
 from layerfold.support.sharing import spawn
 from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.stream import Stream
@@ -50,7 +50,7 @@ def _send(stream: Stream, frames: Sequence[Bytes]) -> None:
 
 def _receive(stream: Stream, is_answer: bool) -> list[Bytes]:
     def take(size_bytes: int) -> memoryview:
-        if data := uncleared_buffer(size_bytes):
+        if data := recycled_buffer(size_bytes):
             stream.fill(data)
         return data
 

@@ -197,8 +197,8 @@ class Disk:
         folders = os.listdir(self.root)
         return sorted(int(name[1:]) for name in folders if name[0] == "v" and name[1:].isdecimal())
 
-    def published(self) -> list[str]:
-        return [path.name for path in self.root.glob("v*/v*-published.*")]
+    def published(self, kind: str = "published") -> list[str]:
+        return [path.name for path in self.root.glob(f"v*/v*-{kind}.*")]
 
     def prune(self, version: int) -> None:
         """Remove the version's folder if it is empty."""

@@ -113,6 +113,8 @@ class _Handler:
             self._reply_json(state.info())
         elif self.path == messages.PUBLISHED:
             self._reply_json(state.disk.published())
+        elif self.path == messages.MANIFESTS:
+            self._reply_json(state.disk.published("manifest"))
         elif self.path == "/healthz":
             self._reply(200, b"ok\n")
         elif self.path == "/readyz":
