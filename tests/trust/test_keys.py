@@ -1,5 +1,6 @@
 """The cluster's keys are replaced under phones that pin only the root."""
 
+import itertools
 import json
 
 import msgspec
@@ -10,7 +11,7 @@ from layerfold import storage
 from layerfold.client import Client
 from layerfold.errors import LayerfoldError
 from layerfold.operator import rekey
-from layerfold.protocol import keyring, names, records, tickets, tokens
+from layerfold.protocol import keyring, names, records, tickets, tokens, weights
 from layerfold.protocol.messages import Profile, Release, ServerInfo, SignedKeyring, VersionRef
 from layerfold.protocol.receipts import statement
 from layerfold.trust import keys
@@ -53,8 +54,12 @@ async def test_after_a_leak_the_keys_change_and_nothing_acknowledged_or_publishe
     assert [await phone.upload() for phone in phones] == receipts
 
     async with Client(cluster.urls, token, root_key=root_key, keyring=saved) as app:
+        assert (await app.manifest(old_ref)).version == 0  # The new key vouches for the same bytes.
+        other = (await app.version(1)).manifest
+        async with storage.connect(cluster.storage_urls) as nodes:
+            data = await nodes.blobs.get(other)
         with pytest.raises(LayerfoldError, match="not signed"):
-            await app.manifest(old_ref)
+            await app.manifest(VersionRef(0, other, weights.signing_key(leaked).sign(data).hex()))
     key_id = min(keys.trusted(cluster.maker_keys["maker-0"]))
     minted = tickets.issue(tickets.Ticket(2, "maker-0", "made-up", key_id, Profile(1)), leaked.ticket_key)
     for url in cluster.urls:
@@ -92,11 +97,12 @@ async def test_a_cluster_of_the_first_release_takes_a_root_key_and_then_new_keys
     assert counted and all(answers[0]) and answers[0] == answers[1]
 
 
-async def release_to(client, info, release):
+async def release_to(client, info, *releases):
     """No request is sent: these are the answers."""
+    releases = itertools.cycle(releases)
 
     async def answer(path, *_, **__):
-        return info if path == "/v1/info" else release
+        return info if path == "/v1/info" else next(releases)
 
     async with client:
         client._servers.call = answer
@@ -122,6 +128,7 @@ async def test_a_phone_believes_only_the_roots_newest_word():
 
     first, honest = phone(), info(new, root, 2)
     assert (await release_to(first, honest, signed(new_key))).number == 7
+    assert await release_to(phone(), honest, signed(old_key), signed(new_key)) == signed(new_key)
     for client, offer, release, cause in [
         (phone(first.keyring), info(old, root, 1), signed(old_key), "replaced it"),
         (phone(), info(old, old_key, 3), signed(old_key), "not signed by root_key"),

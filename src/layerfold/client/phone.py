@@ -1,6 +1,7 @@
 """The calls that a phone makes in a round."""
 
 import asyncio
+import contextlib
 import functools
 import random
 import time
@@ -33,6 +34,7 @@ from layerfold.protocol.messages import (
     VersionRef,
 )
 from layerfold.protocol.privacy import DEFAULT_DELTA, Bound
+from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.scores import BASE, Score
 from layerfold.protocol.update import encode_update, for_private_round
 from layerfold.protocol.weights import Floats, decode_manifest
@@ -163,12 +165,14 @@ class Client:
 
     async def release(self) -> Release:
         """The version that the operator wants phones to use. Raises `not_found` before the first."""
-        release: Release = await self._servers.call(
-            "/v1/release", Release, self.token, is_behind=lambda got: got.number < self.seen_release
-        )
-        await self._anchor.verify(
-            release.signature, release.statement(self.token), f"release {release.number}"
-        )
+        for _ in range(self._anchor.tries):
+            release: Release = await self._servers.call(
+                "/v1/release", Release, self.token, is_behind=lambda got: got.number < self.seen_release
+            )
+            if await self._anchor.believes(release.signature, release.statement(self.token)):
+                break
+        else:
+            raise LayerfoldError(f"release {release.number} is not signed by manifest_key")
         self._files_source = fetching.Source.of(release)
         self.seen_release = max(self.seen_release, release.number)
         self._released = self._saw(release.target)
@@ -180,7 +184,8 @@ class Client:
         if self._last_manifest and self._last_manifest[0] == ref:
             return self._last_manifest[1]
         data = await fetching.fetch(self._servers, self._cache, origin, ref.manifest, _LONGEST_MANIFEST_BYTES)
-        await self._anchor.verify(ref.signature, data, f"version {ref.version}'s manifest")
+        if not await self._is_signed(ref, data):
+            raise LayerfoldError(f"version {ref.version}'s manifest is not signed by manifest_key")
         manifest = decode_manifest(data)
         if manifest.version != ref.version:
             raise LayerfoldError(
@@ -188,6 +193,14 @@ class Client:
             )
         self._last_manifest = ref, manifest
         return manifest
+
+    async def _is_signed(self, ref: VersionRef, manifest: names.Bytes) -> bool:
+        for _ in range(self._anchor.tries - 1):
+            if await self._anchor.believes(ref.signature, manifest):
+                return True
+            with contextlib.suppress(Refusal):
+                ref = await self._servers.call(f"/v1/versions/{ref.version}", VersionRef, self.token)
+        return await self._anchor.believes(ref.signature, manifest)
 
     async def download(self, source: Invitation | VersionRef, precision: Precision | None = None) -> Model:
         """Fetch and verify a whole version: by default as an invitation's recipe says, or else in float32.

@@ -49,6 +49,8 @@ class Anchor:
         if root_key and manifest_key:
             raise LayerfoldError("give root_key or manifest_key, not both")
         self._key, self._number, self._authorities = self._pinned, 0, ""
+        self.tries = 1 if self._pinned else 3
+        """How often to ask for something signed. A sound signature fails once its key is replaced."""
         self._own_sessions: list[aiohttp.ClientSession] = []
         self._follows_authorities = False
         self.saved: str | None = None
@@ -71,12 +73,12 @@ class Anchor:
         while self._own_sessions:
             await self._own_sessions.pop().close()
 
-    async def verify(self, signature_hex: str, data: names.Bytes, what: str) -> None:
-        if not (self._key and keyring.is_signed(self._key, signature_hex, data)):
-            if not self._pinned:
-                await self._refresh(self._servers)
-            if not (self._key and keyring.is_signed(self._key, signature_hex, data)):
-                raise LayerfoldError(f"{what} is not signed by manifest_key")
+    async def believes(self, signature_hex: str, data: names.Bytes) -> bool:
+        if self._key and keyring.is_signed(self._key, signature_hex, data):
+            return True
+        if not self._pinned:
+            await self._refresh(self._servers)
+        return bool(self._key and keyring.is_signed(self._key, signature_hex, data))
 
     def _open(self, ca: Trust = None) -> aiohttp.ClientSession:
         if self._follows_authorities:
