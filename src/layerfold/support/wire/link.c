@@ -20,6 +20,7 @@ enum {
     RECORD_BYTES = 20 << 10, /* more than OpenSSL can have taken and not yet handed over */
     BATCH_BYTES = 256 << 10, /* for one system call; it stays in the cache between the cipher and the socket */
     GATHER_MS = 500,
+    IDLE_MS = 60000,
 };
 enum { CREDIT_BYTES = 256 << 10, CREDIT_A_BYTE = 4, RECORD_TOLL_BYTES = 128, MESSAGE_TOLL_BYTES = 8 << 10 };
 enum { SSL_ERROR_WANT_READ = 2, SSL_ERROR_ZERO_RETURN = 6 };
@@ -379,7 +380,8 @@ static void finish_in_this_thread(Link *link, double silence_s) {
             if (left_ms <= 0) break;
             /* After a wait that runs out, take whatever the kernel holds: a trickle is not silence. */
             struct pollfd ready = {link->fd, why == WANTS_READ ? POLLIN : POLLOUT};
-            poll(&ready, 1, 1 + (int)Py_MIN(left_ms, GATHER_MS));
+            bool is_sure_to_hear = why == WANTS_READ && link->wake_bytes == 1;
+            poll(&ready, 1, 1 + (int)Py_MIN(left_ms, is_sure_to_hear ? IDLE_MS : GATHER_MS));
         }
     }
     link_rest(link);
