@@ -10,7 +10,8 @@ from layerfold.protocol.weights import Floats, decode_layer, encode_layer, split
 
 class Lean(Training):
     def download(self, layer: int, flat: Floats) -> Floats:
-        files, blobs = encode_layer(self.server.state.rounds, self.layout.layers[layer], flat)
+        momentum = self.server.optimiser_states[layer].get("momentum")
+        files, blobs = encode_layer(self.server.state.rounds, self.layout.layers[layer], flat, momentum)
         return decode_layer(self.layout.layers[layer], blobs[files.int6.name])
 
     def upload(self, deltas: dict[int, Floats], rng: np.random.Generator) -> tuple[dict[int, Floats], int]:

@@ -1,60 +1,94 @@
-"""Which code costs loss: python -m journal.experiments.code_gap ARM [NAME=VALUE...]
+"""Which code costs loss: python -m journal.experiments.code_gap UP DOWN [NAME=VALUE...]
 
-The pairs are fields of text_study's `Run`, such as seed=1. Runs of one seed see the same phones and text.
-It ran on 1ad06cc.
+UP is one of `UPLOADS`, DOWN is `float32`, `int6` or `blind`, and the pairs are fields of text_study's `Run`,
+such as seed=1. Runs of one seed see the same phones and text, and sample the same values for the votes.
 """
 
+import itertools
 import json
 import sys
+from collections import defaultdict
 
 import ml_dtypes
+import numpy as np
+import torch
+from msgspec.structs import replace
 
 from benchmarks.text_study.lean import Lean
 from benchmarks.text_study.rounds import Run, Training
-from layerfold.protocol.weights import split
+from layerfold.learning import probe
+from layerfold.protocol import codes
+from layerfold.protocol.pace import Probe
+from layerfold.protocol.weights import decode_layer, encode_layer, split
 from layerfold.support import config
 
-
-class Down(Lean):
-    upload = Training.upload
-
-
-class Up(Lean):
-    download = Training.download
+FRAGILE = ("layers.11.mlp.down_proj", "layers.28.mlp.down_proj", "layers.29.mlp.up_proj")
+"""What `init` finds in SmolLM2."""
+_steps = defaultdict(itertools.count)
 
 
-class Spared(Lean):
-    """SmolLM2's three most fragile matrices are downloaded as bfloat16."""
+def shared_probe(layer, trace):
+    """The product draws its sample from the trace's last bits, so any rounding would change every vote."""
+    seed = f"{next(_steps[layer.name])} {layer.name}".encode()
+    values = trace.take(probe.Sample.of(layer, seed).starts[:, None] + np.arange(probe.RUN), mode="clip")
+    return Probe(seed, np.packbits(values < 0, bitorder="little").tobytes())
 
-    NAMES = ("layers.11.mlp.down_proj", "layers.28.mlp.down_proj", "layers.29.mlp.up_proj")
+
+def int4(matrix, rng):
+    matrix[...] = codes.decode_int4(codes.encode_int4(matrix), matrix.shape)
+
+
+def nudged(matrix, rng):
+    """An error too small to matter by itself. It shows how far two equal runs drift apart."""
+    matrix[...] = matrix.astype(ml_dtypes.bfloat16)
+
+
+def rank2(matrix, rng):
+    """The two largest components exactly, and the rest in 4 bits."""
+    rest = torch.from_numpy(matrix)
+    rest /= (size := float(rest[:16].abs().max()) + 1e-20)
+    right = torch.from_numpy(rng.standard_normal((rest.shape[1], 2), np.float32))
+    for _ in range(2):
+        right = torch.linalg.qr(rest.T @ (rest @ right))[0]
+    rest.addmm_(left := rest @ right, right.T, alpha=-1)
+    int4(matrix, rng)
+    rest.addmm_(left, right.T).mul_(size)
+
+
+UPLOADS = {"float32": None, "int4": int4, "nudged": nudged, "rank2": rank2}
+
+
+class Arm(Lean):
+    def __init__(self, up, down, run):
+        super().__init__(run)
+        self._change, self._down = UPLOADS[up], down
 
     def download(self, layer, flat):
-        got, spec = super().download(layer, flat), self.layout.layers[layer]
-        for (name, tensor), exact in zip(split(spec, got).items(), split(spec, flat).values(), strict=True):
-            if any(part in name for part in self.NAMES):
-                tensor[...] = exact.astype(ml_dtypes.bfloat16)
-        return got
-
-
-class Nudged(Training):
-    """Float32 with an error too small to matter by itself. It shows how far two equal runs drift apart."""
+        if self._down == "float32":
+            return flat
+        spec = self.layout.layers[layer]
+        fragile = tuple(each.name for each in spec.tensors if any(part in each.name for part in FRAGILE))
+        momentum = self.server.optimiser_states[layer].get("momentum") if self._down == "int6" else None
+        files, blobs = encode_layer(self.server.state.rounds, replace(spec, fragile=fragile), flat, momentum)
+        return decode_layer(spec, blobs[files.int6.name])
 
     def upload(self, deltas, rng):
-        for delta in deltas.values():
-            delta *= 1 + 0.01 * rng.standard_normal()
+        if not self._change:
+            return Training.upload(self, deltas, rng)
+        for layer, delta in deltas.items():
+            for tensor in split(self.layout.layers[layer], delta).values():
+                (self._change if codes.is_worth_packing(tensor.shape) else nudged)(tensor, rng)
         return deltas, 0
 
+    def _score(self, number, maker):
+        """Scoring the first rounds would take as long as training them."""
+        return super()._score(number, maker) if number > 5 else 0.0
 
-ARMS = {
-    "float32": Training,
-    "lean": Lean,
-    "down": Down,
-    "up": Up,
-    "nudged": Nudged,
-    "spared": Spared,
-}
 
 if __name__ == "__main__":
-    curve = ARMS[sys.argv[1]](config.convert(config.assignments(sys.argv[2:]), Run, "the run")).train(1)
+    probe.take = shared_probe
+    fields = config.assignments(sys.argv[3:])
+    workers = int(fields.pop("workers", 1))
+    curve = Arm(*sys.argv[1:3], config.convert(fields, Run, "the run")).train(workers)
     losses = dict(zip(curve.rounds, curve.overall.round(4).tolist(), strict=True))
     print(json.dumps({"run": " ".join(sys.argv[1:]), "losses": losses, "rates": curve.rates[-1]}))

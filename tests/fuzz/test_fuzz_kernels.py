@@ -84,8 +84,9 @@ def test_the_codes_take_any_bits():
             np.frombuffer(rng.bytes(4 * size), "f4"),
             rng.random(size, "f4") * 2 ** rng.uniform(-149, 99),
         )
+        momentum = rng.random((2, odd_size(rng)), "f4") if seed % 2 else None
         for weights in (bits, finite):
-            four, six = codes.encode_int4(weights), codes.encode_int6(weights, seed, "w")
+            four, six = codes.encode_int4(weights), codes.encode_int6(weights, seed, "w", momentum)
             assert weights is bits or (four.shape, six.shape) == (
                 codes.int4_shape(size),
                 codes.int6_shape(size),

@@ -99,16 +99,29 @@ def twin_int4(values):
     return np.hstack([as_bytes(scale), q[:, :16] | q[:, 16:] << 4]), (q - np.float32(8)) * scale
 
 
-def twin_int6(values, version, name):
+def twin_int6(values, version, name, momentum):
     w = grouped(values, 64)
     low, high = w.min(1, keepdims=True), w.max(1, keepdims=True)
-    step = bfloat16(np.maximum((high - low) / 63, np.abs(w).max(1, keepdims=True) / 128), 0xFFFF)
-    shift = (draws(xxh3_64_intdigest(name.encode(), version), len(w))[:, None] >> 16).astype(np.float32)
-    shift = (shift + 0.5) / 65536 - 0.5
-    least = bfloat16(low + shift * step, 0x8000)
+    finest = np.maximum((high - low) / 63, np.abs(w).max(1, keepdims=True) / 128)
+    drawn = draws(8 * xxh3_64_intdigest(name.encode(), version), 8 * len(w)).reshape(-1, 8)
+    shifts = (np.float32(drawn >> 16) + 0.5) / 65536 - 0.5
+    stretches = 1 + np.float32(65536 * np.arange(8) + drawn % 65536) / 2**22
+    steps = bfloat16(finest * stretches, 0xFFFF)
+    leasts = bfloat16((low + high) / 2 + (shifts - 31.5) * steps, 0x8000)
+    squares = np.square(momentum, dtype=np.float64).sum(0)
+    stakes, errors = np.resize(np.float32(squares / (squares.max() or 1)), w.shape), np.zeros_like(steps)
+    with np.errstate(all="ignore"):
+        for j in range(64):
+            place = (w[:, [j]] - leasts) * (1 / steps)
+            errors += stakes[:, [j]] * (place - np.rint(place)) * (place - np.rint(place))
+    errors *= stretches * stretches
+    best = np.zeros((len(w), 1), int)
+    for grid in range(8):
+        best[errors[:, [grid]] < np.take_along_axis(errors, best, 1)] = grid
+    step, least = np.take_along_axis(steps, best, 1), np.take_along_axis(leasts, best, 1)
     q = ((w - least) / np.where(step, step, 1) + 0.5).clip(0, 63).astype(np.uint8)
     spare = np.hstack([q[:, 48:] >> 2 * third & 3 for third in range(3)])
-    return np.hstack([as_bytes(step), as_bytes(least), q[:, :48] | spare << 6]), least + q * step, step
+    return np.hstack([as_bytes(step), as_bytes(least), q[:, :48] | spare << 6]), least + q * step, finest
 
 
 @pytest.mark.parametrize("size", SIZES)
@@ -121,13 +134,14 @@ def test_int4_is_its_twin_and_within_half_a_step(size):
     assert (np.abs(decoded - x) <= np.abs(x).max(1, keepdims=True) / 14.8 + 2**-133).all()
 
 
+@pytest.mark.parametrize("columns", [0, 7, 100])
 @pytest.mark.parametrize("size", SIZES)
-def test_int6_is_its_twin_and_within_a_step(size):
-    values = varied(size, size)
-    groups, decoded, step = twin_int6(values, 2**52 + size, "w")
+def test_int6_is_its_twin_and_within_a_step(size, columns):
+    values, momentum = varied(size, size), varied(3 * columns, 1).reshape(3, -1) if columns else None
+    groups, decoded, step = twin_int6(values, 2**52 + size, "w", momentum if columns else np.zeros((1, 1)))
     np.testing.assert_equal(codes.decode_int6(groups, (size,)), decoded.reshape(-1)[:size])
     # Which of two zeros is a group's least makes no difference.
-    ours = codes.encode_int6(values, 2**52 + size, "w")
+    ours = codes.encode_int6(values, 2**52 + size, "w", momentum)
     np.testing.assert_equal(ours[:, [0, 1, *range(4, 52)]], groups[:, [0, 1, *range(4, 52)]])
     np.testing.assert_equal(codes.decode_int6(ours, (size,)), decoded.reshape(-1)[:size])
     assert (np.abs(decoded - grouped(values, 64)) <= 1.01 * step + 2**-133).all()
@@ -142,7 +156,20 @@ def test_int4_has_a_small_error_and_no_bias_on_noisy_deltas():
 def test_most_of_int6s_error_averages_out_over_versions():
     weights = np.random.default_rng(0).standard_normal((16, 64), np.float32)
     errors = [codes.decode_int6(codes.encode_int6(weights, v, "w"), (16, 64)) - weights for v in range(400)]
-    assert np.std(np.mean(errors, 0)) < np.std(errors) / 4
+    assert np.std(np.mean(errors, 0)) < np.std(errors) / 6
+
+
+def test_a_layers_6_bit_file_is_most_exact_where_its_momentum_is_large():
+    layer = Layer("l", (TensorSpec("b", (40,)), TensorSpec("w", (200, 100))))
+    flat, momentum = np.random.default_rng(0).standard_normal((2, layer.size), np.float32)
+    weights.split(layer, momentum)["w"][:, 17] *= 50
+
+    def errors(*given):
+        files, data = weights.encode_layer(7, layer, flat, *given)
+        return weights.split(layer, weights.decode_layer(layer, data[files.int6.name]) - flat)["w"]
+
+    assert errors(momentum)[:, 17].std() < errors()[:, 17].std() / 4
+    assert errors(momentum).std() < 1.1 * errors().std()
 
 
 def test_zeros_stay_zeros():

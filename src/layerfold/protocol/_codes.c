@@ -8,6 +8,16 @@
 /* Groups are taken this many at a time, so that their scales are worked out side by side. */
 enum { BATCH = 16 };
 #define TOO_LARGE 0x7d000000 /* 2^123. Below it no step of either code overflows. */
+#define ROUNDER 0x1.8p23f    /* A float32 this large has no fraction. */
+#define MOST_STRETCH 0.125f
+enum { GRIDS = 8 };
+
+/* What decides the next 6-bit group's grid. `stakes` has one number for each column, and then a group's more. */
+typedef struct {
+    const float *stakes;
+    Py_ssize_t columns, column;
+    uint32_t seed;
+} Choice;
 
 INLINE uint32_t mix(uint32_t x) {
     x = (x ^ x >> 16) * 0x85ebca6b;
@@ -68,17 +78,45 @@ INLINE int pack4_batch(uint8_t *restrict out, const float *restrict values) {
     return 1;
 }
 
-INLINE int pack6_batch(uint8_t *restrict out, const float *restrict values, uint32_t seed) {
+/* Draws a few grids that span the group, and takes the one whose weighed error is least. Steps differ as well as
+ * shifts, or bfloat16 would leave so few grids that every version chose the same (journal/fragile-matrices.md). */
+INLINE void choose_grid(float *step, float *least, const float *restrict values, const float *restrict stakes,
+                        float low, float high, uint32_t seed) {
+    float steps[GRIDS], leasts[GRIDS], inverses[GRIDS], errors[GRIDS];
+    /* In a group far from zero, a finer step would be lost in the rounding of `least`. */
+    float finest = Py_MAX((high - low) / 63, Py_MAX(__builtin_fabsf(low), __builtin_fabsf(high)) / 128);
+    float stretches[GRIDS];
+#pragma GCC unroll 1
+    for (int grid = 0; grid < GRIDS; grid++) {
+        uint32_t draw = mix(seed * GRIDS + grid);
+        float shift = ((float)(int32_t)(draw >> 16) + 0.5f) * 0x1p-16f - 0.5f;
+        stretches[grid] = 1 + (float)(int32_t)(grid << 16 | (draw & 0xffff)) * (0x1p-16f * MOST_STRETCH / GRIDS);
+        steps[grid] = bfloat16_above(finest * stretches[grid]);
+        leasts[grid] = bfloat16_near((low + high) / 2 + (shift - 31.5f) * steps[grid]);
+        inverses[grid] = 1 / steps[grid], errors[grid] = 0;
+    }
+    for (int j = 0; j < INT6_VALUES; j++)
+#pragma GCC unroll 1
+        for (int grid = 0; grid < GRIDS; grid++) {
+            float place = (values[j] - leasts[grid]) * inverses[grid];
+            float missed = place - (place + ROUNDER - ROUNDER);
+            errors[grid] += stakes[j] * missed * missed;
+        }
+    int best = 0;
+    for (int grid = 0; grid < GRIDS; grid++) {
+        errors[grid] *= stretches[grid] * stretches[grid];
+        best = errors[grid] < errors[best] ? grid : best;
+    }
+    *step = steps[best], *least = leasts[best];
+}
+
+INLINE int pack6_batch(uint8_t *restrict out, const float *restrict values, Choice *choice) {
     float lows[BATCH], highs[BATCH], steps[BATCH], leasts[BATCH];
     if (!find_extremes(lows, highs, values, INT6_VALUES)) return 0;
-#pragma GCC unroll 1
     for (int group = 0; group < BATCH; group++) {
-        float peak = Py_MAX(__builtin_fabsf(lows[group]), __builtin_fabsf(highs[group]));
-        /* In a group far from zero, a finer step would be lost in the rounding of `least`. */
-        float spread = (highs[group] - lows[group]) / 63, finest = peak / 128;
-        steps[group] = bfloat16_above(spread > finest ? spread : finest);
-        float shift = ((float)(int32_t)(mix(seed + group) >> 16) + 0.5f) * 0x1p-16f - 0.5f;
-        leasts[group] = bfloat16_near(lows[group] + shift * steps[group]);
+        choose_grid(steps + group, leasts + group, values + group * INT6_VALUES, choice->stakes + choice->column,
+                    lows[group], highs[group], choice->seed++);
+        choice->column = (choice->column + INT6_VALUES) % choice->columns;
     }
     for (int group = 0; group < BATCH; group++, out += INT6_BYTES, values += INT6_VALUES) {
         float divisor = steps[group] ? steps[group] : 1;
@@ -96,10 +134,10 @@ INLINE int pack6_batch(uint8_t *restrict out, const float *restrict values, uint
 }
 
 /* The last group is filled with its last value, which changes neither of its extremes. */
-INLINE int pack_as(uint8_t *out, const float *values, Py_ssize_t count, uint32_t seed, int bits) {
+INLINE int pack_as(uint8_t *out, const float *values, Py_ssize_t count, Choice *choice, int bits) {
     const int size = bits == 4 ? INT4_VALUES : INT6_VALUES, size_bytes = bits == 4 ? INT4_BYTES : INT6_BYTES;
-    for (; count >= BATCH * size; count -= BATCH * size, seed += BATCH) {
-        if (!(bits == 4 ? pack4_batch(out, values) : pack6_batch(out, values, seed))) return 0;
+    for (; count >= BATCH * size; count -= BATCH * size) {
+        if (!(bits == 4 ? pack4_batch(out, values) : pack6_batch(out, values, choice))) return 0;
         values += BATCH * size;
         out += BATCH * size_bytes;
     }
@@ -107,13 +145,13 @@ INLINE int pack_as(uint8_t *out, const float *values, Py_ssize_t count, uint32_t
     float filled[BATCH * INT6_VALUES];
     uint8_t packed[BATCH * INT6_BYTES];
     for (int j = 0; j < BATCH * size; j++) filled[j] = values[j < count ? j : count - 1];
-    if (!(bits == 4 ? pack4_batch(packed, filled) : pack6_batch(packed, filled, seed))) return 0;
+    if (!(bits == 4 ? pack4_batch(packed, filled) : pack6_batch(packed, filled, choice))) return 0;
     memcpy(out, packed, (count + size - 1) / size * size_bytes);
     return 1;
 }
 
-VECTORISED static int pack_groups(uint8_t *out, const float *values, Py_ssize_t count, uint32_t seed, int bits) {
-    return bits == 4 ? pack_as(out, values, count, seed, 4) : pack_as(out, values, count, seed, 6);
+VECTORISED static int pack_groups(uint8_t *out, const float *values, Py_ssize_t count, Choice choice, int bits) {
+    return bits == 4 ? pack_as(out, values, count, NULL, 4) : pack_as(out, values, count, &choice, 6);
 }
 
 INLINE void unpack6_group(float *restrict values, const uint8_t *restrict group) {
@@ -148,19 +186,27 @@ static int fit(const Py_buffer *values, const Py_buffer *groups, int bits) {
     return 0;
 }
 
+static int fit_stakes(const Py_buffer *stakes) {
+    if (stakes->len > 4 * INT6_VALUES && (uintptr_t)stakes->buf % 4 == 0) return 1;
+    PyErr_SetString(PyExc_ValueError, "the stakes are too few");
+    return 0;
+}
+
 static PyObject *pack(PyObject *module, PyObject *args) {
-    Py_buffer groups, values;
+    Py_buffer groups, values, stakes = {0};
     int bits, packed = 0;
-    unsigned int seed;
-    if (!PyArg_ParseTuple(args, "w*y*iI", &groups, &values, &bits, &seed)) return NULL;
-    int valid = fit(&values, &groups, bits);
+    unsigned int seed = 0;
+    if (!PyArg_ParseTuple(args, "w*y*i|Iy*", &groups, &values, &bits, &seed, &stakes)) return NULL;
+    int valid = fit(&values, &groups, bits) && (bits == 4 || fit_stakes(&stakes));
     if (valid) {
+        Choice choice = {stakes.buf, stakes.len / 4 - INT6_VALUES, 0, seed};
         Py_BEGIN_ALLOW_THREADS
-        packed = pack_groups(groups.buf, values.buf, values.len / 4, seed, bits);
+        packed = pack_groups(groups.buf, values.buf, values.len / 4, choice, bits);
         Py_END_ALLOW_THREADS
     }
     PyBuffer_Release(&groups);
     PyBuffer_Release(&values);
+    PyBuffer_Release(&stakes);
     return valid ? PyBool_FromLong(packed) : NULL;
 }
 

@@ -39,7 +39,7 @@ def encode_int4(delta: Floats) -> Groups | None:
     """
     delta = np.require(delta, np.float32, ["C", "A"])
     groups = np.empty(int4_shape(delta.size), np.uint8)
-    return groups if _codes.pack(groups, delta, 4, 0) else None
+    return groups if _codes.pack(groups, delta, 4) else None
 
 
 def decode_int4(groups: NDArray[np.generic], shape: tuple[int, ...]) -> Floats:
@@ -51,14 +51,23 @@ def decode_int4(groups: NDArray[np.generic], shape: tuple[int, ...]) -> Floats:
     return values.reshape(-1)[: math.prod(shape)].reshape(shape)
 
 
-def encode_int6(weights: Floats, version: int, name: str) -> Groups | None:
+def encode_int6(weights: Floats, version: int, name: str, momentum: Floats | None = None) -> Groups | None:
     """Round to a grid that each version shifts. None if a value is not finite, or nearly so.
 
-    On a fixed grid, phones would not see a weight move until it had crossed a whole step.
+    On a fixed grid, phones would not see a weight move until it had crossed a whole step. Of a few shifted
+    grids, each group takes the one that best fits the columns in which `momentum` is large: those carry the
+    large activations, which magnify an error.
     """
     weights = np.require(weights, np.float32, ["C", "A"])
-    groups = np.empty(int6_shape(weights.size), np.uint8)
-    return groups if _codes.pack(groups, weights, 6, xxh3_64_intdigest(name.encode(), version)) else None
+    groups, seed = np.empty(int6_shape(weights.size), np.uint8), xxh3_64_intdigest(name.encode(), version)
+    return groups if _codes.pack(groups, weights, 6, seed, _stakes(momentum)) else None
+
+
+def _stakes(momentum: Floats | None) -> Floats:
+    """By column, and round again for the length of a group. With all zeros, the first grid is taken."""
+    rows = np.zeros((1, 1), np.float32) if momentum is None else momentum.reshape(-1, momentum.shape[-1])
+    squares = np.einsum("ij,ij->j", rows, rows, dtype=np.float64)
+    return np.resize(squares / (squares.max() or 1), len(squares) + 64).astype(np.float32)
 
 
 def decode_int6(groups: NDArray[np.generic], shape: tuple[int, ...], into: Floats | None = None) -> Floats:

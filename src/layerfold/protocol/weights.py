@@ -32,15 +32,18 @@ def encode_file(arrays: Mapping[str, NDArray[np.generic]]) -> memoryview:
     return np.concatenate(tensors.pieces(arrays)).data
 
 
-def encode_layer(version: int, layer: Layer, flat: Floats) -> tuple[LayerFiles, dict[str, memoryview]]:
-    exact = split(layer, flat)
+def encode_layer(
+    version: int, layer: Layer, flat: Floats, momentum: Floats | None = None
+) -> tuple[LayerFiles, dict[str, memoryview]]:
+    """`momentum` is the optimiser's, if it has any. It shows where the 6-bit file must be most exact."""
+    exact, momenta = split(layer, flat), {} if momentum is None else split(layer, momentum)
     packed: dict[str, NDArray[np.generic]] = dict(exact)
     for name, tensor in exact.items():
         if codes.is_worth_packing(tensor.shape) and (layer.kind == "head" or name in layer.fragile):
             # Nothing after a head averages its error out: in 6 bits, pythia-70m's cost 0.19 nats.
             packed[name] = tensor.astype(ml_dtypes.bfloat16)
         elif codes.is_worth_packing(tensor.shape):
-            groups = codes.encode_int6(tensor, version, name)
+            groups = codes.encode_int6(tensor, version, name, momenta.get(name))
             packed[name] = tensor if groups is None else groups
     data = [encode_file(each) for each in (exact, split(layer, flat.astype(ml_dtypes.bfloat16)), packed)]
     full, half, lean = files = [names.version_file(version, "weights", each) for each in data]
