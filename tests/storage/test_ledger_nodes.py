@@ -80,7 +80,7 @@ async def test_the_ledger_moves_to_its_own_machines_and_a_minority_of_each_kind_
             node.start()
         for node in machines:
             await node.says("no node has a readable ledger")
-        assert "No storage node has a ledger" in outage.no_ledger(await rig.blobs.health())
+        assert "No ledger node has a ledger" in outage.no_ledger(await rig.blobs.health())
 
 
 async def test_a_new_cluster_with_ledger_nodes_grows_in_both_roles(tmp_path):

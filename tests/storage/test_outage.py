@@ -1,10 +1,18 @@
 """What an operator is told of storage nodes and aggregators that are unwell."""
 
+import itertools
+from unittest.mock import Mock
+
 import pytest
+from msgspec.structs import replace
 
 from layerfold.aggregator.http import diagnosis, server_warnings
+from layerfold.errors import Unavailable
 from layerfold.protocol.operator import AggregatorHealth, NodeHealth
+from layerfold.protocol.records import StorageMap
 from layerfold.storage import outage
+from layerfold.storage.client.health import health
+from layerfold.storage.messages import NodeInfo
 
 
 def nodes(*states):
@@ -32,6 +40,31 @@ def nodes(*states):
 )
 def test_an_outage_is_named_with_what_helps(states, expected):
     assert expected in outage.no_ledger(nodes(*states.split()))
+
+
+def test_a_ledger_node_is_never_called_a_storage_node():
+    for states in itertools.product(["ready", "waiting", "down", "empty", "stranger"], repeat=3):
+        ledger = [replace(node, holds="ledger") for node in nodes(*states)]
+        everyone = [NodeHealth("s", "", True, "", holds="blobs"), *ledger]
+        said = outage.no_ledger(everyone), *server_warnings.warnings([], [], everyone)
+        assert "storage" not in " ".join(said).lower().replace("layerfold-storage", ""), states
+
+
+async def test_the_nodes_are_those_of_the_newest_list_and_not_of_the_settings():
+    """`declare-lost` takes no retired node, so none may be named to it."""
+    listed = StorageMap({name: f"http://{name}" for name in "abd"})
+
+    class Settings:
+        map, nodes, all_urls = StorageMap({}), (), ("http://a", "http://b", "http://retired")
+
+        async def info(self, url):
+            if url not in ("http://a", "http://d"):
+                raise Unavailable("no answer")
+            return Mock(NodeInfo, epoch=7, map=listed, ready=False, fault=None, date=None)
+
+    found = await health(Settings())
+    assert [node.url for node in found] == ["http://a", "http://b", "http://d"]
+    assert "declare-lost b`" in outage.no_ledger(found)
 
 
 @pytest.mark.parametrize("third", ["down", "stranger", "disk", "empty", "waiting"])

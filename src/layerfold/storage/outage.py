@@ -10,6 +10,10 @@ def _with(nodes: Sequence[NodeHealth], *faults: Fault) -> list[str]:
     return [node.name for node in nodes if node.fault in faults]
 
 
+def kind_of(*nodes: NodeHealth) -> str:
+    return "ledger node" if all(node.holds == "ledger" for node in nodes) else "storage node"
+
+
 def reaches_most(nodes: Sequence[NodeHealth]) -> bool:
     """A full disk counts as reached, since it takes a leader to apply the retention that empties it."""
     storing = [node for node in nodes if node.holds != "ledger"]
@@ -41,29 +45,30 @@ def no_ledger(nodes: Sequence[NodeHealth]) -> str:
     nodes = [node for node in nodes if node.holds != "blobs"]
     if all(node.ready for node in nodes if node.fault != "down") and any(node.ready for node in nodes):
         return (
-            "The ledger does not answer, though its storage nodes say that they are ready. If this lasts, "
-            "look at the load on their disks, and at the network to their etcd ports."
+            f"The ledger does not answer, though its {kind_of(*nodes)}s say that they are ready. "
+            "If this lasts, look at the load on their disks, and at the network to their etcd ports."
         )
     if _with(nodes, "down", "stranger", "empty"):
         return _no_majority(nodes)
-    return "Rounds wait while the storage nodes form a majority. `layerfold nodes list` shows each one."
+    return f"Rounds wait while the {kind_of(*nodes)}s form a majority. `layerfold nodes list` shows each one."
 
 
 def _no_majority(nodes: Sequence[NodeHealth]) -> str:
     down, strangers, empty = (_with(nodes, fault) for fault in ("down", "stranger", "empty"))
-    lost = sorted(down + strangers + empty)
+    lost, kind = sorted(down + strangers + empty), kind_of(*nodes)
     if len(down) == len(nodes):
-        return "No storage node answers. Start each with `systemctl start layerfold-storage`."
+        return f"No {kind} answers. Start each with `systemctl start layerfold-storage`."
     if len(empty) == len(nodes):
-        return "No storage node has a ledger. If this lasts, `layerfold nodes list` says why."
+        return f"No {kind} has a ledger. If this lasts, `layerfold nodes list` says why."
     if len(down) + len(empty) == len(nodes):
-        return f"The storage nodes that answer are empty, and wait for the others. Start {', '.join(down)}."
+        return f"The {kind}s that answer are empty, and wait for the others. Start {', '.join(down)}."
     if lost == sorted(down) and len(down) < majority(len(nodes)):
         return (
-            f"Once the ledger has stopped, it waits for every storage node. Start {', '.join(down)}, or go "
+            f"Once the ledger has stopped, it waits for every {kind}. Start {', '.join(down)}, or go "
             f"on without: `layerfold nodes declare-lost {' '.join(down)}` loses nothing beside sound disks."
         )
-    said = ["Rounds have stopped, because storage has no majority."]
+    whole = "the ledger" if kind == "ledger node" else "storage"
+    said = [f"Rounds have stopped, because {whole} has no majority."]
     if strangers:
         said.append(f"Another cluster's node has the address of {', '.join(strangers)}: stop it.")
     if down or strangers:

@@ -4,7 +4,7 @@ import statistics
 from collections.abc import Iterator, Sequence
 
 from layerfold.protocol.operator import Absence, AggregatorHealth, NodeHealth
-from layerfold.storage import roles
+from layerfold.storage import outage, roles
 
 RESTARTS = 4
 WRONG_CLOCK_S = 30.0
@@ -20,15 +20,15 @@ def warnings(
         for one in absent
     ]
     for node in storage:
-        role = "Ledger" if node.holds == "ledger" else "Storage"
+        role = outage.kind_of(node).capitalize()
         if node.recent_starts >= RESTARTS:
             found.append(
-                f"{role} node {node.name} keeps restarting: {node.recent_starts} times in ten minutes. Its "
+                f"{role} {node.name} keeps restarting: {node.recent_starts} times in ten minutes. Its "
                 "log says why. Stop it until it is mended, or see `layerfold nodes replace --help`."
             )
         elif not node.ready:
             hint = ". Start it, or see `layerfold nodes replace --help`." if node.fault == "down" else ""
-            found.append(f"{role} node {node.name} is not ready: {node.detail}{hint}")
+            found.append(f"{role} {node.name} is not ready: {node.detail}{hint}")
     if sum(node.holds == "both" for node in storage) > roles.MOST_WITH_LEDGER:
         found.append(
             "So many storage nodes slow the ledger down. Give it machines of its own: "
@@ -54,7 +54,7 @@ def _cut_off(aggregators: Sequence[AggregatorHealth]) -> Iterator[str]:
 def _wrong_clocks(aggregators: Sequence[AggregatorHealth], storage: Sequence[NodeHealth]) -> Iterator[str]:
     """The server that is asked may be the wrong one, so each is held against the middle of them all."""
     ahead_s = {f"aggregator {one.name}": one.clock_ahead_s for one in aggregators}
-    ahead_s |= {f"storage node {node.name}": node.clock_ahead_s for node in storage}
+    ahead_s |= {f"{outage.kind_of(node)} {node.name}": node.clock_ahead_s for node in storage}
     known = {name: seconds for name, seconds in ahead_s.items() if seconds is not None}
     middle_s = statistics.median(known.values() or [0.0])
     for name, seconds in known.items():

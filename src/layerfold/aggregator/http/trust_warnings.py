@@ -8,12 +8,13 @@ from layerfold.aggregator.state.view import View
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import keyring, tokens
 from layerfold.protocol.operator import NodeHealth
+from layerfold.storage import outage
 from layerfold.support import tls
 
 
 def certificates(settings: AggregatorSettings, storage: Sequence[NodeHealth]) -> dict[str, float]:
     ends_at = {f"aggregator {settings.name}": tls.expires_at(settings.tls, settings.cluster_tls)}
-    ends_at |= {f"storage node {node.name}": node.certificate_expires_at for node in storage}
+    ends_at |= {f"{outage.kind_of(node)} {node.name}": node.certificate_expires_at for node in storage}
     return {holder: end for holder, end in ends_at.items() if end is not None}
 
 

@@ -17,11 +17,16 @@ async def health(peers: Peers) -> list[NodeHealth]:
         except Unavailable as error:
             return error.with_traceback(None), 0.0
 
-    urls = peers.all_urls
-    answers = await asyncio.gather(*map(ask, urls))
-    infos = [info for info, _ in answers if isinstance(info, NodeInfo)]
+    async def ask_each(urls: list[str]) -> dict[str, tuple[NodeInfo | Unavailable, float]]:
+        return dict(zip(urls, await asyncio.gather(*map(ask, urls)), strict=True))
+
+    answers = await ask_each(peers.all_urls)
+    infos = [info for info, _ in answers.values() if isinstance(info, NodeInfo)]
     storage = peers.map if peers.nodes or not infos else max(infos, key=lambda info: info.epoch).map
-    return [_described(url, *answer, storage) for url, answer in zip(urls, answers, strict=True)]
+    # Settings may list a node that was retired, and lack one that was added.
+    urls = list(storage.everyone.values() or answers)
+    answers |= await ask_each([url for url in urls if url not in answers])
+    return [_described(url, *answers[url], storage) for url in urls]
 
 
 def _described(url: str, info: NodeInfo | Unavailable, date: float, storage: StorageMap) -> NodeHealth:
