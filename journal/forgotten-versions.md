@@ -21,4 +21,19 @@ disks, and the survivor was three versions behind. The ledger came back at V. Th
 - The privacy account comes from the newest manifest, but the settings are still the old ledger's. So `resume` names the older version when it asks whether they changed.
 - Releases may have been forgotten too, so their numbers jump to the clock, as in a restore.
 
-A version that was published in the last seconds, before any node wrote its marker, is still lost, and its number used again. Versions taken up again are dated at the rescue, so their receipts are kept longer.
+Versions taken up again are dated at the rescue, so their receipts are kept longer.
+
+## Numbers that were still used twice
+
+Two ways were left. A marker takes a node up to 3 s, so the very last version could have none. And where the lost disks held blobs too, the survivor may have been down for many rounds. One of our own tests published a second version 2 that way.
+
+| Option | Verdict |
+|---|---|
+| The publisher writes the marker | Before its transaction, the marker may be false. After it, the gap is only shorter. |
+| Always skip to the clock's number | A round's number is its version's, so the open round and its receipts would go at every rescue, mostly for nothing. |
+| **Take an unmarked manifest as published** | It is durable before the transaction, and only a sealed round has one. If it was not published, it was about to be, with the same receipts. |
+| **Ask for the highest version, and skip only if it is above what survived** | No disk can know that it was the stale one. `resume` needed the operator's word anyway, and does nothing without it. |
+
+The last two are built. A close that was done twice can leave two manifests of one number. A later manifest shows which was published. Without one, the receipts are kept, that number serves no weights, and the weights go on under the clock's number.
+
+A first version also skipped for a manifest whose files were incomplete. That is what stopping an aggregator in mid-publication leaves, so the loss of one disk could have dropped a sealed round. A ledger that has the round sealed now finishes it.

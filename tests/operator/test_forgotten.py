@@ -16,6 +16,10 @@ class Disks(dict):
     async def markers(self):
         return {name for name in self if "-published." in name}
 
+    async def found(self, opened, secrets, insists=True):
+        manifests = {name for name in self if "-manifest." in name}
+        return await forgotten.versions(self, manifests, opened, secrets, insists)
+
     async def get(self, name):
         if name not in self:
             raise Missing(name)
@@ -43,7 +47,8 @@ def test_gaps_and_thinned_versions_are_kept_and_another_history_is_not():
         for number in (4, 5):
             ref, data = sign_manifest(replace(manifests[3], version=number, previous=previous), secrets)
             disks.update([garbage.marker(ref), (previous := ref.manifest, data)])
-        found = await forgotten.versions(disks, opened, secrets, insists=True)
+        found, skip_above = await disks.found(opened, secrets)
+        assert skip_above == 5
         assert [(one.ref, one.has_weights, one.has_receipts, one.has_state) for one in found] == [
             (world.history.refs[2], False, True, False),
             (world.history.refs[3], True, True, True),
@@ -57,8 +62,33 @@ def test_training_goes_on_from_the_newest_that_is_whole_once_waiting_has_not_hel
         disks, opened, secrets, manifests = await three_rounds(world)
         del disks[manifests[3].layers[0].float32.name]
         with pytest.raises(Missing):
-            await forgotten.versions(disks, opened, secrets, insists=True)
-        found = await forgotten.versions(disks, opened, secrets, insists=False)
+            await disks.found(opened, secrets)
+        found, skip_above = await disks.found(opened, secrets, insists=False)
+        assert skip_above == 3
         assert [(one.ref.version, one.has_state) for one in found] == [(1, False), (2, True)]
+        # A ledger that has the round sealed can finish it, and loses no receipt.
+        del disks[garbage.marker(world.history.refs[3])[0]]
+        sealed = replace(opened, base=world.history.refs[2], phase="sealed")
+        assert await disks.found(sealed, secrets, insists=False) == ([], None)
+        assert await disks.found(replace(sealed, phase="open"), secrets, insists=False) == ([], 3)
+
+    simulate(main)
+
+
+@pytest.mark.parametrize("closed_twice", [None, 2, 3])
+def test_versions_with_no_marker_yet_keep_their_numbers(closed_twice):
+    async def main(world):
+        disks, opened, secrets, manifests = await three_rounds(world)
+        for number in (2, 3):
+            del disks[garbage.marker(world.history.refs[number])[0]]
+        if closed_twice:
+            ref, data = sign_manifest(replace(manifests[closed_twice], reverted_to=0), secrets)
+            disks[ref.manifest] = data
+        found, skip_above = await disks.found(opened, secrets)
+        assert [one.ref for one in found[:2]] == [world.history.refs[1], world.history.refs[2]]
+        if closed_twice == 3:  # Either may be the one that phones have, so neither is served as 3.
+            assert (skip_above, found[2].has_weights, found[2].has_receipts) == (3, False, True)
+        else:
+            assert (skip_above, found[2].ref, found[2].has_weights) == (None, world.history.refs[3], True)
 
     simulate(main)

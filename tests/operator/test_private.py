@@ -17,6 +17,7 @@ from layerfold.privacy.accounting import epsilon_of
 from layerfold.protocol import tickets, tokens
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.privacy import BudgetSettings
+from layerfold.protocol.reasons import Refusal
 from layerfold.storage import membership
 from tests.trust.callers import call
 
@@ -119,9 +120,12 @@ async def test_declaring_disks_lost_gives_no_budget_back(cli, start_cluster, tin
     await cluster.ready()
     assert (await cluster.status()).version == 0 and "--last-version" in await cli.error("resume")
     await cli.text("resume", "--last-version", 2)
-    after = (await private_round(cluster, key, "efgh")).privacy
-    assert after.period.rho_before > spent.rho
-    assert after.noise_id != spent.noise_id  # It is round 2 again, with the same phones and bytes.
+    after = await private_round(cluster, key, "efgh")
+    assert after.privacy.period.rho_before > spent.rho and after.privacy.noise_id != spent.noise_id
+    assert after.version > 2
+    for number in (1, 2):  # Phones have other weights under these numbers.
+        with pytest.raises(Refusal, match="not published"):
+            await cluster.operator.version(number)
 
 
 async def test_a_ledger_that_went_back_takes_up_the_versions_that_storage_nodes_hold(
@@ -137,10 +141,12 @@ async def test_a_ledger_that_went_back_takes_up_the_versions_that_storage_nodes_
     await lagging.kill()
     manifests = [await private_round(cluster, key, phones) for phones in ("efgh", "ijkl", "mnop")]
     refs = [await cluster.operator.version(number) for number in (2, 3, 4)]
-    async with asyncio.timeout(120):
-        while not any(cluster.storage[0].data_dir.glob("blobs/v4/*-published.*")):
-            await asyncio.sleep(0.1)
     await asyncio.gather(*(node.kill() for node in lost + cluster.aggregators))
+    await asyncio.gather(*(node.kill() for node in cluster.storage))
+    for node in cluster.storage:  # as if the loss came before any had heard of the last version
+        for marker in node.data_dir.glob("blobs/v4/*-published.*"):
+            marker.unlink()
+    await asyncio.gather(*(node.start() for node in cluster.storage))
     for node in lost:
         shutil.rmtree(node.data_dir)
     await asyncio.gather(lagging.start(), lost[0].start())

@@ -36,11 +36,11 @@ def pause(config: ConfigOption = None, as_json: JsonOption = False) -> None:
 
 def resume(
     last_version: Annotated[
-        int | None, typer.Option(min=0, help="The highest version that was ever published.")
+        int | None, typer.Option(min=0, max=2**52, help="The highest version that was ever published.")
     ] = None,
     spent: Annotated[
         float | None,
-        typer.Option(metavar="EPSILON", help="Or, if the privacy settings had changed: the most spent."),
+        typer.Option(metavar="EPSILON", help="If the privacy settings had changed: the most spent."),
     ] = None,
     without_privacy: Annotated[bool, typer.Option("--without-privacy", help="Go on with no budget.")] = False,
     config: ConfigOption = None,
@@ -55,8 +55,8 @@ def resume(
     from layerfold.privacy.losses import Word
     from layerfold.protocol.privacy import MAX_EPSILON
 
-    if spent is not None and (last_version is not None or not 0 <= spent <= MAX_EPSILON):
-        raise LayerfoldError(f"--spent takes an epsilon from 0 to {MAX_EPSILON}, and no --last-version")
+    if spent is not None and not 0 <= spent <= MAX_EPSILON:
+        raise LayerfoldError(f"--spent takes an epsilon from 0 to {MAX_EPSILON}")
     word, paid = Word(last_version, spent, without_privacy), None
     if word != Word():
         paid = with_storage(load(config), lambda ledger, blobs: settle(ledger, blobs, word))

@@ -12,11 +12,13 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.operator import forgotten
 from layerfold.operator.catalogue import current_round
+from layerfold.operator.restore import renumbered
 from layerfold.operator.settings import Servers
 from layerfold.privacy import losses
 from layerfold.protocol import records
+from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.privacy import Loss, Settlement
-from layerfold.protocol.weights import decode_manifest
+from layerfold.protocol.weights import decode_manifest, sign_manifest
 from layerfold.storage import Cluster, membership, salvage, transactions
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 
@@ -78,7 +80,10 @@ async def _note_loss(cluster: Cluster, insists: bool) -> bool:
     config = seen.required(records.CONFIG, records.Config)
     secrets = seen.required(records.SECRETS, records.Secrets)
     cluster.blobs.use(seen.required(records.STORAGE, records.StorageMap))
-    later = await forgotten.versions(salvage.Servers(cluster), opened, secrets, insists)
+    source = salvage.Servers(cluster)
+    later, skip_above = await forgotten.versions(
+        source, await source.manifests(insists), opened, secrets, insists
+    )
     if not await ledger.write(transactions.keys(seen, replace(secrets, may_be_replaced=True))):
         return False
     base, earlier = later[-1].ref if later else opened.base, config.loss
@@ -88,19 +93,35 @@ async def _note_loss(cluster: Cluster, insists: bool) -> bool:
         open_budget=(config if later else opened).settings.budget,
         next_budget=config.settings.budget,
         settings_version=opened.base.version if later else earlier.settings_version if earlier else None,
-        repeats_numbers=True,
+        repeats_numbers=skip_above is None,
     )
     noted = replace(
         config,
         paused=True,
         loss=replace(loss, is_repeated=earlier not in (None, loss)),
-        release_floor=max(config.release_floor, int(time.time() * 1000)),  # as in a restore
+        release_floor=_above(config.release_floor),
     )
+    if skip_above is not None:
+        later = [*later, await _renumber(cluster.blobs, seen, base, _above(skip_above))]
     if later:
         return await _roll_forward(ledger, seen, later, noted)
     return bool(
         await ledger.write(transactions.configure(seen, noted, transactions.unchanged(seen, records.ROUND)))
     )
+
+
+def _above(used: int) -> int:
+    """As in a restore, the clock bounds the numbers that nobody knows of."""
+    return max(used + 1, int(time.time() * 1000))
+
+
+async def _renumber(blobs: Blobs, seen: Snapshot, base: VersionRef, number: int) -> records.VersionEntry:
+    manifest = decode_manifest(await blobs.get(base.manifest))
+    secrets = seen.required(records.SECRETS, records.Secrets)
+    ref, data = sign_manifest(renumbered(base, manifest, manifest, number), secrets)
+    await blobs.put({ref.manifest: data}, seen.required(records.STORAGE, records.StorageMap))
+    age_s = current_round(seen).service_age_s
+    return records.VersionEntry(ref=ref, published_at=time.time(), service_age_s=age_s, has_receipts=False)
 
 
 async def _roll_forward(
@@ -125,21 +146,32 @@ async def _roll_forward(
 
 
 async def settle(ledger: Ledger, blobs: Blobs, word: losses.Word) -> Settlement | None:
-    """End the open round, so that its version records the cost. None if nothing needs recording."""
+    """End the open round, so that its version records the cost. None if nothing needs recording.
+
+    If that round's number has been published before, it is dropped, and the numbers skip ahead.
+    """
     for _ in range(_ATTEMPTS):
-        seen = await ledger.read(records.ROUND, records.CONFIG)
+        seen = await ledger.read(records.ROUND, records.CONFIG, records.SECRETS, records.STORAGE)
         opened = current_round(seen)
         config = seen.required(records.CONFIG, records.Config)
         if config.loss is None or config.loss.settlement:
             raise LayerfoldError("no lost rounds are waiting to be paid for: run `layerfold resume` alone")
-        known = decode_manifest(await blobs.get(config.loss.manifest or opened.base.manifest))
-        paid = losses.settle(
-            config.loss, known, word, opened.number, opened.settings.budget, config.settings.budget
-        )
+        loss, number, budget = config.loss, opened.number, config.settings.budget
+        if loss.repeats_numbers and word.last_version is None:
+            raise LayerfoldError(losses.advice(loss, budget))
+        if skips := loss.repeats_numbers and (word.last_version or 0) >= number:
+            loss, number = replace(loss, repeats_numbers=False), _above(word.last_version or 0) + 1
+        known = decode_manifest(await blobs.get(loss.manifest or opened.base.manifest))
+        paid = losses.settle(loss, known, word, number, opened.settings.budget, budget)
         after = replace(config, loss=None)
         if paid:
-            after = replace(config, loss=replace(config.loss, settlement=paid), ended_round=paid.round)
-        if await ledger.write(
+            after = replace(config, loss=replace(loss, settlement=paid), ended_round=paid.round)
+        if skips:
+            if await _roll_forward(
+                ledger, seen, [await _renumber(blobs, seen, opened.base, number - 1)], after
+            ):
+                return paid
+        elif await ledger.write(
             transactions.configure(seen, after, transactions.unchanged(seen, records.ROUND))
         ):
             return paid

@@ -13,7 +13,7 @@ from layerfold.operator.backup import Backup, Index
 from layerfold.operator.first_round import FirstRound, refuse_if_it_has_a_model
 from layerfold.privacy.record import after_restore
 from layerfold.protocol import records, weights
-from layerfold.protocol.messages import VersionRef
+from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.protocol.privacy import Loss
 from layerfold.protocol.shipping import Shipping
 from layerfold.storage import transactions
@@ -41,6 +41,14 @@ def fresh_number(index: Index, now: float, above: int | None = None) -> int:
     return number
 
 
+def renumbered(ref: VersionRef, manifest: Manifest, known: Manifest, number: int) -> Manifest:
+    """The same weights, as the version after `ref`. `known` has the privacy account."""
+    spent = after_restore(manifest, known)
+    return replace(
+        manifest, version=number, previous=ref.manifest, round=None, reverted_to=None, privacy=spent
+    )
+
+
 async def restore(
     ledger: Ledger,
     blobs: Blobs,
@@ -59,14 +67,8 @@ async def restore(
     refuse_if_it_has_a_model(await ledger.read(records.ROUND))
     await backup.verify()
     number, latest = fresh_number(index, time.time(), above), index.versions[-1].ref
-    manifest, (newest, known) = backup.manifest(), backup.newest()
-    spent = after_restore(manifest, known)
-    ref, data = weights.sign_manifest(
-        replace(
-            manifest, version=number, previous=latest.manifest, round=None, reverted_to=None, privacy=spent
-        ),
-        index.secrets,
-    )
+    newest, known = backup.newest()
+    ref, data = weights.sign_manifest(renumbered(latest, backup.manifest(), known, number), index.secrets)
 
     async def write_files(storage: records.StorageMap) -> VersionRef:
         async def put(batch: list[str]) -> None:

@@ -41,18 +41,22 @@ def advice(loss: Loss, budget: Budget | None) -> str:
         )
     begun = f"Rounds after version {loss.version} may have been lost, and with them some privacy budget."
     off = "" if budget else " --without-privacy"
-    by_epsilon = f"`layerfold resume --spent EPSILON{off}`, with the most that it can have spent"
+    last = " --last-version N" if loss.repeats_numbers else ""
+    by_epsilon = f"`layerfold resume{last} --spent EPSILON{off}`, with the most that it can have spent"
     known = loss.version if loss.settings_version is None else loss.settings_version
     if _is_enough_to_count_rounds(loss, budget):
         return (
             f"{begun} Run `layerfold resume --last-version N{off}`, with the highest version that was ever "
             f"published. If the privacy settings were changed after {known}, run {by_epsilon}."
         )
+    if last:
+        begun += " N is the highest version that was ever published, so that no number is used twice."
     if budget or loss.open_budget or loss.next_budget:
         return f"{begun} Run {by_epsilon}."
     return (
         f"{begun} If a budget was set after version {known}, set it again with `layerfold settings`, and run "
-        "`layerfold resume --spent EPSILON`. If none was, run `layerfold resume --without-privacy`."
+        f"`layerfold resume{last} --spent EPSILON`. "
+        f"If none was, run `layerfold resume{last} --without-privacy`."
     )
 
 

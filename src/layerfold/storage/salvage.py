@@ -34,15 +34,22 @@ class Servers:
         self.get = cluster.blobs.get
 
     async def markers(self) -> set[str]:
-        calls = (
-            self._peers.call(url + messages.PUBLISHED, None, set[str], LIST_TIMEOUT_S)
-            for url in self._peers.urls
-        )
+        return set().union(*await self._listed(messages.PUBLISHED))
+
+    async def manifests(self, insists: bool) -> set[str]:
+        """Published or not. With `insists` a majority must answer, so that no published one is missed."""
+        listed = await self._listed(messages.MANIFESTS)
+        if insists and len(listed) < messages.majority(len(self._peers.urls)):
+            raise Missing("most storage nodes do not answer")
+        return set(map(pieces.blob_of, set().union(*listed)))
+
+    async def _listed(self, path: str) -> list[set[str]]:
+        calls = (self._peers.call(url + path, None, set[str], LIST_TIMEOUT_S) for url in self._peers.urls)
         answers = await asyncio.gather(*calls, return_exceptions=True)
         listed = [answer for answer in answers if isinstance(answer, set)]
         if not listed:
             raise Unavailable(f"no storage node answered ({answers[0]})")
-        return set().union(*listed)
+        return listed
 
 
 class Directories:
