@@ -17,7 +17,9 @@ setup: .venv/.installed
 demo: setup
 	.venv/bin/layerfold demo
 
+# Tests start hundreds of processes. Where Python may not write bytecode, each would compile the source.
 test: setup
+	.venv/bin/python -m compileall -q src
 	.venv/bin/pytest -q --numprocesses $(TEST_WORKERS) --maxprocesses 10 --dist worksteal
 
 # Between them these use every dependency.
