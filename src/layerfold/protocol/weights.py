@@ -12,6 +12,7 @@ from layerfold.protocol import codes, formats, names, tensors
 from layerfold.protocol.layout import Layer
 from layerfold.protocol.messages import MANIFEST_FORMAT, LayerFiles, Manifest, VersionRef
 from layerfold.protocol.records import Secrets
+from layerfold.support.pages import recycled_array
 
 Floats = NDArray[np.float32]
 
@@ -29,7 +30,8 @@ def join(layer: Layer, arrays: Mapping[str, NDArray[np.generic]]) -> Floats:
 
 def encode_file(arrays: Mapping[str, NDArray[np.generic]]) -> memoryview:
     """Joining `bytes` would fault small pages in with the GIL held. NumPy uses huge ones, without it."""
-    return np.concatenate(tensors.pieces(arrays)).data
+    parts = tensors.pieces(arrays)
+    return np.concatenate(parts, out=recycled_array(sum(map(len, parts)), np.uint8)).data
 
 
 def encode_layer(

@@ -148,7 +148,9 @@ class Reducer:
         self, index: int, stepped: optimiser.Step, average: Floats | None
     ) -> tuple[LayerFiles, dict[str, memoryview]]:
         book, layer = self.book, self.book.base.layout.layers[index]
-        files, blobs = weights.encode_layer(book.number, layer, stepped.weights)
+        files, blobs = weights.encode_layer(
+            book.number, layer, stepped.weights, stepped.state.get("momentum")
+        )
 
         def add(kind: names.Kind, data: memoryview) -> FileRef:
             file = names.version_file(book.number, kind, data)
