@@ -13,6 +13,7 @@ from layerfold.protocol.records import StorageMap
 from layerfold.storage.client import blobs, peer, spread
 from layerfold.storage.client.transfer import Answer, HasWhole
 from layerfold.storage.coding import pieces
+from layerfold.storage.node.refill import in_turns
 from tests.simulation.world import simulate
 from tests.storage.rig import a_sum
 
@@ -298,3 +299,31 @@ def test_too_few_pieces_are_called_lost_or_missing_only_when_that_is_sure(run, d
         assert failure.type is verdict
 
     run(main, 5)
+
+
+@pytest.mark.parametrize("fault", [None, "silent", "has only its piece"])
+def test_a_read_begins_at_the_node_that_is_likely_to_have_the_whole(run, fault):
+    async def main(cluster):
+        name, data, _ = await cluster.put()
+        likely = cluster.nodes[3]
+        if fault != "has only its piece":
+            likely.files, likely.fault = {name: data}, fault
+        began_s = now_s()
+        assert await cluster.client.get(name, likely_at="3") == data
+        assert now_s() - began_s < 2
+        assert sum(node.sent_bytes > 0 for node in cluster.nodes) == (3 if fault else 1)
+
+    run(main, 5)
+
+
+def test_each_new_file_is_rebuilt_first_by_the_node_that_the_others_then_ask():
+    nodes = list("abcde")
+    files = [names.version_file(version, "weights", b"%d" % n).name for version in (7, 6) for n in range(20)]
+    plans = {node: in_turns(files, nodes, node) for node in nodes}
+    for name in files:
+        [first] = [node for node in nodes if plans[node][name] is None]
+        assert {plans[node][name] for node in nodes if node != first} == {first}
+        assert min(nodes, key=lambda node: list(plans[node]).index(name)) == first
+    assert all(set(list(plan)[:20]) == set(files[:20]) for plan in plans.values())
+    sums = [a_sum(b"", sequence) for sequence in (2, 3, 1)]
+    assert list(in_turns(sums, nodes, "a").items()) == [(name, None) for name in sums]

@@ -66,15 +66,15 @@ class BlobClient:
                 task.cancel()
         return census
 
-    async def get(self, name: str) -> names.Bytes:
+    async def get(self, name: str, likely_at: str | None = None) -> names.Bytes:
+        """`likely_at` is the URL of a node that may well have it whole."""
         if names.parse(name) is None:
             raise Missing(f"not a blob's name: {name[:200]!r}")
         self._peers.sound()
         # Until the list has been read, the URLs may be only some of the nodes.
         sources, are_all = list(map(self._peers.at, self._peers.urls)), bool(self._peers.nodes)
-        return await Gather(
-            name, sources, are_all, lambda peer: self._tell(peer, messages.CHECK, [name])
-        ).run()
+        gather = Gather(name, sources, are_all, lambda peer: self._tell(peer, messages.CHECK, [name]))
+        return await gather.run(next((peer for peer in sources if peer.url == likely_at), None))
 
     async def get_small(self, wanted: list[str]) -> dict[str, bytes]:
         """Those of the small ones that one node has. A request for each would cost more than its bytes."""

@@ -45,8 +45,11 @@ class Gather:
         """Enough pieces came, and did not give the blob. Another cut of it, or a whole copy, still may."""
         self._news = asyncio.Event()
 
-    async def run(self) -> names.Bytes:
+    async def run(self, first: Peer | None = None) -> names.Bytes:
         try:
+            if first and not first.avoided:
+                self._untried.remove(first)
+                self._read(first, may_be_whole=True)
             while self._ask():
                 await wait_for_event(self._news, LOOK_EVERY_S)
                 self._news.clear()

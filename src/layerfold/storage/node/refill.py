@@ -2,10 +2,11 @@
 
 import asyncio
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import islice
 
 from layerfold.errors import Lost, Unavailable
+from layerfold.protocol import names
 from layerfold.protocol.names import Bytes
 from layerfold.storage import messages
 from layerfold.storage.client.blobs import BlobClient
@@ -22,6 +23,25 @@ RETRY_S = 2.0
 RETRY_LOST_S = 30.0
 
 
+def in_turns(wanted: Iterable[str], nodes: Sequence[str], me: str) -> dict[str, str | None]:
+    """The files in the order to fetch them, each with the node that has most likely rebuilt it by then.
+
+    Every node begins with its own part of a new version. So most files are joined from pieces once, and then
+    copied with one request. Sums and logs keep their order.
+    """
+
+    def place(name: str) -> tuple[int, int, str]:
+        if isinstance(parsed := names.parse(name), names.VersionFileName) and me in nodes:
+            return -parsed.version, (int(name[-8:], 16) - nodes.index(me)) % len(nodes), name
+        return 0, 0, ""
+
+    placed = sorted(((place(name), name) for name in wanted), key=lambda item: item[0])
+    return {
+        name: nodes[(nodes.index(me) + ahead) % len(nodes)] if ahead else None
+        for (_, ahead, _), name in placed
+    }
+
+
 class Refill:
     def __init__(self, state: NodeState, blobs: BlobClient) -> None:
         self._state, self._blobs = state, blobs
@@ -34,9 +54,11 @@ class Refill:
         self.lost &= wanted
 
     async def copy(self, wanted: Iterable[str], known: Mapping[str, bytes], hurries: bool) -> set[str]:
-        """Work for one turn, in the given order, and return what was stored. `known` need no fetching."""
+        """Work for one turn, and return what was stored. `known` need no fetching."""
         began, stored = time.monotonic(), set[str]()
-        queue = (name for name in wanted if self._retry_at.get(name, 0.0) <= began)
+        nodes = [] if hurries else sorted(self._state.nodes.values())  # In a hurry, the nearest is best.
+        likely_at = in_turns(wanted, nodes, self._state.settings.url)
+        queue = (name for name in likely_at if self._retry_at.get(name, 0.0) <= began)
 
         async def store(batch: dict[str, Bytes]) -> None:
             if batch:
@@ -52,7 +74,7 @@ class Refill:
                     batch |= await self._blobs.get_small(unknown)
                 for name in [name for name in group if name not in batch]:
                     asked_s = time.monotonic()
-                    if (data := await self._fetch(name)) is not None:
+                    if (data := await self._fetch(name, likely_at[name])) is not None:
                         batch[name] = data
                         if not hurries:
                             await asyncio.sleep(REST * (time.monotonic() - asked_s))
@@ -66,9 +88,9 @@ class Refill:
         self.lost -= stored
         return stored
 
-    async def _fetch(self, name: str) -> Bytes | None:
+    async def _fetch(self, name: str, likely_at: str | None) -> Bytes | None:
         try:
-            return await self._blobs.get(name)
+            return await self._blobs.get(name, likely_at)
         except Lost:
             # The first time, it has most likely just become garbage.
             self._retry_at[name] = time.monotonic() + (RETRY_LOST_S if name in self.lost else RETRY_S)
