@@ -7,7 +7,7 @@ from unittest import mock
 
 import pytest
 
-from layerfold.aggregator.closing import replay, rules, shares
+from layerfold.aggregator.closing import plan, replay, rules, shares
 from layerfold.aggregator.counting.layer_sums import Sums
 from layerfold.aggregator.peers import messages
 from layerfold.aggregator.peers.exchange import SILENCE_S
@@ -161,18 +161,29 @@ async def test_survivors_share_the_layers_of_a_reducer_that_dies(world):
 @pytest.mark.parametrize("layers", [3, 8])
 def test_a_slow_aggregator_only_sends_its_sums_and_a_leader_that_can_be_spared_too(layers):
     async def main(world):
-        leader, *_, slow = servers = await world.start(5, layers=layers, aggregator={"commit_interval_s": 1})
-        world.configure(paused=True)
-        for turn in range(3):
-            sending = [(server, f"p{turn}-{i}-{n}") for i, server in enumerate(servers) for n in range(4)]
-            updates = [(server, world.update(phone, range(layers))) for server, phone in sending[:-2]]
-            await asyncio.gather(*(counted(*one) for one in updates))
-        with mock.patch.object(rules, "_ENOUGH_UPDATES", 10):
-            await close(world, 54)
+        leader, *_, slow = servers = await world.start(5, layers=layers)
+        for server in servers:
+            server.core.me.committed(20 if server is slow else 10, 10**9)
+        await fill(world, servers)
+        await close(world, 10)
         assert not asked([slow], "live") + asked([slow], "reduce")
         assert bool(asked([leader], "reduce")) == (layers == 8)
 
     simulate(main)
+
+
+@simulated
+async def test_the_fastest_take_the_extra_layers_and_have_their_old_weights_before_the_seal(world):
+    servers = await world.start(5, layers=7)
+    for server, seconds in zip(servers, [10, 11, 10.5, 9, 9.5], strict=True):
+        server.core.me.committed(seconds, 10**9)
+    await asyncio.sleep(2)
+    await fill(world, servers)
+    await asyncio.sleep(5)
+    late = [server.link.trap("get", matches=lambda name: "-weights." in name) for server in servers]
+    await close(world, 10)
+    assert not any(trap.sprung.is_set() for trap in late)
+    assert [server.link.calls["reduce"] for server in servers] == [1, 1, 1, 2, 2]
 
 
 @simulated
@@ -313,7 +324,7 @@ async def test_a_total_that_is_not_the_receipts_is_never_published(world, field)
 
 
 @pytest.mark.parametrize("dead", [0, 3])
-def test_no_reducer_fetches_much_more_than_the_mean(dead):
+def test_no_reducer_has_much_more_to_do_than_the_mean(dead):
     for count in range(1, 65):
         check_groups(count, dead)
 
@@ -322,12 +333,13 @@ def check_groups(count, dead):
     reducers, sizes = [f"{i:02x}" for i in range(count)], [100] * 24
     owners = reducers + [f"dead-{i}" for i in range(dead)]
     layers, fetches = {layer: reducers[layer % count] for layer in range(24)}, Counter()
-    for layer, groups in rules.groups(layers, sizes, reducers, owners).items():
+    for layer, groups in plan.groups(layers, sizes, reducers, owners).items():
         grouped = [owner for group in groups.values() for owner in group]
         assert len(grouped) == len(set(grouped)) and layers[layer] not in {*grouped, *groups}
         fetches[layers[layer]] += len(owners) - 1 - len(grouped) + len(groups)
         fetches.update({helper: len(group) - 1 for helper, group in groups.items()})
     assert fetches.total() == 24 * (len(owners) - 1)
+    fetches.update({one: (n - 1) * plan._FETCHES_A_STEP for one, n in Counter(layers.values()).items()})
     assert max(fetches.values()) <= fetches.total() / count + 2
 
 

@@ -14,6 +14,7 @@
 | sweep | | deletes some claims of published rounds |
 | commit | me; round; storage; my sequence | receipts, counts, new shares, log, sequence; deletes old logs |
 | replay | me; round; storage; the owner's last log | the owner's shares; deletes its logs |
+| plan | me | the reducers that the leader means to name |
 | close, seal | round; config | the round's phase |
 | final | round | the sealed round's exact counts and rules |
 | reduce, redo | round; the layer's result | or deletes that result |
@@ -206,6 +207,10 @@ def replay(seen: Seen, me: Guards, logs: Guards, owner: str, stored: Holds) -> T
 
 def move(seen: Seen, label: Literal["close", "seal"], to: records.Round) -> Transaction:
     return Transaction(label, unchanged(seen, records.ROUND, records.CONFIG), {records.ROUND: encode(to)})
+
+
+def plan(me: Guards, planned: records.Plan) -> Transaction:
+    return Transaction("plan", me, {records.PLAN: encode(planned)})
 
 
 def final(seen: Seen, record: bytes) -> Transaction:

@@ -11,7 +11,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from layerfold.aggregator.closing import holdings, rules
+from layerfold.aggregator.closing import holdings, plan, rules
 from layerfold.aggregator.closing.bases import Bases
 from layerfold.aggregator.closing.final import Finaliser
 from layerfold.aggregator.closing.listing import Lister
@@ -78,32 +78,41 @@ class Closer:
         if self._bases and self._bases.base is not book.base:
             self._bases.close()
             self._bases = None
-        if view.round.phase != "open" or rules.is_nearly_due(book, now_s()):
+        if view.reducers:
             self._fetch_bases(state)
         if view.round.phase == "sealed":
             self._sealed.unchanged_s(book.number)
-            return await self._finaliser.is_ready(state) and await self._finish_unless_idle(state)
+            return await self._finish_unless_idle(state)
         self._lister.forget()
         if self._shares and self._shares.book.number < book.number:
+            self._shares.close()
             self._reducer = self._shares = None
         if view.round.phase == "closing":
             quiet_s = self._progress.unchanged_s(book.number, "closing", view.sequences)
             if not (leads and rules.may_seal(view, quiet_s, self._flush_s)):
-                return False
-            reducers, unsettled = rules.reducers(view, book), tuple(sorted(rules.unflushed(view)))
+                return leads and await self._plan(state)
+            reducers = view.reducers or plan.reducers(view, book)
+            unsettled = tuple(sorted(rules.unflushed(view)))
             sealed = replace(view.round, phase="sealed", reducers=reducers, unsettled=unsettled)
             return await self._move(state, "seal", sealed)
         mark = book.number, "due", view.config.paused  # A pause does not use up the wait for a quorum.
         due_for_s = self._progress.unchanged_s(*mark) if book.is_due(now_s()) else None
         if not leads or rules.hold(view, book, due_for_s):
-            return False
+            return leads and rules.is_nearly_due(book, now_s()) and await self._plan(state)
         return await self._move(state, "close", replace(view.round, phase="closing"))
+
+    async def _plan(self, state: State) -> bool:
+        view, book = state
+        if view.reducers:
+            return False
+        planned = records.Plan(book.number, view.revision_of(records.ROSTER), plan.reducers(view, book))
+        return bool(await self._tracker.ledger.write(transactions.plan(self._me.guard, planned)))
 
     def _fetch_bases(self, state: State) -> Bases:
         view, book = state
-        shares = rules.assignments(book, view.round.reducers or sorted({*view.members, self._me.id}))
+        shares = plan.assignments(book, view.reducers)
         self._bases = self._bases or Bases(self._tracker.blobs, book.base)
-        self._bases.expect([layer for layer, owner in shares.items() if owner == self._me.id])
+        self._bases.expect([i for i, owner in shares.items() if owner == self._me.id and book.by_layer[i]])
         return self._bases
 
     async def _move(self, state: State, label: Literal["close", "seal"], to: records.Round) -> bool:
@@ -118,8 +127,6 @@ class Closer:
             state = await self._tracker.fresh()
         if (state.book.number, state.view.round.phase) != (asks.round, "sealed"):
             raise Unavailable(f"round {asks.round} is not the sealed one")
-        if not await self._finaliser.has_counts(state):
-            raise Unavailable(f"the leader has not given the counts of round {asks.round}")
         return await (await self._shares_of(state)).answer(asks)
 
     async def _shares_of(self, state: State) -> Shares:
@@ -147,14 +154,17 @@ class Closer:
         now = view.round.number, view.revision_of(records.ROSTER)
         if not view.is_booked and mark == now and now_s() < until_s:
             return False
-        if not (has_worked := await self._finish(state)):
+        if not (has_worked := await self._finish(state)) and state.book.final:
             self._idle_until = now, now_s() + self._flush_s / 2
         return has_worked
 
     async def _finish(self, state: State) -> bool:
         (view, book), me = state, self._me
         source = await self._shares_of(state)
-        owners = await self._to_replay(view, source.counted)
+        if not (owners := await self._to_replay(view, source.counted)):
+            source.begin()
+        if not await self._finaliser.is_ready(state):
+            return False
         work = await self._tracker.ledger.read(records.ROUND, under(records.REDUCED))
         if work.revision_of(records.ROUND) != view.revision_of(records.ROUND):
             return True  # Published since, which deleted the results.
@@ -169,8 +179,8 @@ class Closer:
         if self._reducer is None or self._reducer.book is not book:
             bases = self._fetch_bases(state)
             self._reducer = await compute(me, 0, Reducer, self._tracker, source, self._key, bases)
-        shares = rules.assignments(book, view.round.reducers)
-        left = {layer: owner for layer, owner in shares.items() if layer not in results}
+        shares = plan.assignments(book, view.round.reducers)
+        left = {i: owner for i, owner in shares.items() if book.by_layer[i] and i not in results}
         stuck = rules.is_stuck(view, max((sizes[layer] for layer in left), default=0), quiet_s, self._flush_s)
         if view.leader == me.id:
             self._lister.begin(state)

@@ -7,7 +7,7 @@ from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state import digest
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.incarnation import Incarnation
-from layerfold.aggregator.state.tracker import State, Tracker, now_s
+from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.workers import compute
 from layerfold.learning.rates import Rule
 from layerfold.storage import transactions
@@ -37,15 +37,6 @@ class Finaliser:
     def __init__(self, tracker: Tracker, me: Incarnation, settings: AggregatorSettings) -> None:
         self._tracker, self._me, self._settings = tracker, me, settings
         self._told_round = 0
-
-    async def has_counts(self, state: State) -> bool:
-        """Wait a while for the sealed round's exact counts, which another may have had sooner."""
-        book, deadline_s = state.book, now_s() + self._settings.flush_s
-        while not (book.final or (state.book is book and state.view.is_booked)):
-            if state.book is not book or now_s() > deadline_s:
-                return False
-            state = await self._tracker.fresh(self._settings.poll_s / 8)
-        return True
 
     async def is_ready(self, state: State) -> bool:
         """Whether this aggregator knows enough to do its part of a sealed round. The leader needs it all."""

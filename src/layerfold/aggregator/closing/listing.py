@@ -13,6 +13,7 @@ from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Unavailable
+from layerfold.learning.state import LearningState
 from layerfold.protocol import names, records
 from layerfold.protocol.messages import FileRef
 from layerfold.protocol.receipts import list_hashes
@@ -30,6 +31,8 @@ class Listing(NamedTuple):
     """The shards' bytes."""
     list_hashes: tuple[str, ...]
     scored: RoundScores | None
+    learning: LearningState
+    """The next one, but for the paces that the layers' steps will give."""
 
 
 def make(view: View, book: Book, key: SealKey, before: RoundScores, blobs: Blobs) -> Listing:
@@ -41,6 +44,7 @@ def make(view: View, book: Book, key: SealKey, before: RoundScores, blobs: Blobs
         DurableBlobs(blobs, {file.name: data for file, data in zip(shards, encoded, strict=True)}),
         list_hashes(book.receipts.values()),
         summarise.summarise(view, book, key, before),
+        book.private.advance({}) if book.private else book.policy.advance(list(book.receipts.values()), {}),
     )
 
 

@@ -67,12 +67,12 @@ def version_files(
         )
         for layer, (phones, weight) in counts.items()
     )
-    paces = {layer: result.pace for layer, result in results.items()}
-    receipts, spent = list(book.receipts.values()), None
+    spent = None
     if book.private:
-        spent, turns = book.private.spending(receipts)
+        spent, turns = book.private.spending(list(book.receipts.values()))
         blobs |= turns
-    learning = book.private.advance(paces) if book.private else book.policy.advance(receipts, paces)
+    paces = listing.learning.paces | {layer: result.pace for layer, result in results.items() if result.pace}
+    learning = msgspec.structs.replace(listing.learning, paces=dict(sorted(paces.items())))
     manifest = msgspec.structs.replace(
         book.base,
         version=book.number,

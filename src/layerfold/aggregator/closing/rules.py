@@ -1,9 +1,6 @@
 """The decisions of a close. The caller supplies the times, and does the I/O."""
 
-import itertools
-import math
-import statistics
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Sequence
 from typing import Literal
 
 from layerfold.aggregator.state.book import Book
@@ -16,9 +13,6 @@ _COMMITS_A_FLUSH = 3
 _LONGEST_FLUSH_S = 60.0
 _REDUCERS_A_FLUSH = 4
 _VALUES_A_FLUSH = 4_000_000
-_SLOW_SHARE, _ENOUGH_UPDATES, _MEMBERS_A_SPARED = 0.75, 100, 5
-_LEAST_EXCESS = 2
-"""Handing over fewer fetches saves less than the second hop takes."""
 MOST_SHARED_REPLAYS = 2
 """Each takes a model's worth of memory and of sending from every reducer. More are replayed one each."""
 
@@ -42,7 +36,8 @@ def hold(view: View, book: Book, due_for_s: float | None) -> Hold | None:
 
 
 def is_nearly_due(book: Book, now_s: float) -> bool:
-    return book.counted >= _NEARLY_ALL * book.settings.goal or book.is_due(now_s + _SOON_S)
+    soon_share = 1 / (1 + _SOON_S / max(_SOON_S, book.elapsed_s(now_s)))
+    return book.counted >= min(_NEARLY_ALL, soon_share) * book.settings.goal or book.is_due(now_s + _SOON_S)
 
 
 def unflushed(view: View) -> list[str]:
@@ -68,64 +63,6 @@ def is_stuck(view: View, largest_values: int, quiet_s: float, flush_s: float) ->
     """
     crowd = 2 if len(view.round.reducers) > _REDUCERS_A_FLUSH else 1
     return quiet_s >= crowd * patience_s(largest_values, flush_s)
-
-
-def reducers(view: View, book: Book) -> tuple[str, ...]:
-    """The leader's choice at the seal. A slow member must still send its sums, but need fetch none.
-
-    Admission steers phones from a slow machine whatever ails it, so its commits are the smaller. The leader
-    has the receipts to list, and is left out too if there are more members than layers.
-    """
-    rates = {
-        one: len(book.committed_by[one]) / book.sequences[one] for one in view.members if book.sequences[one]
-    }
-    usual = statistics.median(rates.values() or [0])
-    is_clear = usual * statistics.median([book.sequences[one] for one in rates] or [0]) >= _ENOUGH_UPDATES
-    slow = sorted(
-        (one for one in rates if is_clear and rates[one] < _SLOW_SHARE * usual), key=rates.__getitem__
-    )
-    chosen = view.members.keys() - slow[: len(view.members) // _MEMBERS_A_SPARED]
-    return tuple(sorted(chosen - {view.leader} if len(chosen) > len(book.by_layer) else chosen))
-
-
-def assignments(book: Book, reducers: Sequence[str]) -> dict[int, str]:
-    """Layer -> reducer, for each layer that some phone trained. The largest go first, to the least loaded."""
-    load = dict.fromkeys(reducers, 0)
-    layers, shares = book.base.layout.layers, {}
-    for layer in sorted(
-        (i for i, phones in enumerate(book.by_layer) if phones), key=lambda i: -layers[i].size
-    ):
-        shares[layer] = min(load, key=load.__getitem__)
-        load[shares[layer]] += layers[layer].size
-    return shares
-
-
-def groups(
-    layers: Mapping[int, str], sizes: Sequence[int], reducers: Sequence[str], owners: Sequence[str]
-) -> dict[int, dict[str, tuple[str, ...]]]:
-    """Layer -> helper -> the owners whose shares it adds up for that layer's reducer.
-
-    Whole layers do not divide evenly among reducers. So those with more than the mean to fetch hand shares to
-    those with less. A group of the helper and n others moves n fetches.
-    """
-    fetches, load = max(0, len(owners) - 1), dict.fromkeys(reducers, 0)
-    for layer, reducer in layers.items():
-        load[reducer] += sizes[layer] * fetches
-    mean, found = sum(load.values()) / len(load), {}
-    for layer, reducer in layers.items():
-        size, left, wanted = sizes[layer], [one for one in owners if one != reducer], dict[str, int]()
-        for helper in sorted(load, key=load.__getitem__):
-            free = len(left) - sum(wanted.values()) - len(wanted) - 1
-            moved = min(free, int((load[reducer] - mean) / size), math.ceil((mean - load[helper]) / size))
-            if moved > 0 and load[reducer] - mean >= _LEAST_EXCESS * size:
-                wanted[helper] = moved
-                load[helper], load[reducer] = load[helper] + moved * size, load[reducer] - moved * size
-        others = (one for one in left if one not in wanted)
-        found[layer] = {
-            helper: (*[helper] * (helper in owners), *itertools.islice(others, moved))
-            for helper, moved in wanted.items()
-        }
-    return found
 
 
 def runs(sequences: Collection[int], helpers: Sequence[str]) -> dict[str, tuple[int, ...]]:

@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from functools import partial
 from typing import TypeVar, TypeVarTuple
 
-from layerfold.aggregator.closing import holdings, rules
+from layerfold.aggregator.closing import holdings, plan, rules
 from layerfold.aggregator.closing.holdings import Holding
 from layerfold.aggregator.closing.replay import Replayed, Replayer, miscount
 from layerfold.aggregator.counting.layer_sums import Sums
@@ -29,7 +29,7 @@ from layerfold.learning.total import Total
 from layerfold.protocol import records
 from layerfold.protocol.records import Count
 from layerfold.support import logs
-from layerfold.support.sharing import Memo
+from layerfold.support.sharing import Memo, spawn
 from layerfold.support.tasks import each
 from layerfold.trust.seal import Seal
 
@@ -73,9 +73,11 @@ class Shares:
         self.book, self.counted, self._reducers = state.book, counted, state.view.round.reducers
         self._sizes = sizes = [layer.size for layer in self.book.base.layout.layers]
         self._patience_s = rules.patience_s(max(sizes), settings.flush_s)
-        layers = rules.assignments(self.book, self._reducers)
+        trained = {layer for counts in counted.values() for layer, count in enumerate(counts) if count.phones}
+        planned = plan.assignments(self.book, self._reducers)
+        self._layers = layers = {layer: reducer for layer, reducer in planned.items() if layer in trained}
         self._my_layers = frozenset(layer for layer, reducer in layers.items() if reducer == me.id)
-        self._groups = rules.groups(layers, sizes, self._reducers, list(counted))
+        self._groups = plan.groups(layers, sizes, self._reducers, list(counted))
         at_once = min(max(_BYTES_AT_ONCE // (4 * max(sizes)), _FETCHES_AT_ONCE[0]), _FETCHES_AT_ONCE[-1])
         # One that waits for a helper holds no turn that the helper could be waiting for.
         self._fetches, self._replays = asyncio.Semaphore(at_once), asyncio.Semaphore(at_once)
@@ -86,7 +88,26 @@ class Shares:
         self._awaited: Counter[str] = Counter()
         self._longest_s: dict[str, float] = {}
         self.sources: Counter[str] = Counter()
+        self._begun: dict[tuple[int, frozenset[str]], asyncio.Task[tuple[Count, Total]] | None] = {}
+        """By layer and owners. None once it has been asked for."""
         self.start_afresh()
+
+    def begin(self) -> None:
+        """Start on the groups that others will ask for, and then on the first layer.
+
+        Each owner is asked in this order, so that another reducer never waits for this one's own layers.
+        """
+        me = self._me.id
+        wanted = [(layer, helpers[me]) for layer, helpers in self._groups.items() if me in helpers]
+        wanted += [(layer, tuple(self.counted)) for layer in self._layers if layer in self._my_layers][:1]
+        for layer, group in wanted:
+            owners = [one for one in self.owners(layer) if one in group]
+            if len(owners) > 1 and (layer, frozenset(owners)) not in self._begun:
+                self._begun[layer, frozenset(owners)] = spawn(self._total(layer, owners))
+
+    def close(self) -> None:
+        for task in filter(None, self._begun.values()):
+            task.cancel()
 
     def start_afresh(self) -> None:
         """Forget what was read and who failed: a stored replay changes the records, and disks come back."""
@@ -120,10 +141,13 @@ class Shares:
         async with self._cores:
             return await compute(self._me, 4 * max(self._sizes), work, *arguments)
 
-    async def total(
-        self, layer: int, owners: Sequence[str], may_delegate: bool = True
-    ) -> tuple[Count, Total]:
+    async def total(self, layer: int, owners: Sequence[str]) -> tuple[Count, Total]:
         """Raises `LostShare` if one of them is on no disk."""
+        key = layer, frozenset(owners)
+        begun, self._begun[key] = self._begun.get(key), None
+        return await (begun or self._total(layer, owners))
+
+    async def _total(self, layer: int, owners: Sequence[str]) -> tuple[Count, Total]:
         total, turn, counts = Total(self._sizes[layer]), threading.Lock(), list[Count]()
 
         def add_parts(parts: Sequence[SumPart]) -> None:
@@ -147,7 +171,7 @@ class Shares:
                 return await add(found)
             await each(members, lambda owner: self.read_share(owner, layer, add), len(members))
 
-        planned = self._groups[layer] if may_delegate and layer in self._my_layers else {}
+        planned = self._groups[layer] if layer in self._my_layers else {}
         groups = [(helper, [one for one in group if one in owners]) for helper, group in planned.items()]
         groups += [(one, [one]) for one in owners if not any(one in group for group in planned.values())]
         await each(groups, add_group, len(groups))
@@ -181,7 +205,7 @@ class Shares:
                     raise Unavailable(str(lost))
                 found = sums.freeze(asks.layer)
             case Group():
-                count, total = await self.total(asks.layer, asks.owners, may_delegate=False)
+                count, total = await self.total(asks.layer, asks.owners)
                 return Tagged(count, await self.compute(total.parts, may_shrink), may_shrink)
             case _:
                 raise Unavailable("it has no sums of that round")

@@ -59,6 +59,10 @@ class View:
         self.seal = snapshot.decoded(records.SEAL, str)
         clock = snapshot.decoded(records.CLOCK, records.Clock)
         self.round_age_s = clock.age_s if clock and clock.round == self.round.number else 0.0
+        plan, now = snapshot.decoded(records.PLAN, records.Plan), self.revision_of(records.ROSTER)
+        is_current = plan and (plan.round, plan.roster_revision) == (self.round.number, now)
+        self.reducers = self.round.reducers or (plan.reducers if plan and is_current else ())
+        """Before the seal they are only a plan, and there are none until the close is near."""
         self.is_ended = self.config.ended_round == self.round.number
         asked = self.config.comparison
         self.comparison = asked if asked and asked.round == self.round.number else None
