@@ -6,12 +6,14 @@ import pytest
 from layerfold.storage import pacing
 
 
-def after(*ticks):
-    """Each is a loss and a queue in ms, while 2 MB are sent at 10 MB/s."""
-    limit, resent = pacing.Limit(), 0
+def after(*ticks, bytes_per_s=10e6):
+    """Each is a loss and a queue in ms. The connection sends at its limit, but for what is lost."""
+    limit, sent, resent = pacing.Limit(), 0, 0
     for count, (loss, queue_ms) in enumerate(ticks, 1):
-        sent, resent = count * 2e6, resent + loss * 2e6
-        limit.observe(pacing.Counts(50_000 + 1000 * queue_ms, sent, 50_000, count * 200_000, sent, resent))
+        more = min(limit.rate, bytes_per_s) * pacing.TICK_S
+        sent, resent = sent + more, resent + loss * more
+        busy_us = count * 200_000
+        limit.observe(pacing.Counts(50_000 + 1000 * queue_ms, sent - resent, 50_000, busy_us, sent, resent))
     return limit.rate
 
 
@@ -23,8 +25,12 @@ def test_a_lossy_line_or_a_burst_slows_no_connection(ticks):
 @pytest.mark.parametrize("full", [(0.1, 20), (0, 400)])
 def test_a_full_link_slows_a_connection_but_never_stops_it(full):
     assert after(*[full] * 5) < 10e6
-    assert after(*[full] * 100) == pacing.LEAST_BYTES_PER_S
-    assert after(*[full] * 100, *[(0, 0)] * 100) == math.inf
+    assert after(*[full] * 300) == pacing.LEAST_BYTES_PER_S
+    assert after(*[full] * 300, *[(0, 0)] * 100) == math.inf
+
+
+def test_a_time_out_on_a_thin_link_does_not_cost_a_connection_its_share():
+    assert 600e3 < after(*[(0, 0)] * 20, *[(1, 0)] * 8, bytes_per_s=900e3) < 900e3
 
 
 def test_the_kernels_counts_are_read_from_the_right_places():

@@ -27,6 +27,10 @@ NEWS_WEIGHT = 0.2
 """Of one tick, in the averages. A short burst of loss is usual when a connection speeds up."""
 LEAST_BYTES_PER_S = 250e3
 """Other traffic may be what fills the link, and commits must still get through."""
+SPAN_BYTES, BEST_KEPT, LEAST_OF_BEST = 1e6, 0.9, 0.75
+"""On a thin link a tick holds a few packets, and one time-out looks like a collapse. A connection that is cut
+for it loses its share to its neighbour, and goes on losing packets. So the limit stays near the best rate
+over a span of bytes, which fades with each span."""
 UNLIMITED_FROM_BYTES_PER_S = 2e9
 _SO_MAX_PACING_RATE = 47
 _TCP_INFO = struct.Struct("=68x I 48x Q 20x I 16x Q 24x Q Q")
@@ -53,13 +57,14 @@ class Limit:
 
     def __init__(self) -> None:
         self.rate = math.inf
-        self._counts = Counts()
-        self._loss = self._queue_s = self._carried = 0.0
+        self._counts = self._span_began = Counts()
+        self._loss = self._queue_s = self._carried = self._best = 0.0
 
     def observe(self, now: Counts) -> None:
         before, self._counts = self._counts, now
         sent_bytes, busy_s = now.sent_bytes - before.sent_bytes, (now.busy_us - before.busy_us) / 1e6
-        if sent_bytes and busy_s:
+        self._follow_best(now)
+        if sent_bytes and busy_s and self._best:
             loss = (now.resent_bytes - before.resent_bytes) / sent_bytes
             queue_s = (now.round_trip_us - now.least_round_trip_us) / 1e6
             carried = (now.acknowledged_bytes - before.acknowledged_bytes) / busy_s
@@ -67,9 +72,16 @@ class Limit:
             self._queue_s += NEWS_WEIGHT * (queue_s - self._queue_s)
             self._carried += NEWS_WEIGHT * (carried - self._carried)
             if min(loss, self._loss) > FULL_LOSS or min(queue_s, self._queue_s) > LONG_QUEUE_S:
-                self.rate = max(LEAST_BYTES_PER_S, 0.8 * min(self.rate, max(carried, self._carried)))
+                cut = 0.8 * min(self.rate, max(carried, self._carried))
+                self.rate = max(cut, LEAST_OF_BEST * self._best, LEAST_BYTES_PER_S)
                 return
         self.rate = 1.1 * self.rate if self.rate < UNLIMITED_FROM_BYTES_PER_S else math.inf
+
+    def _follow_best(self, now: Counts) -> None:
+        span_bytes = now.acknowledged_bytes - self._span_began.acknowledged_bytes
+        if span_bytes >= SPAN_BYTES and (busy_s := (now.busy_us - self._span_began.busy_us) / 1e6):
+            self._best = max(span_bytes / busy_s, self._best * BEST_KEPT ** (span_bytes / SPAN_BYTES))
+            self._span_began = now
 
 
 class _Pacer:
