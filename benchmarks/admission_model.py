@@ -189,6 +189,7 @@ class Cluster:
         view, book, now_s, visit, admission = server.view, self.book, self.now_s, None, server.admission
         applicant = Applicant.of(view, maker, name, PROFILES[reach])
         self.check_ins += 1
+        server.load.has_cdn = "cdn" in self.capacity_per_s
         applicant = applicant._replace(is_proven=admission.arrived(applicant, now_s))
         if not admission.refusal(view, book, applicant, now_s):
             applicant = applicant._replace(is_proven=True)
@@ -252,7 +253,7 @@ class Cluster:
         visit.ready_s, server = visit.ready_s or self.now_s, visit.server
         if self.view.round.phase != "open":
             return
-        if not server.is_lost and server.load.has_room_for_upload(self.now_s):
+        if not server.is_lost and server.load.has_room_for_upload(visit.invited_s, self.now_s):
             visit.upload = server.load.let_upload_in(10**6)
             self._outside_s.append(self.now_s - visit.ready_s)
             server.uploads.add(visit, visit.needs_s[2])
@@ -350,6 +351,8 @@ class Cluster:
             on_time_counted=sum(phone in book.receipts for phone in on_time) / max(1, len(on_time)),
             receipt_p99_s=float(np.percentile(self._waits_s or [0], 99)),
             kept_out_s=float(np.mean(self._outside_s or [0])),
+            longest_out_s=max(self._outside_s, default=0),
+            longest_wait_s=max(self._waits_s, default=0),
             by_server=[server.counted for server in self.servers],
             check_ins=self.check_ins,
             starved=len(book.shortfalls()),

@@ -21,8 +21,12 @@ class Unheeding(Admission):
 class StopAndGo(Admission):
     """Nobody is invited while a door is shut, and nothing is remembered."""
 
+    _kept_out, _kept_out_s = 0, -math.inf
+
     def _slowest_stage(self, current, servers, seconds, now_s):
-        is_shut = self._load.downloads_wait(now_s) or now_s < self._load.commits.kept_out_s + 3.5
+        if self._load.kept_out > self._kept_out:
+            self._kept_out, self._kept_out_s = self._load.kept_out, now_s
+        is_shut = self._load.downloads_wait(now_s) or now_s < self._kept_out_s + 2
         return "uploads", 0.0 if is_shut else math.inf
 
 
@@ -32,8 +36,8 @@ class NoDoors(Load):
     def has_room_for_download(self, now_s, threads_are_behind=False):
         return super().has_room_for_download(now_s) or True
 
-    def has_room_for_upload(self, now_s):
-        if not super().has_room_for_upload(now_s):
+    def has_room_for_upload(self, invited_s, now_s):
+        if not super().has_room_for_upload(invited_s, now_s):
             self.let_in -= 1
         return True
 

@@ -102,7 +102,6 @@ def test_with_too_little_storage_rounds_shrink_receipts_stay_prompt_and_rounds_g
     simulate(main)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known miss: see journal/slowest-stage.md")
 def test_with_too_little_storage_even_the_first_round_has_its_receipts_within_5_s(monkeypatch):
     async def main(world):
         servers = await world.start(**ROUND, aggregator={"commit_interval_s": 1.5})

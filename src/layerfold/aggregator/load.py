@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Iterator
 from statistics import fmean
 
+from layerfold.aggregator.admission.commits import Commits
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.protocol.records import Limit
 from layerfold.protocol.settings import RoundSettings
@@ -19,16 +20,9 @@ _FEW = 8
 _TRANSFER_SHARE = 0.25
 """Of `phone_s`, for a download or an upload on average."""
 _STEADY, _JUMP = 0.75, 4
-_LEAST_SLACK_S, _LONGEST_WAIT_S = 1.0, 4.0
-"""A receipt may take this much more than the time between commits, or up to that if no server is quick."""
-_NEAR_THE_BEST = 1.4
-_FIXED_PARTS, _MOST_SLACK_S = 2.5, 3.0
+_LEAST_ALLOWED_S = 4.0
 _RETRY_S = 2.5
 """A download that was kept out is told to come back after 2 s."""
-_TOGETHER_S = 0.1
-_FADING = 0.02
-_OPENING, _CLOSING = 0.2, 0.7
-"""How far a receipt moves the window, as a multiple of the share by which its wait was off."""
 
 
 class Link:
@@ -39,7 +33,7 @@ class Link:
     """
 
     def __init__(self) -> None:
-        self.allowed_s = _LONGEST_WAIT_S
+        self.allowed_s = _LEAST_ALLOWED_S
         self._open = self._open_bytes = 0
         self._most_bytes, self._slow_phones_s = math.inf, 0.0
         self._looks_when_full = deque[tuple[float, int]](maxlen=_FEW * _FEW)
@@ -93,125 +87,52 @@ class Link:
         self._most_bytes = max(rate * allowed_s, 0 if is_crowded else self._most_bytes)
 
 
-class Commits:
-    """From a last byte to its receipt. The window of open uploads follows the wait that they end in."""
-
-    def __init__(self, settings: AggregatorSettings) -> None:
-        self._settings = settings
-        self.open, self._used, self._window = 0, 0.0, math.inf
-        self._waiting: dict[object, float] = {}
-        self.receipt_s = 0.0
-        """The longest wait of late. It fades with each receipt, and sooner if those are rare."""
-        self.kept_out_s = self._ended_s = self._busy_s = -math.inf
-        self._lone_waits_s, self._least_waits_s = deque[float](maxlen=_FEW), deque[float](maxlen=2 * _FEW)
-        self.quickest_s = 0.0
-        """What the quicker of the last commits took. The very quickest may have been a duplicate's."""
-        self._others_s = 0.0, 0.0
-
-    def receipt_to_tell_s(self, now_s: float) -> float:
-        """A server has no room to offer if it keeps phones out, and shows none while it is idle."""
-        if now_s < self.kept_out_s + _LONGEST_WAIT_S:
-            return max(self.receipt_s, _LONGEST_WAIT_S)
-        return self.receipt_s if now_s < self._ended_s + _LONGEST_WAIT_S else 0.0
-
-    def hear(self, receipt_s: float, quickest_s: float) -> None:
-        """The best of the other servers."""
-        self._others_s = receipt_s, quickest_s
-
-    def allowed_s(self, now_s: float) -> float:
-        settings, (best_s, others_quickest_s) = self._settings, self._others_s
-        interval_s = settings.commit_interval_s
-        if interval_s and now_s < self._busy_s + _LONGEST_WAIT_S:
-            interval_s = max(interval_s, settings.busy_commit_interval_s)
-        # Fewer phones would not shorten the fixed part of a commit. A lone one shows that part for certain.
-        fixed_s = min(others_quickest_s or math.inf, self.quickest_s or others_quickest_s)
-        lone_s = min(others_quickest_s or math.inf, min(self._lone_waits_s, default=0.0))
-        least_s = interval_s + max(_LEAST_SLACK_S, min(_MOST_SLACK_S, _FIXED_PARTS * fixed_s), 2 * lone_s)
-        return max(least_s, min(_LONGEST_WAIT_S, _NEAR_THE_BEST * (best_s or math.inf)))
-
-    def is_full(self, now_s: float) -> bool:
-        """A window below one lets a single phone in, for that share of the time."""
-        if now_s - next(iter(self._waiting.values()), now_s) > (allowed_s := self.allowed_s(now_s)):
-            return True
-        rest_s = max(0.0, 1 / self._window - 1) * allowed_s
-        return self.open + 1 > max(1, self._window) or now_s < self._ended_s + rest_s
-
-    def arrived(self, upload: object, now_s: float) -> bool:
-        """Its last byte has. Return whether it can have a commit to itself, at once."""
-        self._waiting[upload] = now_s
-        self._used += (self.open - self._used) * (1 if self.open > self._used else 1 / _FEW)
-        if len(self._waiting) >= self._settings.busy_updates:
-            self._busy_s = now_s
-        return len(self._waiting) == 1 and now_s >= self._ended_s + self._settings.commit_interval_s
-
-    def answered(self, upload: object, was_alone: bool, is_counted: bool, now_s: float) -> None:
-        wait_s = max(0.001, now_s - self._waiting.pop(upload))
-        if not is_counted:
-            return
-        fading = max(_FADING, min(1.0, (now_s - self._ended_s) / _LONGEST_WAIT_S / _FEW))
-        self.receipt_s = max(wait_s, self.receipt_s + fading * (wait_s - self.receipt_s))
-        least = self._least_waits_s  # One for each commit, whose receipts go out together.
-        least.append(min(wait_s, least.pop()) if now_s < self._ended_s + _TOGETHER_S else wait_s)
-        self.quickest_s = sorted(least)[len(least) // _FEW]
-        self._ended_s = now_s
-        if was_alone:
-            self._lone_waits_s.append(wait_s)
-        self._move_window(wait_s, self.allowed_s(now_s))
-
-    def _move_window(self, wait_s: float, allowed_s: float) -> None:
-        """One stall cuts it once, however many phones it held up and however long it is recalled."""
-        window, room = self._window, min(2.0, allowed_s / self.receipt_s - 1)
-        if room > 0:
-            window += _OPENING * room * min(1.0, window)
-        elif wait_s > 2 * allowed_s:
-            window = min(window, self._used * 2 * allowed_s / wait_s)
-        elif wait_s > allowed_s / 2:
-            window = min(window, self._used + 1)
-            window += _CLOSING * max(room, allowed_s / wait_s / 2 - 1) * min(1.0, window)
-        self._window = max(1 / _FEW, window)
-
-
 class Upload:
     """One that was let in, until its answer."""
 
     def __init__(self, load: "Load", size_bytes: int) -> None:
-        self._load, self._was_alone = load, False
+        self._load = load
         self._sending: contextlib.ExitStack | None = contextlib.ExitStack()
         self._sending.enter_context(load.uploads.carrying(size_bytes))
-        load.commits.open += 1
+        load.commits.let_in()
 
     def arrived(self, now_s: float) -> None:
         assert self._sending
         self._sending.close()
-        self._sending, self._was_alone = None, self._load.commits.arrived(self, now_s)
+        self._sending = None
+        self._load.commits.arrived(self, now_s)
 
     def end(self, is_counted: bool, now_s: float) -> None:
         load = self._load
         if self._sending:
             self._sending.close()
         else:
-            load.commits.answered(self, self._was_alone, is_counted, now_s)
-        load.commits.open -= 1
+            load.commits.answered(self, is_counted, now_s)
         load.counted += is_counted
 
 
 class Load:
     def __init__(self, settings: AggregatorSettings) -> None:
         self.downloads, self.uploads, self.commits = Link(), Link(), Commits(settings)
+        self.has_cdn = bool(settings.cdn[0])
+        """Then no server sees the downloads."""
         self.is_paced = False
         """If not, the operator has asked for the cohort at once, and uploads are taken as they come."""
         self.let_in = self.kept_out = self.counted = 0
         """Running totals of uploads."""
         self.kept_out_by: Limit = "uploads"
         self._download_kept_out_s = -math.inf
+        self._line = deque[float](maxlen=_FEW * _FEW)
+        """When the last phones that were kept out had been invited."""
         self.trouble: str | None = None
         """What is wrong with this machine, if phones should go to another."""
 
     def plan(self, settings: RoundSettings) -> None:
         self.is_paced = bool(settings.invite_s)
-        allowed_s = max(_LONGEST_WAIT_S, settings.phone_s * _TRANSFER_SHARE)
+        allowed_s = max(_LEAST_ALLOWED_S, settings.phone_s * _TRANSFER_SHARE)
         self.downloads.plan(allowed_s)
         self.uploads.plan(allowed_s)
+        self._line.clear()
 
     def observe(self, sent_bytes: float, received_bytes: float, seconds: float) -> None:
         """What the phones' transfers have moved since the last call."""
@@ -226,15 +147,23 @@ class Load:
     def downloads_wait(self, now_s: float) -> bool:
         return self.downloads.is_full or now_s < self._download_kept_out_s + _RETRY_S
 
-    def has_room_for_upload(self, now_s: float) -> bool:
-        if self.is_paced and self.uploads.is_full:
+    def has_room_for_upload(self, invited_s: float, now_s: float) -> bool:
+        """Phones go in by the time of their invitations, so one that must send again is ahead of the line."""
+        if not self.is_paced:
+            return True
+        if self.uploads.is_full:
             self.keep_out("uploads")
-        elif self.is_paced and self.commits.is_full(now_s):
+        elif not self.commits.has_room(self._seniority(invited_s), now_s):
             self.keep_out("commits")
-            self.commits.kept_out_s = now_s
         else:
             return True
+        self._line.append(invited_s)
         return False
+
+    def _seniority(self, invited_s: float) -> float:
+        """From 0 for the last phone in the line to 1 for the first, and up to 2 for one ahead of it."""
+        first_s, last_s = min(self._line, default=invited_s), max(self._line, default=invited_s)
+        return min(2.0, max(0.0, last_s - invited_s) / max(1.0, last_s - first_s))
 
     def keep_out(self, by: Limit) -> None:
         self.kept_out, self.kept_out_by = self.kept_out + 1, by

@@ -245,6 +245,8 @@ class Beat(Struct, frozen=True, kw_only=True):
     """Process/maker -> its invitations in `round`."""
     away: dict[str, int] = {}
     """Maker -> about how many of its phones this process has told to come back later."""
+    fleet: dict[str, int] = {}
+    """Maker -> about how many of its phones are away, where the beats have come to add up to far fewer."""
     check_ins_per_s: float = 0.0
     limit: Limit | None = None
     """Why it invites fewer phones than the round wants."""
@@ -252,8 +254,7 @@ class Beat(Struct, frozen=True, kw_only=True):
     """The mean time from the invitation to the last byte, of the `trips` that ended here in `round`."""
     trips: int = 0
     receipt_s: float = 0.0
-    """About the longest that phones have waited here of late, from their last byte. 0 if none has."""
-    quickest_receipt_s: float = 0.0
+    """What a commit has taken here of late, from its start to its receipts. 0 if there was none."""
     open_uploads: int = 0
     refusals: dict[str, int] = {}
     trouble: str = ""

@@ -5,10 +5,12 @@ days. So the sample is of names, picked by a keyed hash, and a phone enters it o
 """
 
 import heapq
+import math
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 _SAMPLE_A_MAKER = 128
+_MEMORY_IN_WAITS, _NOISE = 3, 1.15
 
 
 class Census:
@@ -20,8 +22,9 @@ class Census:
         self._away = defaultdict[str, float](float)
 
     def sent_away(
-        self, maker: str, phone: str, rank: float, due_s: float, is_genuine: Callable[[], bool]
+        self, maker: str, phone: str, mark: int, due_s: float, is_genuine: Callable[[], bool]
     ) -> None:
+        rank = mark / 2**64
         stands_for, known = max(1.0, self._away[maker] / _SAMPLE_A_MAKER), self._sample.get(phone)
         if not ((known or rank * stands_for < 1) and is_genuine()):
             return
@@ -40,3 +43,28 @@ class Census:
                 del self._sample[phone]
                 self._away[maker] -= stands_for
         return {maker: round(count) for maker, count in self._away.items() if round(count)}
+
+
+class FleetSize:
+    """The servers' censuses together, by maker. It falls only slowly, because a lost server's goes with it.
+
+    Those phones are still away, and are counted again as they come back.
+    """
+
+    def __init__(self) -> None:
+        self.by_maker: dict[str, float] = {}
+        self.to_tell: dict[str, int] = {}
+        """Where the censuses fall short of it, so that a server which has just started knows too."""
+
+    def hear(self, away: Mapping[str, int], told: Mapping[str, int], waits_passed: float) -> None:
+        kept, before = math.exp(-waits_passed / _MEMORY_IN_WAITS), self.by_maker
+        self.by_maker = {}
+        for maker in sorted({*away, *told, *before}):
+            size = max(away.get(maker, 0), kept * before.get(maker, 0))
+            if told.get(maker, 0) > _NOISE * size:  # Not less, or servers would keep each other's alive.
+                size = told[maker]
+            if size >= 1:
+                self.by_maker[maker] = size
+        self.to_tell = {
+            maker: int(size) for maker, size in self.by_maker.items() if size > _NOISE * away.get(maker, 0)
+        }

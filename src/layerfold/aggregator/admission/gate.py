@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from layerfold.aggregator.admission import lots
 from layerfold.aggregator.admission.appointments import Appointments
-from layerfold.aggregator.admission.census import Census
+from layerfold.aggregator.admission.census import Census, FleetSize
 from layerfold.aggregator.admission.draw import Draw
 from layerfold.aggregator.admission.invitations import Invitations
 from layerfold.aggregator.admission.pace import Pace
@@ -28,6 +28,8 @@ from layerfold.protocol.tickets import phone_key
 _SMOOTHING = 0.1
 _CHECKS_A_WINDOW = 100
 _RARE_QUORUMS, _PLACES_IN_QUORUMS, _LARGE_IN_QUORUMS = 6, 5, 30
+_RECALLED_A_PLACE = 2
+"""More rare phones would win enough lots to seem common, and then all be sent away for a day."""
 
 
 class Applicant(NamedTuple):
@@ -36,7 +38,7 @@ class Applicant(NamedTuple):
     """With its maker, as in the book."""
     reach: int
     luck: lots.Luck
-    rank: float
+    mark: int
     is_proven: bool
     """Its token is genuine. Until that is known, nothing in its name's past may change its answer."""
 
@@ -46,7 +48,7 @@ class Applicant(NamedTuple):
     ) -> "Applicant":
         key, phone = view.secrets.ticket_key, phone_key(maker, subject)
         luck = lots.luck(key, view.round.number, phone)
-        return cls(maker, phone, profile.reach, luck, lots.rank(key, phone), is_proven)
+        return cls(maker, phone, profile.reach, luck, lots.mark(key, phone), is_proven)
 
 
 def rare_reach(book: Book) -> int:
@@ -58,22 +60,25 @@ def rare_reach(book: Book) -> int:
 
 
 class _Round:
-    def __init__(self, book: Book, window_s: float, last: "_Round | None", now_s: float) -> None:
+    def __init__(
+        self, book: Book, window_s: float, last: "_Round | None", has_cdn: bool, now_s: float
+    ) -> None:
         self.book, self.seen_s = book, now_s
         self.invitations = Invitations()
         self.invited: dict[str, float] = {}
         """Phone -> when this server invited it, by the round's clock."""
         self.trips, self.trips_s = 0, 0.0
-        self.quota: Quota = Quota(book, self.invitations, window_s, last.quota if last else None)
+        self.quota: Quota = Quota(book, self.invitations, window_s, last.quota if last else None, has_cdn)
         self.rare_reach, self.rare_invited = rare_reach(last.book) if last else -1, 0
         """Phones that reach this far down skip the lottery, until there are enough of them."""
+        self.rare_recalled: set[int] = set()
 
 
 class Admission:
     def __init__(self, process: str, window_s: float, load: Load) -> None:
         self.process, self._window_s, self._load = process, window_s, load
         self._pace, self._draw = Pace(load), Draw()
-        self._census, self._recall = Census(), Recall()
+        self._census, self._fleet, self._recall = Census(), FleetSize(), Recall()
         self._claimed, self._proven, self._checks_left = Appointments(), Appointments(), 0
         """Anyone can claim a name, so only a time that was told to a genuine token is held against it."""
         self._round: _Round | None = None
@@ -89,7 +94,7 @@ class Admission:
 
     def arrived(self, applicant: Applicant, now_s: float) -> bool:
         """Return whether to check its token, because somebody of its name was told to come later."""
-        is_early = self._claimed.is_early(applicant.phone, now_s)
+        is_early = self._claimed.is_early(applicant.mark, now_s)
         self._arrivals += not is_early
         self._checks_left -= (is_suspect := is_early and not applicant.is_proven)
         return is_suspect and self._checks_left >= 0
@@ -107,9 +112,10 @@ class Admission:
             return "maker_full"
         if current.quota.is_due and applicant.reach > max(book.shortfalls(), default=-1):
             return "not_sampled"
-        if applicant.is_proven and not self._takes_anyone and self._proven.is_early(applicant.phone, now_s):
+        if applicant.is_proven and not self._takes_anyone and self._proven.is_early(applicant.mark, now_s):
             return "not_sampled"
-        if applicant.reach <= current.rare_reach and current.rare_invited < self._rare_places:
+        is_rare = applicant.reach <= current.rare_reach
+        if is_rare and self._draw.places and current.rare_invited < self._rare_places:
             return None
         return None if self._draw.contends(applicant.luck.lot) else "not_sampled"
 
@@ -154,12 +160,15 @@ class Admission:
         self, view: View, book: Book, applicant: Applicant, is_genuine: Callable[[], bool], now_s: float
     ) -> float:
         """When this phone should check in next, whether or not it was invited just now."""
-        is_rare = applicant.reach <= self._follow(view, book, now_s).rare_reach
-        wait_s = self._recall.wait_s(applicant.maker, applicant.luck, is_rare)
-        self._census.sent_away(applicant.maker, applicant.phone, applicant.rank, now_s + wait_s, is_genuine)
-        self._claimed.make(applicant.phone, due_s := now_s + wait_s * (1 - LEEWAY))
+        current = self._follow(view, book, now_s)
+        has_room = len(current.rare_recalled) < _RECALLED_A_PLACE * self._rare_places
+        if applicant.reach <= current.rare_reach and has_room and is_genuine():
+            current.rare_recalled.add(applicant.mark)
+        wait_s = self._recall.wait_s(applicant.maker, applicant.luck, applicant.mark in current.rare_recalled)
+        self._census.sent_away(applicant.maker, applicant.phone, applicant.mark, now_s + wait_s, is_genuine)
+        self._claimed.make(applicant.mark, due_s := now_s + wait_s * (1 - LEEWAY))
         if applicant.is_proven:
-            self._proven.make(applicant.phone, due_s)
+            self._proven.make(applicant.mark, due_s)
         return wait_s
 
     def rounds_s(self, rounds: int) -> float:
@@ -174,12 +183,12 @@ class Admission:
             process=self.process,
             invited={f"{self.process}/{maker}": count for maker, count in current.invitations.own.items()},
             away=self._away,
+            fleet=self._fleet.to_tell,
             check_ins_per_s=round(self._arriving_per_s, 1),
             limit=self._limit,
             trips=current.trips,
             trip_s=round(current.trips_s / max(1, current.trips), 2),
-            receipt_s=round(commits.receipt_to_tell_s(now_s), 2),
-            quickest_receipt_s=round(commits.quickest_s, 2),
+            receipt_s=round(commits.usual_s(now_s), 2),
         )
 
     def invited(self, view: View, book: Book, now_s: float) -> int:
@@ -195,7 +204,7 @@ class Admission:
     def _follow(self, view: View, book: Book, now_s: float) -> _Round:
         last = self._round
         if last is None or book.number > last.book.number:
-            self._round = _Round(book, self._window_s, last, now_s)
+            self._round = _Round(book, self._window_s, last, self._load.has_cdn, now_s)
             if last is None:
                 missed_s = min(book.elapsed_s(now_s), self._round.quota.spread_s)
                 self._round.invitations.catch_up(view.others, missed_s, now_s)
@@ -207,7 +216,7 @@ class Admission:
         if self._round is not last or (is_current and now_s >= self._window_began_s + self._window_s):
             seconds, others = max(self._window_s, now_s - self._window_began_s), view.others
             self._window_began_s = now_s
-            self._load.commits.hear(others.receipt_s, others.quickest_receipt_s)
+            self._load.commits.others_s = others.commits_s / max(1, others.committing)
             self._plan_recall(self._round, others, seconds, now_s)
             self._plan_places(view, self._round, others, seconds, now_s)
         return self._round
@@ -222,9 +231,13 @@ class Admission:
         )
         settings, spread_s = current.book.settings, current.quota.spread_s
         coming = arriving_per_s * min(settings.deadline_s, spread_s + settings.phone_s)
-        self._takes_anyone = not spread_s or coming * settings.return_rate < settings.goal
+        is_scarce = coming * settings.return_rate < settings.goal
+        self._takes_anyone = not spread_s or (is_scarce and current.book.elapsed_s(now_s) > spread_s / 2)
         away = Counter(self._away) + Counter(others.away)
-        self._recall = Recall.plan(settings, away, arriving_per_s, self._last_round_s, self._window_s)
+        self._fleet.hear(away, others.fleet, seconds / max(self._recall.usual_s, self._window_s))
+        self._recall = Recall.plan(
+            settings, self._fleet.by_maker, arriving_per_s, self._last_round_s, self._window_s
+        )
 
     def _plan_places(self, view: View, current: _Round, others: Others, seconds: float, now_s: float) -> None:
         quota, settings, servers = current.quota, current.book.settings, max(1, len(view.members))
@@ -240,7 +253,7 @@ class Admission:
             self._limit = "trips" if quota.is_cut else None
         self._draw.next_window(places)
         self._left_by_maker = quota.places_by_maker(view.config.makers, places, servers, now_s)
-        self._rare_places = math.ceil(_PLACES_IN_QUORUMS * settings.quorum / servers) if places else 0
+        self._rare_places = math.ceil(_PLACES_IN_QUORUMS * settings.quorum / servers)
 
     def _slowest_stage(
         self, current: _Round, servers: int, seconds: float, now_s: float

@@ -33,7 +33,7 @@ class Intake:
 
         def let_in() -> Body:
             nonlocal upload
-            if not self._load.has_room_for_upload(now_s()):
+            if not self._load.has_room_for_upload(ticket.invited_s or 0.0, now_s()):
                 raise Refusal(Reason.OVERLOADED, "this server is saving the updates that it has taken", 1)
             receiving, upload = receive(), self._load.let_upload_in(size_bytes)
             return _timed(receiving, upload)

@@ -45,6 +45,7 @@ def luck(key: bytes, round_number: int, phone: str) -> Luck:
     return Luck(lot / _RANGE, recall / _RANGE, wait / _RANGE)
 
 
-def rank(key: bytes, phone: str) -> float:
-    """From 0 to 1, and fixed for one phone in all rounds."""
-    return _words(key, f"phone {phone}")[0] / _RANGE
+def mark(key: bytes, phone: str) -> int:
+    """64 bits, fixed for one phone in all rounds."""
+    high, low, _ = _words(key, f"phone {phone}")
+    return high * _RANGE + low

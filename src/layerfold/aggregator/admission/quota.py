@@ -6,6 +6,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from layerfold.aggregator.admission import timetable
+from layerfold.aggregator.admission.flight import Flight
 from layerfold.aggregator.admission.invitations import Invitations
 from layerfold.aggregator.state import maker_caps
 from layerfold.aggregator.state.book import Book
@@ -15,7 +16,7 @@ _SMALL = 16
 _LEAST_HASTE, _MOST_HASTE = 1.1, 2.0
 """A round that is behind goes this much faster than its schedule, by how little time is left."""
 _NEARLY = 0.9
-_SPARE = 0.01
+_SPARE = 0.015
 """Of the goal. Aiming at it exactly leaves a round a few phones short, waiting a whole trip for them."""
 
 
@@ -26,13 +27,18 @@ def _share(wanted: int, servers: int) -> int:
 class Quota:
     """Of one round. `reckon` works out the cluster's need, and the other calls take one server's part."""
 
-    def __init__(self, book: Book, invitations: Invitations, window_s: float, last: "Quota | None") -> None:
+    def __init__(
+        self, book: Book, invitations: Invitations, window_s: float, last: "Quota | None", has_cdn: bool
+    ) -> None:
         self._book, self._invitations, self._window_s = book, invitations, window_s
         self._aim = min(book.settings.goal, last._next_aim() if last else math.inf)
-        self.is_cut = self._aim < book.settings.goal
+        self._was_grounded = False
+        """Its flight held it back, with long trips."""
         self.was_held = False
         """A stage of this server held its invitations back."""
-        self.spread_s = timetable.spread_s(book.settings, (last and not last.was_held and last.trip_s) or 0.0)
+        last_trip_s = (last and last.trip_s) or 0.0
+        self.spread_s = timetable.spread_s(book.settings, 0.0 if last and last.was_held else last_trip_s)
+        self._flight = Flight(book.settings, self._aim, self.spread_s, last_trip_s) if has_cdn else None
         self._due_s: float | None = None
         self._busy: dict[str, float] = {}
         self._open: dict[str, int] = {}
@@ -42,6 +48,10 @@ class Quota:
         """The median, once enough phones are back to tell."""
         self.is_too_late = False
         """Phones are wanted, but one invited now would most likely miss the deadline."""
+
+    @property
+    def is_cut(self) -> bool:
+        return self._was_grounded or self._aim < self._book.settings.goal
 
     @property
     def is_due(self) -> bool:
@@ -57,6 +67,8 @@ class Quota:
             was_still_busy = counted - self._counted_early > _NEARLY * (1 - _NEARLY) * counted
             if was_still_busy and counted < _NEARLY * expected:
                 return counted
+        if self._was_grounded and counted < _NEARLY * self._aim:
+            return max(1, counted)
         growth = min(1.0, settings.phone_s / 2 / trip_s) ** 2 if trip_s else 1.0
         return self._aim * (1 + growth) if self.is_cut else math.inf
 
@@ -64,18 +76,21 @@ class Quota:
         """`seen_s` is the mean trip of the phones that were counted."""
         book, invitations, settings = self._book, self._invitations, self._book.settings
         by_maker = {maker: invitations.ages(maker, now_s) for maker in invitations.by_maker}
-        is_young = now_s - (invitations.first_s or now_s) < settings.phone_s
-        if seen_s is not None and by_maker and (not is_young or 2 * book.counted >= settings.goal):
+        age_s = now_s - (invitations.first_s or now_s)
+        if (
+            seen_s is not None
+            and by_maker
+            and (age_s >= settings.phone_s or 2 * book.counted >= settings.goal)
+        ):
             ages_s, counts = map(np.concatenate, zip(*by_maker.values(), strict=True))
             self.trip_s = timetable.median_trip_s(ages_s, counts, seen_s)
         trip_s = self.trip_s
         self._due_s = (self._due_s or now_s) if book.is_due(now_s) else None
         # Once it is due, only phones invited since were steered to the layers that lack some.
         since_s = math.inf if self._due_s is None else now_s - self._due_s
-        heard_s = trip_s and trip_s + 2 * self._window_s  # The count of receipts is about that late.
         for maker, (ages_s, counts) in by_maker.items():
-            at_work = timetable.still_busy(ages_s, heard_s, settings.phone_s) * (ages_s <= since_s)
-            self._busy[maker] = float(counts @ at_work)
+            out = timetable.still_busy(ages_s, trip_s, settings.phone_s) * (ages_s <= since_s)
+            self._busy[maker] = float(counts @ out)
             self._open[maker] = int(counts @ (ages_s < settings.phone_s))
         busy, elapsed_s = sum(self._busy.values()) + invitations.unheard, book.elapsed_s(now_s)
         if elapsed_s < _NEARLY * settings.deadline_s:
@@ -87,7 +102,8 @@ class Quota:
         progress = min(1.0, (elapsed_s + self._window_s) / self.spread_s) if self.spread_s else 1.0
         target = progress * (self._aim + math.floor(_SPARE * self._aim))
         invited = invitations.total() + invitations.unheard
-        if self.is_cut or (trip_s or 0.0) > settings.phone_s:
+        at_work = busy
+        if self._aim < settings.goal or (trip_s or 0.0) > settings.phone_s:
             busy = invited  # Those who are missing may be in a queue, which more would only lengthen.
         wanted = timetable.missing(target, settings.return_rate, book.counted, invited, busy)
         left_s = max(self._window_s, timetable.last_call_s(settings, trip_s or 0.0) - elapsed_s)
@@ -95,7 +111,15 @@ class Quota:
         self._haste = min(_MOST_HASTE, max(_LEAST_HASTE, behind_s / left_s)) / _MOST_HASTE
         ends_on_time = max(book.by_layer) >= settings.quorum
         self.is_too_late = bool(wanted and ends_on_time and elapsed_s + (trip_s or 0) > settings.deadline_s)
-        self.wanted = 0 if self.is_too_late else wanted
+        self.wanted = 0 if self.is_too_late else self._held_to_flight(wanted, at_work, age_s)
+
+    def _held_to_flight(self, wanted: int, at_work: float, age_s: float) -> int:
+        if not (flight := self._flight):
+            return wanted
+        book, trip_s = self._book, self.trip_s or 0.0
+        room = max(0.0, flight.most(book.counted, trip_s, age_s) / book.settings.return_rate - at_work)
+        self._was_grounded |= room < wanted and flight.is_long(trip_s)
+        return int(min(wanted, room))
 
     def most_per_s(self, servers: int) -> float:
         """In returning phones. A server with most of the check-ins does most of the inviting."""

@@ -23,7 +23,7 @@ _LONGEST_S = 2 * 86_400.0
 _CHANCES_A_SPREAD = 20
 
 
-def waits_s(away: Mapping[str, int], per_s: float, max_share: float) -> tuple[float, dict[str, float]]:
+def waits_s(away: Mapping[str, float], per_s: float, max_share: float) -> tuple[float, dict[str, float]]:
     """The usual mean wait, and the longer ones of makers that would otherwise come beyond their share.
 
     A maker that invents phones thus lengthens only its own wait.
@@ -52,7 +52,7 @@ class Recall(NamedTuple):
     def plan(
         cls,
         settings: RoundSettings,
-        away: Mapping[str, int],
+        away: Mapping[str, float],
         arriving_per_s: float,
         last_round_s: float,
         window_s: float,

@@ -17,10 +17,12 @@ class Others(Struct, frozen=True, kw_only=True):
     trips_s: float = 0.0
     """The sum of those trips."""
     away: dict[str, int] = {}
+    fleet: dict[str, int] = {}
+    """The most that any reports."""
     check_ins_per_s: float = 0.0
-    receipt_s: float = 0.0
-    quickest_receipt_s: float = 0.0
-    """These two are the least that any reports, or 0."""
+    committing: int = 0
+    commits_s: float = 0.0
+    """How many have committed of late, and the sum of what a commit takes each."""
 
 
 def pool(beats: Iterable[Beat], round_number: int, process: str) -> Others:
@@ -36,8 +38,10 @@ def pool(beats: Iterable[Beat], round_number: int, process: str) -> Others:
         else:
             invited[maker] += count
     beats = [beat for beat in beats if beat.process != process]
+    fleet = Counter[str]()
     for beat in beats:
         away.update(beat.away)
+        fleet |= Counter(beat.fleet)
     current = [beat for beat in beats if beat.round == round_number]
     return Others(
         invited=invited,
@@ -45,9 +49,8 @@ def pool(beats: Iterable[Beat], round_number: int, process: str) -> Others:
         trips=sum(beat.trips for beat in current),
         trips_s=sum(beat.trips * beat.trip_s for beat in current),
         away=away,
+        fleet=fleet,
         check_ins_per_s=sum(beat.check_ins_per_s for beat in beats),
-        receipt_s=min((beat.receipt_s for beat in beats if beat.receipt_s), default=0.0),
-        quickest_receipt_s=min(
-            (one.quickest_receipt_s for one in beats if one.quickest_receipt_s), default=0.0
-        ),
+        committing=sum(beat.receipt_s > 0 for beat in beats),
+        commits_s=sum(beat.receipt_s for beat in beats),
     )

@@ -15,16 +15,16 @@ _NOBODY = "-"
 
 
 def _without(total: Others, own: Others) -> Others:
-    """A least value cannot be taken out again, so those stay."""
     return Others(
         invited=Counter(total.invited) - Counter(own.invited),
         mine_heard=sum(own.invited.values()),
         trips=max(0, total.trips - own.trips),
         trips_s=max(0.0, total.trips_s - own.trips_s),
         away=Counter(total.away) - Counter(own.away),
+        fleet=total.fleet,
         check_ins_per_s=max(0.0, total.check_ins_per_s - own.check_ins_per_s),
-        receipt_s=total.receipt_s,
-        quickest_receipt_s=total.quickest_receipt_s,
+        committing=max(0, total.committing - own.committing),
+        commits_s=max(0.0, total.commits_s - own.commits_s),
     )
 
 

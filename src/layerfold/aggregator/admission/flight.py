@@ -1,0 +1,45 @@
+"""How many phones may be at work at once behind a CDN, whose link no server sees.
+
+Transfers that share a full link all finish late together, and the first sign of that comes minutes after the
+invitations. So a round sets out with what its schedule needs at the last round's trips, and adds to that only
+as phones come back. If trips turn out long, it keeps at work only as many as came back of late.
+"""
+
+import math
+from collections import deque
+
+from layerfold.protocol.settings import RoundSettings
+
+_FIRST_SHARE, _FEW = 1 / 9, 8
+"""That share of the goal sets out when no trips are known."""
+_GROWTH = 3
+_LONG_SHARE, _LONGER = 0.6, 1.3
+"""Trips are long when their median is over this share of the longest, and so many times the last round's."""
+
+
+class Flight:
+    """Of one round. It counts phones that will return."""
+
+    def __init__(self, settings: RoundSettings, aim: float, spread_s: float, last_trip_s: float) -> None:
+        self._longest_s, self._last_trip_s = settings.phone_s, last_trip_s
+        self._first = math.inf
+        if spread_s > settings.phone_s > 0:  # Or there is no time to grow.
+            self._first = max(_FEW * _FEW, aim * max(_FIRST_SHARE, last_trip_s / spread_s))
+        self._counted = deque([(0.0, 0)])
+        """The round's count, by the time since its first invitation."""
+
+    def is_long(self, trip_s: float) -> bool:
+        return trip_s > max(_LONG_SHARE * self._longest_s, _LONGER * self._last_trip_s)
+
+    def most(self, counted: int, trip_s: float, age_s: float) -> float:
+        history = self._counted
+        if history[-1][1] < _FEW <= counted:
+            # The first phones found the link empty, so they show how slow phones are by themselves.
+            self._longest_s = max(self._longest_s, _GROWTH * age_s)
+        if counted > history[-1][1]:
+            history.append((age_s, counted))
+        while len(history) > 1 and history[1][0] < age_s - self._longest_s:
+            history.popleft()
+        if self.is_long(trip_s):
+            return max(self._first, counted - history[0][1])
+        return self._first + _GROWTH * counted
