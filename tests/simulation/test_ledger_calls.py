@@ -3,12 +3,13 @@
 import asyncio
 
 from layerfold.aggregator.counting.claims import Claims
+from layerfold.aggregator.http.phone_routes import PhoneRoutes
 from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import records
 from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.storage.interfaces import under
 from tests.simulation.loop import watched
-from tests.simulation.world import counted, simulated
+from tests.simulation.world import counted, simulated, token
 
 
 def claims_of(server, patience_s):
@@ -112,3 +113,23 @@ async def test_any_number_of_look_ups_at_once_learn_of_their_claims(world):
     server.link.calls.clear()
     assert set(await asyncio.gather(*map(server.look_up, updates))) == {"in_progress"}
     assert server.link.calls["read"] < 15
+
+
+@simulated
+async def test_in_a_paced_round_a_steady_stream_of_phones_adds_no_call(world):
+    [server] = await world.start(servers=1, goal=5000, invite_s=400, deadline_s=600)
+    phones, asking = PhoneRoutes(server.core), []
+
+    async def stream(seconds):
+        for _ in range(20 * seconds):
+            name = f"p{len(asking)}"
+            asking.append(watched(server.check_in(name)))
+            asking.append(server.process.start(phones.latest_for(token(name, "acme"), "0")))
+            await asyncio.sleep(0.05)
+
+    await stream(9)
+    server.link.calls.clear()
+    await stream(9)
+    assert server.link.calls.total() <= 9 / 1.5 + 1
+    answers = await asyncio.wait_for(asyncio.gather(*asking), 2)
+    assert any(isinstance(answer, Invitation) for answer in answers)

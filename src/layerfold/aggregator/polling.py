@@ -6,7 +6,7 @@ change, and then a claim and a commit in each interval leave no need for any oth
 
 from layerfold.aggregator.closing import rules
 from layerfold.aggregator.settings import AggregatorSettings
-from layerfold.aggregator.state.tracker import State
+from layerfold.aggregator.state.tracker import State, is_paced
 
 _CLOSING_SPEED_UP = 8
 _CLOSING_READS_PER_S = 120
@@ -16,6 +16,8 @@ _LONGEST_CLOSING_IN_POLLS = 2
 _LONGEST_IN_POLLS, _LONGEST_IN_FENCINGS = 3, 0.6
 _SPACINGS_A_ROUND = 40
 """A check-in waits for the next read, which a round of a few seconds would feel."""
+_FLEET_CHECK_INS_PER_S = 4
+"""With fewer, the caller may be a person who is trying a new cluster out."""
 _LAST_PHONES, _LAST_SHARE = 3, 0.03
 """With so few of the goal to come, the close is near."""
 
@@ -32,4 +34,6 @@ def spacing_s(settings: AggregatorSettings, state: State, leads: bool, now_s: fl
     is_near = book.counted + max(_LAST_PHONES, _LAST_SHARE * goal) >= goal or book.is_due(now_s + longest_s)
     if view.leader is None or (is_near and book.counted and not view.config.paused):
         return poll_s
+    if is_paced(book) and any(beat.check_ins_per_s >= _FLEET_CHECK_INS_PER_S for beat in view.beats.values()):
+        return max(poll_s, longest_s)
     return max(poll_s, min(longest_s, (now_s - book.first_seen_s) / _SPACINGS_A_ROUND))

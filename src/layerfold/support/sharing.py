@@ -73,16 +73,14 @@ class SharedRead(Generic[T]):
         self._changed = asyncio.Event()
         self._ended_s = -math.inf
 
-    async def __call__(self, spacing_s: float = 0.0) -> T:
-        """Let up to `spacing_s` pass since the last read, so that more callers share this one."""
+    async def __call__(self, spacing_s: float = 0.0, crowd: int = _CROWD) -> T:
+        """Let up to `spacing_s` pass since the last read, or less once `crowd` callers share this one."""
         if self._newest is None:
             self._newest = _Callers()
             self._waiting.append(self._newest)
         callers = self._newest
         callers.count += 1
-        self._shorten(
-            callers, min(spacing_s, self._crowd_spacing_s) if callers.count >= _CROWD else spacing_s
-        )
+        self._shorten(callers, min(spacing_s, self._crowd_spacing_s) if callers.count >= crowd else spacing_s)
         if self._runner is None or self._runner.done():
             self._runner = spawn(self._run())
         return await asyncio.shield(callers.result)

@@ -33,7 +33,7 @@ class PhoneRoutes:
         return json_answer(await self.latest_for(bearer(request), request.query.get("seen", "0")))
 
     async def latest_for(self, token: str, seen: str) -> VersionRef:
-        state = await self._aggregator.tracker.fresh_soon()
+        state = await self._aggregator.tracker.fresh_in_time()
         checkin.authenticate(state, token)
         checkin.require_version(state, whole_number(seen, "seen"))
         return await self._aggregator.notary.version(state.view, state.view.round.base)
@@ -48,7 +48,7 @@ class PhoneRoutes:
         return json_answer(await self.release_for(bearer(request)))
 
     async def release_for(self, token: str) -> Release:
-        state = await self._aggregator.tracker.fresh_soon()
+        state = await self._aggregator.tracker.fresh_in_time()
         who, shipping = checkin.authenticate(state, token), state.view.shipping
         target = shipping.target_for(who.maker, who.subject) if who.role == "phone" else shipping.target
         if target is None:

@@ -39,6 +39,8 @@ _READS_A_STEP = 8
 _MOST_WATCHED = 8
 _ATTEMPTS = 5
 _PACED_S = 60.0
+_PATIENT_CROWD = 100
+"""So many phones may wait for a poll. Their claims still fit in it, and their answers in a turn of the loop."""
 _PROMPT_READS, _POLLS_A_PROMPT_READ = 8, 20
 """On a quiet server, a command that makes a few calls in a row should not wait a poll for each."""
 
@@ -57,6 +59,11 @@ class _Reply(NamedTuple):
 
 def _number_in(snapshot: Snapshot) -> int:
     return records.decode_round(snapshot.entries[records.ROUND].value).number
+
+
+def is_paced(book: Book) -> bool:
+    """Its phones would not feel a second's wait."""
+    return book.settings.invite_s >= _PACED_S
 
 
 def now_s() -> float:
@@ -94,9 +101,8 @@ class Tracker:
         """
         if phone and self.state and not self.state.view.is_booked:
             self._claims_asked.append(self.state.view.round.claims + phone)
-        is_paced = self.state is not None and self.state.book.settings.invite_s >= _PACED_S
-        if is_paced and self.spacing_s > self._settings.poll_s:
-            return await self.fresh(self.spacing_s)
+        if self.state and is_paced(self.state.book) and self.spacing_s > self._settings.poll_s:
+            return await self.fresh(self.spacing_s, _PATIENT_CROWD)
         return await self.fresh_soon()
 
     def _take_prompt_read(self) -> bool:

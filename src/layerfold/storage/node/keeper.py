@@ -26,6 +26,8 @@ from layerfold.storage.node.state import NodeState
 POLL_S = 1.0
 IDLE_POLL_S = 3.0
 """Of a few small keys. That read also tells a node that the ledger has a majority and a quick leader."""
+QUIET_SHARE, QUIETEST_POLL_S = 0.2, 8.0
+"""Reads are this share of the time since the last news apart. A new version's files bring one sooner."""
 BUSY_S = 8.0
 """After one change another is likely: a close follows its beginning."""
 SWEEP_S = 30.0
@@ -62,6 +64,7 @@ class Keeper:
         self._reread_at = 0.0
         self._round_revision, self._pruned_revision = 0, -1
         self._news, self._busy_until, self._sweep_at = 0, 0.0, 0.0
+        self._read_at = 0.0
         self._sums_at, self._sums_seen = 0.0, (0, -1)
         self._wanted: set[str] = set()
         """Version files that are needed and not here."""
@@ -94,7 +97,11 @@ class Keeper:
 
     async def _is_due(self) -> bool:
         """A turn may list the disk and read many records, so it waits until something has changed."""
-        is_due = time.monotonic() >= self._sweep_at or not self._state.is_settled
+        now = time.monotonic()
+        is_due = now >= self._sweep_at or not self._state.is_settled
+        if not is_due and now - self._read_at < min(QUIETEST_POLL_S, QUIET_SHARE * (now - self._busy_until)):
+            return False
+        self._read_at = now
         return is_due or max(map((await self._ledger.read(*NEWS)).revision_of, NEWS)) != self._news
 
     async def _turn(self) -> bool:

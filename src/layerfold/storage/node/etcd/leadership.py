@@ -16,7 +16,7 @@ log = logging.getLogger(__name__)
 
 SLOW_S = 0.25
 """Several round trips between sites."""
-POLL_S = 0.5
+POLL_S = 2.0
 PROBES = 3
 REST_S = 300.0
 """A node that found the ledger slow under another leader keeps the lead this long.

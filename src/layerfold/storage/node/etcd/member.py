@@ -26,7 +26,9 @@ log = logging.getLogger(__name__)
 POLL_S = 0.2
 ATTACH_S = 0.5
 RETIRED_S = 3.0
-REACH_S = 60.0
+WATCH_S, SETTLED_WATCH_S = 0.5, 2.0
+REACH_S, REACHED_ALL_S = 60.0, 600.0
+"""Between looks at the others' peer ports. Each look costs two handshakes for every member."""
 CATCH_UP_S = 60.0
 """A member that has not joined a working cluster after this long is taken to be damaged."""
 RETRY_DAMAGED_S = 30.0
@@ -173,13 +175,17 @@ class Member:
                 with contextlib.suppress(Unavailable):
                     space_due_at = await space.make_room(state, self._own) + time.monotonic()
             if state.serving and time.monotonic() >= reach_due_at:
-                state.cut_off_from = await self._out_of_reach()
-                reach_due_at = time.monotonic() + (space.CHECK_S if state.cut_off_from else REACH_S)
-            await asyncio.sleep(0.5 if state.serving else POLL_S / 2)
+                reach_due_at = await self._look_at_peer_ports() + time.monotonic()
+            await asyncio.sleep(
+                SETTLED_WATCH_S if state.is_settled else WATCH_S if state.serving else POLL_S / 2
+            )
         return _Stop("the ledger lost its majority, and every member starts again")
 
-    async def _out_of_reach(self) -> list[str]:
-        """Raft works while all reach the leader, so a closed port shows only when the leader is lost."""
+    async def _look_at_peer_ports(self) -> float:
+        """Return how long to wait before the next look.
+
+        Raft works while all reach the leader, so a closed port would show only when the leader is lost.
+        """
 
         async def is_closed(peer_url: str) -> bool:
             with contextlib.suppress(Unavailable):
@@ -190,7 +196,8 @@ class Member:
         others = {name: url for name, url in self._state.map.voters.items() if name != self._settings.name}
         serving = [info for info in (await self._peers.survey(others, 1.0)).values() if info.serving]
         closed = await asyncio.gather(*(is_closed(info.peer_url) for info in serving))
-        return [info.name for info in itertools.compress(serving, closed)]
+        self._state.cut_off_from = [info.name for info in itertools.compress(serving, closed)]
+        return space.CHECK_S if any(closed) else REACH_S if len(serving) < len(others) else REACHED_ALL_S
 
     async def _is_only_waiting(self, others: Survey) -> bool:
         if sum(info.serving for info in others.values()) >= majority(len(self._state.map.voters)):
