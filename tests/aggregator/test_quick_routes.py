@@ -129,3 +129,51 @@ async def test_in_batches_a_peer_waits_for_the_next_one_and_a_crowd_ends_them():
     hearing.close()
     for pair in pairs:
         pair[0].close(), pair[1].close()
+
+
+async def both_answers(phones, request):
+    answers = []
+    for first in (get("/v1/release", ""), get("/healthz", "")):
+        async with connect(phones) as connection:
+            await connection.send(first)
+            await connection.answer()
+            await connection.send(request)
+            answers.append(await connection.answer())
+            if answers[-1].headers.get("Connection") == "close":
+                assert await connection.is_closed_by_the_server()
+    quick, full = answers
+    assert is_quick(quick) and not is_quick(full)
+    assert (quick.status, quick.body) == (full.status, full.body)
+    for name in {*quick.headers, *full.headers} - {"Server", "Date"}:
+        assert quick.headers[name] == full.headers[name]
+    return quick
+
+
+def put(upload, method="PUT", more="", ticket=None):
+    head = (
+        f"{method} {upload.path} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {ticket or upload.ticket}\r\n"
+    )
+    return f"{head}{more}Content-Length: {len(upload.body)}\r\n\r\n".encode() + upload.body
+
+
+@pytest.mark.parametrize("phones", ["plain", "tls"], indirect=True)
+async def test_both_paths_give_the_same_answers_to_transfers(phones):
+    large, small = await phones.cohort((0,), (1,))
+    assert (await both_answers(phones, get(large.path, large.ticket))).headers["Upload-Offset"] == "0"
+    assert (await both_answers(phones, put(large, ticket="forged"))).reason == "bad_ticket"
+    resumed = put(small, "PATCH", "Upload-Offset: 5\r\n")
+    assert (await both_answers(phones, resumed)).reason == "offset_mismatch"
+    receipt = (await both_answers(phones, put(large))).receipt
+    assert (await both_answers(phones, get(large.path, large.ticket))).receipt == receipt
+    manifest = await phones.manifest(receipt.round)
+    assert (await both_answers(phones, put(small))).reason == "stale"
+    for file in manifest.layer_files("float32")[:2]:
+        assert len((await both_answers(phones, get(f"/v1/files/{file.name}", ""))).body) == file.size_bytes
+    assert (await both_answers(phones, get("/v1/files/nothing", ""))).reason == "not_found"
+
+
+async def test_an_upload_that_aiohttp_has_parsed_is_counted_alike(phones):
+    upload = await phones.prepare("twice-named")
+    answer = await answer_to(phones, put(upload, more="Via: a\r\nVia: b\r\n"))
+    assert not is_quick(answer)
+    await phones.check_alone_in_its_round(upload, answer)

@@ -11,7 +11,7 @@ import struct
 
 from aiohttp import web
 
-from layerfold.aggregator.bodies.reader import BodyReader
+from layerfold.aggregator.bodies.reader import BodyReader, BodyStart
 from layerfold.aggregator.counting.underway import Coming
 from layerfold.aggregator.http.answers import connection_of
 from layerfold.protocol.reasons import Refusal
@@ -76,7 +76,9 @@ async def test_exactly_the_sound_bodies_arrive(tmp_path):
         with contextlib.suppress(Refusal):
             if connection := connection_of(request):
                 reader, body = (
-                    BodyReader(request, connection, 60, Coming(1, bool, 0), lambda: True, lambda: None),
+                    BodyReader(
+                        BodyStart.of(request), connection, 60, Coming(1, bool, 0), lambda: True, lambda: None
+                    ),
                     bytearray(request.content_length),
                 )
                 space = memoryview(body)

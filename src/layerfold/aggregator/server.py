@@ -20,7 +20,9 @@ from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import MAX_HEADERS
 from layerfold.aggregator.http.app import make_app
 from layerfold.aggregator.http.door import Door
-from layerfold.aggregator.http.quick_routes import QuickRoutes
+from layerfold.aggregator.http.download import Downloads
+from layerfold.aggregator.http.quick_routes import SHUTDOWN_S, QuickRoutes
+from layerfold.aggregator.http.upload_routes import UploadRoutes
 from layerfold.aggregator.peers.sockets import Sockets
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import Tracker, now_s
@@ -143,10 +145,11 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     )
     door = Door(settings, aggregator.load, open_files)
     bodies = Bodies(settings, ScratchDisk(_scratch_folder(settings)), lambda: door.upload_share() > 0.1)
+    uploads, downloads = UploadRoutes(aggregator, door, bodies), Downloads(aggregator, door)
     runner = web.AppRunner(
-        make_app(aggregator, door, bodies),
+        make_app(aggregator, uploads, downloads),
         access_log=None,
-        shutdown_timeout=1.0,
+        shutdown_timeout=SHUTDOWN_S,
         keepalive_timeout=settings.idle_s,
         tcp_keepalive=False,
         lingering_time=0,
@@ -159,7 +162,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     await runner.setup()
     _collect_less()
     assert runner.server
-    quick = QuickRoutes(aggregator, runner.server)
+    quick = QuickRoutes(aggregator, uploads, downloads, runner.server)
     try:
         for each in serving.hosts_to_bind(host):
             door.listen(each, port, quick)
@@ -184,5 +187,5 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
             task.cancel()
         door.stop_listening()
         peers.close()
-        await asyncio.gather(aggregator.leave(), runner.cleanup())
+        await asyncio.gather(aggregator.leave(), runner.cleanup(), quick.close())
         door.close()

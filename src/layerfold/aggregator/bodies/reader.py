@@ -1,12 +1,13 @@
 """Reads a request's body from the connection straight into the caller's buffer.
 
-aiohttp would make a `bytes` of every read, on the event loop. So this takes the connection from aiohttp,
-whose parser then has the wrong count: the connection cannot be used again. It is the one place that leans on
-how aiohttp works inside, which is why that is pinned.
+A parser would make a `bytes` of every read, on the event loop. So this takes the connection from the parser,
+which then has the wrong count: the connection cannot be used again. `BodyStart.of` is the one place that
+leans on how aiohttp works inside, which is why that is pinned.
 """
 
 import math
 from collections.abc import Callable
+from typing import NamedTuple
 
 from aiohttp import web
 
@@ -16,10 +17,29 @@ from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.wire.connection import Connection
 
 
+class BodyStart(NamedTuple):
+    """What the parser of a request's head knows of its body."""
+
+    size_bytes: int | None
+    awaits_continue: bool
+    take_early: Callable[[], bytes]
+    on_end: Callable[[], None]
+
+    @classmethod
+    def of(cls, request: web.BaseRequest) -> "BodyStart":
+        content, expects = request.content, request.headers.get("Expect", "").lower() == "100-continue"
+        return cls(
+            request.content_length,
+            expects,
+            lambda: b"".join(iter(content.read_nowait, b"")),
+            content.feed_eof,
+        )
+
+
 class BodyReader:
     def __init__(
         self,
-        request: web.BaseRequest,
+        start: BodyStart,
         connection: Connection,
         idle_s: float,
         upload: Coming,
@@ -28,12 +48,12 @@ class BodyReader:
     ) -> None:
         self.upload, self._on_last_byte = upload, on_last_byte
         self._connection, self._idle_s, self._is_wanted = connection, idle_s, is_wanted
-        self._awaits_continue = request.headers.get("Expect", "").lower() == "100-continue"
-        self._content = request.content
+        self._awaits_continue = start.awaits_continue
+        self._on_end = start.on_end
         self._heard_s = self._wanted_s = now_s()
-        self._unread_bytes = request.content_length or 0
+        self._unread_bytes = start.size_bytes or 0
         held = connection.take_over()
-        self._early = memoryview(b"".join([*iter(self._content.read_nowait, b""), held]))
+        self._early = memoryview(start.take_early() + held)
 
     async def read_into(self, space: memoryview, patience_s: float = math.inf) -> int:
         """Returns the count when `space` is full or the time is over, and otherwise after a while.
@@ -58,7 +78,7 @@ class BodyReader:
         elif now_s() - self._heard_s > self._idle_s:
             raise Refusal(Reason.IDLE_TIMEOUT, f"no byte of the body came for {self._idle_s} s")
         if not self._unread_bytes:
-            self._content.feed_eof()
+            self._on_end()
             self._on_last_byte()
         return count
 

@@ -32,6 +32,12 @@ _MAX_WAITING = 1024
 _WHOLE = re.compile(r"[0-9]{1,18}")
 
 
+class NotReceived(Refusal):
+    def __init__(self, held_bytes: int) -> None:
+        super().__init__(Reason.NOT_RECEIVED, "the round does not have this update", 0)
+        self.held_bytes = held_bytes
+
+
 def json_answer(message: object, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(message), status=status, headers=JSON_HEADERS)
 
@@ -52,6 +58,8 @@ def note_refusal(aggregator: Aggregator, refusal: Refusal) -> dict[str, str]:
         aggregator.refusals[problem.reason] += 1
         metrics.refusals.labels(problem.reason).inc()
     headers = {"Layerfold-Reason": problem.reason}
+    if isinstance(refusal, NotReceived):
+        headers["Upload-Offset"] = str(refusal.held_bytes)
     if problem.retry_after_s is not None:
         headers["Retry-After"] = str(math.ceil(problem.retry_after_s))
     return headers

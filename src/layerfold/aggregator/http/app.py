@@ -5,7 +5,6 @@ from importlib import resources
 
 from aiohttp import web
 
-from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import (
     AGGREGATOR,
@@ -16,9 +15,7 @@ from layerfold.aggregator.http.answers import (
     promptly,
     with_certificate,
 )
-from layerfold.aggregator.http.door import Door
 from layerfold.aggregator.http.download import Downloads
-from layerfold.aggregator.http.file_cache import FileCache
 from layerfold.aggregator.http.maker_routes import MakerRoutes
 from layerfold.aggregator.http.operator_routes import OperatorRoutes
 from layerfold.aggregator.http.phone_routes import PhoneRoutes
@@ -70,9 +67,8 @@ async def _answer_expect_later(request: web.Request) -> None:
     """The upload route sends "100 Continue" itself, once it wants the body."""
 
 
-def make_app(aggregator: Aggregator, door: Door, bodies: Bodies) -> web.Application:
-    phones, uploads = PhoneRoutes(aggregator), UploadRoutes(aggregator, door, bodies)
-    downloads = Downloads(FileCache(aggregator.tracker), door, aggregator.load)
+def make_app(aggregator: Aggregator, uploads: UploadRoutes, downloads: Downloads) -> web.Application:
+    phones = PhoneRoutes(aggregator)
     operators, versions = OperatorRoutes(aggregator), VersionRoutes(aggregator)
     makers = MakerRoutes(aggregator)
     watch = WatchRoutes(aggregator)
@@ -87,7 +83,7 @@ def make_app(aggregator: Aggregator, door: Door, bodies: Bodies) -> web.Applicat
         ("GET", "/v1/receipts/{number}/unhonoured", makers.unhonoured),
         ("GET", "/v1/receipts/{number}/proof", makers.proof),
         ("GET", "/v1/maker", makers.figures),
-        ("GET", "/v1/updates/{digest}", promptly(uploads.get, Reason.IN_PROGRESS)),
+        ("GET", "/v1/updates/{digest}", uploads.get),
         ("GET", "/v1/admin/status", watch.status),
         ("POST", "/v1/admin/pause", operators.pause),
         ("POST", "/v1/admin/resume", operators.pause),

@@ -1,25 +1,23 @@
 """Sends a file, or a range of it."""
 
 import functools
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 from aiohttp import web
 
-from layerfold.aggregator.http.answers import connection_of, problem_answer, promptly
+from layerfold.aggregator.core import Aggregator
+from layerfold.aggregator.http.answers import Patience, connection_of, problem_answer
 from layerfold.aggregator.http.door import Door
-from layerfold.aggregator.http.file_cache import FileCache
-from layerfold.aggregator.load import Load
+from layerfold.aggregator.http.file_cache import File, FileCache
 from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol.names import CDN_SUFFIX
 from layerfold.protocol.reasons import Reason, Refusal
-from layerfold.support.wire.connection import after
+from layerfold.support.wire.connection import Connection, after
 from layerfold.support.wire.lanes import Parts
 
 _SMALL_BYTES = 128 << 10
 """A file as small as a manifest is sent from the loop, however many downloads there are."""
-
-
-def _name(request: web.Request) -> str:
-    return request.match_info["name"].removesuffix(CDN_SUFFIX)
 
 
 def _wanted(request: web.Request, size_bytes: int, tag: str) -> range | None:
@@ -40,24 +38,58 @@ def _cut(parts: Parts, span: range) -> Parts:
     return pieces
 
 
+def headers_of(name: str) -> dict[str, str]:
+    return {
+        "ETag": f'"{name}"',
+        "Cache-Control": "public, max-age=31536000, immutable",
+        "Accept-Ranges": "bytes",
+        "Content-Type": "application/octet-stream",
+    }
+
+
+class Found(NamedTuple):
+    name: str
+    parts: Parts
+    size_bytes: int
+    files: list[File]
+    """The cache counts them for as long as they are referred to."""
+
+    @property
+    def is_small(self) -> bool:
+        return self.size_bytes <= _SMALL_BYTES
+
+
 class Downloads:
-    def __init__(self, files: FileCache, door: Door, load: Load) -> None:
-        self._files, self._door, self._load = files, door, load
-        self._fetch = promptly(lambda request: files.get(_name(request)), Reason.OVERLOADED)
+    def __init__(self, aggregator: Aggregator, door: Door) -> None:
+        self._aggregator, self._door, self._load = aggregator, door, aggregator.load
+        self._files, self._patience = FileCache(aggregator.tracker), Patience(Reason.OVERLOADED)
+
+    async def find(self, name: str) -> Found:
+        name = name.removesuffix(CDN_SUFFIX)
+        files = await self._patience.run(self._aggregator, functools.partial(self._files.get, name))
+        parts = [file.data for file in files]
+        return Found(name, parts, sum(map(len, parts)), files)
+
+    async def send(self, file: Found, connection: Connection, begin: Callable[[], Awaitable[object]]) -> None:
+        """For one that is not small. `begin` writes the answer's head, once nothing can refuse it."""
+        self._require_room()
+        try:
+            with self._load.downloads.carrying(file.size_bytes):
+                await begin()
+                await connection.send(file.parts, functools.partial(self._files.may_stay, file.name))
+        except ConnectionError:
+            connection.abort()
+
+    def _require_room(self) -> None:
+        if not self._load.has_room_for_download(now_s(), self._door.download_share() >= 1):
+            raise Refusal(Reason.OVERLOADED, "this server is finishing the downloads that it has begun", 2)
 
     async def get(self, request: web.Request) -> web.StreamResponse:
-        name, files = _name(request), await self._fetch(request)
-        parts: Parts = [file.data for file in files]
-        size_bytes, tag = sum(map(len, parts)), f'"{name}"'
-        headers = {
-            "ETag": tag,
-            "Cache-Control": "public, max-age=31536000, immutable",
-            "Accept-Ranges": "bytes",
-            "Content-Type": "application/octet-stream",
-        }
-        if any(known.value in (name, "*") for known in request.if_none_match or ()):
+        file = await self.find(request.match_info["name"])
+        headers, size_bytes = headers_of(file.name), file.size_bytes
+        if any(known.value in (file.name, "*") for known in request.if_none_match or ()):
             return web.Response(status=304, headers=headers)
-        if (span := _wanted(request, size_bytes, tag)) is not None:
+        if (span := _wanted(request, size_bytes, headers["ETag"])) is not None:
             if not span:
                 answer = problem_answer(
                     request, Refusal(Reason.BAD_RANGE, f"the file has {size_bytes} bytes")
@@ -65,19 +97,14 @@ class Downloads:
                 answer.headers["Content-Range"] = f"bytes */{size_bytes}"
                 return answer
             headers["Content-Range"] = f"bytes {span.start}-{span.stop - 1}/{size_bytes}"
-            parts, size_bytes = _cut(parts, span), len(span)
+            file = file._replace(parts=_cut(file.parts, span), size_bytes=len(span))
         status = 206 if span else 200
-        if size_bytes <= _SMALL_BYTES:
-            return web.Response(body=b"".join(parts), status=status, headers=headers)
-        if not self._load.has_room_for_download(now_s(), self._door.download_share() >= 1):
-            raise Refusal(Reason.OVERLOADED, "this server is finishing the downloads that it has begun", 2)
+        if file.is_small:
+            return web.Response(body=b"".join(file.parts), status=status, headers=headers)
         response = web.StreamResponse(status=status, headers=headers)
-        response.content_length = size_bytes
+        response.content_length = file.size_bytes
         if request.method == "GET" and (connection := connection_of(request)):
-            try:
-                with self._load.downloads.carrying(size_bytes):
-                    await response.prepare(request)
-                    await connection.send(parts, functools.partial(self._files.may_stay, name))
-            except ConnectionError:
-                connection.abort()
+            await self.send(file, connection, functools.partial(response.prepare, request))
+        else:
+            self._require_room()
         return response

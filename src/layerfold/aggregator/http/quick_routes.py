@@ -1,38 +1,50 @@
-"""Answers the requests that every phone of the fleet makes, without aiohttp's tasks and objects.
+"""Answers a phone's usual requests without aiohttp's tasks and objects.
 
-It takes only a request that is plain in every way, and httptools parses it. At anything else the connection
-goes to aiohttp for good, with the bytes untouched, so limits and malformed requests are judged in one place.
+It takes only a request that is plain in every way. At anything else the connection goes to aiohttp for good,
+with the bytes untouched, so limits and malformed requests are judged in one place.
 """
 
 import asyncio
 import functools
+import re
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Mapping
 from email.utils import formatdate
 from http import HTTPStatus
-from typing import NamedTuple, cast
+from typing import cast
 
-import httptools
 import msgspec
 
+from layerfold.aggregator.bodies.reader import BodyStart
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.http.answers import JSON_HEADERS, MAX_HEADERS, Patience, as_refusal, note_refusal
+from layerfold.aggregator.http import download
+from layerfold.aggregator.http.answers import JSON_HEADERS, Patience, as_refusal, note_refusal
 from layerfold.aggregator.http.phone_routes import PhoneRoutes
+from layerfold.aggregator.http.plain_requests import PlainRequest, Unusual, parse
+from layerfold.aggregator.http.upload_routes import UploadRoutes
 from layerfold.aggregator.state.tracker import now_s
-from layerfold.protocol.messages import CheckIn, ComeBack
+from layerfold.protocol.messages import CheckIn, ComeBack, Receipt
 from layerfold.protocol.reasons import Reason
 from layerfold.support.wire.connection import Connection
 from layerfold.support.wire.hearing import Hearing
 
-_OPENINGS = (b"POST /v1/check-in ", b"GET /v1/versions/latest", b"GET /v1/release ")
-_MOST_BYTES = 8000
-"""Less than aiohttp allows one line."""
+_UPDATE = re.compile(rb"/v1/updates/(\w+)")
+_FILE = re.compile(rb"/v1/files/(\w[\w.-]*)")
+_LATEST = re.compile(rb"/v1/versions/latest(?:\?seen=([0-9]+))?")
+_LENGTH = re.compile(rb"[0-9]{1,18}")
+_CONDITIONS = (b"range", b"if-none-match")
+_OK = b"200 OK"
+SHUTDOWN_S = 1.0
+"""For the requests that are under way."""
 _MOST_PIECES, _PIECES_S = 4, 1.0
 """Many clients send a head and its body apart."""
 _TIDY_EVERY_S = 1.0
 _BATCH_POLLS = 0.4
 _BATCHED_PER_S = range(8, 400)
 """Phones turned away. With fewer, phones are scarce or a batch is empty. With more, the loop is warm."""
+
+_Work = Callable[[], Awaitable[object]]
+"""Gives a message, or None once it has sent an answer of its own."""
 
 _decode_check_in = msgspec.json.Decoder(CheckIn).decode
 _encode = msgspec.json.Encoder().encode
@@ -42,93 +54,106 @@ def _lines(headers: Mapping[str, str]) -> bytes:
     return "".join(f"{name}: {value}\r\n" for name, value in headers.items()).encode()
 
 
-class _Request(NamedTuple):
-    target: bytes
-    token: str
-    body: bytes
-    keeps_alive: bool
+_JSON = _lines(JSON_HEADERS)
 
 
-class _Unusual(Exception):
-    pass
-
-
-class _Heard:
-    """What httptools calls. Where it can be, that is a built-in method, which costs far less."""
-
-    def __init__(self) -> None:
-        self.targets, self.pieces, self.headers = list[bytes](), list[bytes](), dict[bytes, bytes]()
-        self.on_url, self.on_body = self.targets.append, self.pieces.append
-        self.on_header = self.headers.__setitem__
-        self.begun, self.has_ended, self.keeps_alive = 0, False, False
-        self.parser = httptools.HttpRequestParser(self)
-
-    def on_message_begin(self) -> None:
-        self.begun += 1
-
-    def on_message_complete(self) -> None:
-        self.has_ended, self.keeps_alive = True, self.parser.should_keep_alive()
-
-
-def _parse(data: bytes) -> _Request | None:
-    """None if more of it is to come."""
-    if len(data) > _MOST_BYTES or not data.startswith(_OPENINGS):
-        raise _Unusual
-    parser = (heard := _Heard()).parser
-    try:
-        parser.feed_data(data)
-    except (httptools.HttpParserError, httptools.HttpParserUpgrade):
-        raise _Unusual from None
-    finally:
-        del heard.parser  # It refers back, and nothing here should wait for the collector.
-    names = {name.lower(): value for name, value in heard.headers.items()}
-    if heard.begun > 1 or b"expect" in names:
-        raise _Unusual
-    if not heard.has_ended:
-        return None
-    authorization = names.get(b"authorization", b"")
-    is_plain = b"host" in names and authorization.isascii() and parser.get_http_version() == "1.1"
-    # One line for each name, so that no header came twice.
-    if not is_plain or data.count(b"\r\n") != len(names) + 2 or len(names) > MAX_HEADERS // 2:
-        raise _Unusual
-    token = authorization.decode().partition(" ")[2].strip()
-    return _Request(heard.targets[0], token, b"".join(heard.pieces), heard.keeps_alive)
+def _head(status: bytes, lines: bytes, size_bytes: int, keeps_alive: bool) -> bytes:
+    ending = b"" if keeps_alive else b"Connection: close\r\n"
+    return b"HTTP/1.1 %b\r\n%b%bContent-Length: %d\r\n\r\n" % (status, lines, ending, size_bytes)
 
 
 class QuickRoutes:
     """Makes a protocol for each connection."""
 
-    def __init__(self, aggregator: Aggregator, make_full: Callable[[], asyncio.Protocol]) -> None:
+    def __init__(
+        self,
+        aggregator: Aggregator,
+        uploads: UploadRoutes,
+        downloads: download.Downloads,
+        make_full: Callable[[], asyncio.Protocol],
+    ) -> None:
+        self._uploads, self._downloads = uploads, downloads
         self.aggregator, self.make_full = aggregator, make_full
         self.needs_certificate = bool(aggregator.settings.tls and aggregator.settings.tls.ca)
         self.idle_since_s = OrderedDict[Connection, float]()
         self.tasks = set[asyncio.Task[None]]()
-        self.patience = Patience(Reason.UNAVAILABLE)
-        self.head = b""
+        self._patience = Patience(Reason.UNAVAILABLE)
+        self.date, self.is_closed = b"", False
         self._phones, self._turned_away = PhoneRoutes(aggregator), 0
-        self._write_head()
+        self._note_date()
 
     def __call__(self) -> asyncio.Protocol:
         return _Caller(self)
 
-    def route(self, request: _Request) -> ComeBack | Callable[[], Awaitable[object]]:
+    def route(self, request: PlainRequest, connection: Connection) -> ComeBack | _Work:
         """The answer, or the work that gives it."""
         if request.target == b"/v1/check-in":
             try:
                 check_in = _decode_check_in(request.body)
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-                raise _Unusual from None
+                raise Unusual from None
             got = self.aggregator.desk.check_in(request.token, check_in)
             if isinstance(got, ComeBack):
                 self._turned_away += 1
                 return got
-            return functools.partial(self.aggregator.desk.invite, got)
+            return self._promptly(self.aggregator.desk.invite, got)
+        if named := _UPDATE.fullmatch(request.target):
+            if request.method != b"GET":
+                return self._upload(request, named[1].decode(), connection)
+            return functools.partial(self._uploads.look_up, request.token, named[1].decode())
+        if (named := _FILE.fullmatch(request.target)) and request.headers.keys().isdisjoint(_CONDITIONS):
+            return functools.partial(self._download, named[1].decode(), connection, request.keeps_alive)
         if request.target == b"/v1/release":
-            return functools.partial(self._phones.release_for, request.token)
-        path, has_seen, seen = request.target.partition(b"?seen=")
-        if path == b"/v1/versions/latest" and (seen.isdigit() or not has_seen):
-            return functools.partial(self._phones.latest_for, request.token, seen.decode() or "0")
-        raise _Unusual
+            return self._promptly(self._phones.release_for, request.token)
+        if named := _LATEST.fullmatch(request.target):
+            return self._promptly(self._phones.latest_for, request.token, (named[1] or b"0").decode())
+        raise Unusual
+
+    def _promptly(self, work: Callable[..., Awaitable[object]], *arguments: object) -> _Work:
+        return functools.partial(self._patience.run, self.aggregator, functools.partial(work, *arguments))
+
+    def _upload(self, request: PlainRequest, digest: str, connection: Connection) -> _Work:
+        headers, token = request.headers, request.token
+        length = headers.get(b"content-length", b"")
+        offset = headers.get(b"upload-offset", b"").decode("latin-1") if request.method == b"PATCH" else None
+        if not _LENGTH.fullmatch(length) or not (offset is None or offset.isdigit()):
+            raise Unusual
+        is_read = int(length) == len(request.body)
+
+        def on_end() -> None:
+            nonlocal is_read
+            is_read = True
+
+        async def take() -> Receipt:
+            try:
+                return await self._uploads.take(token, digest, offset, start, connection)
+            finally:
+                if not is_read:
+                    connection.linger()
+
+        early = [request.body + connection.take_over()]  # A slow upload keeps it no longer than it must.
+        start = BodyStart(int(length), b"expect" in headers, early.pop, on_end)
+        return take
+
+    async def _download(self, name: str, connection: Connection, keeps_alive: bool) -> None:
+        async def begin() -> None:
+            connection.write(head)
+
+        file = await self._downloads.find(name)
+        head = _head(_OK, _lines(download.headers_of(file.name)) + self.date, file.size_bytes, keeps_alive)
+        if file.is_small:
+            connection.write(b"".join([head, *file.parts]))
+        else:
+            await self._downloads.send(file, connection, begin)
+
+    async def close(self) -> None:
+        """Call this while the lanes still run, since a transfer ends only once its lane has let go."""
+        if self.tasks:
+            await asyncio.wait(self.tasks, timeout=SHUTDOWN_S)
+        self.is_closed = True
+        for task in self.tasks:
+            task.cancel()
+        await asyncio.gather(*self.tasks, return_exceptions=True)
 
     async def run(self, hearing: Hearing) -> None:
         """Closes idle connections, and has phones heard in batches while the round has more than it needs."""
@@ -138,12 +163,12 @@ class QuickRoutes:
             is_batched = round(self._turned_away / _TIDY_EVERY_S) in _BATCHED_PER_S
             hearing.batch(_BATCH_POLLS * settings.poll_s * is_batched)
             self._turned_away = 0
-            self._write_head()
+            self._note_date()
             while self.idle_since_s and next(iter(self.idle_since_s.values())) < now_s() - settings.idle_s:
                 self.idle_since_s.popitem(last=False)[0].close()
 
-    def _write_head(self) -> None:
-        self.head = _lines(JSON_HEADERS | {"Date": formatdate(usegmt=True)})
+    def _note_date(self) -> None:
+        self.date = _lines({"Date": formatdate(usegmt=True)})
 
 
 class _Caller(asyncio.Protocol):
@@ -165,31 +190,37 @@ class _Caller(asyncio.Protocol):
             return self._connection.pause_reading()
         self._end_waiting()
         routes, request = self._routes, None
+        if routes.is_closed:
+            return self._connection.close()
         try:
             if routes.needs_certificate and not self._connection.has_peer_certificate:
-                raise _Unusual
-            if (request := _parse(self._unread)) is None:
+                raise Unusual
+            if (request := parse(self._unread)) is None:
                 return self._wait_for_the_rest()
-            got = routes.route(request)
-        except _Unusual:
+            got = routes.route(request, self._connection)
+        except Unusual:
             return self._hand_over()
         except Exception as error:
             self._unread, self._pieces = b"", 0
             return self._refuse(error, bool(request and request.keeps_alive))
         self._unread, self._pieces = b"", 0
         if isinstance(got, ComeBack):
-            return self._write(b"200 OK\r\n", got, request.keeps_alive)
+            return self._write(_OK, _JSON, got, request.keeps_alive)
         self._is_answering = True
-        routes.tasks.add(task := asyncio.create_task(self._answer(got, request.keeps_alive)))
+        keeps_alive = request.keeps_alive and request.method in (b"GET", b"POST")  # An upload took it over.
+        routes.tasks.add(task := asyncio.create_task(self._answer(got, keeps_alive)))
         task.add_done_callback(routes.tasks.discard)
 
-    async def _answer(self, work: Callable[[], Awaitable[object]], keeps_alive: bool) -> None:
+    async def _answer(self, work: _Work, keeps_alive: bool) -> None:
         try:
-            message = await self._routes.patience.run(self._routes.aggregator, work)
+            message = await work()
         except Exception as error:
             self._refuse(error, keeps_alive)
         else:
-            self._write(b"200 OK\r\n", message, keeps_alive)
+            if message is None:
+                self._rest(keeps_alive)
+            else:
+                self._write(_OK, _JSON, message, keeps_alive)
         self._is_answering = False
         if self._unread:
             self._connection.resume_reading()
@@ -199,25 +230,26 @@ class _Caller(asyncio.Protocol):
         refusal = as_refusal(error)
         status, headers = HTTPStatus(refusal.reason.status), note_refusal(self._routes.aggregator, refusal)
         self._write(
-            f"{status.value} {status.phrase}\r\n".encode() + _lines(headers), refusal.problem, keeps_alive
+            f"{status.value} {status.phrase}".encode(), _lines(headers) + _JSON, refusal.problem, keeps_alive
         )
 
-    def _write(self, opening: bytes, message: object, keeps_alive: bool) -> None:
+    def _write(self, status: bytes, lines: bytes, message: object, keeps_alive: bool) -> None:
         connection, body = self._connection, _encode(message)
-        head = self._routes.head if keeps_alive else self._routes.head + b"Connection: close\r\n"
-        answer = b"HTTP/1.1 %b%bContent-Length: %d\r\n\r\n%b" % (opening, head, len(body), body)
-        if keeps_alive and not self._unread and connection.answer_and_give_back(answer):
-            return
-        connection.write(answer)
+        answer = _head(status, lines + self._routes.date, len(body), keeps_alive) + body
+        if not (keeps_alive and not self._unread and connection.answer_and_give_back(answer)):
+            connection.write(answer)
+            self._rest(keeps_alive)
+
+    def _rest(self, keeps_alive: bool) -> None:
         if not keeps_alive:
-            connection.close()
-        elif not connection.is_closing():
-            self._routes.idle_since_s[connection] = now_s()
+            self._connection.close()
+        elif not self._connection.is_closing():
+            self._routes.idle_since_s[self._connection] = now_s()
 
     def _wait_for_the_rest(self) -> None:
         self._pieces += 1
         if self._pieces >= _MOST_PIECES:
-            raise _Unusual
+            raise Unusual
         self._too_slow = asyncio.get_running_loop().call_later(_PIECES_S, self._hand_over)
         self._connection.read()  # or the body would wait for the next batch
         if self._connection.held:

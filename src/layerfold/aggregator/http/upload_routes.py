@@ -10,17 +10,25 @@ from contextlib import AbstractAsyncContextManager
 from aiohttp import web
 
 from layerfold.aggregator.bodies.one_at_a_time import Arrivals
-from layerfold.aggregator.bodies.reader import BodyReader
+from layerfold.aggregator.bodies.reader import BodyReader, BodyStart
 from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.bodies.spool import UploadKey
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.counting.underway import Coming
-from layerfold.aggregator.http.answers import bearer, connection_of, json_answer, problem_answer, whole_number
+from layerfold.aggregator.http.answers import (
+    NotReceived,
+    Patience,
+    bearer,
+    connection_of,
+    json_answer,
+    whole_number,
+)
 from layerfold.aggregator.http.door import Door
 from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import tickets
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.support.wire.connection import Connection
 
 _DIGEST = re.compile(r"[0-9a-f]{32}|[0-9a-f]{64}")
 _RATE_WINDOW_S = 10.0
@@ -30,51 +38,66 @@ _BODIES_A_WINDOW = 10
 class UploadRoutes:
     def __init__(self, aggregator: Aggregator, door: Door, bodies: Bodies) -> None:
         self._aggregator, self._uploads, self._bodies = aggregator, aggregator.uploads, bodies
-        self._door = door
+        self._door, self._patience = door, Patience(Reason.IN_PROGRESS)
         self._arrivals = Arrivals()
         self._window_ends_s = 0.0
         self._bodies_by_phone: Counter[tuple[int, str]] = Counter()
 
-    async def _identify(self, request: web.Request) -> tuple[tickets.Ticket, str, UploadKey]:
-        ticket, digest = await self._aggregator.notary.ticket(bearer(request)), request.match_info["digest"]
-        if not _DIGEST.fullmatch(digest):
-            raise Refusal(Reason.BAD_REQUEST, "the digest must be 32 or 64 lower-case hex digits")
-        return ticket, digest, (ticket.round, tickets.phone_key(ticket.maker, ticket.phone), digest)
-
     async def get(self, request: web.Request) -> web.Response:
-        ticket, digest, key = await self._identify(request)
-        receipt = await self._make_way(ticket, digest, key) or await self._uploads.look_up(ticket, digest)
-        if receipt:
-            return json_answer(self._aggregator.notary.receipt(receipt))
-        answer = problem_answer(
-            request, Refusal(Reason.NOT_RECEIVED, "the round does not have this update", 0)
-        )
-        answer.headers["Upload-Offset"] = str(self._bodies.spools.offset(key))
-        return answer
+        return json_answer(await self.look_up(bearer(request), request.match_info["digest"]))
 
     async def put(self, request: web.Request) -> web.Response:
-        connection = connection_of(request)
-        with self._uploads.coming(connection.has_unread if connection else bool) as upload:
-            return await self._put(request, upload)
+        offset = request.headers.get("Upload-Offset", "") if request.method == "PATCH" else None
+        digest, start = request.match_info["digest"], BodyStart.of(request)
+        return json_answer(await self.take(bearer(request), digest, offset, start, connection_of(request)))
 
-    async def _put(self, request: web.Request, upload: Coming) -> web.Response:
-        ticket, digest, key = await self._identify(request)
+    async def look_up(self, token: str, digest: str) -> Receipt:
+        async def find() -> Receipt:
+            ticket, key = await self._identify(token, digest)
+            receipt = await self._make_way(ticket, digest, key) or await self._uploads.look_up(ticket, digest)
+            if receipt is None:
+                raise NotReceived(self._bodies.spools.offset(key))
+            return self._aggregator.notary.receipt(receipt)
+
+        return await self._patience.run(self._aggregator, find)
+
+    async def take(
+        self, token: str, digest: str, offset: str | None, start: BodyStart, connection: Connection | None
+    ) -> Receipt:
+        """`offset` is given if the upload is resumed. `connection` is None if the phone has gone."""
+        with self._uploads.coming(connection.has_unread if connection else bool) as upload:
+            return await self._take(token, digest, offset, start, connection, upload)
+
+    async def _identify(self, token: str, digest: str) -> tuple[tickets.Ticket, UploadKey]:
+        ticket = await self._aggregator.notary.ticket(token)
+        if not _DIGEST.fullmatch(digest):
+            raise Refusal(Reason.BAD_REQUEST, "the digest must be 32 or 64 lower-case hex digits")
+        return ticket, (ticket.round, tickets.phone_key(ticket.maker, ticket.phone), digest)
+
+    async def _take(
+        self,
+        token: str,
+        digest: str,
+        offset: str | None,
+        start: BodyStart,
+        connection: Connection | None,
+        upload: Coming,
+    ) -> Receipt:
+        ticket, key = await self._identify(token, digest)
         self._uploads.identify(upload, ticket)
-        if request.content_length is None:
+        if start.size_bytes is None:
             raise Refusal(Reason.BAD_REQUEST, "an upload needs a Content-Length")
-        offset_bytes = 0
-        if request.method == "PATCH":
-            offset_bytes = whole_number(request.headers.get("Upload-Offset", ""), "Upload-Offset")
-        total_bytes = offset_bytes + request.content_length
+        offset_bytes = 0 if offset is None else whole_number(offset, "Upload-Offset")
+        total_bytes = offset_bytes + start.size_bytes
 
         @contextlib.asynccontextmanager
         async def take_body() -> AsyncIterator[memoryview]:
-            if (connection := connection_of(request)) is None:
+            if connection is None or connection.is_closing():
                 raise Refusal(Reason.SHORT_BODY, "the connection has ended")
             is_wanted = functools.partial(self._uploads.is_wanted, ticket)
             on_last_byte = functools.partial(self._uploads.note_whole, ticket, upload)
             reader = BodyReader(
-                request, connection, self._aggregator.settings.idle_s, upload, is_wanted, on_last_byte
+                start, connection, self._aggregator.settings.idle_s, upload, is_wanted, on_last_byte
             )
             async with contextlib.AsyncExitStack() as stack:
                 with self._arrivals.arriving(key, connection):
@@ -88,7 +111,7 @@ class UploadRoutes:
 
         receipt = await self._make_way(ticket, digest, key)
         receipt = receipt or await self._aggregator.intake.submit(ticket, digest, total_bytes, receive)
-        return json_answer(self._aggregator.notary.receipt(receipt))
+        return self._aggregator.notary.receipt(receipt)
 
     async def _make_way(self, ticket: tickets.Ticket, digest: str, key: UploadKey) -> Receipt | None:
         """An earlier upload that is still arriving does not hide an answer that is already certain."""

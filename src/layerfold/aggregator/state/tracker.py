@@ -40,7 +40,7 @@ _MOST_WATCHED = 8
 _ATTEMPTS = 5
 _PACED_S = 60.0
 _PATIENT_CROWD = 100
-"""So many phones may wait for a poll. Their claims still fit in it, and their answers in a turn of the loop."""
+"""So many phones may wait for a poll. Their claims fit in it, and their answers in a turn of the loop."""
 _PROMPT_READS, _POLLS_A_PROMPT_READ = 8, 20
 """On a quiet server, a command that makes a few calls in a row should not wait a poll for each."""
 
