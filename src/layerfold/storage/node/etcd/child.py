@@ -15,6 +15,7 @@ import sys
 from collections import deque
 from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
+from typing import NamedTuple
 
 from layerfold.errors import LayerfoldError
 from layerfold.storage.settings import StorageSettings, address, origin
@@ -24,9 +25,22 @@ log = logging.getLogger(__name__)
 
 _PR_SET_PDEATHSIG = 1
 _PR_SET_TIMERSLACK = 29
-_TIMER_SLACK_NS = 2_000_000
-"""Whenever etcd is awake, Go's monitor thread naps 20 µs at a time. Longer naps halve the idle cost."""
 STOP_TIMEOUT_S = 1.0
+
+
+class Tuning(NamedTuple):
+    threads: int
+    timer_slack_ns: int
+    """Go's monitor thread naps 20 µs at a time, and etcd has many timers. Late ones share a wake-up.
+
+    The monitor also hands a thread's turn on when it blocks in `fsync`, so that may take twice this long.
+    """
+
+
+BESIDE_BLOBS = Tuning(1, 50_000_000)
+"""More threads than one would only spin. See journal/ledger-cost.md."""
+ON_ITS_OWN_MACHINE = Tuning(2, 2_000_000)
+"""With one thread, a large read holds up Raft's heartbeats and every commit."""
 
 
 def find_etcd() -> str | None:
@@ -35,10 +49,7 @@ def find_etcd() -> str | None:
 
 
 def _environment(threads: int = 1) -> dict[str, str]:
-    """etcd refuses a flag that is also set in the environment, and would call its peers through a web proxy.
-
-    Beside a blob server, more threads than one would only spin.
-    """
+    """etcd refuses a flag that is also in the environment, and would call its peers through a web proxy."""
     ours = {"GOMAXPROCS": str(threads)}
     if platform.machine() in ("aarch64", "arm64"):
         ours["ETCD_UNSUPPORTED_ARCH"] = "arm64"  # 3.4 does not start there without it
@@ -154,14 +165,14 @@ class Etcd:
 
 
 @contextlib.asynccontextmanager
-async def running(arguments: list[str], threads: int) -> AsyncIterator[Etcd]:
+async def running(arguments: list[str], tuning: Tuning) -> AsyncIterator[Etcd]:
     prctl = ctypes.CDLL(None).prctl if sys.platform == "linux" else None
     parent = os.getpid()
 
     def prepare() -> None:
         if prctl:
             prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-            prctl(_PR_SET_TIMERSLACK, ctypes.c_ulong(_TIMER_SLACK_NS))
+            prctl(_PR_SET_TIMERSLACK, ctypes.c_ulong(tuning.timer_slack_ns))
         if os.getppid() != parent:
             os._exit(1)
 
@@ -170,7 +181,7 @@ async def running(arguments: list[str], threads: int) -> AsyncIterator[Etcd]:
         stdin=asyncio.subprocess.DEVNULL,
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.STDOUT,
-        env=_environment(threads),
+        env=_environment(tuning.threads),
         preexec_fn=prepare,
         limit=16 << 20,
     )

@@ -32,8 +32,6 @@ REACH_S, REACHED_ALL_S = 60.0, 600.0
 CATCH_UP_S = 60.0
 """A member that has not joined a working cluster after this long is taken to be damaged."""
 RETRY_DAMAGED_S = 30.0
-OWN_MACHINE_THREADS = 2
-"""With one, a large read holds up Raft's heartbeats and every commit."""
 ROOM_BYTES = 140 << 20
 """etcd sets aside two log files of 64 MB."""
 
@@ -123,7 +121,8 @@ class Member:
         state.say("member", "catching up with the ledger")
         authority = self._authority()
         command = child.command(self._settings, self._data.etcd, *launch)
-        async with child.running(command, 1 if state.holds_blobs else OWN_MACHINE_THREADS) as process:
+        tuning = child.BESIDE_BLOBS if state.holds_blobs else child.ON_ITS_OWN_MACHINE
+        async with child.running(command, tuning) as process:
             watching = asyncio.create_task(self._watch(authority))
             try:
                 await asyncio.wait([process.exited, watching], return_when=asyncio.FIRST_COMPLETED)
