@@ -2,7 +2,10 @@
 
 import pytest
 
+from layerfold.cli._operator import round_settings
+from layerfold.cli.receipts import _read_receipts
 from layerfold.errors import LayerfoldError
+from layerfold.operator import deployment
 from layerfold.protocol.settings import RoundSettings
 from layerfold.support import config
 
@@ -48,3 +51,18 @@ def test_a_line_that_is_not_toml_is_shown_with_its_hidden_characters(tmp_path):
     (tmp_path / "round.toml").write_text("quorum = 2\r\ngoal =\xa05\r\n", "utf-8")
     with pytest.raises(LayerfoldError, match=r"line 2.*'goal =\\xa05'"):
         config.read_toml(tmp_path / "round.toml")
+
+
+@pytest.mark.parametrize("text", ["", "\ufeff\r\n"])
+def test_a_file_that_a_failed_export_left_empty_is_not_taken_for_the_defaults(tmp_path, text):
+    (path := tmp_path / deployment.HOSTS_FILE).write_text(text, encoding="utf-8")
+    readers = lambda: round_settings(path, []), lambda: deployment.read_hosts(tmp_path)
+    for read in (*readers, lambda: _read_receipts(path)):
+        with pytest.raises(LayerfoldError, match=r"no settings in it|is empty"):
+            read()
+
+
+def test_an_empty_path_is_not_taken_for_the_settings_folder(tmp_path):
+    (tmp_path / deployment.HOSTS_FILE).write_text('data_dir = ""')
+    with pytest.raises(LayerfoldError, match="data_dir is empty"):
+        deployment.read_hosts(tmp_path)

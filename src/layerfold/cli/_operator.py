@@ -84,6 +84,8 @@ def round_settings(path: Path | None, pairs: list[str] | None) -> dict[str, Any]
     from layerfold.protocol.settings import RoundSettings
     from layerfold.support import config
 
+    if path:
+        config.require_content(path)
     written, flags = config.read_toml(path) if path else {}, config.assignments(pairs or ())
     values = config.merged(written, flags)
     for part, source in ((written, str(path)), (values, "--set")):

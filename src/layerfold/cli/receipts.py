@@ -150,6 +150,8 @@ def _read_receipts(path: Path) -> "list[Receipt]":
     try:
         data = path.read_bytes()
         text = data.decode(json.detect_encoding(data)).strip()
+        if not text:  # A failed export must not pass the check.
+            raise ValueError("it is empty")
         if text.startswith("["):
             return msgspec.json.decode(text, type=list[Receipt])
         return msgspec.json.Decoder(Receipt).decode_lines(text)

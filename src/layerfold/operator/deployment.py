@@ -22,7 +22,10 @@ OPERATOR_KEY = "operator.key"
 
 def read_hosts(folder: Path) -> Hosts:
     path = folder / HOSTS_FILE
-    return config.load(Hosts, path, {}) if path.exists() else Hosts()
+    if not path.exists():
+        return Hosts()
+    config.require_content(path)
+    return config.load(Hosts, path, {})
 
 
 def write(folder: Path, hosts: Hosts) -> list[Path]:

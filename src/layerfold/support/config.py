@@ -31,6 +31,12 @@ def read_toml(path: Path) -> dict[str, Any]:
         raise LayerfoldError(f"cannot read {path}: {error}") from None
 
 
+def require_content(path: Path) -> None:
+    """For a file whose settings all have defaults. Empty is what a failed copy or export leaves."""
+    if not read_toml(path):
+        raise LayerfoldError(f"{path} has no settings in it")
+
+
 def merged(base: Mapping[str, Any], changes: Mapping[str, Any]) -> dict[str, Any]:
     result = dict(base)
     for key, value in changes.items():
@@ -112,6 +118,8 @@ def _anchored(values: Mapping[str, Any], folder: Path) -> dict[str, Any]:
         if isinstance(value, dict) and key.endswith("tls"):
             result[key] = _anchored(value, folder)
         elif isinstance(value, str) and (key in ("cert", "key", "ca", "seal_key") or key.endswith("_dir")):
+            if not value.strip():  # It would mean the file's own folder.
+                raise LayerfoldError(f"{key} is empty: give a path, or take the line out")
             result[key] = str(folder / Path(value).expanduser())
     return result
 
