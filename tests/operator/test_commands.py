@@ -178,8 +178,16 @@ async def test_makers_come_with_init_and_slips_are_questioned(cli, start_cluster
     init = ("init", "model.safetensors", "--maker", "acme=one.pem.pub")
     assert "only in case" in await cli.error(*init, "--maker", "ACME=two.pem.pub")
     assert "25 times the usual" in await cli.error(*init, "--set", "learning.rate=25")
-    assert "acme" in (await cli.json(*init))["makers"]
+    for name in ("early.pem", "slip.pem"):
+        await cli.text("keys", "generate", name)
+    await cli.text("makers", "add", "early", "slip.pem.pub")
+    assert "only in case" in await cli.error("makers", "add", "Early", "early.pem.pub")
+    early = await cli.json("makers", "rotate", "early", "early.pem.pub")
+    assert await cli.json("makers", "list") == early and len(early["early"]) == 1
+    assert "belongs to" in await cli.error(*init, "--maker", "bolt=early.pem.pub")
+    assert {"acme", "early"} <= set((await cli.json(*init))["makers"])
     await cluster.ready()
+    assert (await cli.json("makers", "list"))["early"] == early["early"]
     assert "only in case: write acme" in await cli.error("makers", "add", "Acme", "two.pem.pub")
 
     assert "pass --yes" in await cli.error("settings", "--set", "learning.rate=25")

@@ -21,6 +21,8 @@ from layerfold.errors import LayerfoldError
 
 if TYPE_CHECKING:
     from layerfold.models import Checkpoint
+    from layerfold.protocol.messages import VersionRef
+    from layerfold.storage.interfaces import Blobs, Ledger
 
 _BUILT_IN = ("standin", "tallow")
 
@@ -72,6 +74,7 @@ def init(
     from layerfold.operator import fragility, report
     from layerfold.operator.initialise import first_config, first_spending, initialise
     from layerfold.privacy import losses, worth
+    from layerfold.protocol import records
     from layerfold.protocol.privacy import UNCHOSEN
     from layerfold.protocol.settings import RoundSettings, check_reachable
     from layerfold.support.config import convert
@@ -117,18 +120,23 @@ def init(
     opened = f"Round 1 is open for {settings.goal:,} phones, with Q = {settings.quorum}."
     if is_public and "privacy" not in given:
         first, opened = replace(first, paused=True, loss=UNCHOSEN), losses.advice(UNCHOSEN, None)
-    ref = with_storage(operator, lambda ledger, blobs: initialise(ledger, blobs, checkpoint, first))
+
+    async def work(ledger: "Ledger", blobs: "Blobs") -> tuple["VersionRef", list[str]]:
+        ref = await initialise(ledger, blobs, checkpoint, first)
+        return ref, list((await ledger.read(records.CONFIG)).required(records.CONFIG, records.Config).makers)
+
+    ref, admitted = with_storage(operator, work)
     show(
         as_json,
         {
             "version": ref.version,
             "manifest": ref.manifest,
-            "makers": list(first.makers),
+            "makers": admitted,
             "paused": first.paused,
             **result,
         },
         f"Published version 0. {opened}",
-        f"Makers: {', '.join(first.makers) or 'none yet. Add them with `layerfold makers add`.'}",
+        f"Makers: {', '.join(admitted) or 'none yet. Add them with `layerfold makers add`.'}",
     )
 
 

@@ -1,17 +1,29 @@
 """`layerfold makers`: which makers' keys the cluster trusts."""
 
-from typing import TYPE_CHECKING, Annotated
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Protocol
 
 import typer
 
-from layerfold.cli._operator import show, with_aggregators
+from layerfold.cli._operator import load, show, with_aggregators, with_storage
 from layerfold.cli._options import ConfigOption, JsonOption
 from layerfold.errors import LayerfoldError
 
 if TYPE_CHECKING:
-    from layerfold.operator.client import OperatorClient
+    from layerfold.storage.interfaces import Ledger
 
 PublicKey = Annotated[str, typer.Argument(help="A PEM file with the public key, or its 64 hex digits.")]
+Listing = dict[str, list[str]]
+_STORAGE_PATIENCE_S = 3.0
+
+
+class Makers(Protocol):
+    async def makers(self) -> Listing: ...
+    async def add_key(self, maker: str, public_hex: str) -> None: ...
+    async def revoke_key(self, maker: str, key_id: str) -> None: ...
 
 
 def register(app: typer.Typer) -> None:
@@ -24,7 +36,7 @@ def register(app: typer.Typer) -> None:
 
 def list_makers(config: ConfigOption = None, as_json: JsonOption = False) -> None:
     """Show each maker's key ids."""
-    _show(with_aggregators(config, _makers), as_json)
+    _show(_with_makers(config, lambda client: client.makers()), as_json)
 
 
 def add(maker: str, public_key: PublicKey, config: ConfigOption = None, as_json: JsonOption = False) -> None:
@@ -33,11 +45,11 @@ def add(maker: str, public_key: PublicKey, config: ConfigOption = None, as_json:
 
     name, public = keys.check_name("a maker", maker), keys.load_public_key(public_key)
 
-    async def work(client: "OperatorClient") -> dict[str, list[str]]:
+    async def work(client: Makers) -> Listing:
         await client.add_key(name, public)
-        return await _makers(client)
+        return await client.makers()
 
-    _show(with_aggregators(config, work), as_json)
+    _show(_with_makers(config, work), as_json)
 
 
 def rotate(
@@ -49,39 +61,54 @@ def rotate(
 
     public = keys.load_public_key(public_key)
 
-    async def work(client: "OperatorClient") -> dict[str, list[str]]:
+    async def work(client: Makers) -> Listing:
         old_ids = await _key_ids(client, maker)
         await client.add_key(maker, public)
         for old_id in set(old_ids) - {key_id(public)}:
             await client.revoke_key(maker, old_id)
-        return await _makers(client)
+        return await client.makers()
 
-    _show(with_aggregators(config, work), as_json)
+    _show(_with_makers(config, work), as_json)
 
 
 def revoke(maker: str, key_id: str, config: ConfigOption = None, as_json: JsonOption = False) -> None:
     """Stop trusting a key. Updates that were counted stay counted."""
 
-    async def work(client: "OperatorClient") -> dict[str, list[str]]:
+    async def work(client: Makers) -> Listing:
         if key_id not in (known := await _key_ids(client, maker)):
             raise LayerfoldError(f"{maker} has no key {key_id!r}, only: {', '.join(known)}")
         await client.revoke_key(maker, key_id)
-        return await _makers(client)
+        return await client.makers()
 
-    _show(with_aggregators(config, work), as_json)
-
-
-async def _makers(client: "OperatorClient") -> dict[str, list[str]]:
-    return (await client.status(history=0)).makers
+    _show(_with_makers(config, work), as_json)
 
 
-async def _key_ids(client: "OperatorClient", maker: str) -> list[str]:
-    makers = await _makers(client)
+def _with_makers(config: Path | None, work: Callable[[Makers], Awaitable[Listing]]) -> Listing:
+    """Before `init` no aggregator serves, so the list waits in the ledger."""
+    from layerfold.operator.early_makers import EarlyMakers
+    from layerfold.protocol import records
+    from layerfold.trust import keys
+
+    async def has_no_model(ledger: "Ledger", _: object) -> bool:
+        seen = await asyncio.wait_for(ledger.read(records.ROUND), _STORAGE_PATIENCE_S)
+        return records.ROUND not in seen.entries
+
+    settings, is_early = load(config), False
+    with contextlib.suppress(LayerfoldError, TimeoutError):  # An operator need not reach storage.
+        is_early = with_storage(settings, has_no_model)
+    if not is_early:
+        return with_aggregators(config, work)
+    operators = keys.trusted(keys.load_key(settings.key_path))
+    return with_storage(settings, lambda ledger, _: work(EarlyMakers(ledger, operators)))
+
+
+async def _key_ids(client: Makers, maker: str) -> list[str]:
+    makers = await client.makers()
     if maker not in makers:
         raise LayerfoldError(f"there is no maker {maker!r}, only: {', '.join(sorted(makers))}")
     return makers[maker]
 
 
-def _show(makers: dict[str, list[str]], as_json: bool) -> None:
+def _show(makers: Listing, as_json: bool) -> None:
     lines = [f"{maker}: {' '.join(ids)}" for maker, ids in sorted(makers.items())]
     show(as_json, makers, *(lines or ["There are no makers."]))

@@ -70,6 +70,10 @@ class OperatorClient:
     async def change_retention(self, changes: Mapping[str, Any]) -> None:
         await self._call("PATCH", "/v1/admin/retention", changes)
 
+    async def makers(self) -> dict[str, list[str]]:
+        """Each with the ids of its keys."""
+        return (await self.status(history=0)).makers
+
     async def add_key(self, maker: str, public_hex: str) -> None:
         await self._call("PUT", _key_path(maker, public_hex))
 

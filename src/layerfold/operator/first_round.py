@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from msgspec import json
 
 from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.operator import early_makers
 from layerfold.protocol import records
 from layerfold.protocol.messages import VersionRef
 from layerfold.storage import transactions
@@ -30,7 +31,9 @@ class FirstRound:
         ref, deadline, conflicts = None, None, 0
         while conflicts < _ATTEMPTS:
             try:
-                snapshot = await ledger.read(records.ROUND, records.STORAGE, records.RESTORE)
+                snapshot = await ledger.read(
+                    records.ROUND, records.STORAGE, records.RESTORE, records.EARLY_MAKERS
+                )
                 if ref and records.ROUND in snapshot.entries and await _is_published(ledger, ref):
                     return ref
                 refuse_if_it_has_a_model(snapshot)
@@ -38,10 +41,10 @@ class FirstRound:
                     raise LayerfoldError(
                         "a restore into this cluster has begun: let it finish, or run it again"
                     )
-                storage = _storage(snapshot)
+                storage, config = _storage(snapshot), early_makers.added_to(self.config, snapshot)
                 blobs.use(storage)
                 ref = await self.write_files(storage)
-                if await ledger.write(self._transaction(snapshot, ref)) is not None:
+                if await ledger.write(self._transaction(snapshot, config, ref)) is not None:
                     return ref
                 conflicts += 1
             except Unavailable:
@@ -51,17 +54,17 @@ class FirstRound:
                 await asyncio.sleep(0.2)
         raise Unavailable("the storage nodes kept changing while the model was written: try again")
 
-    def _transaction(self, snapshot: Snapshot, ref: VersionRef) -> Transaction:
+    def _transaction(self, snapshot: Snapshot, config: records.Config, ref: VersionRef) -> Transaction:
         now, age_s = time.time(), self.service_age_s
         puts = {
             records.ROUND: records.Round(
                 base=ref,
-                settings=self.config.settings,
-                maker_count=max(1, len(self.config.makers)),
+                settings=config.settings,
+                maker_count=max(1, len(config.makers)),
                 opened_at=now,
                 service_age_s=age_s,
             ),
-            records.CONFIG: self.config,
+            records.CONFIG: config,
             records.SECRETS: self.secrets,
             records.version_key(ref.version): records.VersionEntry(
                 ref=ref, published_at=now, service_age_s=age_s

@@ -27,3 +27,10 @@ def with_maker_key(config: records.Config, maker: str, public: str) -> records.C
         others = ", ".join(holder for holder in holders if holder != maker)
         raise LayerfoldError(f"that key belongs to {others}: each maker needs a key of its own")
     return replace(config, makers=after)
+
+
+def without_maker_key(config: records.Config, maker: str, key_id: str) -> records.Config:
+    kept = {known: key for known, key in config.makers.get(maker, {}).items() if known != key_id}
+    return replace(
+        config, makers={name: keys for name, keys in (config.makers | {maker: kept}).items() if keys}
+    )

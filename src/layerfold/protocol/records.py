@@ -57,6 +57,7 @@ STARTS = "note/starts/"  # + a storage node's name: the dates of its last few st
 BACKUP = "note/backup"  # operator.LastBackup
 
 RESTORE = "restore"  # a mark that is present while a restore fills the ledger, which takes many transactions
+EARLY_MAKERS = "makers"  # as Config.makers: those admitted before the first round, which takes them over
 BARRIER = "storage/barrier"  # the name of a starting node, written to learn that its etcd member is current
 RESHAPED = "storage/reshaped"  # empty. It is written whenever a node is added or retired.
 

@@ -24,8 +24,9 @@
 | prune | config; release; each entry | versions' entries, or deletes them |
 | keys | round; secrets | secrets |
 | restore | no round; the restore's mark | the mark, and then old versions' records |
-| recall | round; config | versions that a rescued ledger forgot; with the last, the next round, as publish |
-| init | no round; storage; the restore's mark | round, config, secrets, the first version; deletes the mark |
+| recall | round; config; storage | forgotten versions; with the last, the next round, as publish |
+| admit | no round; the early makers | the early makers |
+| init | no round; storage; the restore's mark; the early makers | the first records; deletes those two |
 | epoch, nodes | storage | the list of storage nodes; notes the node's start |
 | barrier, start | | a mark for a starting node, or a note of its start |
 | backup, forget | | notes the last backup, or deletes the note of an absence |
@@ -296,7 +297,7 @@ def recall(
     seen: Seen, entries: Iterable[records.VersionEntry], then: tuple[records.Round, records.Config] | None
 ) -> Transaction:
     """`then` follows the last of these versions. It ends the round that was open, and fences its members."""
-    guards = unchanged(seen, records.ROUND, records.CONFIG)
+    guards = unchanged(seen, records.ROUND, records.CONFIG, records.STORAGE)
     puts = {records.version_key(entry.ref.version): encode(entry) for entry in entries}
     if then is None:
         return Transaction("recall", guards, puts)
@@ -305,10 +306,15 @@ def recall(
     return Transaction("recall", guards, puts, list(deletes))
 
 
+def admit_early(seen: Seen, makers: Mapping[str, Mapping[str, str]]) -> Transaction:
+    guards = {records.ROUND: 0} | unchanged(seen, records.EARLY_MAKERS)
+    return Transaction("admit", guards, {records.EARLY_MAKERS: encode(makers)})
+
+
 def init(seen: Seen, first_records: Mapping[str, bytes]) -> Transaction:
     """The epoch was read before the files were written, so a node that was wiped since then fails this."""
-    guards = unchanged(seen, records.ROUND, records.STORAGE, records.RESTORE)
-    return Transaction("init", guards, first_records, [records.RESTORE])
+    guards = unchanged(seen, records.ROUND, records.STORAGE, records.RESTORE, records.EARLY_MAKERS)
+    return Transaction("init", guards, first_records, [records.RESTORE, records.EARLY_MAKERS])
 
 
 def epoch(seen: Seen, storage: records.StorageMap, name: str, starts: Sequence[float]) -> Transaction:

@@ -14,7 +14,7 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.models.checkpoint import check_update_limits
 from layerfold.privacy import losses, worth
 from layerfold.protocol import records, tokens
-from layerfold.protocol.maker_keys import with_maker_key
+from layerfold.protocol.maker_keys import with_maker_key, without_maker_key
 from layerfold.protocol.operator import Evaluation
 from layerfold.protocol.privacy import UNCHOSEN
 from layerfold.protocol.reasons import Reason, Refusal
@@ -116,11 +116,7 @@ class OperatorRoutes:
             raise Refusal(Reason.NOT_FOUND, f"{maker!r:.80} has no key {key_id!r:.80}")
 
         def change(state: State) -> records.Config:
-            makers = state.view.config.makers
-            kept = makers | {
-                maker: {known: key for known, key in makers.get(maker, {}).items() if known != key_id}
-            }
-            return replace(state.view.config, makers={name: keys for name, keys in kept.items() if keys})
+            return without_maker_key(state.view.config, maker, key_id)
 
         await self._configure(request, change)
         return json_answer({"maker": maker, "key_id": key_id})
