@@ -34,7 +34,15 @@ A phone that is told "nothing is released" keeps what it has. That is right afte
 
 We looked at limiting `/v1/versions/N` to the release and the trial, and did not. Phones train from the latest version, which is the most unreleased
 of all, and any phone may be invited. Its manifest names the one before, and so on back. Files need no credential, so that a CDN can cache them.
-The limit would hide nothing, and would break `Client.version`. What keeps people's text out of a version is the privacy budget.
+The limit would hide nothing, and would break `Client.version`. A second look asked what it would take to cut that chain as well.
+
+| Way | Why not |
+|---|---|
+| Serve an old manifest only to a maker's or an operator's token | No released client sends a token for a file, so makers' and scorers' programs would lose every old version. A CDN keeps the copy from when it was the latest. |
+| Blind `previous` | Programs that check the chain compare it with the reference that they hold. It would not cover manifests that are already signed. |
+| Open a version for a while after a maker asks for it | A read would write to the ledger, and the version would be open to everyone meanwhile. |
+
+Each would stop only a phone that comes late. One that asks for `latest` every ten minutes gets every version. What keeps people's text out of a version is the privacy budget, and a retention deletes old ones.
 
 ## Receipts in backups
 

@@ -15,6 +15,6 @@ from_debian() {
 }
 
 from_debian || {
-  echo "Could not get etcd from Debian. Put etcd 3.5.6 or later on PATH." >&2
+  echo "Could not get etcd from Debian. Put etcd 3.5 (3.5.6 or later) on PATH." >&2
   exit 1
 }

@@ -23,13 +23,18 @@ def fake_etcd(tmp_path, monkeypatch):
 
 
 def test_an_etcd_that_can_corrupt_data_is_refused(fake_etcd):
-    for version in ("3.4.22", "3.5.6", "3.6.0", "3.10.1"):
+    for version in ("3.4.22", "3.5.6", "3.5.21"):
         fake_etcd(f"echo etcd Version: {version}")
         child.require_safe_etcd()
+    for version in ("3.6.0", "3.10.1"):
+        fake_etcd(f"echo etcd Version: {version}")
+        with pytest.raises(LayerfoldError, match="untested_etcd = true"):
+            child.require_safe_etcd()
+        child.require_safe_etcd(allows_untested=True)
     for version in ("3.3.27", "3.4.9", "3.4.21", "3.5.0", "3.5.2", "3.5.5"):
         fake_etcd(f"echo etcd Version: {version}")
         with pytest.raises(LayerfoldError, match=f"etcd {version}, which can corrupt"):
-            child.require_safe_etcd()
+            child.require_safe_etcd(allows_untested=True)
 
 
 def test_etcd_gets_its_variable_on_arm64(fake_etcd, monkeypatch):

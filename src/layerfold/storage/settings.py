@@ -57,6 +57,8 @@ class StorageSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     etcd_client_port: Port | None = None
     etcd_peer_port: Port | None = None
     etcd_quota_mb: Annotated[int, Meta(ge=16, le=1 << 20)] = 8192
+    untested_etcd: bool = False
+    """Allows etcd 3.6 and later. It is for a cluster that already runs one, since its data cannot go back."""
     private_network: bool = False
     cluster_tls: tls.Identity | None = None
     scrub_mb_per_s: Annotated[float, Meta(gt=0)] = 10.0

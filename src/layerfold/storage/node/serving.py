@@ -24,7 +24,7 @@ async def serve(settings: StorageSettings) -> None:
     settings.check()
     descriptors.raise_limit()
     if settings.ledger == "etcd":
-        child.require_safe_etcd()
+        child.require_safe_etcd(settings.untested_etcd)
     async with contextlib.AsyncExitStack() as stack:
         data = await stack.enter_async_context(DataDir(settings))
         disk = Disk(data.blobs)

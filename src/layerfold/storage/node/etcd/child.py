@@ -61,9 +61,9 @@ def _environment(threads: int = 1) -> dict[str, str]:
     }
 
 
-def require_safe_etcd() -> None:
+def require_safe_etcd(allows_untested: bool = False) -> None:
     """Earlier releases can lose or corrupt data in a crash, some of them during a defragmentation."""
-    advice = "Install 3.4.22 or a later 3.4, or 3.5.6 or later"
+    advice = "Install 3.4.22 or a later 3.4, or 3.5.6 or a later 3.5"
     if (path := find_etcd()) is None:
         raise LayerfoldError(f'etcd is not on PATH. {advice}, or on one node set ledger = "sqlite"')
     try:
@@ -78,6 +78,12 @@ def require_safe_etcd() -> None:
     version = tuple(map(int, found.groups()[1:]))
     if version < (3, 4, 22) or (3, 5, 0) <= version < (3, 5, 6):
         raise LayerfoldError(f"{path} is etcd {found[1]}, which can corrupt its data in a crash. {advice}")
+    # A node reads etcd's log files itself, and sets flags that etcd calls experimental.
+    if version >= (3, 6) and not allows_untested:
+        raise LayerfoldError(
+            f"{path} is etcd {found[1]}, which has not been tested with Layerfold. {advice}. "
+            "If this cluster already runs that release, do not go back: set untested_etcd = true"
+        )
 
 
 def listen_urls(settings: StorageSettings) -> list[str]:
