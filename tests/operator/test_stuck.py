@@ -7,11 +7,17 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+import pytest
+from msgspec.structs import replace
 
 from layerfold.client import Client
-from layerfold.protocol import tokens
+from layerfold.operator import losses
+from layerfold.operator.catalogue import find_version
+from layerfold.protocol import names, records, tokens
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.update import encode_update
+from layerfold.protocol.weights import decode_manifest
+from layerfold.storage import connect
 
 
 async def upload(cluster, phone, layer):
@@ -108,3 +114,30 @@ async def test_a_round_is_ended_after_a_majority_of_disks_was_lost(cli, cluster,
     ended = await cli.json("end-round")
     assert (ended["layers_changed"], [one["phone"] for one in ended["unhonoured"]]) == (1, ["unlucky"])
     assert {receipt.round for _, receipt in await train_round(cluster)} == {3}
+
+
+@pytest.mark.parametrize("who_knows", ["the disks", "the operator"])
+async def test_a_rescue_skips_the_numbers_of_lost_versions(cli, start_cluster, train_round, who_knows):
+    cli.use(cluster := await start_cluster())
+    [(ticket, receipt), *_] = await train_round(cluster)
+    await cluster.aggregators[0].kill()
+    async with connect([node.url for node in cluster.storage]) as storage:
+        if who_knows == "the disks":
+            first = decode_manifest(await storage.blobs.get((await find_version(storage.ledger, 1)).manifest))
+            data = msgspec.json.encode(replace(first, version=3, previous="v2-manifest.lost"))
+            nodes = (await storage.ledger.read(records.STORAGE)).required(records.STORAGE, records.StorageMap)
+            await storage.blobs.put({names.version_file(3, "manifest", data).name: data}, nodes)
+        assert await losses._note_loss(storage, insists=True)
+    await cluster.aggregators[0].start()
+    await cluster.ready()
+    await cli.text("resume", "--without-privacy", "--last-version", 3 if who_knows == "the operator" else 1)
+    await cluster.ready()
+    assert min(receipt.round for _, receipt in await train_round(cluster)) > 4
+    async with Client(
+        cluster.urls, tokens.sign(cluster.maker_keys["maker-0"], "maker", maker="maker-0")
+    ) as client:
+        assert await client.receipt(ticket, receipt.digest) == receipt
+        skipped = await client.version((await client.latest()).version - 1)
+        assert (await client.manifest(skipped)).layers == (
+            await client.manifest(await client.version(1))
+        ).layers

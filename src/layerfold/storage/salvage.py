@@ -34,22 +34,23 @@ class Servers:
         self.get = cluster.blobs.get
 
     async def markers(self) -> set[str]:
-        return set().union(*await self._listed(messages.PUBLISHED))
+        listed, failures = await self._listed(messages.PUBLISHED)
+        if not listed:
+            raise Unavailable(f"no storage node answered ({failures[0]})")
+        return set().union(*listed)
 
     async def manifests(self, insists: bool) -> set[str]:
         """Published or not. With `insists` a majority must answer, so that no published one is missed."""
-        listed = await self._listed(messages.MANIFESTS)
+        listed, _ = await self._listed(messages.MANIFESTS)
         if insists and len(listed) < messages.majority(len(self._peers.urls)):
             raise Missing("most storage nodes do not answer")
         return set(map(pieces.blob_of, set().union(*listed)))
 
-    async def _listed(self, path: str) -> list[set[str]]:
+    async def _listed(self, path: str) -> tuple[list[set[str]], list[BaseException]]:
         calls = (self._peers.call(url + path, None, set[str], LIST_TIMEOUT_S) for url in self._peers.urls)
         answers = await asyncio.gather(*calls, return_exceptions=True)
-        listed = [answer for answer in answers if isinstance(answer, set)]
-        if not listed:
-            raise Unavailable(f"no storage node answered ({answers[0]})")
-        return listed
+        failures = [answer for answer in answers if isinstance(answer, BaseException)]
+        return [answer for answer in answers if isinstance(answer, set)], failures
 
 
 class Directories:
