@@ -138,7 +138,7 @@ class Cluster:
         self.settings, self.rng, self.now_s = settings, random.Random(seed), 1000.0
         self._rule, self._load = rule, load
         self.capacity_per_s, self.vanish, self.slowness, self.sizes_mb = {}, 0.17, 1.0, FLOAT32
-        self.commit_latency_s, self.lag_s = 0.15, 2.0
+        self.commit_latency_s, self.lag_s, self.sets_files_url = 0.15, 2.0, True
         self.view = SimpleNamespace(
             config=SimpleNamespace(paused=False, makers=makers),
             secrets=SimpleNamespace(ticket_key=self.rng.randbytes(32)),
@@ -189,7 +189,7 @@ class Cluster:
         view, book, now_s, visit, admission = server.view, self.book, self.now_s, None, server.admission
         applicant = Applicant.of(view, maker, name, PROFILES[reach])
         self.check_ins += 1
-        server.load.has_cdn = "cdn" in self.capacity_per_s
+        server.load.has_cdn = self.sets_files_url and "cdn" in self.capacity_per_s
         applicant = applicant._replace(is_proven=admission.arrived(applicant, now_s))
         if not admission.refusal(view, book, applicant, now_s):
             applicant = applicant._replace(is_proven=True)
@@ -251,9 +251,10 @@ class Cluster:
 
     def _upload(self, visit):
         visit.ready_s, server = visit.ready_s or self.now_s, visit.server
+        was_begun = hasattr(visit, "upload")
         if self.view.round.phase != "open":
             return
-        if not server.is_lost and server.load.has_room_for_upload(visit.invited_s, self.now_s):
+        if not server.is_lost and server.load.has_room_for_upload(visit.invited_s, was_begun, self.now_s):
             visit.upload = server.load.let_upload_in(10**6)
             self._outside_s.append(self.now_s - visit.ready_s)
             server.uploads.add(visit, visit.needs_s[2])

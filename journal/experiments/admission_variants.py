@@ -36,8 +36,8 @@ class NoDoors(Load):
     def has_room_for_download(self, now_s, threads_are_behind=False):
         return super().has_room_for_download(now_s) or True
 
-    def has_room_for_upload(self, invited_s, now_s):
-        if not super().has_room_for_upload(invited_s, now_s):
+    def has_room_for_upload(self, invited_s, was_begun, now_s):
+        if not super().has_room_for_upload(invited_s, was_begun, now_s):
             self.let_in -= 1
         return True
 

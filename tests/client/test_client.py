@@ -235,6 +235,17 @@ async def test_no_byte_that_arrived_is_sent_again(serve, in_order, fault):
     assert (fake.body_bytes, other.requests) == (len(BODY), [])
 
 
+async def test_an_upload_that_was_begun_elsewhere_says_so(serve, in_order):
+    full, dying, other = await serve(), await serve(), await serve()
+    full.faults["headers"], dying.faults["body"] = [Reason.OVERLOADED], ["cut"]
+    dying.faults["headers"] = [None, Reason.DRAINING]
+    async with Client([full.url, dying.url, other.url], "token") as client:
+        await client.upload("ticket", BODY)
+    sent = [[method for method, *_ in one.requests if method != "GET"] for one in (full, dying, other)]
+    assert sent == [["PUT"], ["PUT", "PATCH"], ["PATCH"]]
+    assert other.held == BODY
+
+
 async def test_a_body_in_parts_resumes_in_the_middle_of_one(fake):
     fake.faults["body"] = ["cut"]
     async with Client(fake.url, "token") as client:

@@ -6,7 +6,7 @@ import itertools
 
 import pytest
 
-from layerfold.aggregator.state.tracker import now_s
+from layerfold.aggregator.state.tracker import Tracker, now_s
 from layerfold.protocol import records, tickets, tokens
 from layerfold.protocol.messages import CheckIn, Invitation, Profile
 from tests.simulation.loop import watched
@@ -59,6 +59,22 @@ def test_invitations_are_spread_over_time_however_traffic_is_spread_over_servers
             assert abs(crowd.invited_by(elapsed_s) - 125 * elapsed_s / 60) <= 25
         assert 120 <= len(crowd.invited_s) <= 150
 
+    simulate(main)
+
+
+def test_invitations_keep_their_pace_when_each_waits_long_for_the_ledger(monkeypatch):
+    async def slowly(tracker, *arguments):
+        await asyncio.sleep(1.4)
+        return await usual(tracker, *arguments)
+
+    async def main(world):
+        await world.start(**PACED | {"goal": 400})
+        crowd = Crowd(world, [1, 1])
+        await asyncio.sleep(40)
+        assert 0.9 < len(crowd.invited_s) / (500 * 40 / 60) < 1.1
+
+    usual = Tracker.fresh_in_time
+    monkeypatch.setattr(Tracker, "fresh_in_time", slowly)
     simulate(main)
 
 

@@ -209,6 +209,18 @@ def test_on_a_fifth_of_the_link_rounds_count_most_of_what_it_carries(stage):
     assert play(cluster, crowds, 1)[0].counted >= 950
 
 
+def test_phones_that_must_send_again_go_ahead_of_the_line():
+    cluster, crowds = model(servers=3, capacity_per_s={"storage": 1000 / 180 / 2})
+    play(cluster, crowds, seconds=100)
+    resending = [*cluster.servers[0].waiting, *cluster.servers[0].batch]
+    line = [visit for visit in cluster.visits.values() if visit.backoff and not visit.last_byte_s]
+    cluster.lose_server(with_its_phones=False)
+    play(cluster, crowds, seconds=10)
+    assert resending
+    assert all(visit.is_over for visit in resending)
+    assert sum(visit.is_over for visit in line) < len(line) / 2
+
+
 def test_a_stall_of_storage_is_not_taken_for_its_capacity():
     cluster, crowds = model()
     play(cluster, crowds, seconds=80)
@@ -225,10 +237,21 @@ def test_commits_that_become_slow_at_any_load_do_not_shrink_the_round():
     assert play(cluster, crowds, 1)[0].counted >= 950
 
 
-def test_behind_a_jammed_cdn_the_next_round_is_smaller_and_counts_more():
-    cluster, crowds = model(capacity_per_s={"cdn": 1000 / 180 / 3})
+def test_behind_a_jammed_cdn_even_the_first_round_counts_most_of_what_it_carries():
+    cluster, crowds = model(RoundSettings(), slowness=1, capacity_per_s={"cdn": (per_s := 5000 / 360 / 3)})
+    assert min(one.counted for one in play(cluster, crowds * 2, 2)) >= 0.8 * per_s * 545
+
+
+def test_behind_a_jammed_cache_that_the_servers_know_nothing_of_the_next_round_is_smaller_and_counts_more():
+    cluster, crowds = model(capacity_per_s={"cdn": 1000 / 180 / 3}, sets_files_url=False)
     first, second = play(cluster, crowds, 2)
     assert second.counted >= max(2 * first.counted, 250)
+
+
+@pytest.mark.parametrize("slowness", [0.5, 1])
+def test_behind_a_sound_cdn_even_the_first_round_is_whole(slowness):
+    cluster, crowds = model(capacity_per_s={"cdn": 1000}, slowness=slowness)
+    assert play(cluster, crowds, 1)[0].counted >= 950
 
 
 @pytest.mark.parametrize(

@@ -6,9 +6,11 @@ import itertools
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.admission_model import Cluster, Fleet, play
 from layerfold.aggregator.admission import recall
+from layerfold.aggregator.admission.census import FleetSize
 from layerfold.client.phone import told_wait_s
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import CheckIn, Invitation
@@ -34,6 +36,34 @@ def test_a_large_fleet_asks_at_a_rate_that_follows_the_goal_and_fills_a_surge():
     assert sum(one.check_ins for one in rounds) / sum(one.seconds for one in rounds) < 30
     cluster.settings = RoundSettings(goal=500, quorum=2, deadline_s=30, invite_s=18, phone_s=9)
     assert play(cluster, fleet, 4)[-1].counted >= 450
+
+
+def test_check_ins_do_not_rise_when_every_server_is_replaced_in_turn():
+    cluster, fleet = quick_fleet(20_000)
+    play(cluster, fleet, seconds=400)
+    for _ in range(2):
+        cluster.lose_server(with_its_phones=False)
+        cluster.start_server()
+        play(cluster, fleet, seconds=10)
+    assert all(server.admission._recall.usual_s > 800 for server in cluster.servers)
+
+
+def test_the_fleets_size_falls_in_the_end_though_servers_tell_each_other_of_it():
+    one, other = FleetSize(), FleetSize()
+    one.hear({"acme": 1000}, {}, 0)
+    for _ in range(1000):
+        told = other.to_tell
+        other.hear({"acme": 100}, one.to_tell, 0.01)
+        one.hear({"acme": 100}, told, 0.01)
+    assert (one.by_maker, other.by_maker, one.to_tell) == ({"acme": 100}, {"acme": 100}, {})
+
+
+def test_a_few_phones_that_reach_the_low_layers_keep_them_fed():
+    cluster = Cluster(replace(QUICK, goal=150, quorum=4), servers=2)
+    cluster.slowness = 0.03
+    fleet = [Fleet(cluster, 20_000, rare=0.004)]
+    play(cluster, fleet, seconds=300)
+    assert not any(one.starved for one in play(cluster, fleet, 25))
 
 
 class Phones:

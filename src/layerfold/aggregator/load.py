@@ -21,6 +21,8 @@ _TRANSFER_SHARE = 0.25
 """Of `phone_s`, for a download or an upload on average."""
 _STEADY, _JUMP = 0.75, 4
 _LEAST_ALLOWED_S = 4.0
+_RESENDS_SENIORITY, _RESENDS_BYTES = 4.0, 1.5
+"""Any phone can say that it was cut off, so that takes it only so far past the doors."""
 _RETRY_S = 2.5
 """A download that was kept out is told to come back after 2 s."""
 
@@ -46,8 +48,11 @@ class Link:
 
     @property
     def is_full(self) -> bool:
+        return self.holds(1)
+
+    def holds(self, times_its_limit: float) -> bool:
         """A few are let in now and then whatever is open, or peers that trickle could shut it for good."""
-        is_crowded = self._open >= _FEW and self._open_bytes >= self._most_bytes
+        is_crowded = self._open >= _FEW and self._open_bytes >= times_its_limit * self._most_bytes
         return is_crowded and self._now_s < self._let_in_s[0] + self.allowed_s / _TRANSFER_SHARE
 
     @contextlib.contextmanager
@@ -147,13 +152,15 @@ class Load:
     def downloads_wait(self, now_s: float) -> bool:
         return self.downloads.is_full or now_s < self._download_kept_out_s + _RETRY_S
 
-    def has_room_for_upload(self, invited_s: float, now_s: float) -> bool:
-        """Phones go in by the time of their invitations, so one that must send again is ahead of the line."""
+    def has_room_for_upload(self, invited_s: float, was_begun: bool, now_s: float) -> bool:
+        """A phone that was cut off goes in first, and the others by the time of their invitations."""
         if not self.is_paced:
             return True
-        if self.uploads.is_full:
+        if self.uploads.holds(_RESENDS_BYTES if was_begun else 1):
             self.keep_out("uploads")
-        elif not self.commits.has_room(self._seniority(invited_s), now_s):
+        elif not self.commits.has_room(
+            _RESENDS_SENIORITY if was_begun else self._seniority(invited_s), now_s
+        ):
             self.keep_out("commits")
         else:
             return True
@@ -161,7 +168,7 @@ class Load:
         return False
 
     def _seniority(self, invited_s: float) -> float:
-        """From 0 for the last phone in the line to 1 for the first, and up to 2 for one ahead of it."""
+        """From 0 for the last phone in the line to 1 for the first, and up to 2 for one before that."""
         first_s, last_s = min(self._line, default=invited_s), max(self._line, default=invited_s)
         return min(2.0, max(0.0, last_s - invited_s) / max(1.0, last_s - first_s))
 

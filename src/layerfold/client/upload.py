@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import struct
+from collections.abc import Callable
 from typing import Any, cast
 
 import aiohttp
@@ -101,9 +102,12 @@ async def look_up(servers: Servers, url: str, ticket: str, digest: str) -> Recei
         return int(offset) if offset.isdecimal() else 0
 
 
-async def _send(servers: Servers, url: str, ticket: str, body: Body, offset: int) -> Receipt:
+async def _send(
+    servers: Servers, url: str, ticket: str, body: Body, offset: int | None, on_begun: Callable[[], None]
+) -> Receipt:
+    """An `offset`, even 0, says that the body was begun before, and a full server takes those first."""
     deadline = asyncio.timeout(servers.limit_s(servers.timeouts.idle_s))
-    payload, was_unasked = _Payload(body, offset, deadline, servers), False
+    payload, was_unasked = _Payload(body, offset or 0, deadline, servers), False
 
     def send_unasked(request: aiohttp.ClientRequest) -> None:
         nonlocal was_unasked
@@ -128,28 +132,31 @@ async def _send(servers: Servers, url: str, ticket: str, body: Body, offset: int
         async with deadline:
             try:
                 async with servers.session.request(
-                    "PATCH" if offset else "PUT",
+                    "PUT" if offset is None else "PATCH",
                     f"{url}/v1/updates/{body.digest}",
                     data=payload,
-                    headers=bearer(ticket) | ({"Upload-Offset": str(offset)} if offset else {}),
+                    headers=bearer(ticket) | ({} if offset is None else {"Upload-Offset": str(offset)}),
                     expect100=True,
                     middlewares=(once,),
                 ) as response:
                     return cast(Receipt, await read_answer(response, Receipt))
             finally:
                 payload.is_over = True
+                if payload.started:
+                    on_begun()
 
 
 async def upload(servers: Servers, ticket: str, body: Body) -> Receipt:
     """The first attempt needs no look-up: with `Expect`, a stale phone is refused before its body."""
-    attempted = False
+    attempted, begun = False, asyncio.Event()
 
     async def attempt(url: str) -> Receipt:
         nonlocal attempted
         known = await look_up(servers, url, ticket, body.digest) if attempted else 0
         attempted = True
         if isinstance(known, int):
-            known = await _send(servers, url, ticket, body, known if known < body.size_bytes else 0)
+            offset = known if 0 < known < body.size_bytes else 0 if begun.is_set() else None
+            known = await _send(servers, url, ticket, body, offset, begun.set)
         if known.digest != body.digest:
             raise Setback("a receipt for other bytes", hopeless=True)
         return known

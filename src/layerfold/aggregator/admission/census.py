@@ -9,7 +9,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 
-_SAMPLE_A_MAKER = 128
+_SAMPLE_A_MAKER = 64
 _MEMORY_IN_WAITS, _NOISE = 3, 1.15
 
 

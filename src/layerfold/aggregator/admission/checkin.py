@@ -75,7 +75,7 @@ class Desk:
         return got if isinstance(got, ComeBack) else await self.invite(got)
 
     def check_in(self, token: str, request: CheckIn) -> ComeBack | Candidate:
-        """No I/O. About as many become candidates as there are places."""
+        """No I/O. No more become candidates than there are places, but for those that ask again."""
         admission, state, claim = self._admission, self._tracker.state, lots.claimed(token)
         if state is None:
             return Candidate(token, request)
@@ -94,15 +94,13 @@ class Desk:
         reason = admission.refusal(view, book, applicant, at_s)
         if not applicant.is_proven and reason in (None, "not_sampled"):
             is_spot_checked = admission.spot_checks(view, token)
-            caller = (
-                self._prove(state, token) if is_spot_checked or (not reason and admission.may_offer) else None
-            )
+            caller = self._prove(state, token) if is_spot_checked or not reason else None
             if caller is None and is_spot_checked:
                 return Candidate(token, request)
             applicant = applicant._replace(is_proven=bool(caller))
             reason = admission.refusal(view, book, applicant, at_s) if caller else "not_sampled"
         if not reason:
-            admission.offered(applicant)
+            admission.offer(view, book, applicant, at_s)
             return Candidate(token, request, caller)
         is_genuine = functools.partial(self._is_genuine, state, token)
         return _come_back(reason, admission.send_away_s(view, book, applicant, is_genuine, at_s))
@@ -139,6 +137,7 @@ class Desk:
             admission.invite(view, book, applicant, now_s())
         wait_s = admission.send_away_s(view, book, applicant, lambda: True, now_s())
         if reason:
+            admission.withdraw(applicant)
             return _come_back(
                 reason,
                 wait_s + (min(admission.rounds_s(resting_rounds), _LONGEST_REST_S) if resting_rounds else 0),

@@ -11,7 +11,6 @@ class Draw:
 
     def __init__(self) -> None:
         self.places = self.left = 0
-        self.offers: set[float] = set()
         self._chance = 1.0
         self._contenders: set[float] = set()
         """Their lots, so that one which asks often counts once."""
@@ -22,18 +21,13 @@ class Draw:
         elif self.places:
             change = _CONTENDERS_A_PLACE * (self.places + 1) / max(1, len(self._contenders))
             self._chance = min(1.0, self._chance * min(2.0, max(0.5, change)))
-        self.places, self.left, self.offers = places, places, set()
+        self.places = self.left = places
         self._contenders.clear()
 
     def contends(self, lot: float) -> bool:
         if lot < self._chance:
             self._contenders.add(lot)
         return self.would_win(lot)
-
-    @property
-    def may_offer(self) -> bool:
-        """A place is taken only after a read of the ledger. A crowd need not all be checked meanwhile."""
-        return len(self.offers) < _CONTENDERS_A_PLACE * (self.places + 1)
 
     def would_win(self, lot: float) -> bool:
         return lot < self._chance and self.left > 0

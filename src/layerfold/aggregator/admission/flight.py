@@ -10,9 +10,9 @@ from collections import deque
 
 from layerfold.protocol.settings import RoundSettings
 
-_FIRST_SHARE, _FEW = 1 / 9, 8
+_FIRST_SHARE, _FIRST_LEAST = 1 / 9, 64
 """That share of the goal sets out when no trips are known."""
-_GROWTH = 3
+_GROWTH, _EARLY_SHARE = 3, 0.015
 _LONG_SHARE, _LONGER = 0.6, 1.3
 """Trips are long when their median is over this share of the longest, and so many times the last round's."""
 
@@ -24,7 +24,7 @@ class Flight:
         self._longest_s, self._last_trip_s = settings.phone_s, last_trip_s
         self._first = math.inf
         if spread_s > settings.phone_s > 0:  # Or there is no time to grow.
-            self._first = max(_FEW * _FEW, aim * max(_FIRST_SHARE, last_trip_s / spread_s))
+            self._first = max(_FIRST_LEAST, aim * max(_FIRST_SHARE, last_trip_s / spread_s))
         self._counted = deque([(0.0, 0)])
         """The round's count, by the time since its first invitation."""
 
@@ -33,7 +33,7 @@ class Flight:
 
     def most(self, counted: int, trip_s: float, age_s: float) -> float:
         history = self._counted
-        if history[-1][1] < _FEW <= counted:
+        if history[-1][1] < _EARLY_SHARE * self._first <= counted:
             # The first phones found the link empty, so they show how slow phones are by themselves.
             self._longest_s = max(self._longest_s, _GROWTH * age_s)
         if counted > history[-1][1]:

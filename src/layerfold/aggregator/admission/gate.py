@@ -27,6 +27,7 @@ from layerfold.protocol.tickets import phone_key
 
 _SMOOTHING = 0.1
 _CHECKS_A_WINDOW = 100
+_OFFER_S = 5.0
 _RARE_QUORUMS, _PLACES_IN_QUORUMS, _LARGE_IN_QUORUMS = 6, 5, 30
 _RECALLED_A_PLACE = 2
 """More rare phones would win enough lots to seem common, and then all be sent away for a day."""
@@ -51,12 +52,16 @@ class Applicant(NamedTuple):
         return cls(maker, phone, profile.reach, luck, lots.mark(key, phone), is_proven)
 
 
-def rare_reach(book: Book) -> int:
-    """The highest layer that too few of a large round's phones could reach, or -1."""
+def rare_reach(book: Book, before: int) -> int:
+    """The highest layer that too few of a large round's phones could reach, or -1.
+
+    Phones that were rare `before` had help, so they are common only at twice as many.
+    """
     quorum = book.settings.quorum
     if book.counted < _LARGE_IN_QUORUMS * quorum:
         return -1
-    return sorted(Counter(book.by_reach).elements())[_RARE_QUORUMS * quorum - 1] - 1
+    reaches, few = sorted(Counter(book.by_reach).elements()), _RARE_QUORUMS * quorum
+    return max(reaches[few - 1] - 1, min(before, reaches[2 * few - 1] - 1))
 
 
 class _Round:
@@ -67,9 +72,12 @@ class _Round:
         self.invitations = Invitations()
         self.invited: dict[str, float] = {}
         """Phone -> when this server invited it, by the round's clock."""
+        self.offered: dict[str, float] = {}
+        """Phone -> since when a place has been kept for it."""
         self.trips, self.trips_s = 0, 0.0
         self.quota: Quota = Quota(book, self.invitations, window_s, last.quota if last else None, has_cdn)
-        self.rare_reach, self.rare_invited = rare_reach(last.book) if last else -1, 0
+        self.rare_invited = 0
+        self.rare_reach: int = rare_reach(last.book, last.rare_reach) if last else -1
         """Phones that reach this far down skip the lottery, until there are enough of them."""
         self.rare_recalled: set[int] = set()
 
@@ -106,7 +114,7 @@ class Admission:
             return "paused"
         if view.round.phase != "open" or book.number < current.book.number:
             return "round_closing"
-        if applicant.is_proven and applicant.phone in current.invited:
+        if applicant.is_proven and (applicant.phone in current.invited or applicant.phone in current.offered):
             return None
         if self._left_by_maker.get(applicant.maker, 1) <= 0:
             return "maker_full"
@@ -121,31 +129,31 @@ class Admission:
 
     def spot_checks(self, view: View, token: str) -> bool:
         """Whether a forged token is called bad. It is as likely as a place, and the name has no say in it."""
-        draw = self._draw
-        return (
-            draw.left > 0
-            and draw.may_offer
-            and draw.would_win(lots.luck(view.secrets.ticket_key, 0, token).lot)
-        )
+        return self._draw.would_win(lots.luck(view.secrets.ticket_key, 0, token).lot)
 
-    @property
-    def may_offer(self) -> bool:
-        return self._draw.may_offer
+    def offer(self, view: View, book: Book, applicant: Applicant, now_s: float) -> None:
+        """Keep a place while the ledger is read. A phone that asks again uses no second one."""
+        current = self._follow(view, book, now_s)
+        if applicant.phone not in current.invited and applicant.phone not in current.offered:
+            current.offered[applicant.phone] = now_s
+            self._take_places(current, applicant, 1)
 
-    def offered(self, applicant: Applicant) -> None:
-        if self.invited_s(applicant.phone) is None:
-            self._draw.offers.add(applicant.luck.lot)
+    def withdraw(self, applicant: Applicant) -> None:
+        if (current := self._round) and current.offered.pop(applicant.phone, None) is not None:
+            self._take_places(current, applicant, -1)
+
+    def _take_places(self, current: _Round, applicant: Applicant, count: int) -> None:
+        current.rare_invited += count * (applicant.reach <= current.rare_reach)
+        self._draw.left -= count
+        if applicant.maker in self._left_by_maker:
+            self._left_by_maker[applicant.maker] -= count
 
     def invite(self, view: View, book: Book, applicant: Applicant, now_s: float) -> None:
-        """A phone that asks again, perhaps having lost the answer, uses no second place."""
+        self.offer(view, book, applicant, now_s)
         current = self._follow(view, book, now_s)
-        if applicant.phone not in current.invited:
+        if current.offered.pop(applicant.phone, None) is not None:
             current.invited[applicant.phone] = round(book.elapsed_s(now_s), 1)
             current.invitations.add(applicant.maker, now_s)
-            current.rare_invited += applicant.reach <= current.rare_reach
-            self._draw.left -= 1
-            if applicant.maker in self._left_by_maker:
-                self._left_by_maker[applicant.maker] -= 1
 
     def invited_s(self, phone: str) -> float | None:
         return self._round.invited.get(phone) if self._round else None
@@ -244,8 +252,11 @@ class Admission:
         current.invitations.hear(others, servers, now_s)
         trips = current.trips + others.trips
         quota.reckon((current.trips_s + others.trips_s) / trips if trips else None, now_s)
-        places, (limit, per_s) = quota.places(servers), self._slowest_stage(current, servers, seconds, now_s)
-        if (most := per_s * self._window_s / settings.return_rate + self._odd_place) < places:
+        current.offered = {phone: at_s for phone, at_s in current.offered.items() if now_s < at_s + _OFFER_S}
+        window_s = min(seconds, 2 * self._window_s)  # It ends with a check-in, and those come in batches.
+        places = quota.places(servers, len(current.offered), window_s)
+        limit, per_s = self._slowest_stage(current, servers, seconds, now_s)
+        if (most := per_s * window_s / settings.return_rate + self._odd_place) < places:
             places, self._odd_place = int(most), most % 1
             self._limit, self._limited_s, quota.was_held = limit, now_s, True
         lingers_s = 0.0 if self._limit == "downloads" else 2 * self._window_s  # That one is slow to end.

@@ -27,13 +27,15 @@ class Intake:
     def __init__(self, tracker: Tracker, uploads: Uploads, load: Load, admission: Admission) -> None:
         self._tracker, self._uploads, self._load, self._admission = tracker, uploads, load, admission
 
-    async def submit(self, ticket: Ticket, digest: str, size_bytes: int, receive: Receive) -> Receipt:
+    async def submit(
+        self, ticket: Ticket, digest: str, size_bytes: int, receive: Receive, was_begun: bool = False
+    ) -> Receipt:
         """As `Uploads.submit`. An update that has an answer already gets it, however full the server is."""
         upload: Upload | None = None
 
         def let_in() -> Body:
             nonlocal upload
-            if not self._load.has_room_for_upload(ticket.invited_s or 0.0, now_s()):
+            if not self._load.has_room_for_upload(ticket.invited_s or 0.0, was_begun, now_s()):
                 raise Refusal(Reason.OVERLOADED, "this server is saving the updates that it has taken", 1)
             receiving, upload = receive(), self._load.let_upload_in(size_bytes)
             return _timed(receiving, upload)

@@ -126,9 +126,10 @@ class Quota:
         part = max(1 / servers, self._invitations.own.total() / max(1, self._invitations.total()))
         return _MOST_HASTE * part * self._book.settings.goal / self.spread_s if self.spread_s else math.inf
 
-    def places(self, servers: int) -> int:
-        most = self.most_per_s(servers) * self._haste * self._window_s / self._book.settings.return_rate
-        return math.ceil(min(_share(self.wanted, servers), max(_SMALL / servers, most)))
+    def places(self, servers: int, offered: int, window_s: float) -> int:
+        """`offered` are taken, but are no invitations yet."""
+        most = self.most_per_s(servers) * self._haste * window_s / self._book.settings.return_rate
+        return math.ceil(min(max(0, _share(self.wanted, servers) - offered), max(_SMALL / servers, most)))
 
     def places_by_maker(
         self, makers: Iterable[str], places: int, servers: int, now_s: float

@@ -110,7 +110,9 @@ class UploadRoutes:
             return take_body()
 
         receipt = await self._make_way(ticket, digest, key)
-        receipt = receipt or await self._aggregator.intake.submit(ticket, digest, total_bytes, receive)
+        receipt = receipt or await self._aggregator.intake.submit(
+            ticket, digest, total_bytes, receive, was_begun=offset is not None
+        )
         return self._aggregator.notary.receipt(receipt)
 
     async def _make_way(self, ticket: tickets.Ticket, digest: str, key: UploadKey) -> Receipt | None:
