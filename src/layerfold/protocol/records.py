@@ -268,8 +268,7 @@ class Part(Struct, frozen=True):
 
     layer: int
     name: str
-    dtype: Literal["<i4", "<i8", "~i4"]
-    """The last is the first, squeezed."""
+    dtype: Literal["<i4", "<i8"]
     shift: int
     sealed: bool = False
     """Only format 1 stored parts in the clear."""

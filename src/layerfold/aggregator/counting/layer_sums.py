@@ -11,7 +11,7 @@ from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.workers import compute_each
 from layerfold.errors import Unavailable
 from layerfold.learning.fixed_point import Scaled
-from layerfold.learning.sums import RunningSum, SumPart, unsqueezed
+from layerfold.learning.sums import RunningSum, SumPart
 from layerfold.protocol import names, records
 from layerfold.protocol.layout import Layout
 from layerfold.trust.seal import Seal, sealed_bytes
@@ -34,8 +34,6 @@ def by_layer(parts: Iterable[records.Part]) -> dict[int, list[records.Part]]:
 
 def opened(part: records.Part, data: names.Bytes, seal: Seal, layout: Layout) -> SumPart:
     values = seal.open(data) if part.sealed else memoryview(data)
-    if part.dtype == "~i4":
-        return SumPart(unsqueezed(values, 4 * layout.layers[part.layer].size), "<i4", part.shift)
     return SumPart(values, part.dtype, part.shift)
 
 
