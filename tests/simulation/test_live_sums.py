@@ -1,13 +1,14 @@
 """A close takes its sums from the aggregators' memory, and from storage when those fail it."""
 
 import asyncio
-from collections import Counter
+from collections import Counter, defaultdict
 from functools import partial
 from unittest import mock
 
 import pytest
 
 from layerfold.aggregator.closing import plan, replay, rules, shares
+from layerfold.aggregator.closing.flows import Flows
 from layerfold.aggregator.counting.layer_sums import Sums
 from layerfold.aggregator.peers import messages
 from layerfold.aggregator.peers.exchange import SILENCE_S
@@ -212,6 +213,22 @@ async def test_one_slow_owner_is_not_waited_for(world):
     slow.link._answer, incarnation = crawl, slow.core.me
     await close(world, 6, within_s=20)
     assert slow.core.me is incarnation and any(server.link.logs_read for server in others)
+
+
+@simulated
+async def test_an_owner_is_asked_for_one_layer_at_a_time_until_few_others_are_awaited(world):
+    async def fetch(owner):
+        async with flows.turn(owner):
+            began_s[owner].append(now_s())
+            await asyncio.sleep(10 if owner == "lagging" else 1)
+
+    flows, began_s, start_s = Flows(), defaultdict(list), now_s()
+    fetching = [asyncio.create_task(fetch(owner)) for _ in range(3) for owner in [*"abcdefg", "lagging"]]
+    await asyncio.sleep(0.5)
+    fetching[8].cancel()
+    await asyncio.wait(fetching)
+    waited_s = {owner: [round(at_s - start_s) for at_s in times] for owner, times in began_s.items()}
+    assert (waited_s["a"], waited_s["b"], waited_s["lagging"]) == ([0, 1], [0, 1, 2], [0, 3, 3])
 
 
 @simulated

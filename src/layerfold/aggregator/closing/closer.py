@@ -69,6 +69,8 @@ class Closer:
         self._is_storing_replays = False
         self._reducer: Reducer | None = None
         self._bases: Bases | None = None
+        self.is_reducing = False
+        """Nothing can be published until that ends, so there is little need to poll."""
         self._progress, self._sealed = _Stopwatch(), _Stopwatch()
 
     async def step(self, state: State) -> bool:
@@ -185,8 +187,11 @@ class Closer:
         if view.leader == me.id:
             self._lister.begin(state)
         if mine := rules.layers_to_reduce(view, left, me.id, stuck):
-            began_s = now_s()
-            await self._reducer.reduce(view, mine)
+            began_s, self.is_reducing = now_s(), True
+            try:
+                await self._reducer.reduce(view, mine)
+            finally:
+                self.is_reducing = False
             reached_s = self._reducer.reached_s | {"took": now_s()}
             times = {f"{stage}_s": round(at_s - began_s, 3) for stage, at_s in reached_s.items()}
             said = {"layers": len(mine), **times, **source.sources, **source.slowest()}

@@ -6,7 +6,6 @@ folds an update before it commits it, so a live sum with that count holds the co
 
 import asyncio
 import logging
-import math
 import threading
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
@@ -14,6 +13,7 @@ from functools import partial
 from typing import TypeVar, TypeVarTuple
 
 from layerfold.aggregator.closing import holdings, plan, rules
+from layerfold.aggregator.closing.flows import Flows
 from layerfold.aggregator.closing.holdings import Holding
 from layerfold.aggregator.closing.replay import Replayed, Replayer, miscount
 from layerfold.aggregator.counting.layer_sums import Sums
@@ -38,7 +38,6 @@ Ts = TypeVarTuple("Ts")
 logger = logging.getLogger(__name__)
 
 _FETCHES_AT_ONCE = range(4, 17)
-_FLOWS = 6
 _BYTES_AT_ONCE = 300 << 20
 _LONGEST_WAIT = 12
 """In `rules.patience_s`, for one who is heard from. When all are slow, going by storage only adds bytes."""
@@ -81,9 +80,7 @@ class Shares:
         at_once = min(max(_BYTES_AT_ONCE // (4 * max(sizes)), _FETCHES_AT_ONCE[0]), _FETCHES_AT_ONCE[-1])
         # One that waits for a helper holds no turn that the helper could be waiting for.
         self._fetches, self._replays = asyncio.Semaphore(at_once), asyncio.Semaphore(at_once)
-        # Few connections that each carry several layers beat many that each start cold.
-        flows = math.ceil(_FLOWS / max(1, len(counted) - 1))
-        self._turns = {owner: asyncio.Semaphore(flows) for owner in counted}
+        self._flows = Flows()
         self._cores = asyncio.Semaphore(CORES)
         self._awaited: Counter[str] = Counter()
         self._longest_s: dict[str, float] = {}
@@ -180,7 +177,7 @@ class Shares:
     async def read_share(self, owner: str, layer: int, take: Callable[[Tagged], Awaitable[None]]) -> None:
         """Hand over one incarnation's share of a layer, in one piece or in several."""
         counted = self.counted[owner][layer]
-        async with self._turns[owner], self._fetches:
+        async with self._flows.turn(owner), self._fetches:
             live = await self._live(owner, layer)
             if live and is_exact(live.count, counted):
                 self.sources["live"] += 1
