@@ -95,6 +95,8 @@ def logs_to_replay(view: View, owners: Collection[str], me: str, stuck: bool = F
     """Of the incarnations that have logs, those whose logs this member should turn into sums now."""
     if stuck and view.leader == me:
         return list(owners)
+    if view.round.phase == "closing" and len(owners) <= MOST_SHARED_REPLAYS:
+        return []  # The seal would overtake it, and it would slow the last commits.
     sealed = view.round.phase == "sealed"
     # One that gave up during the close has a new id, so it is not asked twice.
     able = sorted(one for one in view.members if not sealed or one in view.round.reducers) or [

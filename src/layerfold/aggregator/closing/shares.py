@@ -16,7 +16,7 @@ from layerfold.aggregator.closing import holdings, plan, rules
 from layerfold.aggregator.closing.flows import Flows
 from layerfold.aggregator.closing.holdings import Holding
 from layerfold.aggregator.closing.replay import Replayed, Replayer, miscount
-from layerfold.aggregator.counting.layer_sums import Sums
+from layerfold.aggregator.counting.layer_sums import Sums, opened
 from layerfold.aggregator.peers.exchange import Exchange, OutOfReach
 from layerfold.aggregator.peers.messages import Group, Live, Logs, Question, Tagged
 from layerfold.aggregator.settings import AggregatorSettings
@@ -319,5 +319,4 @@ class Shares:
 
     async def _open(self, part: records.Part) -> SumPart:
         data = await self._tracker.blobs.get(part.name)
-        plain = await self.compute(self._seal.open, data) if part.sealed else memoryview(data)
-        return SumPart(plain, part.dtype, part.shift)
+        return await self.compute(opened, part, data, self._seal, self.book.base.layout)
