@@ -58,6 +58,22 @@ def test_every_width_of_vector_folds_to_the_same_total():
 
 
 @np.errstate(all="ignore")
+def test_every_width_of_vector_gives_the_same_norm_however_far_apart_the_scales_are():
+    for seed in range(10 * RUNS):
+        rng = np.random.default_rng(seed)
+        groups = rng.integers(0, 256, codes.int4_shape(size := odd_size(rng) * rng.choice([1, 9])), np.uint8)
+        lowest, span = rng.choice([0, 100 << 7, 235 << 7]), rng.integers(1, 21 << 7)
+        scales = (lowest + rng.integers(0, span, len(groups))) * (rng.random(len(groups)) < 0.9)
+        groups[:, 0], groups[:, 1] = scales & 255, groups[:, 1] & 0x80 | scales >> 8
+        found = []
+        for bits in (0, 256, 512):
+            _kernel.limit_vectors(bits)
+            found.append(_kernel.measure([(groups.tobytes(), size, None)]))
+        np.testing.assert_equal([squares for squares, _ in found], [found[0][0]] * 3, str(seed))
+        assert not any(peak < found[0][1] for _, peak in found), seed
+
+
+@np.errstate(all="ignore")
 def test_a_probe_reads_only_its_layer():
     for seed in range(RUNS):
         rng = np.random.default_rng(seed)

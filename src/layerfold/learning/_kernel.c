@@ -15,11 +15,24 @@ typedef struct {
     float scale, multiplier;
 } Stream;
 
+/* A packed tensor's squares, added in any order, and the bits of its largest and least scales but zero. */
+typedef struct {
+    double total;
+    uint32_t largest, least;
+} Squares;
+
+INLINE void note_scale(Squares *found, uint32_t magnitude) {
+    if (magnitude > found->largest) found->largest = magnitude;
+    if (magnitude && magnitude < found->least) found->least = magnitude;
+}
+
 /* This processor's own loops for packed tensors. All zero if it has none. */
 typedef struct {
     int bits;
     /* Sets the 32 lanes of `squares`, and returns the largest magnitude of a scale. */
     float (*measure)(const uint8_t *data, Py_ssize_t groups, double *squares);
+    /* Returns how many of the groups it took. */
+    Py_ssize_t (*total)(const uint8_t *data, Py_ssize_t groups, Squares *found);
     /* `size` is a multiple of BLOCK. */
     void (*fold)(int32_t *sum, Py_ssize_t size, const Stream *streams, int count);
 } Packed;
@@ -90,6 +103,22 @@ INLINE double measure_as(const uint8_t *data, Py_ssize_t count, int width, float
     return total;
 }
 
+/* The protocol's order of additions costs several times as much, and matters only if one of them is rounded.
+ * Every square is a whole number of the least scale's last bit squared, so none is while the total is under 2^53 of
+ * those. That holds unless some scale is under about a hundredth of the usual one. Returns 0 if it does not. */
+static int measure_exactly(const uint8_t *data, Py_ssize_t count, double *total, float *peak) {
+    Squares found = {.least = 0x7fff};
+    for (Py_ssize_t i = packed.total(data, count / LANES, &found) * LANES; i < count; i++) {
+        double value = decode(data, i, PACKED, 1);
+        found.total += value * value;
+        note_scale(&found, bits_of(read_bfloat16(data + i / LANES * INT4_BYTES)) >> 16 & 0x7fff);
+    }
+    double last_bit = float_of((found.least >> 7 ? found.least >> 7 : 1) << 23) * 0x1p-7;
+    float bound = 8 * float_of(found.largest << 16), norm = __builtin_sqrt(found.total);
+    *total = found.total, *peak = norm < bound ? norm : bound;
+    return bound < __builtin_inff() && found.total < 0x1p53 * last_bit * last_bit;
+}
+
 typedef struct {
     Py_buffer data;
     Py_ssize_t size;
@@ -107,6 +136,8 @@ typedef struct {
 
 VECTORISED static double measure_tensor(const Tensor *tensor, float *peak) {
     const uint8_t *data = tensor->data.buf;
+    double total;
+    if (tensor->width == PACKED && packed.total && measure_exactly(data, tensor->size, &total, peak)) return total;
     if (tensor->width == PACKED) return measure_as(data, tensor->size, PACKED, 1, peak);
     if (tensor->width == 4) return measure_as(data, tensor->size, 4, tensor->scale, peak);
     if (tensor->width == 2) return measure_as(data, tensor->size, 2, tensor->scale, peak);

@@ -5,6 +5,7 @@
 #define AVX512 __attribute__((target("avx512f")))
 #define AVX2 __attribute__((target("avx2,fma")))
 #define EACH(i, count) _Pragma("GCC unroll 16") for (int i = 0; i < (count); i++)
+#define SQUARED_LEVELS _mm_setr_epi8(64, 49, 36, 25, 16, 9, 4, 1, 0, 1, 4, 9, 16, 25, 36, 49)
 
 /* Up to 32 streams are read in turn, which is more than processors follow by themselves. */
 enum { AHEAD_BYTES = 1024 };
@@ -44,7 +45,7 @@ AVX512 static float measure_512(const uint8_t *group, Py_ssize_t groups, double 
 }
 
 AVX2 static float measure_256(const uint8_t *group, Py_ssize_t groups, double *squares) {
-    const __m128i table = _mm_setr_epi8(64, 49, 36, 25, 16, 9, 4, 1, 0, 1, 4, 9, 16, 25, 36, 49);
+    const __m128i table = SQUARED_LEVELS;
     __m256d lanes[8] = {0};
     int32_t largest = 0;
     for (; groups--; group += INT4_BYTES) {
@@ -64,6 +65,37 @@ AVX2 static float measure_256(const uint8_t *group, Py_ssize_t groups, double *s
     }
     EACH(i, 8) _mm256_storeu_pd(squares + 4 * i, lanes[i]);
     return float_of(largest);
+}
+
+/* Each group's squared codes are added as bytes, and scaled once. Four groups go in a pass, as 0, 2, 1 and 3. */
+AVX2 static Py_ssize_t total_256(const uint8_t *data, Py_ssize_t groups, Squares *found) {
+    const __m256i table = _mm256_broadcastsi128_si256(SQUARED_LEVELS), nibble = _mm256_set1_epi8(15);
+    const __m256d whole = _mm256_set1_pd(0x1p52);
+    __m256d totals = {0};
+    __m256i largest = {0}, least = _mm256_set1_epi32(-1);
+    for (const uint8_t *group = data; group < data + groups / 4 * 4 * INT4_BYTES; group += 4 * INT4_BYTES) {
+        __m256i heads[2], halves[2];
+        EACH(i, 2) {
+            const uint8_t *pair = group + 2 * i * INT4_BYTES;
+            __builtin_prefetch(pair + 4 * AHEAD_BYTES);
+            __m256i bytes = _mm256_loadu2_m128i((const __m128i *)(pair + INT4_BYTES + 2), (const __m128i *)(pair + 2));
+            __m256i low = _mm256_shuffle_epi8(table, bytes & nibble);
+            __m256i high = _mm256_shuffle_epi8(table, _mm256_srli_epi16(bytes, 4) & nibble);
+            halves[i] = _mm256_sad_epu8(_mm256_add_epi8(low, high), _mm256_setzero_si256());
+            heads[i] = _mm256_loadu2_m128i((const __m128i *)(pair + INT4_BYTES), (const __m128i *)pair);
+        }
+        __m256i codes = _mm256_unpacklo_epi64(halves[0], halves[1]) + _mm256_unpackhi_epi64(halves[0], halves[1]);
+        __m256i scales = _mm256_unpacklo_epi64(heads[0], heads[1]) & 0x7fff;
+        largest = _mm256_max_epu32(largest, scales);
+        least = _mm256_min_epu32(least, scales - 1);
+        __m256d scale = (__m256d)(scales << 45) * 0x1p896; /* from a bfloat16's bias to a float64's */
+        totals = _mm256_fmadd_pd((__m256d)(codes | (__m256i)whole) - whole, scale * scale, totals);
+    }
+    EACH(i, 4) {
+        found->total += totals[i];
+        note_scale(found, largest[i]), note_scale(found, (uint32_t)least[i] + 1);
+    }
+    return groups / 4 * 4;
 }
 
 /* A group has only 16 possible values. They are rounded once, in one register, and the codes look them up. */
@@ -126,8 +158,9 @@ AVX2 static void fold_256(int32_t *sum, Py_ssize_t size, const Stream *streams, 
 }
 
 static Packed widest_packed(int most_bits) {
-    if (most_bits >= 512 && __builtin_cpu_supports("avx512f")) return (Packed){512, measure_512, fold_512};
+    if (most_bits >= 512 && __builtin_cpu_supports("avx512f"))
+        return (Packed){512, measure_512, total_256, fold_512};
     if (most_bits >= 256 && __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma"))
-        return (Packed){256, measure_256, fold_256};
+        return (Packed){256, measure_256, total_256, fold_256};
     return (Packed){0};
 }
