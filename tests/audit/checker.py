@@ -74,6 +74,7 @@ class History:
         for event in events:
             self.ops[event["op"]].append(event)
         self.reading_at, self.retention_at = self.time_of("reading"), self.time_of("retention")
+        self.forgets_at = min(self.retention_at, self.time_of("most_lost"))
         self.last = max((event["version"] for event in self.ops["last_version"]), default=0)
         self.references = [
             *((event, event["reply"]) for event in self.answered("latest") + self.answered("version")),
@@ -140,7 +141,7 @@ def check_answers(history, report):
             replaced = any(command["start"] < event["end"] for command in history.commands("keys"))
             report.require(replaced, "clear_answers", "no key was replaced:", event)
         report.require(code not in FINAL or code in allowed.get(event["op"], ()), "clear_answers", event)
-        report.require(code != "no_longer_known" or event["end"] > history.retention_at, "kept", event)
+        report.require(code != "no_longer_known" or event["end"] > history.forgets_at, "kept", event)
     for event in history.answered("private"):
         report.require(False, "private", event)
     for event in history.answered("check_in"):

@@ -24,6 +24,7 @@ LAYERFOLD = [sys.executable, "-m", "layerfold"]
 UNSHARE = ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
 FIRST_HOSTS = {"storage": 11, "aggregator": 101, "ledger": 151}
 Address = namedtuple("Address", "url host")
+OWN_DISK_BYTES = 2**32
 FORWARDING = "echo 1 > /proc/sys/net/ipv4/ip_forward"
 
 
@@ -47,7 +48,8 @@ def why_no_partitions():
 
 def link_or_copy(source, target):
     """A version's files never change, and may be gigabytes."""
-    (os.link if Path(source).parent.match("blobs/v*") else shutil.copy2)(source, target)
+    can_link = os.stat(source).st_dev == Path(target).parent.stat().st_dev
+    (os.link if can_link and Path(source).parent.match("blobs/v*") else shutil.copy2)(source, target)
 
 
 def without_tls(path):
@@ -115,10 +117,25 @@ class Node:
         self.signal(signal.SIGCONT)
 
     def swap_disk(self, kind):
-        if self.disk.exists():
+        if self.disk.is_mount():
+            shell(f"find '{self.disk}' -mindepth 1 -delete")
+        elif self.disk.exists():
             shutil.rmtree(self.disk)
         if kind == "old":
-            shutil.copytree(self.old_disk, self.disk, copy_function=link_or_copy)
+            shutil.copytree(self.old_disk, self.disk, copy_function=link_or_copy, dirs_exist_ok=True)
+
+    def mount_own_disk(self):
+        shell(f"mkdir -p '{self.disk}'; mount -t tmpfs -o size={OWN_DISK_BYTES} disk '{self.disk}'")
+
+    def leave_room(self, free_bytes):
+        """Shrinks or grows its own disk. A disk cannot shrink below what is on it."""
+        self.signal(signal.SIGSTOP)
+        for tries_left in (2, 1, 0):  # a write may be under way
+            size = shutil.disk_usage(self.disk).used + free_bytes
+            command = ["mount", "--options-mode=ignore", "-o", f"remount,size={max(size, 1)}", self.disk]
+            if not subprocess.run(command, check=not tries_left).returncode:
+                break
+        self.signal(signal.SIGCONT)
 
     def logged(self, *names):
         """The named events in its log, each with its Unix time as `at`."""
@@ -153,7 +170,7 @@ class Deployed:
         output, errors = await process.communicate()
         if check and process.returncode:
             raise RuntimeError(f"layerfold {' '.join(arguments)}: {errors.decode()}")
-        self.last_error = errors.decode()
+        self.last_error, self.last_words = errors.decode(), " ".join((output + errors).decode().split())
         return None if process.returncode else output.decode()
 
     async def __aenter__(self):
@@ -236,6 +253,8 @@ class Cluster(Deployed):
         await self.certs(*(f"--{kind}={names}" for kind, names in hosts.items()))
         for nodes in made.values():
             for node in nodes:
+                if self.variant.storage_faults:
+                    node.mount_own_disk()
                 node.start()
         return made
 

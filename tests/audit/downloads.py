@@ -7,7 +7,7 @@ import aiohttp
 from blake3 import blake3
 
 from tests.audit import formats
-from tests.audit.formats import PRECISIONS
+from tests.audit.formats import BUNDLES, file_of
 
 
 class Downloads:
@@ -60,8 +60,8 @@ class Downloads:
             if not phones.manifests:
                 continue
             names = list(phones.manifests)
-            name, kind = pick(pick([names[-1:], names[-2:], names])), pick(PRECISIONS)
-            files = [layer[kind] for layer in phones.manifests[name]["layers"]]
+            name, kind = pick(pick([names[-1:], names[-2:], names])), pick(BUNDLES)
+            files = [file_of(layer, kind) for layer in phones.manifests[name]["layers"]]
             if self.rng.random() < 0.7:
                 name = f"{name}.{kind}"
             else:
@@ -85,12 +85,13 @@ def check_downloads(history, manifests, files, report):
     bundles = {
         f"{reference['manifest']}.{kind}": (reference["version"], kind)
         for _, reference in history.references
-        for kind in PRECISIONS
+        for kind in BUNDLES
     }
     served_at_end = set()
     for event in history.ops["download"]:
         number, kind = bundles.get(event["name"], (None, None))
-        names = [layer[kind]["name"] for layer in manifests[number]["layers"]] if kind else [event["name"]]
+        parts = [file_of(layer, kind) for layer in manifests[number]["layers"]] if kind else [event]
+        names = [part["name"] for part in parts]
         code, size = event.get("Layerfold-Reason"), sum(len(files[name]) for name in names)
         first, end = asked_for(event["range"], size)
         if code == "not_found":
@@ -106,8 +107,11 @@ def check_downloads(history, manifests, files, report):
             expected["hash"] = formats.file_hash(wanted if event["whole"] else wanted[: event["size"]])
             report.require(event | expected == event, "downloads", expected, "was due for", event)
             report.seen["bundle ranges" if event["range"] else "bundles"] += bool(kind)
+            report.seen["bundles of averages"] += kind == "average" and any(
+                layer["average"] for layer in manifests[number]["layers"]
+            )
             report.seen["file ranges"] += bool(event["range"] and not kind)
             if event["whole"] and event["start"] > history.reading_at:
                 served_at_end.add((number, kind))
-    due = {(number, kind) for number in (history.last - 1, history.last) for kind in PRECISIONS}
+    due = {(number, kind) for number in (history.last - 1, history.last) for kind in BUNDLES}
     report.require(due <= served_at_end, "downloads", "no bundle at the end for", due - served_at_end)

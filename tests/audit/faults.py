@@ -9,8 +9,12 @@ import contextlib
 import os
 import signal
 
+from tests.audit.cluster import OWN_DISK_BYTES
+
 STALL_S = 90
 CHANGE_TRIES = 10
+# Blobs leave the last 256 MiB to etcd.
+ROOM_FOR_ETCD_BYTES = 200 * 2**20
 # Each is the faults of storage nodes, and those of aggregators.
 SHORT_SERIES = (
     ["pause_minority", "cut_minority", "empty_disks", "old_disk_in_outage", "restart_all"],
@@ -407,6 +411,54 @@ class Faults:
 
         await self.until(f"version {goal}", published)
         await self.progress()
+
+    @contextlib.contextmanager
+    def filled(self, nodes, free_bytes):
+        for node in nodes:
+            node.leave_room(free_bytes)
+        yield
+        for node in nodes:
+            node.leave_room(OWN_DISK_BYTES)
+
+    async def fill_minority(self):
+        with self.filled(self.minority(), ROOM_FOR_ETCD_BYTES):
+            await self.progress()
+
+    async def brim_minority(self):
+        """Another program takes the last byte, so that etcd cannot write either."""
+        with self.filled(self.minority(), 0):
+            await self.progress()
+
+    async def fill_majority(self):
+        nodes = self.note(self.some(self.cluster.storage, len(self.cluster.storage) // 2 + 1))
+
+        async def is_named():
+            await self.cluster.command("status", check=False)
+            return "can write" in self.cluster.last_words
+
+        with self.filled(nodes, ROOM_FOR_ETCD_BYTES):
+            self.in_outage = True
+            try:
+                async with asyncio.timeout(STALL_S):
+                    await self.until("status to name the full disks", is_named)
+            except TimeoutError:
+                raise Stall(f"status never named the full disks: {self.cluster.last_words}") from None
+            await self.outage()
+
+    async def brim_everything(self):
+        await self.mid_round()
+        with self.filled(self.cluster.nodes, 0):
+            await self.outage()
+
+    async def lose_beside_the_full(self):
+        """A node that cannot write is not one of the losses either."""
+        full = [node for node in self.minority() if node in self.cluster.storage]
+        with self.filled(full, self.phones.pick([0, ROOM_FOR_ETCD_BYTES])):
+            await asyncio.sleep(self.rng.uniform(0, 1.5))
+            await self.strike(lost := self.minority(sparing=full), "empty")
+        self.start([node for node in lost if node in self.cluster.voters])
+        await self.progress()
+        self.start(lost)
 
     async def restart_all(self, disk=None):
         await self.mid_round()

@@ -14,18 +14,23 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 F32 = np.float32
 PRECISIONS = ["float32", "bfloat16", "int6"]
+BUNDLES = [*PRECISIONS, "average"]
 DIGESTS = {"blake3": lambda data: blake3(data).hexdigest(), "xxh3": xxhash.xxh3_128_hexdigest}
 file_hash = DIGESTS["blake3"]
 
 
-def token(key, role, maker, phone=None):
+def file_of(layer, kind):
+    """A manifest's entry. A layer with no average gives its weights."""
+    return layer.get(kind) or layer[{"average": "float32"}[kind]]
+
+
+def token(key, role, maker, phone=None, **other_claims):
     def part(data):
         return base64.urlsafe_b64encode(data).rstrip(b"=")
 
     header = {"alg": "EdDSA", "kid": file_hash(key.public_key().public_bytes_raw())[:16]}
     claims = {"aud": f"layerfold:{role}", "iss": maker, "exp": int(time.time()) + 86400}
-    if phone:
-        claims["sub"] = phone
+    claims |= ({"sub": phone} if phone else {}) | other_claims
     signed = b".".join(part(json.dumps(piece).encode()) for piece in (header, claims))
     return (signed + b"." + part(key.sign(signed))).decode()
 

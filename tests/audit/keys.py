@@ -12,6 +12,11 @@ def statement(receipt):
     return " ".join(["layerfold receipt 1", *map(str, words)])
 
 
+def key_of_round(keyring, number):
+    earlier = (old["key"] for old in keyring["earlier_keys"] if old["last_round"] >= number)
+    return next(earlier, keyring["manifest_key"])
+
+
 def check_keyrings(history, report):
     """Returns the last keyring, and every key that the root was seen to name."""
     root, keyrings = history.ops["root"][0]["key"], {}
@@ -55,8 +60,7 @@ def check_keys(history, manifests, files, report):
 
     receipts = [event["reply"] for event in history.answered("update") if "reply" in event]
     for number, text, signature in {(r["round"], statement(r), r["signature"]) for r in receipts}:
-        key = next((old["key"] for old in keyring["earlier_keys"] if old["last_round"] >= number), current)
-        report.require(is_signed(key, signature, text.encode()), "signed", text)
+        report.require(is_signed(key_of_round(keyring, number), signature, text.encode()), "signed", text)
 
     for event in history.answered("proof"):
         proof, manifest = event["reply"], manifests[event["version"]]

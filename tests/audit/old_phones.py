@@ -1,4 +1,4 @@
-"""Mixes phones of earlier releases into the load, and checks what their client told them."""
+"""Mixes the Python client of a release into the load, and checks what it told its phones."""
 
 import asyncio
 import json
@@ -11,9 +11,12 @@ from tests.audit.cluster import environment_of
 
 ABOUT = ["maker", "phone", "profile", "round", "digest", "body", "flaw"]
 KEY_LAG_S = 10
+THIS_RELEASE = None
 
 
 def version_of(release):
+    if release is THIS_RELEASE:
+        return "this release"
     return tomllib.loads((release / "pyproject.toml").read_text())["project"]["version"]
 
 
@@ -26,7 +29,7 @@ class OldPhones:
         event = json.loads(line)
         op, at = event.pop("op"), event.pop("at") - self.record.began
         if op == "started":
-            assert Path(event["source"]).is_relative_to(self.release), event
+            assert self.release is THIS_RELEASE or Path(event["source"]).is_relative_to(self.release), event
         elif op == "sending":
             about = {name: event[name] for name in ABOUT}
             self.phones.uploads.append({"about": about, "ticket": event["ticket"]})
@@ -37,7 +40,9 @@ class OldPhones:
     async def play(self):
         phones = self.phones
         names = [
-            (maker, f"old-{self.version}-{index}") for maker in phones.keys for index in range(self.names)
+            (maker, f"client-{self.version.split()[0]}-{index}")
+            for maker in phones.keys
+            for index in range(self.names)
         ]
         given = {
             "count": 5,
@@ -81,7 +86,7 @@ def check_old_phones(history, report):
             holds = event["reason"] in ("stale", "conflict") and not counted
         elif outcome == "error":  # a reference and a key from either side of a replacement
             began = event["end"] - event["took_s"] - KEY_LAG_S
-            holds = "sign" in event["why"]
+            holds = "sign" in event["why"] and event["release"] != version_of(THIS_RELEASE)
             holds &= any(c["start"] < event["end"] and c["end"] > began for c in history.commands("keys"))
         else:
             holds = outcome == "gave_up"

@@ -42,6 +42,7 @@ class Phones:
         self.maker_tokens = {maker: formats.token(key, "maker", maker) for maker, key in keys.items()}
         self.reader_token = next(iter(self.maker_tokens.values()))
         self.root_key = None
+        self.packs = True  # servers of 0.1.0 know no packed codes
         self.latest = 0
         self.newest_receipt_round = 0
         self.manifests = {}
@@ -164,9 +165,9 @@ class Phones:
             self.manifests[name] = json.loads((self.record.folder / "bytes" / event["bytes"]).read_bytes())
         return self.manifests[name]
 
-    async def check_in(self, maker, phone):
-        profile = {"budget": self.pick([2, 3, 4]), "reach": 0, "device_class": self.pick([0, 1, 7])}
-        seen = self.pick([0, self.latest])
+    async def check_in(self, maker, phone, seen=None, **stated):
+        profile = {"budget": self.pick([2, 3, 4]), "reach": 0, "device_class": self.pick([0, 1, 7])} | stated
+        seen = self.pick([0, self.latest]) if seen is None else seen
         token = self.token(maker, phone)
         about = {"maker": maker, "phone": phone, "profile": profile, "seen": seen}
         request = {"profile": profile, "seen_version": seen}
@@ -178,7 +179,8 @@ class Phones:
         recipe = {"seed": int(self.rng.integers(2**62)), "flaw": flaw, "layers": layers}
         recipe |= {"layout": manifest["layout"], "max_layers": invitation["max_layers"]}
         recipe |= {
-            "lean": self.rng.random() < self.lean_share,
+            "lean": self.rng.random() < self.lean_share and self.packs,
+            "packs": self.packs,
             "scores": scores or make_scores(invitation, self.rng),
         }
         if layers := invitation.get("private_layers"):

@@ -7,6 +7,7 @@ import numpy as np
 
 from tests.audit import formats
 from tests.audit.downloads import check_downloads
+from tests.audit.exports import check_exports
 from tests.audit.formats import F32, PRECISIONS, arrays_of
 from tests.audit.private import check_noise, check_private_total, is_private, noise_of, size_of
 
@@ -172,6 +173,7 @@ def check_versions(history, data, report):
         return {}, {}
     manifests, files = reading
     check_downloads(history, manifests, files, report)
+    check_exports(history, manifests, files, data, report)
     check_noise(history, data, report)
     check_first(manifests[0], files, data[history.ops["model"][0]["bytes"]], report)
     layout = manifests[0]["layout"]

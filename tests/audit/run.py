@@ -5,19 +5,21 @@ python -m tests.audit.run --seeds 1 2 --seconds 240 --jobs 6
 
 import argparse
 import asyncio
+import contextlib
 import itertools
 import json
 import os
 import shutil
-import subprocess
 import sys
 import tempfile
 import time
+import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import psutil
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from tests.audit.checker import LONGEST_GAP, Report, check
@@ -26,10 +28,11 @@ from tests.audit.cluster import UNSHARE, Cluster, Deployed, why_no_partitions
 from tests.audit.disks import Disks
 from tests.audit.downloads import Downloads
 from tests.audit.drills.drill import MAKERS
-from tests.audit.drills.running import DRILLS, check_drill, record_drill
+from tests.audit.drills.running import DRILL_LIMIT_S, DRILLS, check_drill, record_drill
+from tests.audit.exports import export, export_after_a_disaster
 from tests.audit.faults import LONG_SERIES, SHORT_SERIES, STALL_S, Faults, Stall
-from tests.audit.formats import PRECISIONS
-from tests.audit.old_phones import OldPhones
+from tests.audit.formats import BUNDLES, PRECISIONS
+from tests.audit.old_phones import THIS_RELEASE, OldPhones
 from tests.audit.operating import Operator, options
 from tests.audit.phones import Phones
 from tests.audit.private import record_noise
@@ -41,6 +44,9 @@ from tests.audit.variants import VARIANTS
 ROUND = {"quorum_wait_s": 1, "invite_s": 0, "return_rate": 0.5, "max_layers": 4}
 ROUND |= {"privacy": "off", "simulated_phones": "true"}
 FIRST = {"quorum": 3, "learning.optimiser": "mean"}
+# Beyond its seconds, for a run that must still have each fault once.
+RUN_LIMIT_S = 3600
+SHOWN_OF_EACH = 6
 
 
 class Audit:
@@ -148,6 +154,7 @@ class Audit:
     async def load_and_break(self, seconds, each_once):
         changes = self.variant.changes if seconds else ()
         storage_faults, aggregator_faults = LONG_SERIES if seconds else SHORT_SERIES
+        storage_faults = self.variant.storage_faults or storage_faults
         faults = self.faults
         async with asyncio.TaskGroup() as group:
             jobs = [self.phones.play() for _ in range(self.variant.phones)]
@@ -202,10 +209,10 @@ class Audit:
                 names |= {layer[kind]["name"] for layer in manifest["layers"] for kind in PRECISIONS}
                 names |= {layer["average"]["name"] for layer in manifest["layers"] if layer["average"]}
                 names.add(manifest["frozen"]["name"])
-                bundles += [f"{event['reply']['manifest']}.{kind}" for kind in PRECISIONS]
+                bundles += [f"{event['reply']['manifest']}.{kind}" for kind in BUNDLES]
         # A cluster that is not ours may have lost a site for good.
         urls = [n.url for n in self.cluster.aggregators if self.is_ours or await self.cluster.ready([n])]
-        await self.each(self.downloads.fetch, itertools.product(bundles[-2 * len(PRECISIONS) :], urls))
+        await self.each(self.downloads.fetch, itertools.product(bundles[-2 * len(BUNDLES) :], urls))
         await self.each(phones.get_file, [(name,) for name in names])
         parts = [None, "proof", "unhonoured"]
         await self.each(phones.get_receipts, itertools.product(range(1, phones.latest + 1), MAKERS, parts))
@@ -216,6 +223,12 @@ class Audit:
         if self.is_ours:
             self.disks.search([upload["about"]["digest"] for upload in phones.uploads])
             record_closes(self.cluster, self.record)
+
+    async def export(self):
+        await export(self.cluster, self.record, self.phones.latest)
+        if self.is_ours:
+            lost = [node for node in self.cluster.storage if not node.running]
+            await export_after_a_disaster(self.cluster, self.record, self.phones.latest, lost)
 
     async def forget(self):
         phones = self.phones
@@ -253,13 +266,16 @@ async def record_run(folder, variant, seed, given):
             *(cluster.command("keys", "generate", f"{name}.pem") for name in [*MAKERS, "root"])
         )
         keys = {maker: load_pem_private_key((folder / f"{maker}.pem").read_bytes(), None) for maker in MAKERS}
-        audit = Audit(cluster, record, keys, np.random.default_rng(seed), variant, given.old_release)
+        releases = [*given.old_release, *[THIS_RELEASE] * bool(given.seconds)]
+        audit = Audit(cluster, record, keys, np.random.default_rng(seed), variant, releases)
         async with audit.phones.session:
             try:
                 await audit.set_up()
                 await asyncio.wait_for(audit.starve(), STALL_S)
                 await audit.load_and_break(given.seconds, not given.on_time)
                 await audit.read_everything()
+                if given.seconds:
+                    await audit.export()
                 await audit.forget()
             except* (Stall, TimeoutError) as stalls:
                 status = await cluster.command("status", "--json", check=False)
@@ -285,10 +301,28 @@ def run(folder, variant, seed, seconds, namespaces, more=()):
     command = (
         [*UNSHARE, "sh", "-c", '"$@"; exit $?', "sh", *command] if namespaces else [*command, "--loopback"]
     )
-    ran = subprocess.run(command, cwd=Path(__file__).parents[2], env=os.environ | {"OMP_NUM_THREADS": "1"})
-    report = judge(folder)
-    report.require(not ran.returncode, "progress", "the audit itself failed, with", ran.returncode)
+    limit_s = DRILL_LIMIT_S + STALL_S if variant in DRILLS else seconds + RUN_LIMIT_S
+    ending = run_within(command, limit_s)
+    try:
+        report = judge(folder)
+    except Exception:  # a broken build may leave a record of any shape, and the other runs still count
+        report = Report()
+        report.require(False, "progress", "the record could not be judged:", traceback.format_exc(-3))
+    report.require(not ending, "progress", "the audit itself failed, with", ending)
     return report
+
+
+def run_within(command, limit_s):
+    """The exit status, or words if the command and all that it started had to be ended."""
+    environment = os.environ | {"OMP_NUM_THREADS": "1"}
+    with psutil.Popen(command, cwd=Path(__file__).parents[2], env=environment) as process:
+        try:
+            return process.wait(limit_s)
+        except psutil.TimeoutExpired:
+            for member in [process, *process.children(recursive=True)]:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    member.kill()
+            return f"no end in {limit_s:.0f} s"
 
 
 def judge(folder):
@@ -297,8 +331,11 @@ def judge(folder):
 
 
 def summarise(report, **about):
-    for name, text in report.violations[:20]:
-        print(f"{name}: {text}")
+    shown = Counter()
+    for name, text in report.violations if "runs" not in about else []:
+        shown[name] += 1
+        if shown[name] <= SHOWN_OF_EACH:
+            print(f"{name}: {text}")
     faults = sum(count for name, count in report.seen.items() if name.startswith("fault "))
     about |= {"violations": len(report.violations), "faults": faults}
     about |= Counter(f"violations of {name}" for name, _ in report.violations)
@@ -334,8 +371,11 @@ def planned(given):
     """Each run's variant, seed and old releases. There is an upgrade from each of those."""
     names = given.variants or (["lean"] if given.cluster else [*VARIANTS, *DRILLS])
     for seed, name in itertools.product(given.seeds, names):
-        each = [[release] for release in given.old_release] if name == "upgrade" else [given.old_release]
-        yield from ((name, seed, releases) for releases in each)
+        each = [[release] for release in given.old_release] if "upgrade" in name else [given.old_release]
+        if name == "full" and given.loopback:
+            print("Full disks are left out, as they need namespaces.", file=sys.stderr)
+        else:
+            yield from ((name, seed, releases) for releases in each)
 
 
 def main():

@@ -15,7 +15,7 @@ from tests.audit.checker import Report, check
 from tests.audit.cluster import why_no_partitions
 from tests.audit.corruptions import CORRUPTIONS
 from tests.audit.record import load
-from tests.audit.run import run
+from tests.audit.run import run, run_within
 
 
 class Noticed(Exception):
@@ -58,6 +58,11 @@ def test_the_audits_arithmetic_gives_the_protocols_test_vectors():
         total += formats.term(values, multiplier, shift)
     assert total.tolist() == vectors["total"]
     assert formats.file_hash(total.tobytes()) == vectors["total_hash"]
+
+
+def test_a_run_that_never_ends_is_ended():
+    assert run_within(["sh", "-c", "exit 3"], 600) == 3
+    assert run_within(["sleep", "600"], 0.1).startswith("no end")
 
 
 def test_the_promises_hold_under_faults_and_a_corrupted_record_fails(tmp_path, subtests):

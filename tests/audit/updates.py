@@ -11,7 +11,7 @@ FLAWS = ["not_finite", "bad_layout", "too_many_layers", "bad_examples", "bad_for
 NOISE = np.random.default_rng(0).normal(0.2, 1, 2**21).astype(np.float32)
 
 
-def make_update(seed, layout, max_layers, flaw=None, layers=None, lean=False, scores=None):
+def make_update(seed, layout, max_layers, flaw=None, layers=None, lean=False, scores=None, packs=True):
     """Skewed to the top, so that the bottom layers often miss their quorum."""
     rng, count = np.random.default_rng(seed), len(layout["layers"])
     odds = 2.0 ** np.arange(count)
@@ -32,6 +32,7 @@ def make_update(seed, layout, max_layers, flaw=None, layers=None, lean=False, sc
                 values = values / 16
                 values.flat[-1] = math.sqrt(length)
             kind = rng.choice(["F32", "BF16", "I8", "U8"]) if wire == "mixed" else wire
+            kind = kind if packs or kind != "U8" else "F32"
             if kind == "I8":
                 metadata[f"scale.{index}"] = repr(float(spread) / 40)
                 tensors[tensor["name"]] = np.clip(values * 40, -128, 127).astype(np.int8)

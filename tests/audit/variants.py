@@ -17,6 +17,7 @@ HURRIED = {"commit_interval_s": 0.05, "busy_commit_interval_s": 0.1, "poll_s": 0
 HURRIED |= {"flush_s": 0.5, "give_up_s": 5, "idle_s": 2, "resume_s": 3}
 BRISK = {"commit_interval_s": 0.4}
 CHANGES = ("add_and_retire", "move_ledger", "add_and_retire", "replace_a_ledger_node")
+FULL_DISKS = ("fill_minority", "brim_minority", "fill_majority", "brim_everything", "lose_beside_the_full")
 # The largest update is 11 MB.
 CRAMPED = {"memory_mb": 32, "spool_mb": 160}
 
@@ -34,6 +35,8 @@ class Variant:
     sizes: tuple = ((3, 0, 2), (5, 0, 3))
     # Faults of storage that come first, in this order.
     changes: tuple = ()
+    # In place of the usual series. Every server then has a disk of its own, which can be made full.
+    storage_faults: tuple = ()
 
     def counts(self, seed):
         return dict(zip(("storage", "ledger", "aggregator"), self.sizes[seed % 2], strict=True))
@@ -47,6 +50,9 @@ VARIANTS = {
     "wide": Variant(True, MEDIUM, LONG_ROUNDS, 40, BRISK, lean_share=0.85, sizes=((9, 3, 3), (15, 5, 4))),
     "changing": Variant(
         True, MEDIUM, LONG_ROUNDS, 40, BRISK, lean_share=0.85, sizes=((9, 0, 3), (5, 0, 3)), changes=CHANGES
+    ),
+    "full": Variant(
+        True, MEDIUM, LONG_ROUNDS, 40, BRISK, sizes=((3, 0, 2), (5, 3, 3)), storage_faults=FULL_DISKS
     ),
     "private": Variant(True, TINY, QUICK_ROUNDS, 40, lean_share=0.85, private_versions=25),
     "large": Variant(False, LARGE, LONG_ROUNDS, 80),

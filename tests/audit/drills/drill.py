@@ -5,6 +5,7 @@ import itertools
 
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
+from tests.audit import formats
 from tests.audit.faults import STALL_S, Faults, Stall
 from tests.audit.operating import Operator, options
 from tests.audit.phones import Phones
@@ -57,14 +58,14 @@ class Drill:
         await self.faults.ready(self.cluster.aggregators)
         await asyncio.gather(*(self.must("makers", "add", maker, f"{maker}.pem.pub") for maker in MAKERS))
 
-    def check_in(self, maker=None):
+    def check_in(self, maker=None, **stated):
         """As a phone that has never been seen."""
         name = next(self.names)
-        return self.phones.check_in(maker or MAKERS[int(name[2:]) % len(MAKERS)], name)
+        return self.phones.check_in(maker or MAKERS[int(name[2:]) % len(MAKERS)], name, **stated)
 
-    async def invited(self, maker=None):
+    async def invited(self, maker=None, **stated):
         async with asyncio.timeout(STALL_S):
-            while (event := await self.check_in(maker)).get("reply", {}).get("status") != "invited":
+            while (event := await self.check_in(maker, **stated)).get("reply", {}).get("status") != "invited":
                 await asyncio.sleep(0.2)
         return event
 
@@ -77,6 +78,23 @@ class Drill:
             await asyncio.wait_for(self.phones.deliver(upload), STALL_S)
 
         await asyncio.gather(*(one() for _ in range(count)))
+
+    async def send_deltas(self, invited, deltas, examples=16):
+        body = formats.pack(deltas, {"examples": str(examples)})
+        about = {name: invited[name] for name in ("maker", "phone", "profile")} | {"flaw": None}
+        about |= {"round": invited["reply"]["round"], "digest": formats.file_hash(body)}
+        upload = {"about": about | {"body": self.record.keep(body)}, "ticket": invited["reply"]["ticket"]}
+        self.phones.uploads.append(upload)
+        await self.phones.deliver(upload | {"data": body})
+
+    async def weights(self, number):
+        """Each layer's tensors by name."""
+        names = [layer["float32"]["name"] for layer in (await self.manifest(number))["layers"]]
+        files = [(await self.phones.insist(self.phones.get_file, name))["bytes"] for name in names]
+        return [formats.unpack((self.record.folder / "bytes" / key).read_bytes())[0] for key in files]
+
+    def noise(self, like):
+        return self.rng.standard_normal(like.shape, formats.F32)
 
     async def manifest(self, number):
         reference = await self.phones.insist(self.phones.get_version, number)
@@ -99,6 +117,18 @@ class Drill:
         answers = [await self.phones.insist(self.check_in) for _ in range(10)]
         self.record.add("closed_doors", why=why, answers=[event["reply"]["status"] for event in answers])
 
+    async def declare_lost(self, lost):
+        """The manual's steps after the loss of most disks that held the ledger, up to `resume`."""
+        await self.faults.kill(lost + self.cluster.aggregators, "empty")
+        self.faults.start(self.cluster.stores)
+
+        async def declared():
+            return await self.command("nodes", "declare-lost", *(node.host for node in lost)) is not None
+
+        await asyncio.wait_for(self.faults.until("declare-lost", declared), STALL_S)
+        await self.connect()
+        self.faults.start(self.cluster.aggregators)
+
     async def start_afresh(self):
         """Every server is stopped, emptied and started, as before a restore."""
         await self.faults.kill(self.cluster.nodes, "empty")
@@ -109,6 +139,17 @@ class Drill:
 
 def one(events, op, **fields):
     return next(event for event in events if event["op"] == op and event | fields == event)
+
+
+def check_numbers(history, report):
+    """Whatever was lost, a number names one manifest, and no invitation goes back to an earlier one."""
+    names = {}
+    for event, reference in history.references:
+        first = names.setdefault(reference["version"], reference["manifest"])
+        report.require(reference["manifest"] == first, "never_reused", first, "became", event)
+        if event["op"] == "check_in":
+            known = history.version_before(event["start"])
+            report.require(reference["version"] >= known, "never_backward", known, "was seen before", event)
 
 
 def check_doors(history, report, name):

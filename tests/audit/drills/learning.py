@@ -1,6 +1,7 @@
 """Enough rounds of sensible updates to recompute the whole rule: agreements, rates, floors and averages."""
 
 import asyncio
+import itertools
 import math
 import statistics
 from collections import defaultdict
@@ -8,9 +9,11 @@ from collections import defaultdict
 import numpy as np
 
 from tests.audit import formats
+from tests.audit.downloads import Downloads, check_downloads
 from tests.audit.drills.drill import MAKERS, Drill, one
 from tests.audit.drills.readings import check_sums, counted_in, files_of, read
-from tests.audit.formats import F32
+from tests.audit.exports import check_exports, export, export_after_a_disaster
+from tests.audit.formats import BUNDLES, F32, file_of
 from tests.audit.private import size_of
 
 ROUNDS, GOAL = 130, 12
@@ -25,10 +28,7 @@ class Learning(Drill):
         await self.init(settings | {"privacy": "off"})
         self.goal = None
         for number in range(1, ROUNDS + 1):
-            manifest = await self.manifest(number - 1)
-            names = [layer["float32"]["name"] for layer in manifest["layers"]]
-            files = [(await self.phones.insist(self.phones.get_file, name))["bytes"] for name in names]
-            layers = [formats.unpack((self.record.folder / "bytes" / key).read_bytes())[0] for key in files]
+            layers = await self.weights(number - 1)
             self.goal = self.goal or {n: w + self.noise(w) / 50 for layer in layers for n, w in layer.items()}
             # The last round leaves the bottom layer out, and one in five has no vote.
             layers = layers[1:] if number == ROUNDS else layers
@@ -38,21 +38,30 @@ class Learning(Drill):
                 await self.faults.bounce_aggregators()
             await self.published(number)
         await read(self, "at the end")
+        await self.ship()
 
-    def noise(self, like):
-        return self.rng.standard_normal(like.shape, F32)
+    async def ship(self):
+        """Bundles and exports, of versions with averages and without."""
+        cluster, record, downloads = self.cluster, self.record, Downloads(self.phones)
+        record.add("reading")
+        for number, kind in itertools.product((ROUNDS - 1, ROUNDS), BUNDLES):
+            name = (await self.phones.insist(self.phones.get_version, number))["reply"]["manifest"]
+            sizes = [file_of(layer, kind)["size_bytes"] for layer in (await self.manifest(number))["layers"]]
+            for span in [None, *(downloads.span(sizes) for _ in range(10))]:
+                await downloads.fetch(f"{name}.{kind}", span=span)
+        await self.must("release", 90, "--yes")
+        await export(cluster, record, ROUNDS)
+        await export(cluster, record, 90, "--release")
+        for number in (0, 50, 51):
+            await export(cluster, record, number, "--version", number)
+        await export_after_a_disaster(cluster, record, ROUNDS, self.faults.minority())
 
     async def step(self, maker, layers):
         invited = await self.invited(maker)
         deltas = {
             n: (self.goal[n] - w + self.noise(w) / 20) / 10**4 for one in layers for n, w in one.items()
         }
-        body = formats.pack(deltas, {"examples": "16"})
-        about = {name: invited[name] for name in ("maker", "phone", "profile")} | {"flaw": None}
-        about |= {"round": invited["reply"]["round"], "digest": formats.file_hash(body)}
-        upload = {"about": about | {"body": self.record.keep(body)}, "ticket": invited["reply"]["ticket"]}
-        self.phones.uploads.append(upload)
-        await self.phones.deliver(upload | {"data": body})
+        await self.send_deltas(invited, deltas)
 
     @staticmethod
     def check(history, data, report):
@@ -65,6 +74,9 @@ class Learning(Drill):
                 stated = manifests[number]["round"]["layers"][index]
                 rules[index].step(f"version {number} layer {index}", stated, parts, mean, rules, report)
             files = files_of(reading, data)
+            history.last = ROUNDS
+            check_downloads(history, manifests, files, report)
+            check_exports(history, manifests, files, data, report)
             is_carried = manifests[-1]["layers"][0] == manifests[-2]["layers"][0]
             report.require(
                 is_carried and manifests[-1]["layers"][0]["average"]["name"] in files, "quorum", "average"
@@ -90,6 +102,17 @@ class Learning(Drill):
             layer = version(events, 50)["manifest"]["layers"][1]
             layer["average"] = layer["float32"]
 
+        def export_the_noisy_weights(events, data):
+            files = version(events, ROUNDS)["files"]
+            manifest = version(events, ROUNDS)["manifest"]
+            due = [manifest["frozen"], *(layer["float32"] for layer in manifest["layers"])]
+            one(events, "exported")["files"] = [files[file["name"]] for file in due]
+
+        def bundle_the_noisy_weights(events, data):
+            noisy, averaged = [e for e in events if e["op"] == "download" and not e["range"]][-4::3]
+            averaged["hash"] = noisy["hash"]
+
+        yield from (("export", export_the_noisy_weights), ("downloads", bundle_the_noisy_weights))
         yield from (("rate", let_one_maker_set_the_rate), ("agreement", misstate_an_agreement))
         yield from (("average", ship_the_noisy_weights), ("average", average_too_early))
 

@@ -3,8 +3,8 @@
 import asyncio
 import shutil
 
-from tests.audit.drills.drill import Drill, check_doors, one
-from tests.audit.faults import STALL_S, ended
+from tests.audit.drills.drill import Drill, check_doors, check_numbers, one
+from tests.audit.faults import ended
 from tests.audit.formats import file_hash
 from tests.audit.operating import BUDGET, options
 from tests.audit.private import check_account, is_private
@@ -108,19 +108,11 @@ class Losses(Drill):
 
     async def lose_most_disks(self):
         """The one ledger that is left lacks the last rounds."""
-        cluster, (lagging, *lost) = self.cluster, self.cluster.voters
+        lagging, *lost = self.cluster.voters
         await self.faults.kill([lagging])
         await self.spend("while a node was down", 3)
         await self.send(3)
-        await self.faults.kill(lost + cluster.aggregators, "empty")
-        self.faults.start(cluster.voters)
-
-        async def declared():
-            return await self.command("nodes", "declare-lost", *(node.host for node in lost)) is not None
-
-        await asyncio.wait_for(self.faults.until("declare-lost", declared), STALL_S)
-        await self.connect()
-        self.faults.start(cluster.aggregators)
+        await self.declare_lost(lost)
         await self.stays_shut("most disks were lost")
         await self.must("resume", "--last-version", self.last["version"])
         await self.spend("rescued")
@@ -135,6 +127,7 @@ class Losses(Drill):
     @staticmethod
     def check(history, data, report):
         check_doors(history, report, "stays_private")
+        check_numbers(history, report)
         for event in history.ops["refused"]:
             report.require(event["output"] is None, "stays_private", "it was not refused:", event)
         for event in history.ops["replaced"]:

@@ -49,6 +49,10 @@ class Manners(Drill):
         retentions = ["retention", "--versions", 2], ["retention", "--receipt-days", 0.00001]
         await self.unasked(*retentions, ["settings", "--set", "learning.rate=20"])
         await self.must("promote", "--yes")
+        await self.must("unpin", 3)
+        await self.must("pin", 0)
+        await self.must("retention", "--versions", 2, "--yes")
+        await self.unasked(["unpin", 0])
 
     async def pause(self):
         """Past the deadline, in a round that has its quorum. An odd seed also kills every aggregator."""

@@ -1,35 +1,47 @@
 """Records a drill, and checks its record. Each check must then also notice a corrupted copy."""
 
+import asyncio
 from dataclasses import replace
 
 import numpy as np
 
 from tests.audit.checker import History, Report, check_answers
 from tests.audit.cluster import Cluster
+from tests.audit.drills.guards import Guards
 from tests.audit.drills.learning import Learning
 from tests.audit.drills.losses import Losses
 from tests.audit.drills.manners import Manners
-from tests.audit.drills.upgrades import Upgrade
+from tests.audit.drills.new_keys import NewKeys
+from tests.audit.drills.rescue import Rescue
+from tests.audit.drills.steering import Steering
+from tests.audit.drills.upgrades import BusyUpgrade, Upgrade
 from tests.audit.faults import Stall
 from tests.audit.record import Recorder, load
-from tests.audit.variants import VARIANTS
+from tests.audit.variants import MEDIUM, VARIANTS
 
+DRILL_LIMIT_S = 900
+QUICK = replace(VARIANTS["tiny"], aggregator={"commit_interval_s": 0.05, "poll_s": 0.1})
 DRILLS = {
     "manners": (Manners, VARIANTS["tiny"]),
     "losses": (Losses, replace(VARIANTS["tiny"], sizes=((3, 0, 2), (5, 3, 2)))),
-    "learning": (Learning, replace(VARIANTS["tiny"], aggregator={"commit_interval_s": 0.05, "poll_s": 0.1})),
+    "learning": (Learning, QUICK),
+    "steering": (Steering, QUICK),
+    "guards": (Guards, VARIANTS["tiny"]),
+    "new-keys": (NewKeys, VARIANTS["tiny"]),
+    "rescue": (Rescue, replace(VARIANTS["lean"], blocks=MEDIUM, sizes=((3, 0, 2), (5, 3, 2)))),
     "upgrade": (Upgrade, VARIANTS["lean"]),
+    "busy-upgrade": (BusyUpgrade, replace(VARIANTS["lean"], blocks=MEDIUM)),
 }
 
 
 async def record_drill(folder, name, seed, given):
     (kind, variant), record = DRILLS[name], Recorder(folder / "record")
     record.add("drill", name=name)
-    release = given.old_release[0] if kind is Upgrade else None
+    release = given.old_release[0] if issubclass(kind, Upgrade) else None
     async with Cluster(folder, variant.counts(seed), not given.loopback, variant, release) as cluster:
         drill = kind(cluster, record, np.random.default_rng(seed), bool(seed % 2))
         try:
-            await drill.run()
+            await asyncio.wait_for(drill.run(), DRILL_LIMIT_S)
         except* (Stall, TimeoutError) as stalls:
             await cluster.command("status", check=False)
             record.add("stall", what=repr(stalls.exceptions), errors=cluster.last_error)
