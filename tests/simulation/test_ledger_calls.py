@@ -133,3 +133,12 @@ async def test_in_a_paced_round_a_steady_stream_of_phones_adds_no_call(world):
     assert server.link.calls.total() <= 9 / 1.5 + 1
     answers = await asyncio.wait_for(asyncio.gather(*asking), 2)
     assert any(isinstance(answer, Invitation) for answer in answers)
+
+
+@simulated
+async def test_the_last_updates_do_not_wait_for_the_interval_though_no_server_has_them_all(world):
+    servers = await world.start(goal=9, aggregator={"commit_interval_s": 20})
+    await asyncio.gather(*(counted(servers[0], world.update(f"early-{number}")) for number in range(5)))
+    await asyncio.sleep(1)
+    last = (counted(servers[number % 2], world.update(f"p{number}")) for number in range(4))
+    await asyncio.wait_for(asyncio.gather(*last), 3)

@@ -208,6 +208,8 @@ class Aggregator:
         self._report(None)
         self._news.set()
         tally = self._tally_for(state)
+        if tally:
+            tally.hear()
         if tally and self.draining:
             tally.hurry()
         if tally and view.round.phase == "sealed":

@@ -100,6 +100,11 @@ class Tally:
         self._hurry, self._flush = True, self._flush or flush
         self._nudge.set()
 
+    def hear(self) -> None:
+        """Call this after each poll, since others' commits may have brought the goal within reach."""
+        if self._reaches_goal():
+            self._nudge.set()
+
     def settling(self, phone: str) -> asyncio.Event | None:
         """If this phone has an attempt under way here, the event that marks its end."""
         return self._pending.get(phone)
@@ -184,13 +189,18 @@ class Tally:
 
     def _interval_s(self) -> float:
         """The least time between the starts of two commits, given what is waiting."""
-        settings, counted, waiting = self._settings, self.book.counted, len(self._pending)
-        reaches_goal = counted < self.book.settings.goal <= counted + waiting
-        if self._hurry or reaches_goal or self._pending_bytes > MAX_PENDING_BYTES * 2 / 3:
+        settings, waiting = self._settings, len(self._pending)
+        if self._hurry or self._reaches_goal() or self._pending_bytes > MAX_PENDING_BYTES * 2 / 3:
             return 0.0
         if waiting >= settings.busy_updates and settings.commit_interval_s:
             return max(settings.commit_interval_s, settings.busy_commit_interval_s)
         return settings.commit_interval_s
+
+    def _reaches_goal(self) -> bool:
+        """Late in a round, each other server is taken to have as many updates waiting as this one."""
+        counted, goal, state = self.book.counted, self.book.settings.goal, self._tracker.state
+        servers = max(1, len(state.view.members)) if state and counted > goal / 2 else 1
+        return counted < goal <= counted + servers * len(self._pending)
 
     def _has_work(self) -> bool:
         """Receipts come first. The flush's sums wait for them, and so are stored once."""
