@@ -170,7 +170,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
         raise LayerfoldError(f"cannot listen on {settings.listen}: {error.strerror}") from None
     logs.event(logger, "listening", address=settings.listen, tls=bool(settings.tls) and openssl.VERSION)
     watching = asyncio.create_task(door.watch(bodies))
-    pacing = asyncio.create_task(quick.run(door.hearing))
+    pacing = asyncio.create_task(quick.run(door))
     tidying = asyncio.create_task(absences.forget_old(cluster.ledger))
     collecting = asyncio.create_task(_collect_between_rounds(aggregator.tracker))
     running = asyncio.create_task(aggregator.run())

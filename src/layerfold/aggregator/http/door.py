@@ -41,6 +41,8 @@ QUEUE_LIMIT = 4096
 _A_TURN = 16
 _DIRECT_EVERY_S = 0.001
 """On a quiet server a request skips the queue, which saves a turn of the loop."""
+_TRANSFER_BATCHES = 2.5
+"""For each batch of requests."""
 _LONG_WAIT_S = 0.05
 _BACKLOG = 8192
 _TICK_S = 1.0
@@ -74,11 +76,11 @@ class Door:
         self.idle_s, self._load = settings.idle_s, load
         self._credentials = Credentials.server(settings.tls, require_peer=False) if settings.tls else None
         threads = settings.threads or max(1, min(16, len(os.sched_getaffinity(0)) // 2))
-        self.hearing = Hearing()
+        self.hearing, self._transfers = Hearing(), Hearing()
         # Where cores are short, the loop and the uploads get them first.
         self.greetings = Lane(self.hearing, "handshakes", threads, 3, self._on_greeted)
-        self.uploads = Lane(self.hearing, "uploads", threads, 0, gathering_bytes=settings.kernel_bytes)
-        self.downloads = Lane(self.hearing, "downloads", threads, 6)
+        self.uploads = Lane(self._transfers, "uploads", threads, 0, gathering_bytes=settings.kernel_bytes)
+        self.downloads = Lane(self._transfers, "downloads", threads, 6)
         self.greetings.native.expect(_KINDS, QUEUE_LIMIT, _REFUSAL, settings.idle_s, open_files * 7 // 8)
         self._queues = [deque[Connection]() for _ in range(1 + max(_KINDS.values()))]
         """Of connections that the loop already has."""
@@ -105,6 +107,12 @@ class Door:
         self.uploads.close()
         self.downloads.close()
         self.hearing.close()
+        self._transfers.close()
+
+    def batch(self, every_s: float) -> None:
+        """Hear requests this often, or at once if it is 0. A transfer's end holds up a receipt or a file."""
+        self.hearing.batch(every_s)
+        self._transfers.batch(every_s / _TRANSFER_BATCHES)
 
     def download_share(self) -> float:
         """From 1 up, another download would only slow those under way."""

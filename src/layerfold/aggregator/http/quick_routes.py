@@ -19,6 +19,7 @@ from layerfold.aggregator.bodies.reader import BodyStart
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http import download
 from layerfold.aggregator.http.answers import JSON_HEADERS, Patience, as_refusal, note_refusal
+from layerfold.aggregator.http.door import Door
 from layerfold.aggregator.http.phone_routes import PhoneRoutes
 from layerfold.aggregator.http.plain_requests import PlainRequest, Unusual, parse
 from layerfold.aggregator.http.upload_routes import UploadRoutes
@@ -26,7 +27,6 @@ from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol.messages import CheckIn, ComeBack, Receipt
 from layerfold.protocol.reasons import Reason
 from layerfold.support.wire.connection import Connection
-from layerfold.support.wire.hearing import Hearing
 
 _UPDATE = re.compile(rb"/v1/updates/(\w+)")
 _FILE = re.compile(rb"/v1/files/(\w[\w.-]*)")
@@ -39,7 +39,6 @@ SHUTDOWN_S = 1.0
 _MOST_PIECES, _PIECES_S = 4, 1.0
 """Many clients send a head and its body apart."""
 _TIDY_EVERY_S = 1.0
-_BATCH_POLLS = 0.4
 _BATCHED_PER_S = range(8, 400)
 """Phones turned away. With fewer, phones are scarce or a batch is empty. With more, the loop is warm."""
 
@@ -155,13 +154,13 @@ class QuickRoutes:
             task.cancel()
         await asyncio.gather(*self.tasks, return_exceptions=True)
 
-    async def run(self, hearing: Hearing) -> None:
+    async def run(self, door: Door) -> None:
         """Closes idle connections, and has phones heard in batches while the round has more than it needs."""
         settings = self.aggregator.settings
         while True:
             await asyncio.sleep(_TIDY_EVERY_S)
             is_batched = round(self._turned_away / _TIDY_EVERY_S) in _BATCHED_PER_S
-            hearing.batch(_BATCH_POLLS * settings.poll_s * is_batched)
+            door.batch(settings.poll_s * is_batched)
             self._turned_away = 0
             self._note_date()
             while self.idle_since_s and next(iter(self.idle_since_s.values())) < now_s() - settings.idle_s:
