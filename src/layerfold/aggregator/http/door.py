@@ -80,7 +80,7 @@ class Door:
         # Where cores are short, the loop and the uploads get them first.
         self.greetings = Lane(self.hearing, "handshakes", threads, 3, self._on_greeted)
         self.uploads = Lane(self._transfers, "uploads", threads, 0, gathering_bytes=settings.kernel_bytes)
-        self.downloads = Lane(self._transfers, "downloads", threads, 6)
+        self.downloads = Lane(self._transfers, "downloads", threads, 6, gathering_bytes=settings.kernel_bytes)
         self.greetings.native.expect(_KINDS, QUEUE_LIMIT, _REFUSAL, settings.idle_s, open_files * 7 // 8)
         self._queues = [deque[Connection]() for _ in range(1 + max(_KINDS.values()))]
         """Of connections that the loop already has."""
