@@ -36,6 +36,7 @@ JUNK = {
     "padding": lambda peer: [peer.record(b"a", padding_bytes=16_000) for _ in range(100)],
 }
 BODY_BYTES = 4 << 20
+SIOCOUTQNSD = 0x894B
 
 
 @pytest.fixture(scope="module")
@@ -139,6 +140,34 @@ async def test_slow_uploads_share_a_fixed_amount_of_the_kernels_memory():
                 phone.sendall(piece)
             await until(is_within_the_budget)
         assert budget_bytes // 2 < lane.figures().gathering_bytes <= budget_bytes
+
+
+@pytest.mark.parametrize("size_bytes", [1 << 20, 32 << 20])
+async def test_downloads_that_nobody_reads_share_a_fixed_amount_of_the_kernels_memory(size_bytes):
+    budget_bytes, file, count, sent = 16 << 20, bytes(size_bytes), 100, []
+    lane, pairs = Lane(Hearing(), "downloads", 2, 0, gathering_bytes=budget_bytes), []
+    with socket.create_server(("127.0.0.1", 0)) as listener, contextlib.ExitStack() as stack:
+        for _ in range(count):
+            phone = stack.enter_context(socket.create_connection(listener.getsockname()))
+            pairs.append((phone, own := stack.enter_context(listener.accept()[0])))
+            own.setblocking(False)
+            lane.start(Link(own.fileno(), 0, True), Job.SEND, [file], 0, 3600, sent.append)
+        stack.callback(lane.close)
+
+        def unsent_bytes():
+            return [
+                int.from_bytes(fcntl.ioctl(own, SIOCOUTQNSD, bytes(4)), sys.byteorder) for _, own in pairs
+            ]
+
+        async def have_all_stalled():
+            return all(unsent_bytes()) and not lane.figures().lag_s
+
+        await until(have_all_stalled)
+        assert sum(unsent_bytes()) <= budget_bytes + count * (128 << 10)
+        assert 0 < lane.figures().gathering_bytes <= budget_bytes and not sent
+        last, got_bytes = pairs[-1][0], 0
+        while got_bytes < size_bytes:
+            got_bytes += len(last.recv(1 << 20))
 
 
 def test_threads_work_where_the_default_stack_is_as_small_as_musls(identity):

@@ -62,8 +62,8 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """A phone's small request that waits this long for storage is told to try again."""
     idle_s: Period = 30.0
     max_open_uploads: Positive = 12_000
-    memory_mb: Positive = 1296
-    """For the bodies of uploads, in the kernel too. The slowest go to files when it runs short."""
+    memory_mb: Positive = 1440
+    """For uploads' bodies, and for transfers in the kernel. The slowest go to files when it runs short."""
     spool_mb: Positive = 32_768
     """Scratch disk for the bodies of slow and cut uploads."""
     resume_s: Interval = 120.0
@@ -71,8 +71,8 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     @property
     def kernel_bytes(self) -> int:
-        """The part of `memory_mb` in which the kernel gathers what slow uploads send."""
-        return (self.memory_mb // 9) << 20
+        """The part of `memory_mb` that the kernel may hold for uploads. It gets as much for downloads."""
+        return (self.memory_mb // 10) << 20
 
     @property
     def cdn(self) -> tuple[str | None, str]:

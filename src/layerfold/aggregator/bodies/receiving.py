@@ -42,7 +42,7 @@ class Bodies:
     ) -> None:
         """`is_lagging` says whether this server is what holds uploads back."""
         self.spools = Spools(disk, settings.spool_mb << 20, settings.resume_s)
-        self._pool = BufferPool((settings.memory_mb << 20) - settings.kernel_bytes)
+        self._pool = BufferPool((settings.memory_mb << 20) - 2 * settings.kernel_bytes)
         self._is_lagging = is_lagging
         self.disk, self._headers = disk, HeaderRation()
         self._chunks_bytes = 0

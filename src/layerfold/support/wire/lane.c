@@ -47,7 +47,7 @@ typedef struct {
     int capacity, ready_count, waiting_count; /* both arrays have room for every descriptor seen */
     double heard_s, rested_s, called_s, hurried_s, answered_s, sweep_s;
     Py_ssize_t moved;
-    Py_ssize_t gathering_bytes, most_gathering_bytes; /* that sockets may hold before they wake a thread */
+    Py_ssize_t gathering_bytes, most_gathering_bytes; /* that sockets may hold, so as to wake a thread less often */
     Queue finished;
 
     void *context;
@@ -95,7 +95,7 @@ static void make_ready(Lane *lane, Link *link, double at_s) {
     REQUIRE(lane->waiting[link->fd] == (link->place == WAITING ? link : NULL));
     if (link->place == WAITING) {
         lane->waiting_count--;
-        /* A socket wants more when a third of it has gone. If that was so quick, a nap could leave it empty. */
+        /* A socket wants more when a third or more of it has gone. If that was so quick, a nap could leave it empty. */
         if (at_s < link->waiting_s + 1.5 * NAP_S) lane->hurried_s = at_s;
     }
     link_go(link, READY);
@@ -209,9 +209,9 @@ static void serve(Lane *lane, Link *link) {
     bool is_greeting = link->job == GREET, is_new = is_greeting && !link->has_begun;
     bool is_shed = is_new && lane->ready_count > CROWD && began_s - link->ready_s > HANDSHAKE_WAIT_S;
     void *context = lane->context;
-    lane->gathering_bytes -= link->wake_bytes - 1;
-    link->most_wake_bytes = Py_MIN(WAKE_BYTES, 1 + (lane->most_gathering_bytes - lane->gathering_bytes) / GATHERING_SHARES);
-    int reserved_bytes = Py_MAX(link->most_wake_bytes, link->wake_bytes) - 1;
+    lane->gathering_bytes -= link_held_bytes(link);
+    link->share_bytes = Py_MIN(QUEUE_BYTES, (lane->most_gathering_bytes - lane->gathering_bytes) / GATHERING_SHARES);
+    int reserved_bytes = Py_MAX(link->share_bytes, link_held_bytes(link));
     lane->gathering_bytes += reserved_bytes;
     pthread_mutex_unlock(&lane->lock);
 
@@ -227,7 +227,7 @@ static void serve(Lane *lane, Link *link) {
 
     pthread_mutex_lock(&lane->lock);
     lane->moved += link->moved - before;
-    lane->gathering_bytes += link->wake_bytes - 1 - reserved_bytes;
+    lane->gathering_bytes += link_held_bytes(link) - reserved_bytes;
     REQUIRE(0 <= lane->gathering_bytes && lane->gathering_bytes <= lane->most_gathering_bytes);
     if (why == YIELDED) make_ready(lane, link, ended_s);
     else if (why != FINISHED) make_wait(lane, link, why);
@@ -279,7 +279,7 @@ static void *work(void *argument) {
 /* Returns the token and the bytes moved. */
 static PyObject *hand_back(Link *link) {
     PyObject *owner = link->owner, *token = link->token;
-    link->owner = link->token = NULL, link->most_wake_bytes = WAKE_BYTES;
+    link->owner = link->token = NULL, link->share_bytes = WAKE_BYTES;
     PyObject *result = Py_BuildValue("Nn", token, job_end((LinkObject *)owner));
     Py_DECREF(owner);
     return result;

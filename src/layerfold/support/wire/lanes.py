@@ -26,7 +26,7 @@ class Figures(NamedTuple):
     moved_bytes: int
     refused: int
     gathering_bytes: int
-    """How much the kernel may now gather for this lane's links before it wakes a thread."""
+    """How much the kernel may now hold for this lane's links, besides 64 KiB for each send."""
 
 
 class Lane:
@@ -41,7 +41,7 @@ class Lane:
         on_news: Callable[[], None] | None = None,
         gathering_bytes: int = 0,
     ) -> None:
-        """The kernel gathers what slow peers send, which saves wake-ups: `gathering_bytes` in all."""
+        """The kernel holds bytes from and for slow peers, which saves wake-ups: `gathering_bytes` in all."""
         self.native, self._on_news = _wire.Lane(name, threads, niceness, gathering_bytes), on_news
         self._hearing = hearing
         hearing.add(self.native.fileno(), self._collect)

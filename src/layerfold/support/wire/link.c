@@ -10,8 +10,12 @@
 #ifdef __linux__
 #include <errno.h>
 #include <linux/sock_diag.h>
+#include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <pthread.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 enum {
@@ -19,6 +23,8 @@ enum {
     PLAIN_BYTES = 16 << 10,  /* in a full record */
     RECORD_BYTES = 20 << 10, /* more than OpenSSL can have taken and not yet handed over */
     BATCH_BYTES = 256 << 10, /* for one system call; it stays in the cache between the cipher and the socket */
+    SENT_BYTES = 128 << 10,  /* the same for sending, where the kernel's new pages need room in the cache too */
+    FREE_QUEUE_BYTES = 64 << 10, /* any send may leave this much in the kernel, besides its share */
     GATHER_MS = 500,
     IDLE_MS = 60000,
 };
@@ -72,7 +78,7 @@ static char *own_batch(void) {
 
 Link *link_new(int fd) {
     Link *link = calloc(1, sizeof(Link));
-    if (link) link->fd = fd, link->wake_bytes = 1, link->most_wake_bytes = WAKE_BYTES, link->credit_bytes = CREDIT_BYTES;
+    if (link) link->fd = fd, link->wake_bytes = 1, link->share_bytes = WAKE_BYTES, link->credit_bytes = CREDIT_BYTES;
     return link;
 }
 
@@ -119,10 +125,24 @@ static Progress end(Link *link, int error) {
 static bool would_block(Py_ssize_t count) { return count < 0 && (errno == EAGAIN || errno == EINTR); }
 
 static void wake_at(Link *link, Py_ssize_t size) {
-    int wake_bytes = Py_MAX(1, Py_MIN(size, link->most_wake_bytes));
+    int wake_bytes = Py_MAX(1, Py_MIN(size, Py_MIN(WAKE_BYTES, 1 + link->share_bytes)));
     if (wake_bytes != link->wake_bytes) setsockopt(link->fd, SOL_SOCKET, SO_RCVLOWAT, &wake_bytes, sizeof(int));
     link->wake_bytes = wake_bytes;
 }
+
+/* The kernel takes no more than this of unsent bytes, and wakes a sender at half of it. */
+static void tell_limit(Link *link, int size) {
+    setsockopt(link->fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &(int){FREE_QUEUE_BYTES + size}, sizeof(int));
+}
+
+/* The limit falls toward the job's end, so that a peer that never reads cannot have a whole file in the kernel with
+ * no job to answer for it. */
+static void limit_queue(Link *link) {
+    link->queue_bytes = Py_MIN(link->share_bytes, (link->wanted - link->moved) / 4 * 3);
+    tell_limit(link, link->queue_bytes);
+}
+
+int link_held_bytes(Link *link) { return link->wake_bytes - 1 + link->queue_bytes; }
 
 /* Where the job goes on, and how much lies there in one piece. */
 static char *next_piece(Link *link, Py_ssize_t *size) {
@@ -232,11 +252,14 @@ static Progress receive_records(Link *link, Py_ssize_t until, char *batch, void 
     return YIELDED;
 }
 
-static Py_ssize_t room_in_socket(int fd) {
+static Py_ssize_t room_in_socket(Link *link) {
     uint32_t memory[SK_MEMINFO_VARS];
     socklen_t size = sizeof memory;
-    if (getsockopt(fd, SOL_SOCKET, SO_MEMINFO, memory, &size)) return BATCH_BYTES;
-    return (Py_ssize_t)memory[SK_MEMINFO_SNDBUF] - memory[SK_MEMINFO_WMEM_QUEUED];
+    if (getsockopt(link->fd, SOL_SOCKET, SO_MEMINFO, memory, &size)) return BATCH_BYTES;
+    Py_ssize_t room = (Py_ssize_t)memory[SK_MEMINFO_SNDBUF] - memory[SK_MEMINFO_WMEM_QUEUED];
+    int queued_bytes;
+    if (!link->owner || ioctl(link->fd, SIOCOUTQNSD, &queued_bytes)) return room;
+    return Py_MIN(room, FREE_QUEUE_BYTES + link->queue_bytes - queued_bytes);
 }
 
 /* A batch is cut to the room in the socket, so that a waiting link holds little. */
@@ -245,14 +268,17 @@ static Progress send_in_batches(Link *link, Py_ssize_t until, char *batch, void 
     for (Py_ssize_t room = 0; why == YIELDED && link->moved < until;) {
         Py_ssize_t size, plain_bytes = 0, filled = 0;
         char *at = next_piece(link, &size);
-        if (room < BATCH_BYTES && size > PLAIN_BYTES) room = room_in_socket(link->fd);
+        if (room < SENT_BYTES && size > PLAIN_BYTES && (room = room_in_socket(link)) <= 0) return WANTS_WRITE;
         do {
-            int count = ssl.write(link->tls, at + plain_bytes, Py_MIN(size - plain_bytes, PLAIN_BYTES));
+            int count = Py_MIN(size - plain_bytes, PLAIN_BYTES);
+            /* Read once, so it should not push the batch and the keys out of the cache. */
+            for (int line = 0; line < count; line += 64) __builtin_prefetch(at + plain_bytes + line, 0, 0);
+            count = ssl.write(link->tls, at + plain_bytes, count);
             int record_bytes = count > 0 ? ssl.read_bio(sealed, batch + filled, RECORD_BYTES) : 0;
             if (record_bytes <= 0) return link->tls_error = ssl.take_error(), end(link, EPROTO);
             REQUIRE(record_bytes < RECORD_BYTES);
             plain_bytes += count, filled += record_bytes;
-        } while (plain_bytes < size && filled < Py_MIN(BATCH_BYTES, room));
+        } while (plain_bytes < size && filled < Py_MIN(SENT_BYTES, room));
         why = send_records(link, batch, filled, plain_bytes);
         room -= filled;
     }
@@ -305,8 +331,10 @@ Progress link_step(Link *link) {
     REQUIRE(link->place == CALLED || link->place == RUNNING);
     if (link->error || (link->has_ended && link->job != SEND) || link->moved >= link->wanted) return FINISHED;
     Py_ssize_t until = link->moved + Py_MIN(SLICE_BYTES, link->wanted - link->moved);
+    if (link->job == SEND && link->owner) limit_queue(link);
     Progress why = link->job == GREET ? greet(link) : move(link, until);
     if (link->moved >= link->wanted) return FINISHED;
+    if (why == WANTS_WRITE && link->queue_bytes) tell_limit(link, link->queue_bytes / 2); /* for fewer, longer steps */
     if (why == WANTS_READ && link->is_open) {
         Py_ssize_t slack = link->tls ? RECORD_BYTES : 0;
         wake_at(link, Py_MIN(link->wanted + slack, link->coming - slack) - link->moved);
@@ -316,7 +344,7 @@ Progress link_step(Link *link) {
 
 /* After a job's last step. */
 void link_rest(Link *link) {
-    wake_at(link, 1);
+    wake_at(link, 1), link->queue_bytes = 0;
     if (link->tls) ssl.set_mode(link->tls, SSL_MODE_RELEASE_BUFFERS);
 }
 

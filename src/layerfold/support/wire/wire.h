@@ -38,6 +38,8 @@ typedef enum { FINISHED, YIELDED, WANTS_READ, WANTS_WRITE } Progress;
 
 /* A slow link delivers a few packets at a time. The kernel gathers up to this much before it wakes a thread. */
 enum { WAKE_BYTES = 1 << 20 };
+/* And for a lane's send it holds up to this much, which is all that `tcp_wmem` allows by default. */
+enum { QUEUE_BYTES = 4 << 20 };
 
 typedef struct Link {
     Place place;
@@ -46,7 +48,8 @@ typedef struct Link {
     bool is_open, has_ended;
     int error;
     unsigned long tls_error;
-    int wake_bytes, most_wake_bytes;
+    int wake_bytes, queue_bytes; /* what the kernel may now hold, coming in and going out */
+    int share_bytes;             /* what the next step may raise either to */
     Py_ssize_t credit_bytes; /* what the peer may still waste: see `charge` */
 
     /* Records that the socket had no room for. Their plain bytes count as moved once all have gone. */
@@ -85,6 +88,7 @@ void link_free(Link *link);
 PyObject *link_wrap(Link *link);
 Progress link_step(Link *link);
 void link_rest(Link *link);
+int link_held_bytes(Link *link);
 bool link_say(Link *link, const char *text, Py_ssize_t size, Job next);
 
 /* These two need the GIL. `what` is a sequence of buffers, or for DISCARD a number of bytes. */
