@@ -15,7 +15,8 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from layerfold.aggregator.admission.gate import Admission, Applicant
+from layerfold.aggregator.admission.gate import Admission
+from layerfold.aggregator.admission.lots import Applicant
 from layerfold.aggregator.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state import maker_caps
@@ -378,7 +379,9 @@ class WalkIns:
 class Fleet:
     """Phones that come back when told, or as soon after as they are awake. All come in the first round."""
 
-    def __init__(self, cluster, size, awake_hours=(24,), rare=0.35, bedtime_spread_hours=2.5, seed=0):
+    def __init__(
+        self, cluster, size, awake_hours=(24,), rare=0.35, bedtime_spread_hours=2.5, seed=0, within_s=None
+    ):
         rng = np.random.default_rng(seed)
         self._cluster, self._due = cluster, defaultdict(list)
         self.makers = rng.choice(len(MAKERS), size, p=MAKER_SHARES).tolist()
@@ -387,7 +390,7 @@ class Fleet:
         middles_s = 3600 * rng.normal(2, bedtime_spread_hours, size)
         self._wakes_s = (middles_s - 1800 * np.array(self.hours)).tolist()
         self.absent = set()
-        for phone, at_s in enumerate(rng.uniform(0, min(600, size / 100), size).tolist()):
+        for phone, at_s in enumerate(rng.uniform(0, within_s or min(600, size / 100), size).tolist()):
             self._book(phone, cluster.now_s + at_s)
 
     def _book(self, phone, at_s):

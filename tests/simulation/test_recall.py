@@ -38,6 +38,16 @@ def test_a_large_fleet_asks_at_a_rate_that_follows_the_goal_and_fills_a_surge():
     assert play(cluster, fleet, 4)[-1].counted >= 450
 
 
+def test_a_fleet_that_first_comes_in_a_rush_does_not_come_back_in_one():
+    cluster = Cluster(RoundSettings(), servers=2)
+    play(cluster, [], seconds=10)
+    fleet = Fleet(cluster, 100_000, within_s=10)
+    play(cluster, [fleet], seconds=60)
+    before = cluster.check_ins
+    play(cluster, [fleet], seconds=300)
+    assert (cluster.check_ins - before) / 300 < 40
+
+
 def test_check_ins_do_not_rise_when_every_server_is_replaced_in_turn():
     cluster, fleet = quick_fleet(20_000)
     play(cluster, fleet, seconds=400)
@@ -45,7 +55,7 @@ def test_check_ins_do_not_rise_when_every_server_is_replaced_in_turn():
         cluster.lose_server(with_its_phones=False)
         cluster.start_server()
         play(cluster, fleet, seconds=10)
-    assert all(server.admission._recall.usual_s > 800 for server in cluster.servers)
+    assert all(server.admission._returns.recall.usual_s > 800 for server in cluster.servers)
 
 
 def test_the_fleets_size_falls_in_the_end_though_servers_tell_each_other_of_it():

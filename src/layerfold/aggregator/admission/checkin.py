@@ -11,7 +11,8 @@ from typing import NamedTuple
 
 from layerfold.aggregator import metrics
 from layerfold.aggregator.admission import lots
-from layerfold.aggregator.admission.gate import Admission, Applicant
+from layerfold.aggregator.admission.gate import Admission
+from layerfold.aggregator.admission.lots import Applicant
 from layerfold.aggregator.admission.recall import LEEWAY
 from layerfold.aggregator.settings import OWN_FILES, AggregatorSettings
 from layerfold.aggregator.state.notary import Notary

@@ -7,49 +7,25 @@ to what its slowest stage can carry (`pace`), and draws lots for those places (`
 import math
 from collections import Counter
 from collections.abc import Callable
-from typing import NamedTuple
 
 from layerfold.aggregator.admission import lots
-from layerfold.aggregator.admission.appointments import Appointments
-from layerfold.aggregator.admission.census import Census, FleetSize
 from layerfold.aggregator.admission.draw import Draw
 from layerfold.aggregator.admission.invitations import Invitations
+from layerfold.aggregator.admission.lots import Applicant
 from layerfold.aggregator.admission.pace import Pace
 from layerfold.aggregator.admission.quota import Quota
-from layerfold.aggregator.admission.recall import LEEWAY, Recall
+from layerfold.aggregator.admission.returns import Returns
 from layerfold.aggregator.load import Load
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.others import Others
 from layerfold.aggregator.state.view import View
-from layerfold.protocol.messages import ComeBackReason, Profile
+from layerfold.protocol.messages import ComeBackReason
 from layerfold.protocol.records import Beat, Limit
-from layerfold.protocol.tickets import phone_key
 
-_SMOOTHING = 0.1
-_CHECKS_A_WINDOW = 100
 _OFFER_S = 5.0
 _RARE_QUORUMS, _PLACES_IN_QUORUMS, _LARGE_IN_QUORUMS = 6, 5, 30
 _RECALLED_A_PLACE = 2
 """More rare phones would win enough lots to seem common, and then all be sent away for a day."""
-
-
-class Applicant(NamedTuple):
-    maker: str
-    phone: str
-    """With its maker, as in the book."""
-    reach: int
-    luck: lots.Luck
-    mark: int
-    is_proven: bool
-    """Its token is genuine. Until that is known, nothing in its name's past may change its answer."""
-
-    @classmethod
-    def of(
-        cls, view: View, maker: str, subject: str, profile: Profile, is_proven: bool = False
-    ) -> "Applicant":
-        key, phone = view.secrets.ticket_key, phone_key(maker, subject)
-        luck = lots.luck(key, view.round.number, phone)
-        return cls(maker, phone, profile.reach, luck, lots.mark(key, phone), is_proven)
 
 
 def rare_reach(book: Book, before: int) -> int:
@@ -86,26 +62,16 @@ class Admission:
     def __init__(self, process: str, window_s: float, load: Load) -> None:
         self.process, self._window_s, self._load = process, window_s, load
         self._pace, self._draw = Pace(load), Draw()
-        self._census, self._fleet, self._recall = Census(), FleetSize(), Recall()
-        self._claimed, self._proven, self._checks_left = Appointments(), Appointments(), 0
-        """Anyone can claim a name, so only a time that was told to a genuine token is held against it."""
+        self._returns = Returns(window_s)
         self._round: _Round | None = None
         self._limit: Limit | None = None
         self._limited_s = self._window_began_s = -math.inf
         self._left_by_maker: dict[str, int] = {}
         self._rare_places, self._odd_place = 0, 0.0
-        self._takes_anyone = True
-        """Even a phone that comes before its time, since those that keep theirs could not fill the round."""
-        self._last_round_s = math.inf
-        self._away: dict[str, int] = {}
-        self._arrivals, self._arriving_per_s, self._unfilled = 0, 0.0, 0.0
 
     def arrived(self, applicant: Applicant, now_s: float) -> bool:
-        """Return whether to check its token, because somebody of its name was told to come later."""
-        is_early = self._claimed.is_early(applicant.mark, now_s)
-        self._arrivals += not is_early
-        self._checks_left -= (is_suspect := is_early and not applicant.is_proven)
-        return is_suspect and self._checks_left >= 0
+        """Return whether to check its token."""
+        return self._returns.arrived(applicant, now_s)
 
     def refusal(self, view: View, book: Book, applicant: Applicant, now_s: float) -> ComeBackReason | None:
         """None if this phone may be invited."""
@@ -120,7 +86,7 @@ class Admission:
             return "maker_full"
         if current.quota.is_due and applicant.reach > max(book.shortfalls(), default=-1):
             return "not_sampled"
-        if applicant.is_proven and not self._takes_anyone and self._proven.is_early(applicant.mark, now_s):
+        if self._returns.is_barred(applicant, now_s):
             return "not_sampled"
         is_rare = applicant.reach <= current.rare_reach
         if is_rare and self._draw.places and current.rare_invited < self._rare_places:
@@ -172,16 +138,13 @@ class Admission:
         has_room = len(current.rare_recalled) < _RECALLED_A_PLACE * self._rare_places
         if applicant.reach <= current.rare_reach and has_room and is_genuine():
             current.rare_recalled.add(applicant.mark)
-        wait_s = self._recall.wait_s(applicant.maker, applicant.luck, applicant.mark in current.rare_recalled)
-        self._census.sent_away(applicant.maker, applicant.phone, applicant.mark, now_s + wait_s, is_genuine)
-        self._claimed.make(applicant.mark, due_s := now_s + wait_s * (1 - LEEWAY))
-        if applicant.is_proven:
-            self._proven.make(applicant.mark, due_s)
-        return wait_s
+        return self._returns.send_away_s(
+            applicant, applicant.mark in current.rare_recalled, is_genuine, now_s
+        )
 
     def rounds_s(self, rounds: int) -> float:
         """About how long so many rounds take."""
-        return rounds * self._recall.round_s
+        return rounds * self._returns.recall.round_s
 
     def beat(self, view: View, book: Book, now_s: float) -> Beat:
         """This server's part of a beat."""
@@ -190,9 +153,9 @@ class Admission:
             round=current.book.number,
             process=self.process,
             invited={f"{self.process}/{maker}": count for maker, count in current.invitations.own.items()},
-            away=self._away,
-            fleet=self._fleet.to_tell,
-            check_ins_per_s=round(self._arriving_per_s, 1),
+            away=dict(self._returns.away),
+            fleet=self._returns.fleet.to_tell,
+            check_ins_per_s=round(self._returns.arriving_per_s, 1),
             limit=self._limit,
             trips=current.trips,
             trip_s=round(current.trips_s / max(1, current.trips), 2),
@@ -216,7 +179,7 @@ class Admission:
             if last is None:
                 missed_s = min(book.elapsed_s(now_s), self._round.quota.spread_s)
                 self._round.invitations.catch_up(view.others, missed_s, now_s)
-            self._last_round_s = now_s - last.seen_s if last else math.inf
+            self._returns.last_round_s = now_s - last.seen_s if last else math.inf
             self._pace.new_round()
             self._load.plan(book.settings)
         assert self._round
@@ -225,27 +188,17 @@ class Admission:
             seconds, others = max(self._window_s, now_s - self._window_began_s), view.others
             self._window_began_s = now_s
             self._load.commits.others_s = others.commits_s / max(1, others.committing)
-            self._plan_recall(self._round, others, seconds, now_s)
+            self._plan_returns(view, self._round, seconds, now_s)
             self._plan_places(view, self._round, others, seconds, now_s)
         return self._round
 
-    def _plan_recall(self, current: _Round, others: Others, seconds: float, now_s: float) -> None:
-        self._arriving_per_s += _SMOOTHING * (self._arrivals / seconds - self._arriving_per_s)
-        self._unfilled += _SMOOTHING * (max(0, self._draw.left) / max(1, self._draw.places) - self._unfilled)
-        self._arrivals, self._checks_left, self._away = 0, _CHECKS_A_WINDOW, self._census.away(now_s)
-        # Check-ins that leave the places empty are of no use, however many they are.
-        arriving_per_s = (
-            0.0 if self._unfilled > 1 - _SMOOTHING else self._arriving_per_s + others.check_ins_per_s
-        )
-        settings, spread_s = current.book.settings, current.quota.spread_s
-        coming = arriving_per_s * min(settings.deadline_s, spread_s + settings.phone_s)
-        is_scarce = coming * settings.return_rate < settings.goal
-        self._takes_anyone = not spread_s or (is_scarce and current.book.elapsed_s(now_s) > spread_s / 2)
-        away = Counter(self._away) + Counter(others.away)
-        self._fleet.hear(away, others.fleet, seconds / max(self._recall.usual_s, self._window_s))
-        self._recall = Recall.plan(
-            settings, self._fleet.by_maker, arriving_per_s, self._last_round_s, self._window_s
-        )
+    def _plan_returns(self, view: View, current: _Round, seconds: float, now_s: float) -> None:
+        settings, spread_s, servers = current.book.settings, current.quota.spread_s, max(1, len(view.members))
+        unfilled = max(0, self._draw.left) / max(1, self._draw.places)
+        per_s = self._returns.next_window(settings, servers, view.others, unfilled, seconds, now_s)
+        coming = per_s * min(settings.deadline_s, spread_s + settings.phone_s) * settings.return_rate
+        is_scarce = coming < settings.goal and current.book.elapsed_s(now_s) > spread_s / 2
+        self._returns.takes_anyone = is_scarce or not spread_s
 
     def _plan_places(self, view: View, current: _Round, others: Others, seconds: float, now_s: float) -> None:
         quota, settings, servers = current.quota, current.book.settings, max(1, len(view.members))

@@ -7,6 +7,10 @@ from typing import NamedTuple
 import msgspec
 from blake3 import blake3
 
+from layerfold.aggregator.state.view import View
+from layerfold.protocol.messages import Profile
+from layerfold.protocol.tickets import phone_key
+
 
 class _Claims(msgspec.Struct):
     iss: str
@@ -49,3 +53,23 @@ def mark(key: bytes, phone: str) -> int:
     """64 bits, fixed for one phone in all rounds."""
     high, low, _ = _words(key, f"phone {phone}")
     return high * _RANGE + low
+
+
+class Applicant(NamedTuple):
+    maker: str
+    phone: str
+    """With its maker, as in the book."""
+    reach: int
+    luck: Luck
+    mark: int
+    is_proven: bool
+    """Its token is genuine. Until that is known, nothing in its name's past may change its answer."""
+
+    @classmethod
+    def of(
+        cls, view: View, maker: str, subject: str, profile: Profile, is_proven: bool = False
+    ) -> "Applicant":
+        key, phone = view.secrets.ticket_key, phone_key(maker, subject)
+        return cls(
+            maker, phone, profile.reach, luck(key, view.round.number, phone), mark(key, phone), is_proven
+        )

@@ -1,0 +1,89 @@
+"""Tells each phone when to come back, and holds it to that time. It reads no clock."""
+
+import math
+from collections import Counter
+from collections.abc import Callable
+
+from layerfold.aggregator.admission.appointments import Appointments
+from layerfold.aggregator.admission.census import Census, FleetSize
+from layerfold.aggregator.admission.lots import Applicant
+from layerfold.aggregator.admission.recall import LEEWAY, Recall
+from layerfold.aggregator.state.others import Others
+from layerfold.protocol.settings import RoundSettings
+
+_SMOOTHING = 0.1
+_CHECKS_A_WINDOW = 100
+_RUSH = 500
+"""After so many answers in one window, the waits are worked out again."""
+
+
+class Returns:
+    def __init__(self, window_s: float) -> None:
+        self._window_s, self.last_round_s = window_s, math.inf
+        self._census, self.fleet, self.recall = Census(), FleetSize(), Recall()
+        self.away, self._away_before = Counter[str](), Counter[str]()
+        """This server's census, as this window and the last began."""
+        self._claimed, self._proven, self._checks_left = Appointments(), Appointments(), 0
+        """Anyone can claim a name, so only a time that was told to a genuine token is held against it."""
+        self.takes_anyone = True
+        """Even a phone that comes before its time, since those that keep theirs could not fill the round."""
+        self._arrivals = self._answers = 0
+        self.arriving_per_s = self._useful_per_s = self._unfilled = 0.0
+        self._settings, self._servers = RoundSettings(), 1
+
+    def arrived(self, applicant: Applicant, now_s: float) -> bool:
+        """Return whether to check its token, because somebody of its name was told to come later."""
+        is_early = self._claimed.is_early(applicant.mark, now_s)
+        self._arrivals += not is_early
+        self._checks_left -= (is_suspect := is_early and not applicant.is_proven)
+        return is_suspect and self._checks_left >= 0
+
+    def is_barred(self, applicant: Applicant, now_s: float) -> bool:
+        return applicant.is_proven and not self.takes_anyone and self._proven.is_early(applicant.mark, now_s)
+
+    def send_away_s(
+        self, applicant: Applicant, is_needed: bool, is_genuine: Callable[[], bool], now_s: float
+    ) -> float:
+        self._answers += 1
+        if self._answers % _RUSH == 0:
+            self._plan_waits(now_s)
+        wait_s = self.recall.wait_s(applicant.maker, applicant.luck, is_needed)
+        if self.is_barred(applicant, now_s):
+            wait_s = max(wait_s, self.recall.round_s)  # Or a pause in its asking would pass for patience.
+        self._census.sent_away(applicant.maker, applicant.phone, applicant.mark, now_s + wait_s, is_genuine)
+        self._claimed.make(applicant.mark, due_s := now_s + wait_s * (1 - LEEWAY))
+        if applicant.is_proven:
+            self._proven.make(applicant.mark, due_s)
+        return wait_s
+
+    def next_window(
+        self,
+        settings: RoundSettings,
+        servers: int,
+        others: Others,
+        unfilled: float,
+        seconds: float,
+        now_s: float,
+    ) -> float:
+        """Return the punctual check-ins a second. `unfilled` is a share of the last window's places."""
+        latest_per_s, self._settings, self._servers = self._arrivals / seconds, settings, servers
+        self._arrivals, self._answers, self._checks_left = 0, 0, _CHECKS_A_WINDOW
+        self.arriving_per_s += _SMOOTHING * (latest_per_s - self.arriving_per_s)
+        self._unfilled += _SMOOTHING * (unfilled - self._unfilled)
+        # Check-ins that leave the places empty are of no use, however many they are.
+        are_useless = self._unfilled > 1 - _SMOOTHING
+        self._useful_per_s = 0.0 if are_useless else self.arriving_per_s + others.check_ins_per_s
+        self._away_before, self.away = self.away, Counter(self._census.away(now_s))
+        waits_passed = seconds / max(self.recall.usual_s, self._window_s)
+        self.fleet.hear(self.away + Counter(others.away), others.fleet, waits_passed)
+        self._plan_waits(now_s)
+        return max(self._useful_per_s, latest_per_s * (1 - unfilled))
+
+    def _plan_waits(self, now_s: float) -> None:
+        """In a rush the beats are thousands of phones behind. The others are taken to keep step with this."""
+        own, sizes = Counter(self._census.away(now_s)), dict(self.fleet.by_maker)
+        for maker, unheard in (own - self._away_before).items():
+            sizes[maker] = sizes.get(maker, 0) + own[maker] - self.away[maker] + (self._servers - 1) * unheard
+        self.recall = Recall.plan(
+            self._settings, sizes, self._useful_per_s, self.last_round_s, self._window_s
+        )
