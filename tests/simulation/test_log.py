@@ -11,6 +11,7 @@ import pytest
 
 from layerfold.aggregator.closing.replay import Replayer
 from layerfold.aggregator.counting import backlog
+from layerfold.learning.sums import squeezed
 from layerfold.protocol import records
 from layerfold.protocol.operator import Absence
 from layerfold.storage import garbage, transactions
@@ -182,7 +183,8 @@ async def test_no_disk_shows_an_update(world, log_chance):
     integers = np.rint(values * np.float32(layer.multiplier)).astype("<i4")
     stored = [data for node in world.storage.nodes for name, data in node.disk.items() if name[0] != "v"]
     assert stored
-    assert not [data for data in stored if values.tobytes() in data or integers.tobytes() in data]
+    for plain in values.tobytes(), integers.tobytes(), bytes(squeezed(integers.data.cast("B"))[:33]):
+        assert not [data for data in stored if plain in data]
 
 
 @simulated
@@ -308,3 +310,12 @@ async def test_a_late_copy_of_replacing_the_seal_key_does_nothing(world):
     assert world.ledger.write(unseal)
     await counted(world.new_server(1), world.update("a"))
     assert world.ledger.write(unseal) is None
+
+
+def test_stored_sums_keep_their_bytes():
+    """A run of 256 values: the bits that each needs, then rows of eight words. These are on disks."""
+    values = np.zeros(17, np.int32)
+    values[[0, 1, 8, 16]] = 1, -4, 3, -1
+    words = np.zeros((3, 8), "<u4")
+    words[0, :2] = 0b111_011_001, 0b100
+    assert squeezed(values.data.cast("B")) == b"\3" + words.tobytes()

@@ -32,9 +32,13 @@ class SumPart(NamedTuple):
     shift: int
 
 
+def most_squeezed_bytes(size_bytes: int) -> int:
+    return size_bytes + size_bytes // 1024 + 2048
+
+
 def squeezed(narrow: memoryview) -> memoryview:
     """The same 32-bit integers in about a quarter fewer bytes. The length depends on the values."""
-    into = recycled_buffer(len(narrow) + len(narrow) // 1024 + 2048)
+    into = recycled_buffer(most_squeezed_bytes(len(narrow)))
     return into[: _kernel.squeeze(narrow, into)]
 
 

@@ -268,7 +268,8 @@ class Part(Struct, frozen=True):
 
     layer: int
     name: str
-    dtype: Literal["<i4", "<i8"]
+    dtype: Literal["<i4", "<i8", "~i4"]
+    """The last is the first, squeezed."""
     shift: int
     sealed: bool = False
     """Only format 1 stored parts in the clear."""

@@ -35,6 +35,8 @@ from layerfold.trust.seal import SealKey
 logger = logging.getLogger(__name__)
 
 _LOGS_AT_ONCE = 3
+_LOGS_AT_ONCE_IN_AN_OPEN_ROUND = 2
+"""Nothing waits for that replay, and each log takes twice its size in memory beside the uploads."""
 _ATTEMPTS = 20
 
 
@@ -79,6 +81,7 @@ class Replayer:
         sequences: Collection[int],
         layers: Collection[int],
         is_wanted: Callable[[], bool] = lambda: True,
+        at_once: int = _LOGS_AT_ONCE,
     ) -> Replayed:
         """What these commits' logs add to the stored shares of these layers."""
         seal, turn, lost = self._key.for_round(book.number), asyncio.Lock(), list[Lost]()
@@ -92,14 +95,14 @@ class Replayer:
                 return
             try:
                 data = await self._tracker.blobs.get(name)
-                found = await compute(self._me, len(data), list, log.read(data, seal, book.format))
+                found = await compute(self._me, len(data), list, log.read(data, seal, book.format, owed))
             except Lost as error:
                 return lost.append(error)
             del data
             async with turn:
-                await sums.fold([scaled for scaled in found if scaled.counted.layer in owed], {})
+                await sums.fold(found, {})
 
-        await each([(one, name) for one in sequences for name in holding.logs[one]], fold, _LOGS_AT_ONCE)
+        await each([(one, name) for one in sequences for name in holding.logs[one]], fold, at_once)
         return Replayed(sums, lost[0] if lost else None)
 
     async def store(self, state: State, owner: str) -> None:
@@ -116,8 +119,14 @@ class Replayer:
             if not holding.logs:
                 return
             every_layer = range(len(holding.counted))
+            at_once = _LOGS_AT_ONCE_IN_AN_OPEN_ROUND if view.round.phase == "open" else _LOGS_AT_ONCE
             sums, lost = await self.fold(
-                book, holding, holding.logs, every_layer, lambda: is_wanted((tracker.state or state).view)
+                book,
+                holding,
+                holding.logs,
+                every_layer,
+                lambda: is_wanted((tracker.state or state).view),
+                at_once,
             )
             if lost and not await holdings.with_logs(tracker.ledger, [owner]):
                 return  # Another has been first, and the logs were swept.
@@ -143,7 +152,7 @@ class Replayer:
         name = names.SumName(book.number, self._me.id, names.REPLAY_SEQUENCE)
         written = list[SealedPart]()
         for layer in sorted(sums.layers):  # one at a time, so that the model is not in memory twice
-            written += (await sums.sealed([layer], name, recycled_buffer)).values()
+            written += (await sums.sealed([layer], name, recycled_buffer, bool(book.private))).values()
             del sums.layers[layer]
         shares, added = {}, by_layer(sealed.part for sealed in written)
         for layer, counted in enumerate(holding.counted):

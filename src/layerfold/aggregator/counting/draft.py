@@ -7,6 +7,7 @@ from xxhash import xxh3_128
 
 from layerfold.aggregator.counting import backlog
 from layerfold.aggregator.counting.log import Checked, Record
+from layerfold.learning.sums import most_squeezed_bytes
 from layerfold.protocol import names
 from layerfold.protocol.messages import Receipt
 from layerfold.support.pages import huge_buffer
@@ -18,7 +19,7 @@ class Draft:
 
     def __init__(self, sums_bytes: Sequence[int], seal: Seal) -> None:
         self._sums_bytes, self._seal = sums_bytes, seal
-        self._memory = huge_buffer(2 * sum(sums_bytes) + (1 << 19))
+        self._memory = huge_buffer(2 * sum(map(most_squeezed_bytes, sums_bytes)) + (1 << 19))
         self.clear()
 
     def clear(self) -> None:

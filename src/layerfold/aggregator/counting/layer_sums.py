@@ -11,7 +11,7 @@ from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.workers import compute_each
 from layerfold.errors import Unavailable
 from layerfold.learning.fixed_point import Scaled
-from layerfold.learning.sums import RunningSum, SumPart
+from layerfold.learning.sums import RunningSum, SumPart, most_squeezed_bytes, squeezed, unsqueezed
 from layerfold.protocol import names, records
 from layerfold.protocol.layout import Layout
 from layerfold.trust.seal import Seal, sealed_bytes
@@ -34,6 +34,8 @@ def by_layer(parts: Iterable[records.Part]) -> dict[int, list[records.Part]]:
 
 def opened(part: records.Part, data: names.Bytes, seal: Seal, layout: Layout) -> SumPart:
     values = seal.open(data) if part.sealed else memoryview(data)
+    if part.dtype == "~i4":
+        return SumPart(unsqueezed(values, 4 * layout.layers[part.layer].size), "<i4", part.shift)
     return SumPart(values, part.dtype, part.shift)
 
 
@@ -72,16 +74,29 @@ class Sums:
         await compute_each(self._me, jobs, operator.call)
 
     async def sealed(
-        self, layers: Iterable[int], commit: names.SumName, space: Callable[[int], memoryview]
+        self,
+        layers: Iterable[int],
+        commit: names.SumName,
+        space: Callable[[int], memoryview],
+        is_private: bool,
     ) -> dict[PartKey, SealedPart]:
-        """Copies of those layers' parts that may have changed since they were last asked for."""
+        """Copies of those layers' parts that may have changed since they were last asked for.
+
+        They are squeezed, except in a private round, where no length may depend on what phones sent.
+        """
         plain = {(layer, n): part for layer in layers for n, part in self.layers[layer].parts().items()}
-        targets = {key: space(sealed_bytes(len(part.data))) for key, part in plain.items()}
+        targets = {
+            key: space(sealed_bytes(most_squeezed_bytes(len(part.data)))) for key, part in plain.items()
+        }
 
         def seal(key: PartKey) -> SealedPart:
             data, dtype, shift = plain[key]
-            self._seal.close(data, targets[key])
-            name = names.sum_file(commit, *key, targets[key])
-            return SealedPart(records.Part(key[0], name, dtype, shift, sealed=True), targets[key])
+            is_squeezed = dtype == "<i4" and not is_private
+            data = squeezed(data) if is_squeezed else data
+            self._seal.close(data, target := targets[key][: sealed_bytes(len(data))])
+            name = names.sum_file(commit, *key, target)
+            return SealedPart(
+                records.Part(key[0], name, "~i4" if is_squeezed else dtype, shift, True), target
+            )
 
         return await compute_each(self._me, {key: len(data) for key, data in targets.items()}, seal)

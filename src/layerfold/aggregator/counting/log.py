@@ -5,7 +5,7 @@ processor.
 """
 
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -46,12 +46,14 @@ class Record:
         seal.close(self._body, into[body_at:])
 
 
-def read(data: Bytes, seal: Seal, accepted: UpdateFormat) -> Iterator[Scaled]:
-    """Every layer of every update."""
+def read(data: Bytes, seal: Seal, accepted: UpdateFormat, wanted: Container[int]) -> Iterator[Scaled]:
+    """Those layers of every update. A body that has none of them is not opened."""
     rest = memoryview(data)
     while rest:
         head_bytes, body_bytes = _LENGTHS.unpack_from(rest)
         head, rest = rest[_LENGTHS.size :][:head_bytes], rest[_LENGTHS.size + head_bytes :]
-        layers, rest = accepted.parse(seal.open(rest[:body_bytes])).layers, rest[body_bytes:]
-        for counted, peak in msgspec.json.decode(seal.open(head), type=_Counting):
-            yield Scaled(counted, layers[counted.layer], peak)
+        body, rest = rest[:body_bytes], rest[body_bytes:]
+        counting = msgspec.json.decode(seal.open(head), type=_Counting)
+        if counting := [(counted, peak) for counted, peak in counting if counted.layer in wanted]:
+            layers = accepted.parse(seal.open(body)).layers
+            yield from (Scaled(counted, layers[counted.layer], peak) for counted, peak in counting)

@@ -245,7 +245,7 @@ class Tally:
             draft, name, began_s = self._drafts[1], committer.next_name, now_s()
             log = draft.log
             layers = backlog.next_commit(name.sequence, draft.touched, len(log), self._flush)
-            sums = await self.sums.sealed(layers, name, draft.space)
+            sums = await self.sums.sealed(layers, name, draft.space, bool(self.book.private))
             folded = list(self.sums.counts)
         receipts, log = draft.receipts, log if backlog.needs(name.sequence) else log[:0]
         for receipt in receipts:
