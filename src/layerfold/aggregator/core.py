@@ -193,6 +193,8 @@ class Aggregator:
                 self._react(me, state)
                 await self._presence.police(me, state.view, may_lead=not self.draining)
                 spacing_s = polling.spacing_s(self.settings, state, state.view.leader == me.id, now_s())
+                if self._closing and self._closing[1].is_reducing:
+                    spacing_s = max(spacing_s, self.settings.poll_s)
                 self.tracker.spacing_s = spacing_s
                 spacing_s = min(spacing_s, self._presence.next_look_s)
             except Unavailable as error:
