@@ -13,13 +13,13 @@ from layerfold.support.pages import huge_buffer, recycled_buffer
 
 _NARROW_LIMIT = 1 << 31
 _WIDE_LIMIT = 1 << 63
-_BLOCK = 1 << 15
+_BLOCK = 1 << 18
 _UPDATES_A_PASS = 32
 """The kernel's limit. One packed update costs five times as much alone, since the sum is the larger."""
 
 
 def blocks(size: int) -> Iterator[slice]:
-    """Small enough for temporaries to stay in the processor's cache."""
+    """Temporaries stay in the processor's cache. With smaller ones, threads would mostly pass the GIL."""
     return (slice(start, start + _BLOCK) for start in range(0, size, _BLOCK))
 
 
