@@ -11,7 +11,7 @@ from collections.abc import Callable, Mapping, Sequence
 import numpy as np
 from msgspec import Struct, field
 
-from layerfold.learning import optimiser
+from layerfold.learning import fixed_point, optimiser
 from layerfold.learning.policy import Policy
 from layerfold.learning.rates import Rule
 from layerfold.learning.state import initial_state
@@ -59,7 +59,8 @@ class Server:
             norm = math.sqrt(delta @ delta)
             if math.isfinite(norm):  # Servers refuse the rest, which only a diverged run sends.
                 weight, meter = self.policy.weight(maker, profile, layer, examples), self.policy.meter(layer)
-                agreement = meter.agreement([(delta.data.cast("B"), len(delta), 1.0)], norm) if meter else 0
+                values = [(delta.data.cast("B"), len(delta), 1.0)]
+                agreement = fixed_point.scale(layer, values, 1, 1.0, meter).counted.agreement if meter else 0
                 delta *= share * weight * min(1, self.policy.clip(layer) / (norm or 1))
                 with self._locks[layer]:
                     self.totals[layer] += delta

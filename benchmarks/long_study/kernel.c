@@ -2,6 +2,7 @@
  * A vector holds one feature of a window's 16 tokens. Products take bfloat16 inputs, as phones' do. */
 #include <math.h>
 #include <stdint.h>
+#include <stdlib.h>
 #include <string.h>
 
 #define FOR(i, n) for (int i = 0; i < (n); i++)
@@ -225,10 +226,9 @@ static inline void count(const Round *r, int phone, int layer, float *restrict g
     FOR(i, size) total[i] += share * g[i];
 }
 
-static void train_one(const Round *r, int phone) {
-    static Kept kept[BLOCKS];
-    static Row logits[WORDS];
-    static float g[LARGEST] __attribute__((aligned(64)));
+typedef struct { Kept kept[BLOCKS]; Row logits[WORDS]; float g[LARGEST]; } Scratch;
+
+static void train_one(const Round *r, int phone, Kept *restrict kept, Row *restrict logits, float *restrict g) {
     const int32_t *tokens = r->tokens + phone * (TOKENS + 1);
     const float *shares = r->shares + phone * LAYERS;
     int lowest = r->shares ? 0 : LAYERS;
@@ -260,11 +260,17 @@ static void train_one(const Round *r, int phone) {
     }
 }
 
-void train(const Round *round, int phones) {
+void load(const float *weights) {
     for (int at = 0; at < TOP; at += BLOCK) {
-        pack(round->weights, at + QKV, 3 * W, W), pack(round->weights, at + OUT, W, W);
-        pack(round->weights, at + UP, 4 * W, W), pack(round->weights, at + DOWN, W, 4 * W);
+        pack(weights, at + QKV, 3 * W, W), pack(weights, at + OUT, W, W);
+        pack(weights, at + UP, 4 * W, W), pack(weights, at + DOWN, W, 4 * W);
     }
-    pack(round->weights, TOP, WORDS, W);
-    FOR(phone, phones) train_one(round, phone);
+    pack(weights, TOP, WORDS, W);
+}
+
+/* Threads may share what was loaded, each with its own totals. */
+void train(const Round *round, int first, int every, int phones) {
+    Scratch *s = aligned_alloc(64, sizeof *s);
+    for (int phone = first; phone < phones; phone += every) train_one(round, phone, s->kept, s->logits, s->g);
+    free(s);
 }

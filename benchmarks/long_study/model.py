@@ -3,6 +3,7 @@
 import ctypes
 import subprocess
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from functools import cache
 from pathlib import Path
 from typing import NamedTuple
@@ -39,8 +40,8 @@ class Trained(NamedTuple):
 class Model:
     """`weights` is flat, and is changed only in place."""
 
-    def __init__(self, width: int) -> None:
-        w = self.width = width
+    def __init__(self, width: int, threads: int = 1) -> None:
+        w, self.width, self.threads = width, width, threads
         matrices = {"qkv": (3 * w, w), "out": (w, w), "up": (4 * w, w), "down": (w, 4 * w)}
         block = matrices | dict.fromkeys(("gain1", "bias1", "gain2", "bias2"), (w,))
         head = {"words": (WORDS, w), "bias": (WORDS,), "gain3": (w,), "bias3": (w,)}
@@ -71,9 +72,20 @@ class Model:
             for each in (shares, clips, probes, push, pushes)
         ]
         fields = [self.weights, self.embedding, np.ascontiguousarray(tokens, np.int32), *given]
-        fields += [found.total, embedding_total, *found[1:]]
-        addresses = (ctypes.c_void_p * len(fields))(*(None if x is None else x.ctypes.data for x in fields))
-        _kernel(self.width).train(addresses, len(tokens))
+        kernel, totals = _kernel(self.width), (found.total, embedding_total)
+
+        def part(first: int) -> list[Floats | None]:
+            own = [None if each is None else np.zeros_like(each) for each in totals]
+            addresses = [None if each is None else each.ctypes.data for each in (*fields, *own, *found[1:])]
+            kernel.train((ctypes.c_void_p * len(addresses))(*addresses), first, self.threads, len(tokens))
+            return own
+
+        kernel.load(ctypes.c_void_p(self.weights.ctypes.data))
+        with ThreadPoolExecutor(self.threads) as pool:
+            for own in pool.map(part, range(self.threads)):
+                for total, each in zip(totals, own, strict=True):
+                    if total is not None:
+                        total += each
         return found
 
     def randomise(self, rng: np.random.Generator) -> None:
@@ -86,13 +98,15 @@ class Model:
     def pretrain(self, stream: np.ndarray) -> None:
         """Adam, from random weights."""
         self.randomise(rng := np.random.default_rng(0))
+        wider = max(1, self.width // 64)
+        steps, peak = PRETRAINING_STEPS // wider, PRETRAINING_RATE / wider**2
         leaves, everything = (self.weights, self.embedding), np.ones((PRETRAINING_WINDOWS, LAYERS))
         moments = [np.zeros((2, *leaf.shape), np.float32) for leaf in leaves]
-        for step in range(1, PRETRAINING_STEPS + 1):
+        for step in range(1, steps + 1):
             starts = rng.integers(len(stream) - TOKENS, size=PRETRAINING_WINDOWS)
             of_embedding = np.zeros_like(self.embedding)
             trained = self.train(windows(stream, starts), everything, embedding_total=of_embedding)
-            rate = PRETRAINING_RATE * min(step / 100, 1, 2 * (1 - step / PRETRAINING_STEPS))
+            rate = peak * min(step / 100, 1, 2 * (1 - step / steps))
             length = max(PRETRAINING_WINDOWS, np.linalg.norm(trained.total))
             for leaf, total, (mean, square) in zip(
                 leaves, (trained.total, of_embedding), moments, strict=True

@@ -30,5 +30,10 @@ class Released(Server):
     make_policy = ReleasedPolicy
 
     def close(self, receipts: Sequence[Receipt], each: Callable = map) -> None:
-        with mock.patch.multiple(optimiser, MUON_MOMENTUM=(0.8, 0.8), averaged=lambda *_: None):
+        with mock.patch.multiple(
+            optimiser,
+            MUON_MOMENTUM=(0.8, 0.8),
+            averaged=lambda *_: None,
+            _orthogonalise_evenly=optimiser._orthogonalise,
+        ):
             super().close(receipts, each)

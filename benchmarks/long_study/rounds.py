@@ -28,6 +28,7 @@ PUSHER = MAKER_SHARES.index(0.1)
 
 class Run(Plan, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     width: int = 16
+    threads: int = 1
     text: str = "third"
     seed: int = 0
     rounds: int = 600
@@ -90,7 +91,7 @@ class Fleet:
 
 class Training:
     def __init__(self, run: Run) -> None:
-        self.run, self.model, self.text = run, text.pretrained(run.width), text.Text(run.text)
+        self.run, self.model, self.text = run, text.pretrained(run.width, run.threads), text.Text(run.text)
         self.fleet = Fleet(run)
         # Whatever the rule, one seed meets the same phones with the same text.
         self._phones_rng, self.rng = (np.random.default_rng([run.seed, stream]) for stream in (0, 1))

@@ -53,9 +53,9 @@ def _train(name: str, run: Run) -> tuple[str, Curve]:
 
 
 def train(runs: Mapping[str, Run], workers: int) -> Iterator[tuple[str, Curve]]:
-    """Each run takes one core."""
+    """Each run takes a core for each of its `threads`."""
     for run in runs.values():  # Fill the cache, before many processes would each set out to.
-        text.pretrained(run.width), text.Text(run.text)
+        text.pretrained(run.width, workers), text.Text(run.text)
     longest_first = sorted(runs, key=lambda name: -runs[name].rounds * runs[name].phones)
     with ProcessPoolExecutor(workers, multiprocessing.get_context("spawn")) as pool:
         for done in as_completed([pool.submit(_train, name, runs[name]) for name in longest_first]):

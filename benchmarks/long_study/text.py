@@ -37,15 +37,15 @@ class Text:
         return np.nan_to_num(by_maker, nan=99).round(4).tolist()
 
 
-def pretrained(width: int) -> Model:
-    model = Model(width)
-    with np.load(corpora.cached(f"narrow-{width}.npz", partial(_pretrain, width))) as stored:
+def pretrained(width: int, threads: int = 1) -> Model:
+    model = Model(width, threads)
+    with np.load(corpora.cached(f"narrow-{width}.npz", partial(_pretrain, width, threads))) as stored:
         model.weights[:], model.embedding[:] = stored.values()
     return model
 
 
-def _pretrain(width: int, path: Path) -> None:
-    model = Model(width)
+def _pretrain(width: int, threads: int, path: Path) -> None:
+    model = Model(width, threads)
     model.pretrain(_encode(corpora.generic_text()))
     np.savez(path, model.weights, model.embedding)
 

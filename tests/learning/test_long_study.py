@@ -10,7 +10,7 @@ from benchmarks.long_study.model import LAYERS, TOKENS, WORDS, Model
 
 @pytest.mark.skipif(not shutil.which("gcc"), reason="the study's kernel needs gcc")
 def test_the_total_is_of_each_phones_clipped_way_downhill():
-    model, rng = Model(16), np.random.default_rng(0)
+    model, rng = Model(16, threads=2), np.random.default_rng(0)
     model.randomise(rng)
     tokens, probes = rng.integers(WORDS, size=(3, TOKENS + 1)), rng.normal(size=len(model.weights))
     own = [model.by_layer(model.train(row[None], np.ones((1, LAYERS))).total) for row in tokens]
