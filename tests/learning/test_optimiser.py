@@ -93,6 +93,17 @@ def test_muon_equals_the_iteration_on_low_rank_and_ill_conditioned_matrices(shap
             assert np.linalg.norm(moved - wanted.ravel()) < 3e-4 * np.linalg.norm(wanted)
 
 
+@pytest.mark.parametrize("scale", [1e-30, 1.0, 1e30])
+def test_after_the_search_busy_neurons_move_less_and_the_step_is_as_long(scale):
+    busy = normal((16, 64)) * np.float32([5] * 8 + [1] * 55 + [0]) * np.float32(scale)
+    for mean in busy, busy.T:
+        arguments = LearningSettings(), layer_of(mean.shape), np.zeros(1024, np.float32), mean.ravel(), {}
+        early, late = (step(*arguments, steps, 1.0)[0].reshape(mean.shape) for steps in (49, 50))
+        early, late = (np.linalg.norm(each, axis=mean.shape.index(16)) for each in (early, late))
+        assert early[:8].min() > early[8:].max() and late[:8].max() < late[8:63].min() and late[63] == 0
+        assert np.linalg.norm(late) == pytest.approx(np.linalg.norm(early), rel=0.15)
+
+
 def test_muon_takes_a_large_matrix_in_strips():
     mean = normal(514 * 600)
     strips = first_move("muon", layer_of((257, 600), (257, 600)), mean)

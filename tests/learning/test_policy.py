@@ -52,25 +52,44 @@ def test_a_block_that_half_the_phones_cannot_reach_is_held_far_below_the_fastest
 def test_after_the_search_a_rate_has_a_floor_that_few_phones_lower_and_the_reach_limit_overrides():
     paces = {layer: Pace(1e-5, 1.0, 50, anchor) for layer, anchor in enumerate([1e-5, 0.1, 1, 1, 0.01, 0.01])}
     state = msgspec.structs.replace(
-        initial_state(LAYOUT), optimiser="muon", paces=paces | {2: Pace(1e-5, 1.0, 49, 1)}
+        initial_state(LAYOUT), optimiser="muon", paces=paces | {2: Pace(1e-5, 1.0, 49, 1)}, rounds=1
     )
     receipts = [receipt([0, 1, 2, 3, 4])] + [receipt([5])] * 4
 
-    def next_rates(receipts):
-        return [rule.after(-1.0).rate for rule in policy(state).rules(receipts)]
+    def next_rates(receipts, examples=0):
+        deciding = policy(msgspec.structs.replace(state, median_examples=examples))
+        return [rule.after(-1.0).rate for rule in deciding.rules(receipts)]
 
-    assert next_rates(receipts * 500)[:3] == pytest.approx([0.0051, 0.051, 1e-5], abs=5e-6)
+    assert next_rates(receipts * 500, examples=1)[:3] == pytest.approx([0.0051, 0.051, 1e-5], abs=5e-6)
     assert next_rates(receipts)[:2] == pytest.approx([0.00238 / 4, 0.0238 / 4], rel=0.01)
     assert next_rates([receipts[0], receipt([5], profile=Profile(1, 3))] * 160)[0] < 1e-5
 
 
-def test_coverage_evens_out_by_itself_as_phones_come_to_reach_every_layer():
-    def bottom_target(reach, times):
-        receipts = [receipt([4, 5], profile=Profile(2, lowest)) for lowest in (0, reach)] * times
-        return policy(policy().advance(receipts, {})).targets(receipts)[0] / len(receipts)
+def shares_of_phones(layout, rounds, reach=0, examples=10):
+    """Each layer's target, after so many rounds of 500 phones."""
+    receipts = [receipt([4, 5], profile=Profile(2, lowest), examples=examples) for lowest in (0, reach)] * 250
+    state = msgspec.structs.replace(policy(layout=layout).advance(receipts, {}), rounds=rounds)
+    return np.divide(policy(state, layout=layout).targets(receipts), len(receipts))
 
-    assert bottom_target(reach=0, times=1125) == pytest.approx(1 / 3)
-    assert bottom_target(reach=3, times=1125) < 0.1 and bottom_target(reach=0, times=50) < 0.1
+
+def test_coverage_evens_out_by_itself_as_phones_come_to_reach_every_layer():
+    assert shares_of_phones(LAYOUT, rounds=1)[0] == pytest.approx(1 / 3)
+    assert shares_of_phones(LAYOUT, rounds=1, reach=3)[0] < 0.1
+
+
+def test_a_wider_model_keeps_its_phones_at_the_top_until_it_has_had_as_much_text_for_each_weight():
+    def of_size(size):
+        return Layout(tuple(Layer(f"blocks.{i}", (TensorSpec(f"w{i}", (size,)),)) for i in range(6)))
+
+    assert shares_of_phones(of_size(200_000), rounds=100)[0] < 0.1
+    assert shares_of_phones(of_size(200_000), rounds=1200)[0] == pytest.approx(1 / 3)
+    assert shares_of_phones(of_size(200_000), rounds=100, examples=4096)[0] < 0.1
+    assert shares_of_phones(of_size(4_000_000), rounds=10**6)[0] < 0.1
+
+
+def test_the_head_keeps_more_phones_than_a_block_when_coverage_is_even():
+    layout = Layout((*LAYOUT.layers[:5], Layer("head", (TensorSpec("words", (4, 8)),), "head")))
+    assert shares_of_phones(layout, rounds=1) == pytest.approx([0.25] * 5 + [0.75])
 
 
 def test_a_state_of_the_second_format_keeps_its_weights_and_its_sunken_rates_recover():
@@ -87,7 +106,7 @@ def test_a_state_of_the_second_format_keeps_its_weights_and_its_sunken_rates_rec
     receipts = [receipt(range(6))]
     pace = after.rules(receipts)[0].after(-1.0)
     assert (pace.rate, pace.anchor, pace.steps) == pytest.approx(
-        (0.7 * MUON.first, MUON.first, 701), rel=0.01
+        (1.5 * MUON.first, MUON.first, 701), rel=0.01
     )
     new = after.advance(receipts, {0: pace})
     assert new.format == 3 and decode_state(msgspec.json.encode(new)) == new

@@ -42,7 +42,7 @@ async def test_the_average_follows_steps_only_and_is_what_an_export_has(world, t
     fetch, layer = other.core.tracker.blobs.get, third.layout.layers[0]
     files = second.layers[0].average, third.layers[0].float32, third.layers[0].average
     before, weights, after = [decode_layer(layer, await fetch(file.name)) for file in files]
-    assert after == pytest.approx(before + 16 / 18 * (weights - before)) and (after != weights).all()
+    assert after == pytest.approx(before + 8 / 10 * (weights - before)) and (after != weights).all()
     await export(third, fetch, folder := tmp_path / str(len(list(tmp_path.iterdir()))))
     exported = tensor_files.open_file(folder / "model.safetensors").tensors
     assert exported[layer.tensors[0].name].ravel().tolist() == after.tolist()

@@ -21,8 +21,8 @@ from layerfold.protocol.weights import Floats, split
 MOMENTUM = 0.9
 MUON_MOMENTUM = (0.8, 0.95)
 """In the search a short memory lets feedback see an overshoot sooner. Later a long one evens out noise."""
-AVERAGE_FROM_LAST = 16
-"""The average is mostly of the last sixteenth of the steps."""
+AVERAGE_FROM_LAST = 8
+"""The average is mostly of the last eighth of the steps."""
 LONGEST_AVERAGE = 256
 """In steps, so that what is shipped keeps up with the phones' text."""
 VARIANCE_DECAY = 0.99
@@ -33,6 +33,8 @@ NEWTON_SCHULZ = (3.4445, -4.7750, 2.0315)
 NEWTON_SCHULZ_STEPS = 5
 VECTOR_NORM = 0.25
 """Gains and biases learn best with shorter steps than matrices."""
+QUIET_COLUMN = 0.01
+"""Of the mean column's squared length. Shorter ones are not brought up to the others."""
 MAX_STRIP_ROWS = 512
 """Taller matrices are orthogonalised in strips, which keeps the cost linear in the model's size."""
 _FLOAT32_RANK = 32
@@ -132,7 +134,7 @@ def _direction(
     ahead = _blend(momentum, mean, keep)
     if settings.optimiser == "muon":
         for strip in strips(layer, ahead):
-            _orthogonalise(strip)
+            (_orthogonalise if steps < SEARCH_STEPS else _orthogonalise_evenly)(strip)
     return ahead, {"momentum": momentum}
 
 
@@ -174,6 +176,18 @@ def _orthogonalise(strip: Floats) -> None:
     if squares @ gains**2 >= _FLOAT32_RANK and 1 / _FLOAT32_RANGE < gram.trace() < _FLOAT32_RANGE:
         x, root = strip, root.astype(np.float32)
     strip[:] = root @ root.T @ x
+
+
+def _orthogonalise_evenly(strip: Floats) -> None:
+    """Muon evens out only a matrix's shorter side. This also slows the busy neurons on its longer one."""
+    squares = np.einsum("ij,ij->j", strip, strip, dtype=np.float64)
+    if len(strip) == 1 or not 0 < squares.sum() < np.inf:
+        return _orthogonalise(strip)
+    gains = ((squares / squares.mean() + QUIET_COLUMN) ** -0.5).astype(np.float32)
+    strip *= gains
+    _orthogonalise(strip)
+    squares = np.einsum("ij,ij->j", strip, strip)
+    strip *= gains * np.sqrt(squares.sum() / (squares @ gains**2))
 
 
 def _newton_schulz_gains(squares: NDArray[np.float64]) -> NDArray[np.float64]:

@@ -36,7 +36,7 @@ class Policy:
         self._layers = layout.layers
         self._blocks = [index for index, layer in enumerate(layout.layers) if layer.kind == "block"]
         self._quorum = settings.quorum
-        self._phone_rate = settings.recipe.rate
+        self._phone_rate, self._phone_steps = settings.recipe.rate, settings.recipe.steps
         self._max_share = settings.max_maker_share
         self._learning = learning = settings.learning
         self._paces = state.paces if state.optimiser == learning.optimiser else {}
@@ -158,7 +158,7 @@ class Policy:
         supply = steering.supply(weighting.usual_trainers(self._state.coverage, cohort)[blocks])
         for index, share in zip(blocks, supply.tolist(), strict=True):
             anchors[index] = share * max(anchors[index], min(top, ranges[index].first))
-        plenty = steering.plenty(cohort)
+        plenty = self._plenty(cohort)
         return [rates.floor(*each, plenty) for each in zip(self._layers, paces, anchors, strict=True)]
 
     def _freedom(self, makers: Mapping[str, votes.Maker]) -> Reals:
@@ -172,9 +172,17 @@ class Policy:
                 freedom[index] = (reach[index] / reach[self._blocks[-1]]) ** self._learning.reach_power
         return freedom
 
+    def _plenty(self, cohort: Cohort) -> float:
+        """Apps count examples as they please, so no more than one is believed for each of a phone's steps."""
+        examples = min(self._state.median_examples, self._phone_steps)
+        weights = sum(layer.size for layer in self._layers)
+        return steering.plenty(cohort, examples, self._state.rounds, weights)
+
     def _targets(self, cohort: Cohort) -> Reals:
-        slope = steering.loosened(self._learning.coverage_slope, self._freedom(self._state.makers), cohort)
-        return steering.targets(cohort, self._quorum, slope)
+        freedom = self._freedom(self._state.makers)
+        slope = steering.loosened(self._learning.coverage_slope, freedom, self._plenty(cohort))
+        heads = [index for index, layer in enumerate(self._layers) if layer.kind == "head"]
+        return steering.targets(cohort, self._quorum, slope, heads if self._learning.coverage_slope else ())
 
     def targets(self, receipts: Sequence[Receipt]) -> list[float]:
         """How many of these phones the prices aim to have on each layer."""

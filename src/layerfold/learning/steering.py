@@ -1,6 +1,7 @@
 """Target coverage, and the prices that bring it about."""
 
 import math
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec import Struct
@@ -15,8 +16,12 @@ MAX_BOOST = 50.0
 """How far a layer's odds may be raised to lift it above the quorum, beyond the top layer's if need be."""
 LEAST_SHARE = 0.05
 """Of the phones, for each layer. With fewer, chance alone would often put a layer far from its target."""
-EVEN_PHONES = 750
-"""With so many for each layer, a round does best to spread them evenly. With 160 the stand-in lost by it."""
+EVEN_EXAMPLES = 4
+"""For each weight. With fewer, the top layers still make better use of a phone than the others would."""
+REMEMBERED_ROUNDS = 2000
+"""Older examples do not count, so small rounds never come to be spread thinly."""
+HEAD_ODDS = 3.0
+"""Over the mean layer's, at least. Blocks can stand in for each other, but not for the head."""
 AMPLE_PHONES = 160
 """A block with so many can bear its whole floor."""
 
@@ -29,14 +34,18 @@ class Controller(Struct, frozen=True):
     damping: float = 1.0
 
 
-def plenty(cohort: Cohort) -> float:
-    """From 0 for a round of a few phones, to 1 for one that has EVEN_PHONES for each layer."""
-    return min(1.0, int(cohort.slots.sum()) / cohort.layer_count / EVEN_PHONES)
+def plenty(cohort: Cohort, examples: float, rounds: int, weights: int) -> float:
+    """From 0 to 1, as rounds like this one add up to EVEN_EXAMPLES for each of the model's weights.
+
+    Phones alone do not say how noisy a mean is: the same round is ample for one model and thin for a wider.
+    """
+    seen = int(cohort.slots.sum()) * examples * min(rounds, REMEMBERED_ROUNDS)
+    return min(1.0, seen / (EVEN_EXAMPLES * max(1, weights)))
 
 
-def loosened(slope: float, freedom: Reals, cohort: Cohort) -> float:
+def loosened(slope: float, freedom: Reals, plenty: float) -> float:
     """Phones go to the top only while the bottom may hardly move, or they are too few for all layers."""
-    return slope * (1 - plenty(cohort) * float(freedom.min()))
+    return slope * (1 - plenty * float(freedom.min()))
 
 
 def supply(phones: Reals) -> Reals:
@@ -48,7 +57,7 @@ def supply(phones: Reals) -> Reals:
     return np.minimum(1, phones / ample) if ample else np.ones_like(phones)
 
 
-def targets(cohort: Cohort, quorum: int, slope: float) -> Reals:
+def targets(cohort: Cohort, quorum: int, slope: float, heads: Sequence[int] = ()) -> Reals:
     """How many of each maker's phones should have trained each layer.
 
     Every phone spreads its own budget over its own reach with the same odds. The targets can therefore
@@ -58,6 +67,7 @@ def targets(cohort: Cohort, quorum: int, slope: float) -> Reals:
     all_phones, all_slots = phones.sum(axis=0), slots.sum(axis=0)
     reaching = all_phones.cumsum()
     wanted = np.exp(np.linspace(-slope, 0, cohort.layer_count))
+    wanted[list(heads)] = np.maximum(wanted[list(heads)], HEAD_ODDS * wanted.mean())
     # A small cohort spread over every layer would bring none to the quorum, so it keeps to the top.
     affordable = max(1, int(all_slots.sum() / (quorum + math.sqrt(quorum))))
     served = (reaching >= quorum) & (np.arange(cohort.layer_count)[::-1] < affordable)

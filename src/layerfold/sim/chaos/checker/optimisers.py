@@ -1,6 +1,6 @@
 """The server optimisers, written out again from `docs/learning.md`, in float64."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
@@ -47,14 +47,15 @@ class Optimiser:
         ahead = old * self._momentum + new * mean
         if self._kind == "momentum":
             return ahead
-        return np.concatenate([_orthogonal(matrix).ravel() for matrix in matrices(self._layer, ahead)])
+        strip = _even if self._steps > 50 else _orthogonal
+        return np.concatenate([by_strip(strip, matrix).ravel() for matrix in matrices(self._layer, ahead)])
 
 
 def is_average(optimiser: str, steps: int, old: Floats, weights: Floats, new: Floats | None) -> bool:
     """Whether `new` is the layer's average after so many steps. `old` is the last, or the old weights."""
     if optimiser == "mean" or steps <= 50:
         return new is None
-    share = max(1 / 256, 16 / (steps - 34))
+    share = max(1 / 256, 8 / (steps - 42))
     wanted = (1 - share) * old.astype(np.float64) + share * weights.astype(np.float64)
     return new is not None and bool(
         (np.abs(new - wanted) <= 4 * np.spacing(np.abs([old, weights]).max(0))).all()
@@ -75,14 +76,23 @@ def matrices(layer: Layer, values: Doubles) -> list[Doubles]:
     ]
 
 
+def by_strip(change: Callable[[Doubles], Doubles], matrix: Doubles) -> Doubles:
+    if len(matrix) > matrix.shape[1]:
+        return by_strip(change, matrix.T).T
+    return np.concatenate([change(strip) for strip in np.array_split(matrix, -(-len(matrix) // 512))])
+
+
+def _even(strip: Doubles) -> Doubles:
+    if len(strip) == 1 or not strip.any():
+        return _orthogonal(strip)
+    columns = (strip**2).sum(axis=0)
+    lengths = np.sqrt(columns / columns.mean() + 0.01)
+    once = _orthogonal(strip / lengths)
+    return np.asarray(once / lengths * np.linalg.norm(once) / np.linalg.norm(once / lengths))
+
+
 def _orthogonal(matrix: Doubles) -> Doubles:
     """Newton-Schulz acts on each singular value alone, so this needs none of the servers' products."""
-    if len(matrix) > matrix.shape[1]:
-        return _orthogonal(matrix.T).T
-    if len(matrix) > 512:
-        return np.concatenate(
-            [_orthogonal(strip) for strip in np.array_split(matrix, -(-len(matrix) // 512))]
-        )
     if not matrix.any():
         return matrix
     if len(matrix) == 1:
