@@ -35,7 +35,6 @@ STAGES = {
         "aggregator.counting.uploads:Uploads.submit",
         "aggregator.bodies.receiving:Bodies._while_prompt",
         "aggregator.bodies.receiving:Bodies._to_file",
-        "aggregator.bodies.receiving:Bodies._check",
         "aggregator.counting.uploads:Uploads._fold",
         "aggregator.counting.tally:Tally.add",
         "aggregator.counting.seats:Seats.take",

@@ -14,7 +14,6 @@ from layerfold.aggregator.bodies.scratch import ScratchDisk
 from layerfold.aggregator.bodies.spool import Spool, Spools, UploadKey
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import now_s
-from layerfold.protocol import names
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.pages import huge_buffer, recycled_buffer
 
@@ -54,7 +53,7 @@ class Bodies:
     async def receive(
         self, reader: BodyReader, key: UploadKey, offset_bytes: int, total_bytes: int
     ) -> AsyncIterator[memoryview]:
-        """The whole body, with the key's digest, until the block ends. The start of a cut one is kept."""
+        """The whole body, not yet hashed, until the block ends. The start of a cut one is kept."""
         spool: Spool | None = None
         try:
             if offset_bytes:
@@ -64,29 +63,20 @@ class Bodies:
                 async with self._memory(reader, total_bytes) as buffer:
                     held_bytes = await self._while_prompt(reader, buffer) if buffer else 0
                     if held_bytes == total_bytes:
-                        await self._check(key[2], buffer)
+                        await self._headers.wait_for_turn(buffer)
                         yield buffer
                         return
                     spool = self.spools.open(total_bytes)
                     await spool.append(buffer[:held_bytes])
             await self._to_file(reader, spool)
             async with self._read_back(spool) as buffer:
-                # What is read back is hashed, and not what was written: the disk may have lost some.
-                await self._check(key[2], buffer)
+                await self._headers.wait_for_turn(buffer)
                 yield buffer
         finally:
             if spool and 0 < spool.held_bytes < total_bytes:
                 self.spools.park(key, spool)
             elif spool:
                 self.spools.discard(spool)
-
-    async def _check(self, digest: str, body: memoryview) -> None:
-        is_small = len(body) <= _SMALL_BYTES
-        if not (
-            names.matches(digest, body) if is_small else await asyncio.to_thread(names.matches, digest, body)
-        ):
-            raise Refusal(Reason.DIGEST_MISMATCH, "the body's hash is not the digest in the address")
-        await self._headers.wait_for_turn(body)
 
     @contextlib.asynccontextmanager
     async def _memory(self, reader: BodyReader, size_bytes: int) -> AsyncIterator[memoryview]:

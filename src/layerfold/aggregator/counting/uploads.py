@@ -21,7 +21,9 @@ from layerfold.aggregator.counting.seats import maker_full
 from layerfold.aggregator.counting.tally import Tally
 from layerfold.aggregator.counting.underway import Coming, Underway
 from layerfold.aggregator.state.archive import Archive
+from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.tracker import State, Tracker, now_s
+from layerfold.learning.fixed_point import Scaled
 from layerfold.privacy import blinding
 from layerfold.protocol import names
 from layerfold.protocol.messages import Receipt
@@ -37,7 +39,7 @@ _OF_THE_UPDATE = (Reason.DIGEST_MISMATCH, Reason.MAKER_FULL, Reason.KEY_REVOKED)
 """With the final ones, the refusals of a whole body that are no failure of this server's."""
 
 Receive = Callable[[], AbstractAsyncContextManager[names.Bytes]]
-"""Gives the whole body, checked against its digest, until the block ends. The call itself may refuse."""
+"""Gives the whole body, until the block ends. The call itself may refuse."""
 
 
 class Unsaved(NamedTuple):
@@ -58,6 +60,13 @@ def _phone(ticket: Ticket) -> str:
 
 def _stale(ticket: Ticket) -> Refusal:
     return Refusal(Reason.STALE, f"round {ticket.round} was sealed without this update")
+
+
+def _check(book: Book, ticket: Ticket, digest: str, body: names.Bytes) -> tuple[Receipt, list[Scaled]]:
+    """In one visit to a thread. The hash comes first, since the book's refusals are final for this digest."""
+    if not names.matches(digest, body):
+        raise Refusal(Reason.DIGEST_MISMATCH, "the body's hash is not the digest in the address")
+    return book.check(ticket, digest, body)
 
 
 def _with_scores_sealed(receipt: Receipt, key: SealKey) -> Receipt:
@@ -256,7 +265,7 @@ class Uploads:
         book = (await self._tracker.recent()).book
         if book.number != ticket.round:
             return
-        receipt, layers = await asyncio.to_thread(book.check, ticket, digest, body)
+        receipt, layers = await asyncio.to_thread(_check, book, ticket, digest, body)
         receipt = _with_scores_sealed(receipt, self._key)
         if book.private:
             receipt = blinding.to_store(receipt, self._key)
