@@ -4,6 +4,8 @@ Every call wakes all of etcd's members, whatever it asks. So reads are far apart
 change, and then a claim and a commit in each interval leave no need for any other call.
 """
 
+import math
+
 from layerfold.aggregator.closing import rules
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import State, is_paced
@@ -19,7 +21,7 @@ _SPACINGS_A_ROUND = 40
 _FLEET_CHECK_INS_PER_S = 4
 """With fewer, the caller may be a person who is trying a new cluster out."""
 _LAST_PHONES, _LAST_SHARE = 3, 0.03
-"""With so few of the goal to come, the close is near."""
+"""With so few of the goal to come, the close is near, if their uploads have begun."""
 
 
 def spacing_s(settings: AggregatorSettings, state: State, leads: bool, now_s: float) -> float:
@@ -31,7 +33,11 @@ def spacing_s(settings: AggregatorSettings, state: State, leads: bool, now_s: fl
     if view.round.phase != "open" or rules.hold(view, book, 0.0 if book.is_due(now_s) else None) is None:
         crowd_s = len(view.members) / _CLOSING_READS_PER_S / (_LEADERS_SPEED_UP if leads else 1)
         return min(_LONGEST_CLOSING_IN_POLLS * poll_s, longest_s, max(poll_s / _CLOSING_SPEED_UP, crowd_s))
-    is_near = book.counted + max(_LAST_PHONES, _LAST_SHARE * goal) >= goal or book.is_due(now_s + longest_s)
+    # Only a bookkeeper has every beat, and a count that is up to date.
+    coming = sum(beat.open_uploads for beat in view.beats.values()) if view.is_booked else math.inf
+    is_near = book.counted + _LAST_PHONES + min(coming, _LAST_SHARE * goal) >= goal or book.is_due(
+        now_s + longest_s
+    )
     if view.leader is None or (is_near and book.counted and not view.config.paused):
         return poll_s
     if is_paced(book) and any(beat.check_ins_per_s >= _FLEET_CHECK_INS_PER_S for beat in view.beats.values()):
