@@ -29,6 +29,7 @@ from layerfold.aggregator.state.tracker import Tracker, now_s
 from layerfold.errors import LayerfoldError
 from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support import descriptors, logs, serving, tls
+from layerfold.support.sharing import tick
 from layerfold.support.wire import openssl
 from layerfold.trust import seal
 
@@ -116,7 +117,7 @@ async def _collect_between_rounds(tracker: Tracker) -> None:
     """The collector counts objects, and the few that a failed call leaves in a cycle may hold a layer."""
     collected_at = None
     while True:
-        await asyncio.sleep(_COLLECT_CHECK_S)
+        await tick(_COLLECT_CHECK_S)
         if (number := tracker.state and tracker.state.book.number) != collected_at:
             collected_at = number
             gc.collect()

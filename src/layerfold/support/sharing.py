@@ -27,6 +27,16 @@ async def wait_for_event(event: asyncio.Event, timeout_s: float) -> None:
             await event.wait()
 
 
+def next_tick_s(period_s: float) -> float:
+    """A whole number of periods on the loop's clock, so that chores share one wake-up of cold caches."""
+    return (math.floor((asyncio.get_running_loop().time() + _TICK_S) / period_s) + 1) * period_s
+
+
+async def tick(period_s: float) -> None:
+    """The first may come sooner than the period."""
+    await asyncio.sleep(next_tick_s(period_s) - asyncio.get_running_loop().time())
+
+
 class Gathering:
     """Callers who wait to share one call. The least patient of them sets its time, and a crowd hastens it."""
 

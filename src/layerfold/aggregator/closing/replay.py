@@ -29,6 +29,7 @@ from layerfold.protocol import names, records
 from layerfold.storage import transactions
 from layerfold.support import logs
 from layerfold.support.pages import recycled_buffer
+from layerfold.support.sharing import tick
 from layerfold.support.tasks import each
 from layerfold.trust.seal import SealKey
 
@@ -61,7 +62,7 @@ class Replayer:
         """Replay each incarnation that is fenced while its round is open, if it falls to this one."""
         done = set[str]()
         while True:
-            await asyncio.sleep(poll_s)
+            await tick(poll_s)
             view, book = state = await self._tracker.recent()
             done &= view.sequences.keys()
             fenced = view.sequences.keys() - view.members.keys() - done

@@ -20,6 +20,7 @@ from layerfold.aggregator.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.support.sharing import tick
 from layerfold.support.wire.connection import Connection
 from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.hearing import Hearing
@@ -172,7 +173,7 @@ class Door:
         lanes = self.greetings, self.uploads, self.downloads
         before, before_s = [lane.figures() for lane in lanes], now_s()
         while True:
-            await asyncio.sleep(_TICK_S)
+            await tick(_TICK_S)
             figures, took_s = [lane.figures() for lane in lanes], now_s() - before_s
             if refused := figures[0].refused - before[0].refused:
                 metrics.refusals.labels(Reason.OVERLOADED.value).inc(refused)

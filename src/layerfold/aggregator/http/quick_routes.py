@@ -26,6 +26,7 @@ from layerfold.aggregator.http.upload_routes import UploadRoutes
 from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol.messages import CheckIn, ComeBack, Receipt
 from layerfold.protocol.reasons import Reason
+from layerfold.support.sharing import tick
 from layerfold.support.wire.connection import Connection
 
 _UPDATE = re.compile(rb"/v1/updates/(\w+)")
@@ -158,7 +159,7 @@ class QuickRoutes:
         """Closes idle connections, and has phones heard in batches while the round has more than it needs."""
         settings = self.aggregator.settings
         while True:
-            await asyncio.sleep(_TIDY_EVERY_S)
+            await tick(_TIDY_EVERY_S)
             is_batched = round(self._turned_away / _TIDY_EVERY_S) in _BATCHED_PER_S
             door.batch(settings.poll_s * is_batched)
             self._turned_away = 0

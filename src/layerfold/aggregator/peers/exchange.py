@@ -18,7 +18,7 @@ from layerfold.errors import Lost, Unavailable
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import Count, Member
 from layerfold.support import logs
-from layerfold.support.sharing import spawn
+from layerfold.support.sharing import spawn, tick
 from layerfold.trust.seal import Seal, SealKey
 
 logger = logging.getLogger(__name__)
@@ -76,7 +76,7 @@ class Exchange:
                 for member in sorted(one for one in others if self._greet_at_s[one] <= now_s()):
                     self._greet_at_s[member] = math.inf
                     group.create_task(self._greet(member))
-                await asyncio.sleep(poll_s)
+                await tick(poll_s)
 
     async def _greet(self, member: str) -> None:
         try:

@@ -8,6 +8,8 @@ import asyncio
 import select
 from collections.abc import Callable
 
+from layerfold.support.sharing import next_tick_s
+
 _MOST_EVENTS = 128
 """In one turn of the loop. With so many the caches are warm anyway, so batches end."""
 
@@ -38,7 +40,7 @@ class Hearing:
         self._every_s = every_s
         if every_s and not self._next_batch:
             self._loop.remove_reader(self._poller)
-            self._next_batch = self._loop.call_later(every_s, self._hear)
+            self._next_batch = self._loop.call_at(next_tick_s(every_s), self._hear)
         elif self._next_batch and not every_s:
             self._next_batch.cancel()
             self._next_batch = None
@@ -53,7 +55,7 @@ class Hearing:
     def _hear(self) -> None:
         events = self._poller.poll(0, _MOST_EVENTS)
         if self._next_batch:
-            self._next_batch = self._loop.call_later(self._every_s, self._hear)
+            self._next_batch = self._loop.call_at(next_tick_s(self._every_s), self._hear)
             if len(events) == _MOST_EVENTS:
                 self.batch(0)
         for fd, _ in events:
