@@ -3,11 +3,13 @@
 import asyncio
 import os
 import threading
+from unittest.mock import Mock
 
 import pytest
 
 from layerfold.aggregator.bodies import scratch
 from layerfold.aggregator.bodies.receiving import Bodies
+from layerfold.aggregator.counting.uploads import _check
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.protocol import names
 from layerfold.protocol.reasons import Refusal
@@ -32,6 +34,7 @@ async def bodies(tmp_path):
 
 async def receive(bodies, body):
     async with bodies.receive(Reader(body), (1, "acme/a", names.digest(body)), 0, len(body)) as received:
+        _check(Mock(), None, names.digest(body), received)
         assert received == body
 
 

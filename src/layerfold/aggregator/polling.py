@@ -35,9 +35,8 @@ def spacing_s(settings: AggregatorSettings, state: State, leads: bool, now_s: fl
         return min(_LONGEST_CLOSING_IN_POLLS * poll_s, longest_s, max(poll_s / _CLOSING_SPEED_UP, crowd_s))
     # Only a bookkeeper has every beat, and a count that is up to date.
     coming = sum(beat.open_uploads for beat in view.beats.values()) if view.is_booked else math.inf
-    is_near = book.counted + _LAST_PHONES + min(coming, _LAST_SHARE * goal) >= goal or book.is_due(
-        now_s + longest_s
-    )
+    left = goal - book.counted
+    is_near = left <= _LAST_PHONES + min(coming, _LAST_SHARE * goal) or book.is_due(now_s + longest_s)
     if view.leader is None or (is_near and book.counted and not view.config.paused):
         return poll_s
     if is_paced(book) and any(beat.check_ins_per_s >= _FLEET_CHECK_INS_PER_S for beat in view.beats.values()):
