@@ -18,7 +18,12 @@ def test_no_seed_breaks_a_promise_or_stalls(first):
 
 
 def test_ending_and_reverting_in_a_storm_gives_up_no_update():
-    totals = sum((simulate(lambda world: EndingStorm(world).run(), seed) for seed in range(10)), Counter())
+    """About one seed in seven has a replay, so there are ten and then as many as it takes to meet one."""
+    totals = Counter()
+    for seed in range(80):
+        totals += simulate(lambda world: EndingStorm(world).run(), seed)
+        if seed >= 9 and totals["replays"]:
+            break
     assert totals["reverts"] and totals["replays"] and totals["wipe"]
 
 
