@@ -55,6 +55,8 @@ The last two are readings of the record, and each is reproduced in `tests/simula
 | Compare the kernel's count of received bytes with `Content-Length` | TLS and earlier requests blur it by kilobytes, so a small stalled body looks whole. And a socket that nobody reads takes only 128 kB: the rest waits on the phone, by the server's doing. |
 | **Ask whose turn it is** | An upload is late only when the server is reading, `poll` finds nothing, and the time for which it was held up has been given back. |
 
+Afterwards a run of 140 s on cramped servers with TLS had 142 bodies waiting at a close, and refused none. Two such runs had refused 27 and 2. One more of that kind, and one of each of the two others that had failed, refused none.
+
 The price is 0.1 s and a poll, beside the last commit, in a close that has an upload under way. A first version started a body's wait afresh at its last byte. The leader's patience is three times the longest wait, so it sealed at that very moment.
 
 ## Look-ups
