@@ -1,10 +1,19 @@
+from unittest import mock
+
 import numpy as np
+import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from layerfold.learning.sums import SumPart
 from layerfold.learning.total import Total
 from layerfold.protocol import names
+
+
+@pytest.fixture(autouse=True, scope="module")
+def small_blocks():
+    with mock.patch("layerfold.learning.sums._BLOCK", 2):
+        yield
 
 
 @st.composite

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from benchmarks.admission_model import LEAN, Cluster, WalkIns, play
 from layerfold.aggregator.admission import limits
 from layerfold.aggregator.counting.commit import Committer
+from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.protocol.settings import RoundSettings
@@ -269,3 +270,18 @@ def test_what_fewer_phones_would_not_cure_leaves_the_first_round_whole(changes):
     [first] = play(cluster, crowds, 1)
     assert first.counted >= 950
     assert first.on_time_counted >= 0.97
+
+
+@pytest.mark.parametrize("is_link_slow", [False, True])
+def test_commits_come_early_on_a_slow_link_and_the_door_keeps_up(monkeypatch, is_link_slow):
+    async def main(world):
+        servers = await world.start(1, aggregator={"commit_interval_s": 1.5}, **ROUND)
+        update_bytes, per_s = len(world.update("any").body), 20 if is_link_slow else 500
+        monkeypatch.setattr(Incarnation, "stores_bytes_per_s", per_s * update_bytes)
+        limit_commits(monkeypatch, servers, [per_s])
+        crowd = Crowd(world)
+        assert (await world.published(1, 85)).round.phones >= ROUND["goal"]
+        return crowd.p99_s(), world.history.landed["commit"]
+
+    p99_s, commits = simulate(main)
+    assert p99_s < 1.5 if is_link_slow else commits < 55

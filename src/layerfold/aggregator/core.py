@@ -212,6 +212,7 @@ class Aggregator:
         tally = self._tally_for(state)
         if tally:
             tally.hear()
+            self.load.commits.spacing_s = tally.spacing_s
         if tally and self.draining:
             tally.hurry()
         if tally and view.round.phase == "sealed":

@@ -38,6 +38,8 @@ class _Commit:
 class Commits:
     def __init__(self, settings: AggregatorSettings) -> None:
         self._settings, self._interval_s = settings, settings.commit_interval_s
+        self.spacing_s = math.inf
+        """The usual time between commits, if they come early."""
         self._waiting: dict[object, float] = {}
         self._recent = deque[_Commit](maxlen=_RUN)
         self._earlier = 0.0, 0.0, 0.0
@@ -94,14 +96,15 @@ class Commits:
         (updates, covered_s, update_seconds), last = self._earlier, self._recent[-1]
         return (
             _KEPT * updates + last.updates,
-            _KEPT * covered_s + max(last.seconds, self._interval_s),
+            _KEPT * covered_s + max(last.seconds, min(self._interval_s, self.spacing_s)),
             _KEPT * update_seconds + last.updates * last.seconds,
         )
 
     def _next_commit(self, now_s: float) -> None:
         recent, began_s = self._recent, self._ended_s
         if recent:
-            self._earlier, due_s = self._with_last(), recent[-1].began_s + self._interval_s
+            self._earlier = self._with_last()
+            due_s = recent[-1].began_s + min(self._interval_s, self.spacing_s)
             began_s = max(began_s, due_s) if due_s < now_s else began_s
             self._fixed_s = min(self._fixed_s, recent[-1].seconds)
         if len(recent) == _RUN and recent[-1].updates <= max(1, _FAR_FEWER * recent[0].updates):

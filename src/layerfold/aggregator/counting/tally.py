@@ -8,6 +8,7 @@ the updates that were folded into it, and an incarnation that loses track of eit
 import asyncio
 import itertools
 import logging
+import math
 
 import msgspec
 
@@ -22,7 +23,7 @@ from layerfold.aggregator.counting.seats import Seats
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.incarnation import Incarnation
-from layerfold.aggregator.state.tracker import Tracker, now_s
+from layerfold.aggregator.state.tracker import Tracker, is_paced, now_s
 from layerfold.errors import Unavailable
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal
@@ -42,6 +43,8 @@ _ARRIVAL_PATIENCE_S = 0.25
 """How long a commit waits for the updates that are being claimed and folded."""
 _LATENCY_BYTES = 24 << 20
 """A smaller commit takes about as long as one of this size."""
+_EARLY_WORK, _EARLY_INTERVAL = 0.2, 0.25
+"""In `commit_interval_s`. Updates that will take the first to store need wait only the second."""
 
 
 def _listed_bytes(receipt: Receipt) -> int:
@@ -83,6 +86,8 @@ class Tally:
         self._deleting: list[asyncio.Task[None]] = []
         self._nudge = asyncio.Event()
         self._hurry = self._flush = False
+        self.spacing_s = math.inf
+        """The usual time from one commit to the next, while they come early."""
         self.task = spawn(self._commit_forever())
 
     @property
@@ -194,7 +199,18 @@ class Tally:
             return 0.0
         if waiting >= settings.busy_updates and settings.commit_interval_s:
             return max(settings.commit_interval_s, settings.busy_commit_interval_s)
-        return settings.commit_interval_s
+        return settings.commit_interval_s * (_EARLY_INTERVAL if self._is_heavy() else 1)
+
+    def _is_heavy(self) -> bool:
+        """On a slow link a whole interval's updates take most of another, and phones would wait for both."""
+        held_bytes = sum(self._arriving.values()) + len(self._drafts[0].log)
+        light_bytes = _EARLY_WORK * self._settings.commit_interval_s * self.me.stores_bytes_per_s
+        return is_paced(self.book) and 0 < light_bytes < held_bytes
+
+    def _note_spacing(self, seconds: float) -> None:
+        usual_s = min(self.spacing_s, interval_s := self._settings.commit_interval_s)
+        usual_s += (min(seconds, interval_s) - usual_s) / 3
+        self.spacing_s = usual_s if usual_s < 0.95 * interval_s else math.inf
 
     def _reaches_goal(self) -> bool:
         """Late in a round, each other server is taken to have as many updates waiting as this one."""
@@ -222,6 +238,7 @@ class Tally:
                 if self._arriving:
                     await asyncio.wait(self._arriving, timeout=_ARRIVAL_PATIENCE_S)
                 if self._has_work():
+                    self._note_spacing(due_s - started_s)
                     started_s = due_s
                     if not await self._commit():
                         return
