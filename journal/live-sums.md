@@ -67,7 +67,7 @@ Rounding to the nearest left all the remainders to the last of 50.
 
 **Slow machines.** In a round of 50,000 on 32 separate machines, three had half their processor stolen and moved 25 to 35 MB/s. The close took 16 s, of which one of them
 spent 14 as a reducer and a helper. We expected their commit times to give them away, but those were 0.62 to 0.76 s like everyone's: admission had already sent them fewer phones.
-So the size of their commits is the sign, 18 MB against 25. They still have to send their own sums, which is 6 s.
+So the size of their commits was taken as the sign, 18 MB against 25, until [their rate replaced it](planning-the-close.md). They still have to send their own sums, which is 6 s.
 
 **Fewer bytes.** Three bytes a value do not fit: in runs of 256, the benchmark's sums need 22 bits at 30 updates a layer, 25 at 200 and 27 at 1,000. We first judged that
 a native packer was not worth 0.3 s of a sound link. But on separate machines every close was bound by bytes, at about 13 ms a megabyte. So each run now travels in the bits that it needs,
