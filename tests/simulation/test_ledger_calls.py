@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from layerfold.aggregator.counting.claims import Claims
 from layerfold.aggregator.http.phone_routes import PhoneRoutes
 from layerfold.aggregator.state.tracker import now_s
@@ -142,3 +144,15 @@ async def test_the_last_updates_do_not_wait_for_the_interval_though_no_server_ha
     await asyncio.sleep(1)
     last = (counted(servers[number % 2], world.update(f"p{number}")) for number in range(4))
     await asyncio.wait_for(asyncio.gather(*last), 3)
+
+
+@pytest.mark.parametrize("is_receiving", [False, True])
+@simulated
+async def test_a_crowd_of_updates_waits_for_the_interval_only_while_more_are_coming(world, is_receiving):
+    settings = {"commit_interval_s": 10, "busy_updates": 4}
+    [server] = await world.start(servers=1, goal=1000, aggregator=settings)
+    if is_receiving:
+        watched(server.upload(world.update("slow"), sending_s=30))
+    began_s = now_s()
+    await asyncio.gather(*(counted(server, world.update(f"p{number}")) for number in range(4)))
+    assert (now_s() - began_s > 2) == is_receiving

@@ -211,7 +211,7 @@ class Aggregator:
         self._news.set()
         tally = self._tally_for(state)
         if tally:
-            tally.hear()
+            tally.hear(is_receiving=self.uploads.open > self.uploads.received)
             self.load.commits.spacing_s = tally.spacing_s
         if tally and self.draining:
             tally.hurry()

@@ -41,6 +41,8 @@ _ROOM_PATIENCE_S = 3.0
 """A sound commit makes room sooner. After this, storage is in trouble and the phone should go elsewhere."""
 _ARRIVAL_PATIENCE_S = 0.25
 """How long a commit waits for the updates that are being claimed and folded."""
+_DRY_S = 0.2
+"""Updates that stop coming for this long, with no upload open, have no more to share their commit."""
 _LATENCY_BYTES = 24 << 20
 """A smaller commit takes about as long as one of this size."""
 _EARLY_WORK, _EARLY_INTERVAL = 0.2, 0.25
@@ -85,7 +87,8 @@ class Tally:
 
         self._deleting: list[asyncio.Task[None]] = []
         self._nudge = asyncio.Event()
-        self._hurry = self._flush = False
+        self._hurry = self._flush = self._has_dried_up = False
+        self._added_s = 0.0
         self.spacing_s = math.inf
         """The usual time from one commit to the next, while they come early."""
         self.task = spawn(self._commit_forever())
@@ -105,9 +108,11 @@ class Tally:
         self._hurry, self._flush = True, self._flush or flush
         self._nudge.set()
 
-    def hear(self) -> None:
+    def hear(self, is_receiving: bool) -> None:
         """Call this after each poll, since others' commits may have brought the goal within reach."""
-        if self._reaches_goal():
+        has_many = len(self._unlisted) >= self._settings.busy_updates
+        self._has_dried_up = has_many and not is_receiving and now_s() > self._added_s + _DRY_S
+        if self._has_dried_up or self._reaches_goal():
             self._nudge.set()
 
     def settling(self, phone: str) -> asyncio.Event | None:
@@ -127,7 +132,7 @@ class Tally:
             return
         if self._pending_bytes >= MAX_PENDING_BYTES or len(self._committer.parts) >= MAX_PARTS:
             raise Refusal(Reason.OVERLOADED, "too many updates are waiting to be saved")
-        self._pending[phone] = asyncio.Event()
+        self._pending[phone], self._added_s, self._has_dried_up = asyncio.Event(), now_s(), False
         self._unlisted[phone] = _listed_bytes(receipt)
         self._pending_bytes += self._unlisted[phone]
         try:
@@ -195,7 +200,8 @@ class Tally:
     def _interval_s(self) -> float:
         """The least time between the starts of two commits, given what is waiting."""
         settings, waiting = self._settings, len(self._pending)
-        if self._hurry or self._reaches_goal() or self._pending_bytes > MAX_PENDING_BYTES * 2 / 3:
+        is_full = self._pending_bytes > MAX_PENDING_BYTES * 2 / 3
+        if self._hurry or is_full or self._has_dried_up or self._reaches_goal():
             return 0.0
         if waiting >= settings.busy_updates and settings.commit_interval_s:
             return max(settings.commit_interval_s, settings.busy_commit_interval_s)
