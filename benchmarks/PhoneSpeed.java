@@ -12,7 +12,7 @@ public final class PhoneSpeed {
 
     public static void main(String[] args) throws Exception {
         Path folder = Path.of(args[0]);
-        boolean lean = args[1].equals("int6");
+        Safetensors.Wire wire = Safetensors.Wire.valueOf(args[2].toUpperCase());
         List<Json> specs = Json.parse(Files.readAllBytes(folder.resolve("layer.json"))).get("tensors").items();
         byte[] file = Files.readAllBytes(folder.resolve(args[1]));
         time("hash a download", 24, layer -> kept = Blake3.hex(file));
@@ -23,7 +23,7 @@ public final class PhoneSpeed {
                 deltas.add(new Safetensors.Tensor(layer + tensor.name(), tensor.shape(), tensor.values()));
             }
         }
-        time("encode", 1, once -> kept = Safetensors.write(deltas, Map.of("examples", "1"), lean));
+        time("encode", 1, once -> kept = Safetensors.write(deltas, Map.of("examples", "1"), wire));
         byte[] body = (byte[]) kept;
         time("hash an upload", 1, once -> kept = Blake3.hex(body));
     }

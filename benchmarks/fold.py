@@ -50,10 +50,11 @@ def main():
     values = np.random.default_rng(0).standard_normal(SIZE, np.float32)
     sums = copies(np.zeros(SIZE, np.int32), LAYERS).view(np.int32)
     print(json.dumps({"wire": "float32"} | figures(copies(values, 96), 1.0, sums)))
-    packed = copies(codes.encode_int4(values), 384)
-    for bits in 512, 256, 0:
-        if _kernel.limit_vectors(bits) == bits:
-            print(json.dumps({"wire": "int4", "vector_bits": bits} | figures(packed, None, sums)))
+    for wire, encode in ("int4", codes.encode_int4), ("factored", codes.encode_factored):
+        packed = copies(encode(values.reshape(-1, 600)), 384)
+        for bits in 512, 256, 0:
+            if _kernel.limit_vectors(bits) == bits:
+                print(json.dumps({"wire": wire, "vector_bits": bits} | figures(packed, None, sums)))
 
 
 if __name__ == "__main__":

@@ -34,10 +34,10 @@ def in_python(layout, file, deltas, wire):
         yield {"step": step, "first_ms": ms[0], "best_ms": min(ms)}
 
 
-def in_java(folder, layer, file, precision):
+def in_java(folder, layer, file, precision, wire):
     (folder / "layer.json").write_bytes(msgspec.json.encode(layer))
     (folder / precision).write_bytes(file)
-    output = subprocess.check_output(["java", "-cp", folder, "PhoneSpeed", folder, precision])
+    output = subprocess.check_output(["java", "-cp", folder, "PhoneSpeed", folder, precision, wire])
     return map(json.loads, output.splitlines())
 
 
@@ -48,11 +48,11 @@ def main(folder):
         layout, rng = shapes.layout(shape), np.random.default_rng(0)
         layer, deltas = layout.layers[0], {i: shapes.generate(layout.layers[i], 1e-3, rng) for i in range(4)}
         files, data = weights.encode_layer(1, layer, shapes.generate(layer, 0.02, rng))
-        for precision, wire in ("float32", "float32"), ("int6", "int4"):
+        for precision, wire in ("float32", "float32"), ("int6", "int4"), ("int6", "factored"):
             file = data[files.file(precision).name]
             for language, rows in (
                 ("python", in_python(layout, file, deltas, wire)),
-                ("java", in_java(folder, layer, file, precision)),
+                ("java", in_java(folder, layer, file, precision, wire)),
             ):
                 for row in rows:
                     print(

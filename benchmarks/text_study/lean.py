@@ -19,7 +19,7 @@ class Lean(Training):
         for layer, delta in deltas.items():
             for tensor in split(self.layout.layers[layer], delta).values():
                 if codes.is_worth_packing(tensor.shape):
-                    sent = codes.encode_int4(tensor)
+                    sent = codes.encode_factored(tensor)
                     tensor[...] = codes.decode_int4(sent, tensor.shape)
                 else:
                     tensor[...] = sent = tensor.astype(ml_dtypes.bfloat16)

@@ -33,6 +33,27 @@ final class Codes {
         }
     }
 
+    /** Brings every column to one size, packs the result, and then writes the columns' sizes. */
+    static void encodeFactored(float[] delta, int columns, ByteBuffer out) {
+        double[] squares = new double[columns];
+        for (int row = 0; row < delta.length; row += columns) {
+            for (int j = 0; j < columns; j++) squares[j] += (double) delta[row + j] * delta[row + j];
+        }
+        short[] factors = new short[columns];
+        float[] divisors = new float[columns], even = new float[delta.length];
+        for (int j = 0; j < columns; j++) {
+            float size = (float) Math.sqrt(squares[j] / (delta.length / columns));
+            if (!(size < 0x1p110f)) throw new IllegalArgumentException("a delta is NaN, infinite or nearly so");
+            factors[j] = (short) (Float.floatToRawIntBits(size) + 0x8000 >> 16);
+            divisors[j] = factors[j] == 0 ? 1 : Float.intBitsToFloat(factors[j] << 16);
+        }
+        for (int row = 0; row < delta.length; row += columns) {
+            for (int j = 0; j < columns; j++) even[row + j] = delta[row + j] / divisors[j];
+        }
+        encodeInt4(even, out);
+        for (short factor : factors) out.putShort(factor);
+    }
+
     /** `out` must be little-endian. */
     static void encodeInt4(float[] delta, ByteBuffer out) {
         float[] group = new float[INT4_VALUES];

@@ -56,9 +56,10 @@ public final class Phone {
             List<Json> tensors = manifest.get("layout").get("layers").items().get(layer).get("tensors").items();
             for (var weights : Safetensors.read(client.download(invitation, file), tensors)) deltas.add(train(weights));
         }
-        boolean int4 = "int4".equals(recipe.get("wire").text());
+        Safetensors.Wire wire = !"int4".equals(recipe.get("wire").text()) ? Safetensors.Wire.FLOAT32
+                : Boolean.TRUE.equals(recipe.get("factors").value()) ? Safetensors.Wire.FACTORED : Safetensors.Wire.INT4;
         int examples = invitation.get("budget").isNull() ? EXAMPLES : 1; // Its digits would show in the size.
-        return client.upload(invitation, Safetensors.write(deltas, Map.of("examples", "" + examples), int4));
+        return client.upload(invitation, Safetensors.write(deltas, Map.of("examples", "" + examples), wire));
     }
 
     /** With -Dlayerfold.maxEpsilon, the phone takes part in no round whose privacy budget is looser or missing. */

@@ -41,6 +41,7 @@ def test_a_phone_passes_over_what_it_does_not_know_and_an_operator_is_told():
     later = {"wire": "int2", "precision": "int3", "momentum": 0.9}
     recipe = msgspec.convert(later, Recipe)
     assert (recipe.known_wire, recipe.known_precision) == ("float32", "float32")
+    assert (Recipe(wire="int4").known_wire, RecipeSettings().known_wire) == ("int4", "factored")
     for name, value in later.items():
         with pytest.raises(LayerfoldError, match=name):
             config.convert({"recipe": {name: value}}, RoundSettings, "settings")

@@ -1,6 +1,7 @@
 """Seeded odd sizes and hostile bytes, through the C that packs, measures and folds."""
 
 import contextlib
+import math
 import os
 
 import numpy as np
@@ -26,7 +27,9 @@ def tensor(rng, size):
         groups = rng.integers(0, 256, codes.int4_shape(size), np.uint8)
         if rng.random() < 0.8:  # finite scales
             groups[:, 1] = groups[:, 1] & 0x80 | rng.integers(0, 127)
-        return memoryview(groups.tobytes()), size, None
+        columns = rng.choice([0, 0, 1, size, math.gcd(size, 96)])
+        factors = (rng.standard_normal(columns).astype("f4").view("u4") >> 16).astype("u2")
+        return memoryview(groups.tobytes() + factors.tobytes()), size, None
     values = (rng.standard_normal(size) * (rng.random(size) < rng.choice([0.01, 1])) * magnitude).astype("f4")
     data = [values.tobytes(), (values.view("u4") >> 16).astype("u2").tobytes(), rng.bytes(size)][kind - 1]
     return memoryview(b"x" + data)[1:], size, magnitude if kind == 3 else 1.0

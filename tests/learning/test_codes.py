@@ -12,7 +12,9 @@ from xxhash import xxh3_64_intdigest
 from layerfold.learning import fixed_point
 from layerfold.protocol import codes, tensors, weights
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
+from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.update import UpdateFormat
+from layerfold.sim import totals
 from layerfold.sim.chaos.checker import arithmetic
 
 SIZES = [1, 31, 64, 513, 1024, 5000]
@@ -22,17 +24,19 @@ def documented(code):
     """A vector of the protocol, as a layer of one tensor and a file of it."""
     text = (Path(__file__).parents[2] / "docs/protocol.md").read_text()
     vector = json.JSONDecoder().raw_decode(text, text.index('{"int4": {'))[0][code]
-    groups = np.frombuffer(bytes.fromhex(vector["data"]), np.uint8).reshape(-1, 18 if code == "int4" else 52)
+    groups = np.frombuffer(bytes.fromhex(vector["data"]), np.uint8)
+    groups = groups.reshape({"int4": (-1, 18), "factored": -1, "int6": (-1, 52)}[code])
     layer = Layer("l", (TensorSpec("w", tuple(vector["shape"])),))
     return vector, layer, tensors.encode({"w": groups}, {"examples": "1"})
 
 
 def test_the_documented_vectors_hold_for_the_product_and_the_checker():
-    vector, layer, body = documented("int4")
-    sent = UpdateFormat(Layout((layer,)), 1).parse(body).layers[0]
-    assert fixed_point.scale(0, sent, 1, 1.0).counted.norm == vector["norm"] == math.hypot(*vector["values"])
-    assert codes.decode_int4(tensors.view(body).tensors["w"].array(), (34,)).tolist() == vector["values"]
-    assert arithmetic.read_body(Layout((layer,)), body).layers[0][0].tolist() == vector["values"]
+    for code in "factored", "int4":
+        vector, layer, body = documented(code)
+        sent, values = UpdateFormat(Layout((layer,)), 1).parse(body).layers[0], vector["values"]
+        assert fixed_point.scale(0, sent, 1, 1.0).counted.norm == vector["norm"] == math.hypot(*values)
+        assert totals.sent_values(Layout((layer,)), body, 0).tolist() == values
+        assert arithmetic.read_body(Layout((layer,)), body).layers[0][0].tolist() == values
     assert codes.encode_int4(np.pad(np.float32(vector["values"]), (0, 30))).tobytes().hex() == vector["data"]
     vector, layer, file = documented("int6")
     assert weights.decode_layer(layer, file).tolist() == vector["values"]
@@ -153,6 +157,22 @@ def test_int4_has_a_small_error_and_no_bias_on_noisy_deltas():
     assert error.std() < 0.09 and abs(error.mean()) < 0.0005
 
 
+def test_with_factors_a_large_column_drowns_no_other():
+    delta = np.random.default_rng(0).standard_normal((2, 100, 50), np.float32)
+    delta *= np.resize(np.float32([1e20, 1, 1e-30, 0, 1]), 50)
+    decoded = codes.decode_int4(codes.encode_factored(delta), delta.shape)
+    errors, sizes = (np.square(each, dtype=np.float64).sum((0, 1)) for each in (decoded - delta, delta))
+    assert (errors <= 0.1**2 * sizes).all()
+    np.testing.assert_equal(codes.encode_factored(delta[0, :63]), codes.encode_int4(delta[0, :63]))
+
+
+@pytest.mark.parametrize("size_bytes", [36, 38, 68, 72, 104])
+def test_any_other_number_of_factors_is_refused(size_bytes):
+    body = tensors.encode({"w": np.zeros(size_bytes, np.uint8)}, {"examples": "1"})
+    with pytest.raises(Refusal, match=r"not \(2, 18\) or \(70,\)"):
+        UpdateFormat(Layout((documented("factored")[1],)), 1).parse(body)
+
+
 def test_most_of_int6s_error_averages_out_over_versions():
     weights = np.random.default_rng(0).standard_normal((16, 64), np.float32)
     errors = [codes.decode_int6(codes.encode_int6(weights, v, "w"), (16, 64)) - weights for v in range(400)]
@@ -184,3 +204,4 @@ def test_a_value_that_could_overflow_is_not_packed(position, value):
     values = np.ones(1100, np.float32)
     values[position] = value
     assert codes.encode_int4(values) is None and codes.encode_int6(values, 1, "w") is None
+    assert codes.encode_factored(values.reshape(100, 11)) is None

@@ -107,17 +107,24 @@ def any_groups(size, rng):
     return groups
 
 
+def with_any_factors(groups, shape, rng):
+    factors = rng.standard_normal(shape[-1]) * rng.choice([0, 1e-30, 1, 50], shape[-1])
+    return np.append(groups, factors.astype(tensors.DTYPES["BF16"]).view(np.uint8))
+
+
 def packed_body(groups):
     return tensors.encode({"w": groups}, {"examples": "1"})
 
 
 def test_many_updates_of_mixed_types_fold_together_across_blocks(vector_bits):
-    shapes = {"w": (17, 61), "none": (0,), "b": (128,), "one": (1,), "c": (160,)}
+    shapes = {"w": (17, 61), "tall": (70, 15), "none": (0,), "b": (128,), "one": (1,), "c": (160,)}
     layout = Layout((Layer("l", tuple(TensorSpec(*each) for each in shapes.items())),))
     rng, size = np.random.default_rng(0), layout.layers[0].size
     bodies = [encode_update(layout, {0: rng.standard_normal(size)}, 1, wire) for wire in get_args(Wire) * 7]
-    for _ in range(40):
+    for _ in range(60):
         groups = {name: any_groups(math.prod(shape), rng) for name, shape in shapes.items()}
+        for name in rng.choice(list(shapes), 3, replace=False):
+            groups[name] = with_any_factors(groups[name], shapes[name], rng)
         bodies.append(tensors.encode(groups, {"examples": "1"}))
     updates, expected = [scaled(body, 3, 1.0, layout) for body in bodies], np.zeros(size, np.int64)
     for body, update in zip(bodies, updates, strict=True):
@@ -154,6 +161,17 @@ def test_a_packed_update_is_judged_by_its_values_and_not_its_scales(
         with pytest.raises(Refusal) as refused:
             scaled(packed_body(groups), 1, 1.0, layout)
         assert refused.value.reason is Reason.NOT_FINITE
+
+
+@pytest.mark.parametrize("column", [0, 299])
+@pytest.mark.parametrize("factor", [np.nan, np.inf, 3e38])
+def test_a_factor_that_makes_a_value_not_finite_is_refused(vector_bits, column, factor):
+    factors = np.ones(300, tensors.DTYPES["BF16"])
+    factors[column] = factor
+    body = packed_body(np.append(codes.encode_int4(np.full(300, 2, np.float32)), factors.view(np.uint8)))
+    with pytest.raises(Refusal) as refused:
+        scaled(body, 1, 1.0, Layout((Layer("l", (TensorSpec("w", (300,)),)),)))
+    assert refused.value.reason is Reason.NOT_FINITE
 
 
 def test_the_heaviest_updates_start_fresh_parts_instead_of_overflowing():

@@ -15,7 +15,7 @@ def agreement(layer, meter, delta, wire="float32"):
     return fixed_point.scale(0, update.layers[0], 1, 1.0, meter).counted.agreement / probe.ONE
 
 
-@pytest.mark.parametrize("wire", ["float32", "bfloat16", "int8", "int4"])
+@pytest.mark.parametrize("wire", ["float32", "bfloat16", "int8", "int4", "factored"])
 @pytest.mark.parametrize("layer", [SMALL, LARGE])
 def test_the_agreement_is_the_cosine_with_the_traces_signs_in_every_wire_type(layer, wire):
     trace, noise = np.random.default_rng(0).standard_normal((2, layer.size), np.float32)

@@ -22,6 +22,7 @@ from msgspec.structs import replace
 
 from layerfold.models import Checkpoint
 from layerfold.protocol import tensors, tokens
+from layerfold.protocol.codes import encode_factored, encode_int4
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.recipe import RecipeSettings
 from layerfold.trust.authority import Authority
@@ -81,7 +82,7 @@ async def check_round(cluster, checkpoint, done, is_lean=True):
             np.testing.assert_allclose(moved, expected, atol=1e-6)
 
 
-async def test_java_reads_the_documented_6_bit_vector_and_bfloat16(classes):
+async def test_java_reads_the_documented_6_bit_vector_and_bfloat16_and_packs_as_python_does(classes):
     vector, layer, packed = documented("int6")
     half = tensors.encode({"w": np.array(vector["values"], tensors.DTYPES["BF16"])})
     (classes / "Read.java").write_text("""
@@ -92,12 +93,24 @@ async def test_java_reads_the_documented_6_bit_vector_and_bfloat16(classes):
                     var read = Safetensors.read(java.util.HexFormat.of().parseHex(args[i]), wanted);
                     System.out.println(java.util.Arrays.toString(read.get(0).values()));
                 }
+                var shape = Json.parse("[64, 17]".getBytes());
+                float[] delta = new float[64 * 17];
+                for (int i = 0; i < delta.length; i++) delta[i] = (i * i % 101 - 50) * (i % 17);
+                for (var wire : Safetensors.Wire.values()) {
+                    var sent = java.util.List.of(new Safetensors.Tensor("w", shape, delta));
+                    byte[] body = Safetensors.write(sent, java.util.Map.of(), wire);
+                    System.out.println(java.util.HexFormat.of().formatHex(body));
+                }
             }
         }""")
     subprocess.run(["javac", "-J-XX:TieredStopAtLevel=1", "-cp", classes, classes / "Read.java"], check=True)
     wanted = msgspec.json.encode(layer.tensors).decode()
     done = await run("java", "-cp", classes, "Read", wanted, packed.hex(), half.hex())
-    assert [json.loads(line) for line in done.stdout.splitlines()] == [vector["values"]] * 2
+    lines, place = done.stdout.splitlines(), np.arange(64 * 17).reshape(64, 17)
+    assert [json.loads(line) for line in lines[:2]] == [vector["values"]] * 2
+    delta = np.float32((place**2 % 101 - 50) * (place % 17))
+    for line, ours in zip(lines[2:], (delta, encode_int4(delta), encode_factored(delta)), strict=True):
+        np.testing.assert_equal(tensors.view(bytes.fromhex(line)).tensors["w"].array(), ours)
 
 
 async def test_java_completes_a_round_over_tls(classes, start_cluster, tiny_settings, checkpoint):

@@ -5,14 +5,26 @@
 
 #include "../protocol/_vector.h"
 
-enum { LANES = INT4_VALUES, BLOCK = 128, MAX_UPDATES = 32, PACKED = 0 };
+enum { LANES = INT4_VALUES, BLOCK = 128, MAX_UPDATES = 32, PACKED = 0, FACTORED = -1 };
 enum { WIDE_STREAMS = 6 }; /* Of tensors that are not packed, more at once read no faster. */
+
+/* A packed tensor's, one for each column. They go round again for a BLOCK, so a block's lie in one piece. */
+typedef struct {
+    float *values;
+    Py_ssize_t columns;
+} Factors;
+
+/* The column that is `step` values on, where `step` is less than a row. */
+INLINE Py_ssize_t column_after(Factors factors, Py_ssize_t column, Py_ssize_t step) {
+    return column + step < factors.columns ? column + step : column + step - factors.columns;
+}
 
 /* One tensor of one update, as the fold reads it. */
 typedef struct {
     const uint8_t *data;
     int width, shift;
     float scale, multiplier;
+    Factors factors;
 } Stream;
 
 /* A packed tensor's squares, added in any order, and the bits of its largest and least scales but zero. */
@@ -35,6 +47,9 @@ typedef struct {
     Py_ssize_t (*total)(const uint8_t *data, Py_ssize_t groups, Squares *found);
     /* `size` is a multiple of BLOCK. */
     void (*fold)(int32_t *sum, Py_ssize_t size, const Stream *streams, int count);
+    /* The same for tensors with factors. This one returns the largest magnitude of a value. */
+    float (*measure_factored)(const uint8_t *data, Py_ssize_t groups, Factors factors, double *squares);
+    void (*fold_factored)(int32_t *sum, Py_ssize_t size, const Stream *streams, int count);
 } Packed;
 
 #ifdef __x86_64__
@@ -47,6 +62,16 @@ static Packed packed;
 
 INLINE float decode_packed(const uint8_t *group, int byte, int half) {
     return (float)((group[2 + byte] >> 4 * half & 15) - 8) * read_bfloat16(group);
+}
+
+INLINE void decode_factored(float *restrict values, const uint8_t *data, Factors factors, Py_ssize_t start) {
+    const uint8_t *group = data + start / LANES * INT4_BYTES;
+    const float *own = factors.values + start % factors.columns;
+#pragma GCC unroll 1
+    for (int byte = 0; byte < 16; byte++) {
+        values[byte] = decode_packed(group, byte, 0) * own[byte];
+        values[16 + byte] = decode_packed(group, byte, 1) * own[16 + byte];
+    }
 }
 
 /* Width 4 is float32, 2 is bfloat16 and 1 is int8. The bytes need no alignment. */
@@ -124,6 +149,7 @@ typedef struct {
     Py_ssize_t size;
     int width;
     float scale;
+    Factors factors;
 } Tensor;
 
 /* One layer of one update. */
@@ -134,10 +160,26 @@ typedef struct {
     int shift;
 } Layer;
 
+INLINE double measure_factored(const Tensor *tensor, float *peak) {
+    double squares[LANES] = {0}, total = 0;
+    int32_t highest = 0;
+    Py_ssize_t start = packed.measure_factored ? tensor->size / LANES * LANES : 0;
+    if (start) highest = bits_of(packed.measure_factored(tensor->data.buf, start / LANES, tensor->factors, squares));
+    for (float values[LANES]; start < tensor->size; start += LANES) {
+        decode_factored(values, tensor->data.buf, tensor->factors, start);
+        for (int lane = 0; lane < Py_MIN(LANES, tensor->size - start); lane++)
+            measure_one(values[lane], &squares[lane], &highest);
+    }
+    for (int lane = 0; lane < LANES; lane++) total += squares[lane];
+    *peak = float_of(highest);
+    return total;
+}
+
 VECTORISED static double measure_tensor(const Tensor *tensor, float *peak) {
     const uint8_t *data = tensor->data.buf;
     double total;
     if (tensor->width == PACKED && packed.total && measure_exactly(data, tensor->size, &total, peak)) return total;
+    if (tensor->width == FACTORED) return measure_factored(tensor, peak);
     if (tensor->width == PACKED) return measure_as(data, tensor->size, PACKED, 1, peak);
     if (tensor->width == 4) return measure_as(data, tensor->size, 4, tensor->scale, peak);
     if (tensor->width == 2) return measure_as(data, tensor->size, 2, tensor->scale, peak);
@@ -163,6 +205,12 @@ INLINE void add_as(uint32_t *restrict block, Py_ssize_t count, const Stream *str
     for (; i < count; i++) block[i] += rounded(decode(data, i, width, stream->scale), stream);
 }
 
+INLINE void add_factored(uint32_t *restrict block, Py_ssize_t count, const Stream *stream, Py_ssize_t start) {
+    float values[BLOCK];
+    for (int i = 0; i < count; i += LANES) decode_factored(values + i, stream->data, stream->factors, start + i);
+    for (int i = 0; i < count; i++) block[i] += rounded(values[i], stream);
+}
+
 /* The sum passes through memory once, however many updates are added. */
 INLINE void fold_block(int32_t *sum, const Stream *streams, int updates, Py_ssize_t start, Py_ssize_t count) {
     uint32_t block[BLOCK];
@@ -171,7 +219,8 @@ INLINE void fold_block(int32_t *sum, const Stream *streams, int updates, Py_ssiz
         if (stream->width == 4) add_as(block, count, stream, start, 4);
         else if (stream->width == 2) add_as(block, count, stream, start, 2);
         else if (stream->width == 1) add_as(block, count, stream, start, 1);
-        else add_as(block, count, stream, start, PACKED);
+        else if (stream->width == PACKED) add_as(block, count, stream, start, PACKED);
+        else add_factored(block, count, stream, start);
     }
     memcpy(sum + start, block, 4 * count);
 }
@@ -184,16 +233,22 @@ VECTORISED static void fold_span(int32_t *sum, const Stream *streams, int update
 
 static void fold_layers(int32_t *sum, const Layer *layers, int updates) {
     for (Py_ssize_t index = 0; index < layers->count; index++) {
-        /* Those for this processor's own loop fill the array from its start, and the others from its end. */
+        /* Those for this processor's own loops fill the array from its start, and the others from its end. */
         Stream streams[MAX_UPDATES];
-        int own = 0, others = updates;
+        int own = 0, others = updates, plain = 0;
         for (const Layer *layer = layers; layer < layers + updates; layer++) {
             const Tensor *tensor = &layer->tensors[index];
-            streams[tensor->width == PACKED && packed.fold ? own++ : --others] =
-                (Stream){tensor->data.buf, tensor->width, layer->shift, tensor->scale, layer->multiplier};
+            int place = tensor->width <= PACKED && packed.fold ? own++ : --others;
+            if (tensor->width == PACKED && packed.fold) { /* Those without factors come first. */
+                if (plain < place) streams[place] = streams[plain];
+                place = plain++;
+            }
+            streams[place] = (Stream){
+                tensor->data.buf, tensor->width, layer->shift, tensor->scale, layer->multiplier, tensor->factors};
         }
         Py_ssize_t size = layers->tensors[index].size, whole = size / BLOCK * BLOCK;
-        if (own) packed.fold(sum, whole, streams, own);
+        if (plain) packed.fold(sum, whole, streams, plain);
+        if (own > plain) packed.fold_factored(sum, whole, streams + plain, own - plain);
         for (int next = own; next < updates; next += WIDE_STREAMS) {
             int count = updates - next < WIDE_STREAMS ? updates - next : WIDE_STREAMS;
             fold_span(sum, streams + next, count, 0, whole);
@@ -204,7 +259,10 @@ static void fold_layers(int32_t *sum, const Layer *layers, int updates) {
 }
 
 static void release(Layer *layer) {
-    while (layer->count) PyBuffer_Release(&layer->tensors[--layer->count].data);
+    while (layer->count) {
+        PyBuffer_Release(&layer->tensors[--layer->count].data);
+        PyMem_Free(layer->tensors[layer->count].factors.values);
+    }
     PyMem_Free(layer->tensors);
 }
 
@@ -213,13 +271,25 @@ static int refuse(const char *why) {
     return 0;
 }
 
-/* The bytes and the number of values give the width, unless the groups carry their own scales. */
+static int read_factors(Factors *factors, const uint8_t *data, Py_ssize_t columns) {
+    *factors = (Factors){PyMem_New(float, columns + BLOCK), columns};
+    if (!factors->values) return PyErr_NoMemory() != NULL;
+    for (Py_ssize_t i = 0; i < columns; i++) factors->values[i] = read_bfloat16(data + 2 * i);
+    for (int i = 0; i < BLOCK; i++) factors->values[columns + i] = factors->values[i];
+    return 1;
+}
+
+/* The bytes and the number of values give the width, unless the groups carry their own scales. Any bytes
+ * after the groups are factors. */
 static int describe(Tensor *tensor, PyObject *scale) {
     Py_ssize_t size = tensor->size, size_bytes = tensor->data.len;
+    tensor->factors = (Factors){0};
     if (size < 0 || size > 2 * size_bytes) return refuse("bad size");
     if (scale == Py_None) {
-        tensor->width = PACKED;
-        return size_bytes == (size + LANES - 1) / LANES * INT4_BYTES || refuse("bad size");
+        Py_ssize_t groups_bytes = (size + LANES - 1) / LANES * INT4_BYTES, columns = (size_bytes - groups_bytes) / 2;
+        if (size_bytes < groups_bytes || size_bytes % 2 || (columns && size % columns)) return refuse("bad size");
+        tensor->width = columns ? FACTORED : PACKED;
+        return !columns || read_factors(&tensor->factors, (uint8_t *)tensor->data.buf + groups_bytes, columns);
     }
     tensor->scale = PyFloat_AsDouble(scale);
     tensor->width = size_bytes == 4 * size ? 4 : size_bytes == 2 * size ? 2 : 1;

@@ -157,10 +157,123 @@ AVX2 static void fold_256(int32_t *sum, Py_ssize_t size, const Stream *streams, 
     }
 }
 
+/* With factors no two values need be alike, so each is worked out in full. These give a group's 32. */
+AVX512 INLINE void factored_512(__m512 values[2], const uint8_t *group, const float *factors) {
+    const __m512 levels = _mm512_setr_ps(-8, -7, -6, -5, -4, -3, -2, -1, 0, 1, 2, 3, 4, 5, 6, 7);
+    __m512 table = levels * (__m512)_mm512_slli_epi32(_mm512_set1_epi32(first_word(group)), 16);
+    __m512i codes = _mm512_cvtepu8_epi32(_mm_loadu_si128((const __m128i *)(group + 2)));
+    values[0] = _mm512_permutexvar_ps(codes, table) * _mm512_loadu_ps(factors);
+    values[1] = _mm512_permutexvar_ps(_mm512_srli_epi32(codes, 4), table) * _mm512_loadu_ps(factors + 16);
+}
+
+AVX2 INLINE void factored_256(__m256 values[4], const uint8_t *group, const float *factors) {
+    __m256 scale = (__m256)_mm256_slli_epi32(_mm256_set1_epi32(first_word(group)), 16);
+    EACH(j, 4) {
+        __m256i bytes = _mm256_cvtepu8_epi32(_mm_loadl_epi64((const __m128i *)(group + 2 + j % 2 * 8)));
+        __m256i codes = j < 2 ? _mm256_and_si256(bytes, _mm256_set1_epi32(15)) : _mm256_srli_epi32(bytes, 4);
+        __m256 levels = _mm256_cvtepi32_ps(_mm256_sub_epi32(codes, _mm256_set1_epi32(8)));
+        values[j] = levels * scale * _mm256_loadu_ps(factors + 8 * j);
+    }
+}
+
+AVX512 static float measure_factored_512(const uint8_t *group, Py_ssize_t groups, Factors factors, double *squares) {
+    __m512d lanes[4] = {0};
+    __m512i largest = {0};
+    for (Py_ssize_t column = 0, step = INT4_VALUES % factors.columns; groups--; group += INT4_BYTES) {
+        __builtin_prefetch(group + 4 * AHEAD_BYTES);
+        __m512 values[2];
+        factored_512(values, group, factors.values + column);
+        column = column_after(factors, column, step);
+        EACH(i, 2) {
+            largest = _mm512_max_epi32(largest, (__m512i)_mm512_abs_ps(values[i]));
+            __m512d low = _mm512_cvtps_pd(_mm512_castps512_ps256(values[i]));
+            __m512d high = _mm512_cvtps_pd((__m256)_mm512_extractf64x4_pd((__m512d)values[i], 1));
+            lanes[2 * i] = _mm512_fmadd_pd(low, low, lanes[2 * i]);
+            lanes[2 * i + 1] = _mm512_fmadd_pd(high, high, lanes[2 * i + 1]);
+        }
+    }
+    EACH(i, 4) _mm512_storeu_pd(squares + 8 * i, lanes[i]);
+    return float_of(_mm512_reduce_max_epi32(largest));
+}
+
+AVX2 static float measure_factored_256(const uint8_t *group, Py_ssize_t groups, Factors factors, double *squares) {
+    __m256d lanes[8] = {0};
+    __m256i largest = {0};
+    for (Py_ssize_t column = 0, step = INT4_VALUES % factors.columns; groups--; group += INT4_BYTES) {
+        __builtin_prefetch(group + 4 * AHEAD_BYTES);
+        __m256 values[4];
+        factored_256(values, group, factors.values + column);
+        column = column_after(factors, column, step);
+        EACH(i, 4) {
+            largest = _mm256_max_epi32(largest, _mm256_and_si256((__m256i)values[i], _mm256_set1_epi32(MAGNITUDE)));
+            __m256d low = _mm256_cvtps_pd(_mm256_castps256_ps128(values[i]));
+            __m256d high = _mm256_cvtps_pd(_mm256_extractf128_ps(values[i], 1));
+            lanes[2 * i] = _mm256_fmadd_pd(low, low, lanes[2 * i]);
+            lanes[2 * i + 1] = _mm256_fmadd_pd(high, high, lanes[2 * i + 1]);
+        }
+    }
+    EACH(i, 8) _mm256_storeu_pd(squares + 4 * i, lanes[i]);
+    int32_t highest = 0;
+    EACH(i, 8) highest = Py_MAX(highest, ((__v8si)largest)[i]);
+    return float_of(highest);
+}
+
+AVX512 static void fold_factored_512(int32_t *sum, Py_ssize_t size, const Stream *streams, int count) {
+    Py_ssize_t columns[MAX_UPDATES] = {0}, steps[MAX_UPDATES];
+    for (int k = 0; k < count; k++) steps[k] = BLOCK % streams[k].factors.columns;
+    for (Py_ssize_t start = 0; start < size; start += BLOCK) {
+        __m512i sums[BLOCK / 16];
+        EACH(i, BLOCK / 16) {
+            __builtin_prefetch(sum + start + 16 * i + AHEAD_BYTES);
+            sums[i] = _mm512_loadu_si512(sum + start + 16 * i);
+        }
+        for (int k = 0; k < count; k++) {
+            const uint8_t *group = streams[k].data + (size_t)start / INT4_VALUES * INT4_BYTES;
+            __m512i shift = _mm512_set1_epi32(streams[k].shift);
+            EACH(i, 2) __builtin_prefetch(group + AHEAD_BYTES + 64 * i);
+            EACH(i, BLOCK / INT4_VALUES) {
+                __m512 values[2];
+                factored_512(values, group + i * INT4_BYTES, streams[k].factors.values + columns[k] + i * INT4_VALUES);
+                EACH(j, 2) {
+                    __m512i whole = _mm512_cvtps_epi32(values[j] * streams[k].multiplier);
+                    sums[2 * i + j] = _mm512_add_epi32(sums[2 * i + j], _mm512_sllv_epi32(whole, shift));
+                }
+            }
+            columns[k] = column_after(streams[k].factors, columns[k], steps[k]);
+        }
+        EACH(i, BLOCK / 16) _mm512_storeu_si512(sum + start + 16 * i, sums[i]);
+    }
+}
+
+AVX2 static void fold_factored_256(int32_t *sum, Py_ssize_t size, const Stream *streams, int count) {
+    Py_ssize_t columns[MAX_UPDATES] = {0}, steps[MAX_UPDATES];
+    for (int k = 0; k < count; k++) steps[k] = 64 % streams[k].factors.columns;
+    for (Py_ssize_t start = 0; start < size; start += 64) {
+        __m256i sums[8];
+        EACH(i, 4) __builtin_prefetch(sum + start + 16 * i + AHEAD_BYTES);
+        EACH(i, 8) sums[i] = _mm256_loadu_si256((const __m256i *)(sum + start) + i);
+        for (int k = 0; k < count; k++) {
+            const uint8_t *group = streams[k].data + (size_t)start / INT4_VALUES * INT4_BYTES;
+            __m256i shift = _mm256_set1_epi32(streams[k].shift);
+            __builtin_prefetch(group + AHEAD_BYTES);
+            EACH(i, 2) {
+                __m256 values[4];
+                factored_256(values, group + i * INT4_BYTES, streams[k].factors.values + columns[k] + i * INT4_VALUES);
+                EACH(j, 4) {
+                    __m256i whole = _mm256_cvtps_epi32(values[j] * streams[k].multiplier);
+                    sums[4 * i + j] = _mm256_add_epi32(sums[4 * i + j], _mm256_sllv_epi32(whole, shift));
+                }
+            }
+            columns[k] = column_after(streams[k].factors, columns[k], steps[k]);
+        }
+        EACH(i, 8) _mm256_storeu_si256((__m256i *)(sum + start) + i, sums[i]);
+    }
+}
+
 static Packed widest_packed(int most_bits) {
     if (most_bits >= 512 && __builtin_cpu_supports("avx512f"))
-        return (Packed){512, measure_512, total_256, fold_512};
+        return (Packed){512, measure_512, total_256, fold_512, measure_factored_512, fold_factored_512};
     if (most_bits >= 256 && __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma"))
-        return (Packed){256, measure_256, total_256, fold_256};
+        return (Packed){256, measure_256, total_256, fold_256, measure_factored_256, fold_factored_256};
     return (Packed){0};
 }

@@ -13,8 +13,11 @@ INLINE double signed_sum(const Tensor *tensor, Py_ssize_t start, uint32_t signs)
         return (double)levels * read_bfloat16(group);
     }
     double sum = 0;
-    for (int i = 0; i < LANES && start + i < tensor->size; i++)
-        sum += float_of(bits_of(decode(data, start + i, tensor->width, tensor->scale)) ^ signs >> i << 31);
+    float values[LANES];
+    int count = Py_MIN(LANES, tensor->size - start);
+    if (tensor->width == FACTORED) decode_factored(values, data, tensor->factors, start);
+    else for (int i = 0; i < count; i++) values[i] = decode(data, start + i, tensor->width, tensor->scale);
+    for (int i = 0; i < count; i++) sum += float_of(bits_of(values[i]) ^ signs >> i << 31);
     return sum;
 }
 

@@ -16,10 +16,18 @@ Floats = NDArray[np.float32]
 Groups = NDArray[np.uint8]
 
 _FEWEST_PACKED = 1024
+_FEWEST_FACTORED_ROWS = 64
+"""With so many, the factors add 6% to a matrix's bytes."""
+_LARGEST_FACTOR = 2.0**110
 
 
 def int4_shape(size: int) -> tuple[int, int]:
     return -(-size // 32), 18
+
+
+def factored_shape(shape: tuple[int, ...]) -> tuple[int]:
+    """The 4-bit groups, and then a bfloat16 for each column."""
+    return (math.prod(int4_shape(math.prod(shape))) + 2 * math.prod(shape[-1:]),)
 
 
 def int6_shape(size: int) -> tuple[int, int]:
@@ -42,8 +50,29 @@ def encode_int4(delta: Floats) -> Groups | None:
     return groups if _codes.pack(groups, delta, 4) else None
 
 
+def encode_factored(delta: Floats) -> Groups | None:
+    """`encode_int4` with every column brought to one size first, if the matrix has the rows to pay for that.
+
+    Otherwise a large activation's column sets each group's scale, and drowns the others.
+    """
+    rows = delta.reshape(-1, delta.shape[-1])
+    if len(rows) < _FEWEST_FACTORED_ROWS:
+        return encode_int4(delta)
+    sizes = np.sqrt(np.einsum("ij,ij->j", rows, rows, dtype=np.float64) / len(rows))
+    if not sizes.max() < _LARGEST_FACTOR:
+        return None
+    factors = sizes.astype(ml_dtypes.bfloat16)
+    groups = encode_int4(np.divide(rows, np.where(factors, factors.astype(np.float32), 1), dtype=np.float32))
+    return None if groups is None else np.concatenate([groups.reshape(-1), factors.view(np.uint8)])
+
+
 def decode_int4(groups: NDArray[np.generic], shape: tuple[int, ...]) -> Floats:
     """For checks and studies. The servers fold the groups as they are."""
+    if groups.ndim == 1:
+        groups, factors = np.split(groups, [math.prod(int4_shape(math.prod(shape)))])
+        plain = decode_int4(groups.reshape(-1, 18), shape)
+        plain *= factors.view(ml_dtypes.bfloat16).astype(np.float32).reshape(shape[-1:])
+        return plain
     codes = groups[:, 2:].view(np.uint8)
     values = np.concatenate([codes & 15, codes >> 4], axis=1, dtype=np.float32)
     values -= 8

@@ -4,7 +4,9 @@ from typing import Annotated, Literal, cast, get_args
 
 from msgspec import Meta, Struct
 
-Wire = Literal["float32", "bfloat16", "int8", "int4"]
+NamedWire = Literal["float32", "bfloat16", "int8", "int4"]
+Wire = Literal[NamedWire, "factored"]
+"""`factored` is `int4` with a factor for each column."""
 TrainingPrecision = Literal["float32", "bfloat16", "int6"]
 Precision = Literal[TrainingPrecision, "average"]
 """Which of a layer's files. `average` is for use, and not to train from."""
@@ -22,6 +24,9 @@ class Recipe(Struct, frozen=True, kw_only=True):
     """The most tokens in one sequence."""
     wire: str = "float32"
     """The type of uploads."""
+    factors: bool = False
+    """Whether `int4` should have a factor for each column. As a `wire` that they did not know, this would
+    make older phones send float32."""
     precision: str = "float32"
     """Which of a layer's files to train from."""
     recompute: bool = True
@@ -32,6 +37,8 @@ class Recipe(Struct, frozen=True, kw_only=True):
     # A later server may name a type that this release lacks. Every server has float32.
     @property
     def known_wire(self) -> Wire:
+        if self.wire == "int4" and self.factors:
+            return "factored"
         return cast(Wire, self.wire) if self.wire in get_args(Wire) else "float32"
 
     @property
@@ -42,7 +49,8 @@ class Recipe(Struct, frozen=True, kw_only=True):
 class RecipeSettings(Recipe, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """As an operator writes it."""
 
-    wire: Wire = "int4"
+    wire: NamedWire = "int4"
+    factors: bool = True
     precision: TrainingPrecision = "int6"
     importance: bool = False
     """It has gained nothing in any run, and at 5,000 phones it cost 2% of the gain (`journal/long-runs.md`).

@@ -11,7 +11,7 @@ from xxhash import xxh3_64_intdigest
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import codes, scores, tensors
-from layerfold.protocol.layout import Layout
+from layerfold.protocol.layout import Layout, TensorSpec
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.recipe import Wire as Wire
@@ -20,6 +20,7 @@ from layerfold.protocol.weights import Floats, split
 MAX_EXAMPLES = 1_000_000_000
 
 _DIVERGED = 1e30
+_PACKERS = {"int4": codes.encode_int4, "factored": codes.encode_factored}
 _WHOLE = re.compile(r"[0-9]{1,10}")
 _DECIMAL = re.compile(r"[0-9]{1,64}(\.[0-9]{0,64})?([eE][-+]?[0-9]{1,3})?")
 
@@ -27,7 +28,7 @@ _DECIMAL = re.compile(r"[0-9]{1,64}(\.[0-9]{0,64})?([eE][-+]?[0-9]{1,3})?")
 Values = tuple[memoryview, int, float | None]
 """One tensor, still in the body's buffer: its bytes, how many values they hold, and their scale.
 
-A packed tensor has None, since each of its groups has a scale.
+A packed tensor has None, since each of its groups has a scale. Any bytes after its groups are its factors.
 """
 
 
@@ -46,6 +47,7 @@ def encode_update(
 ) -> bytes:
     arrays: dict[str, NDArray[np.generic]] = {}
     metadata = {"examples": str(examples)} | scores.to_metadata(report or {})
+    pack = _PACKERS.get(wire)
     for index, delta in deltas.items():
         values = np.ascontiguousarray(delta, np.float32)
         if wire == "int8":
@@ -55,12 +57,12 @@ def encode_update(
             metadata[f"scale.{index}"] = f"{scale:.17e}"  # of one length, which then tells nothing
             values = _round_at_random(values / (scale or 1)).clip(-127, 127).astype(np.int8)
         for name, tensor in split(layout.layers[index], values).items():
-            if wire == "int4" and codes.is_worth_packing(tensor.shape):
-                if (groups := codes.encode_int4(tensor)) is None:
+            if pack and codes.is_worth_packing(tensor.shape):
+                if (groups := pack(tensor)) is None:
                     raise _not_finite(index)
                 arrays[name] = groups
             else:
-                arrays[name] = tensor.astype(ml_dtypes.bfloat16) if wire in ("bfloat16", "int4") else tensor
+                arrays[name] = tensor.astype(ml_dtypes.bfloat16) if pack or wire == "bfloat16" else tensor
     return tensors.encode(arrays, metadata)
 
 
@@ -96,7 +98,7 @@ class UpdateFormat:
     def __init__(self, layout: Layout, max_layers: int) -> None:
         self._max_layers = max_layers
         self._wanted = [
-            [(spec.name, spec.size, spec.shape, codes.int4_shape(spec.size)) for spec in layer.tensors]
+            [(spec.name, spec.size, spec.shape, _packed_shapes(spec)) for spec in layer.tensors]
             for layer in layout.layers
         ]
         self._layer_of = {spec.name: i for i, layer in enumerate(layout.layers) for spec in layer.tensors}
@@ -124,16 +126,21 @@ class UpdateFormat:
 
     def _layer(self, file: tensors.TensorFile, index: int) -> list[Values]:
         values = []
-        for name, size, plain_shape, packed_shape in self._wanted[index]:
+        for name, size, plain_shape, packed_shapes in self._wanted[index]:
             tensor = file.tensors.get(name)
             if tensor is None:
                 raise Refusal(Reason.BAD_LAYOUT, f"layer {index} lacks its tensor {name!r}")
-            shape = packed_shape if tensor.dtype == "U8" else plain_shape
-            if tensor.shape != shape:
-                raise Refusal(Reason.BAD_LAYOUT, f"{name!r} has shape {tensor.shape}, not {shape}")
+            shapes = packed_shapes if tensor.dtype == "U8" else (plain_shape,)
+            if tensor.shape not in shapes:
+                wanted = " or ".join(map(str, shapes))
+                raise Refusal(Reason.BAD_LAYOUT, f"{name!r} has shape {tensor.shape}, not {wanted}")
             scale = _scale(file, index) if tensor.dtype == "I8" else None if tensor.dtype == "U8" else 1.0
             values.append((tensor.data, size, scale))
         return values
+
+
+def _packed_shapes(spec: TensorSpec) -> tuple[tuple[int, ...], ...]:
+    return codes.int4_shape(spec.size), codes.factored_shape(spec.shape)
 
 
 def _scale(file: tensors.TensorFile, index: int) -> float:

@@ -29,7 +29,7 @@ def make_body(layout: Layout, profile: Profile, invitation: Invitation, rng: ran
         for layer, scale in zip(layers, scales, strict=True)
     }
     examples, spoiled = rng.randint(1, 200), wire == "float32" and rng.random() < 0.03
-    if wire == "int4" and rng.random() < 0.5:
+    if wire in ("int4", "factored") and rng.random() < 0.5:
         return _packed_by_hand(layout, dict(zip(layers, scales, strict=True)), examples, values)
     body = update.encode_update(layout, deltas, examples, wire)
     return body[:-4] + np.float32("nan").tobytes() if spoiled else body
@@ -45,7 +45,8 @@ def _packed_by_hand(
             groups = rng.integers(0, 256, ((spec.size + 31) // 32, 18), np.uint8)
             of_groups = rng.normal(0, scale / 4, (len(groups), 1)) * (np.nan if rng.random() < 0.01 else 1)
             groups[:, :2] = of_groups.astype("<f4").view(np.uint8)[:, 2:]
-            tensors[spec.name] = groups
+            factors = rng.normal(0, 1, (*spec.shape[-1:], 1)).astype("<f4").view(np.uint8)[..., 2:]
+            tensors[spec.name] = np.append(groups, factors) if rng.random() < 0.5 else groups
     return safetensors.numpy.save(tensors, {"examples": str(examples)})
 
 

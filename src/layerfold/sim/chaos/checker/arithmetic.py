@@ -10,7 +10,7 @@ import safetensors
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from layerfold.protocol.layout import Layer, Layout
+from layerfold.protocol.layout import Layer, Layout, TensorSpec
 
 Floats = NDArray[np.float32]
 _LANES = 32
@@ -62,12 +62,20 @@ def _tensors(data: bytes) -> dict[str, tuple[str, bytes]]:
     return {name: (tensor["dtype"], tensor["data"]) for name, tensor in found}
 
 
+def _read_delta(spec: TensorSpec, dtype: str, raw: bytes, scale: float) -> Floats:
+    groups_bytes = 18 * math.ceil(spec.size / 32)
+    if dtype != "U8" or len(raw) == groups_bytes:
+        return _widen(dtype, raw, scale)[: spec.size]
+    factors = np.resize(_widen("BF16", raw[groups_bytes:], 0), spec.size)
+    return _from_4_bits(raw[:groups_bytes])[: spec.size] * factors
+
+
 def read_body(layout: Layout, data: bytes) -> Body:
     metadata = json.loads(data[8 : 8 + int.from_bytes(data[:8], "little")])["__metadata__"]
     tensors = _tensors(data)
     layers = {
         index: [
-            _widen(*tensors[spec.name], float(metadata.get(f"scale.{index}", 0)))[: spec.size]
+            _read_delta(spec, *tensors[spec.name], float(metadata.get(f"scale.{index}", 0)))
             for spec in layer.tensors
         ]
         for index, layer in enumerate(layout.layers)
