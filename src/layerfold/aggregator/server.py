@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import itertools
 import logging
 import socket
 import tempfile
@@ -36,6 +37,7 @@ from layerfold.trust import seal
 logger = logging.getLogger(__name__)
 
 _COLLECT_CHECK_S = 5.0
+_CHECKS_A_COLLECTION, _CHECKS_A_FULL_COLLECTION = 4, 120
 
 
 class Cluster(Protocol):
@@ -108,19 +110,25 @@ def _fitted(settings: AggregatorSettings, port: int, open_files: int) -> Aggrega
 
 
 def _collect_less() -> None:
-    """By default a crowd of phones has the collector walk their live requests, and every module, often."""
+    """By default a crowd of phones has the collector walk their live requests, and every module, often.
+
+    The uploads that wait for one commit are some 50,000 objects, which go by themselves when it lands.
+    """
     gc.freeze()
-    gc.set_threshold(30_000, 1, 1)
+    gc.set_threshold(200_000, 1, 1)
 
 
-async def _collect_between_rounds(tracker: Tracker) -> None:
+async def _collect_by_the_clock(tracker: Tracker) -> None:
     """The collector counts objects, and the few that a failed call leaves in a cycle may hold a layer."""
     collected_at = None
-    while True:
+    for check in itertools.count(1):
         await tick(_COLLECT_CHECK_S)
-        if (number := tracker.state and tracker.state.book.number) != collected_at:
+        number = tracker.state and tracker.state.book.number
+        if number != collected_at or check % _CHECKS_A_FULL_COLLECTION == 0:
             collected_at = number
             gc.collect()
+        elif check % _CHECKS_A_COLLECTION == 0:
+            gc.collect(1)
 
 
 async def _drain(aggregator: Aggregator) -> None:
@@ -173,7 +181,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     watching = asyncio.create_task(door.watch(bodies))
     pacing = asyncio.create_task(quick.run(door))
     tidying = asyncio.create_task(absences.forget_old(cluster.ledger))
-    collecting = asyncio.create_task(_collect_between_rounds(aggregator.tracker))
+    collecting = asyncio.create_task(_collect_by_the_clock(aggregator.tracker))
     running = asyncio.create_task(aggregator.run())
     running.add_done_callback(lambda _: stop.set())
     await stop.wait()
