@@ -6,6 +6,7 @@ import ssl
 import weakref
 
 import aiohttp
+import numpy as np
 import pytest
 
 from layerfold.errors import Missing, Unavailable
@@ -34,6 +35,25 @@ async def test_a_blob_that_some_node_lacked_is_freed_without_a_collection(tmp_pa
             buffers = [weakref.ref((await rig.blobs.get(name)).obj) for _ in range(20)]
             await asyncio.sleep(0.2)
             assert sum(buffer() is not None for buffer in buffers) <= 1  # a thread may keep its last result
+        finally:
+            gc.enable()
+
+
+async def test_what_a_dead_or_silent_node_was_sent_is_freed_without_a_collection(tmp_path, monkeypatch):
+    monkeypatch.setattr("layerfold.storage.client.peer.RETRY_REFUSED_S", 0)
+    async with Rig(tmp_path, 5) as rig:
+        storage, buffers = await rig.storage(), []
+        await rig.blobs.put(sums(1), storage)
+        rig.nodes[0].kill()
+        rig.nodes[1].signal(signal.SIGSTOP)
+        gc.disable()
+        try:
+            for _ in range(6):
+                buffers.append(weakref.ref(data := np.frombuffer(os.urandom(1 << 20), np.uint8)))
+                await rig.blobs.put({a_sum(data.data): data.data}, storage)
+            del data
+            rig.nodes[1].kill()
+            await until(lambda: not any(buffer() is not None for buffer in buffers))
         finally:
             gc.enable()
 

@@ -38,7 +38,7 @@ def test_a_borrowed_buffer_goes_back_with_its_block():
 def test_buffers_never_overlap_even_when_more_are_wanted_than_is_kept():
     rng, held = random.Random(0), []
     for step in range(2000):
-        pages.keep_room_for(step // 500 << 20)
+        pages.keep_room_for("more", step // 500 << 20)
         held.append(recycled_buffer(size_bytes := rng.randrange(5 << 20)))
         assert len(held[-1]) == size_bytes
         spans = sorted((address(view), address(view) + len(view)) for view in held)

@@ -32,13 +32,9 @@ class SumPart(NamedTuple):
     shift: int
 
 
-def most_squeezed_bytes(size_bytes: int) -> int:
-    return size_bytes + size_bytes // 1024 + 2048
-
-
 def squeezed(narrow: memoryview) -> memoryview:
     """The same 32-bit integers in about a quarter fewer bytes. The length depends on the values."""
-    into = recycled_buffer(most_squeezed_bytes(len(narrow)))
+    into = recycled_buffer(len(narrow) + len(narrow) // 1024 + 2048)
     return into[: _kernel.squeeze(narrow, into)]
 
 

@@ -17,7 +17,7 @@ Number = TypeVar("Number", bound=np.generic)
 Extent = tuple[int, int]
 
 HUGE_PAGE_BYTES = 2 << 20
-RECYCLED_BYTES = 512 << 20
+RECYCLED_BYTES = 384 << 20
 """The most that a process keeps for `recycled_buffer`, unless it is asked to keep room for more."""
 _LEAST_RECYCLED_BYTES = 256 << 10
 _PAGE_BYTES = 4096
@@ -50,7 +50,7 @@ class _Pool:
         self._arena, self._lock = _Arena(memoryview(b""), []), threading.Lock()
         self._returned = deque[tuple[_Arena, Extent]]()
         """A view may go at any moment, also in a thread that holds the lock."""
-        self.size_bytes = RECYCLED_BYTES
+        self.rooms = {"anything": RECYCLED_BYTES}
 
     def lend(self, size_bytes: int) -> tuple[memoryview, Callable[[], None]]:
         """The memory, and what gives it back. It is fresh if there is no gap."""
@@ -58,8 +58,8 @@ class _Pool:
             while self._returned:
                 (_, lent), extent = self._returned.pop()
                 del lent[bisect.bisect_left(lent, extent)]
-            if len(self._arena.memory) < self.size_bytes:
-                self._arena = _Arena(huge_buffer(self.size_bytes), [])
+            if len(self._arena.memory) < (room_bytes := sum(self.rooms.copy().values())):
+                self._arena = _Arena(huge_buffer(room_bytes), [])
             (memory, lent), start = (arena := self._arena), 0
             for next_start, next_end in lent:
                 if next_start - start >= size_bytes:
@@ -74,9 +74,9 @@ class _Pool:
 _pool = _Pool()
 
 
-def keep_room_for(size_bytes: int) -> None:
-    """For one who will borrow up to this much at once."""
-    _pool.size_bytes = max(_pool.size_bytes, RECYCLED_BYTES + size_bytes)
+def keep_room_for(purpose: str, size_bytes: int) -> None:
+    """For a purpose that may need this much at once, beside all others."""
+    _pool.rooms[purpose] = max(_pool.rooms.get(purpose, 0), size_bytes)
 
 
 @contextlib.contextmanager

@@ -17,7 +17,7 @@ class BufferPool:
     """Waiters are served in order."""
 
     def __init__(self, budget_bytes: int) -> None:
-        pages.keep_room_for(budget_bytes)
+        pages.keep_room_for("bodies", budget_bytes)
         self._budget_bytes, self._lent_bytes = budget_bytes, 0
         self._waiters: deque[tuple[int, asyncio.Future[None]]] = deque()
 

@@ -28,7 +28,6 @@ from layerfold.errors import Lost, Unavailable
 from layerfold.protocol import names, records
 from layerfold.storage import transactions
 from layerfold.support import logs
-from layerfold.support.pages import recycled_buffer
 from layerfold.support.sharing import tick
 from layerfold.support.tasks import each
 from layerfold.trust.seal import SealKey
@@ -153,7 +152,7 @@ class Replayer:
         name = names.SumName(book.number, self._me.id, names.REPLAY_SEQUENCE)
         written = list[SealedPart]()
         for layer in sorted(sums.layers):  # one at a time, so that the model is not in memory twice
-            written += (await sums.sealed([layer], name, recycled_buffer, bool(book.private))).values()
+            written += (await sums.sealed([layer], name, bool(book.private))).values()
             del sums.layers[layer]
         shares, added = {}, by_layer(sealed.part for sealed in written)
         for layer, counted in enumerate(holding.counted):

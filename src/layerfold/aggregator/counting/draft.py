@@ -7,7 +7,6 @@ from xxhash import xxh3_128
 
 from layerfold.aggregator.counting import backlog
 from layerfold.aggregator.counting.log import Checked, Record
-from layerfold.learning.sums import most_squeezed_bytes
 from layerfold.protocol import names
 from layerfold.protocol.messages import Receipt
 from layerfold.support.pages import huge_buffer
@@ -15,17 +14,17 @@ from layerfold.trust.seal import Seal
 
 
 class Draft:
-    """Its memory holds the log and the sealed sums. It is used again, because fresh pages are slow."""
+    """Its memory holds the log, and is used again, because fresh pages are slow."""
 
     def __init__(self, sums_bytes: Sequence[int], seal: Seal) -> None:
         self._sums_bytes, self._seal = sums_bytes, seal
-        self._memory = huge_buffer(2 * sum(map(most_squeezed_bytes, sums_bytes)) + (1 << 19))
+        self._memory = huge_buffer(sum(sums_bytes) + (1 << 19))
         self.clear()
 
     def clear(self) -> None:
         self.receipts: list[Receipt] = []
         self.touched: set[int] = set()
-        self._used_bytes = self._log_bytes = 0
+        self._log_bytes = 0
         self._is_logged, self._hasher = True, xxh3_128()
 
     def release(self) -> None:
@@ -45,22 +44,18 @@ class Draft:
         self.receipts += [update.receipt for update in updates]
         self.touched.update(scaled.counted.layer for update in updates for scaled in update.layers)
         records = list(map(Record, updates)) if self._is_logged else []
-        log_bytes = self._used_bytes + sum(record.size_bytes for record in records)
+        added_bytes = sum(record.size_bytes for record in records)
+        log_bytes = self._log_bytes + added_bytes
         sums_bytes = sum(self._sums_bytes[layer] for layer in self.touched)
         if log_bytes > len(self._memory) or not backlog.is_worth_logging(log_bytes, sums_bytes):
-            self._is_logged, self._used_bytes, records = False, 0, []
-        places = [(record, self.space(record.size_bytes)) for record in records]
-        added_bytes, self._log_bytes = self._used_bytes - self._log_bytes, self._used_bytes
-        return {functools.partial(self._write, places): added_bytes} if places else {}
+            self._is_logged, self._log_bytes = False, 0
+            return {}
+        space, self._log_bytes = self._memory[self._log_bytes : log_bytes], log_bytes
+        return {functools.partial(self._write, records, space): added_bytes} if records else {}
 
-    def _write(self, places: Sequence[tuple[Record, memoryview]]) -> None:
+    def _write(self, records: Sequence[Record], space: memoryview) -> None:
         """Each record is hashed while it is still in the processor's cache."""
-        for record, place in places:
+        for record in records:
+            place, space = space[: record.size_bytes], space[record.size_bytes :]
             record.write(self._seal, place)
             self._hasher.update(place)
-
-    def space(self, size_bytes: int) -> memoryview:
-        if self._used_bytes + size_bytes > len(self._memory):
-            return huge_buffer(size_bytes)
-        self._used_bytes += size_bytes
-        return self._memory[self._used_bytes - size_bytes : self._used_bytes]

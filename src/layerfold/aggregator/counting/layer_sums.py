@@ -11,9 +11,10 @@ from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.workers import compute_each
 from layerfold.errors import Unavailable
 from layerfold.learning.fixed_point import Scaled
-from layerfold.learning.sums import RunningSum, SumPart, most_squeezed_bytes, squeezed, unsqueezed
+from layerfold.learning.sums import RunningSum, SumPart, squeezed, unsqueezed
 from layerfold.protocol import names, records
 from layerfold.protocol.layout import Layout
+from layerfold.support.pages import recycled_buffer
 from layerfold.trust.seal import Seal, sealed_bytes
 
 PartKey = tuple[int, int]
@@ -77,7 +78,6 @@ class Sums:
         self,
         layers: Iterable[int],
         commit: names.SumName,
-        space: Callable[[int], memoryview],
         is_private: bool,
     ) -> dict[PartKey, SealedPart]:
         """Copies of those layers' parts that may have changed since they were last asked for.
@@ -85,18 +85,15 @@ class Sums:
         They are squeezed, except in a private round, where no length may depend on what phones sent.
         """
         plain = {(layer, n): part for layer in layers for n, part in self.layers[layer].parts().items()}
-        targets = {
-            key: space(sealed_bytes(most_squeezed_bytes(len(part.data)))) for key, part in plain.items()
-        }
 
         def seal(key: PartKey) -> SealedPart:
             data, dtype, shift = plain[key]
             is_squeezed = dtype == "<i4" and not is_private
             data = squeezed(data) if is_squeezed else data
-            self._seal.close(data, target := targets[key][: sealed_bytes(len(data))])
+            self._seal.close(data, target := recycled_buffer(sealed_bytes(len(data))))
             name = names.sum_file(commit, *key, target)
             return SealedPart(
                 records.Part(key[0], name, "~i4" if is_squeezed else dtype, shift, True), target
             )
 
-        return await compute_each(self._me, {key: len(data) for key, data in targets.items()}, seal)
+        return await compute_each(self._me, {key: len(part.data) for key, part in plain.items()}, seal)

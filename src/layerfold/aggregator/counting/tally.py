@@ -28,7 +28,7 @@ from layerfold.errors import Unavailable
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.tickets import phone_key
-from layerfold.support import logs
+from layerfold.support import logs, pages
 from layerfold.support.sharing import spawn, wait_for_event
 from layerfold.trust.seal import Seal
 
@@ -81,6 +81,7 @@ class Tally:
         self._sums_lock = asyncio.Lock()
         self.sums = Sums(me, book.base.layout, seal)
         """They outlast the commits, since the close reads them."""
+        pages.keep_room_for("stored sums", sum(self.sums.sizes_bytes))
         self._backlog = Backlog(self.sums.sizes_bytes)
         self._drafts = [Draft(self.sums.sizes_bytes, seal) for _ in range(2)]
         """The first gathers updates. The second may be on its way to storage."""
@@ -268,7 +269,7 @@ class Tally:
             draft, name, began_s = self._drafts[1], committer.next_name, now_s()
             log = draft.log
             layers = backlog.next_commit(name.sequence, draft.touched, len(log), self._flush)
-            sums = await self.sums.sealed(layers, name, draft.space, bool(self.book.private))
+            sums = await self.sums.sealed(layers, name, bool(self.book.private))
             folded = list(self.sums.counts)
         receipts, log = draft.receipts, log if backlog.needs(name.sequence) else log[:0]
         for receipt in receipts:

@@ -134,7 +134,7 @@ class Link:
             for channel in opened:
                 channel.stream.close()
 
-        work: Future[Any]
+        work: Future[Any] = Future()
         reusable, vouched = False, True
         try:
             if not opened:
@@ -159,6 +159,7 @@ class Link:
                         stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
                         stream.shutdown(socket.SHUT_RDWR)  # wakes the thread
                 work.add_done_callback(close)
+            del work  # Its error refers to this frame, and that cycle would keep the blobs' memory.
 
 
 class _Broken(Unavailable):
