@@ -222,6 +222,22 @@ def test_phones_that_must_send_again_go_ahead_of_the_line():
     assert sum(visit.is_over for visit in line) < len(line) / 2
 
 
+def test_a_restarted_server_does_not_repeat_invitations_before_it_hears_of_its_last_life():
+    cluster, crowds = model()
+    play(cluster, crowds, seconds=100)
+    cluster.lose_server(with_its_phones=False)
+    last_life = cluster.view.gone.pop()
+    play(cluster, [], seconds=3)
+    cluster.start_server()
+    restarted = cluster.servers[-1].admission
+    play(cluster, crowds, seconds=2)
+    assert restarted._round.invitations.own.total() <= 3
+    cluster.view.gone.append(last_life)
+    play(cluster, crowds, seconds=6)
+    ages_s, counts = restarted._round.invitations.ages("maker-0", cluster.now_s)
+    assert 45 < ages_s @ counts / counts.sum() < 65
+
+
 def test_a_stall_of_storage_is_not_taken_for_its_capacity():
     cluster, crowds = model()
     play(cluster, crowds, seconds=80)

@@ -87,6 +87,8 @@ class Phones:
         await asyncio.sleep(world.rng.uniform(0, 5))
         for attempt in itertools.count():
             server, text = world.rng.choice(world.servers), token(phone, "acme")
+            if kind == "roving":  # It stays with each server for longer than it was told to wait by the last.
+                server = world.servers[attempt // 40 % len(world.servers)]
             if kind == "fresh":
                 text = tokens.sign(KEY, "phone", maker="acme", subject=phone, valid_s=1000 + attempt)
             answer = await server.process.start(server.core.desk.answer(text, CheckIn(PROFILE)))
@@ -112,6 +114,20 @@ def test_a_phone_that_keeps_asking_gains_nothing_even_with_fresh_tokens():
             watched(phones.live(kind, number, lambda _: 0.3))
         await world.published(16, within_s=130)
         assert max(phones.turns_of("same"), phones.turns_of("fresh")) / 3 <= phones.turns_of("polite") / 150
+
+    simulate(main)
+
+
+def test_a_phone_that_keeps_asking_gains_nothing_by_moving_from_server_to_server():
+    async def main(world):
+        await world.start(servers=3, **BRISK)
+        phones = Phones(world)
+        for number in range(270):
+            watched(phones.live("polite", number, told_wait_s))
+        for number in range(6):
+            watched(phones.live("roving", number, lambda _: 0.3))
+        await world.published(20, within_s=160)
+        assert phones.turns_of("roving") / 6 <= phones.turns_of("polite") / 270
 
     simulate(main)
 

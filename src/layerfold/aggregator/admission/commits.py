@@ -14,7 +14,7 @@ from layerfold.aggregator.settings import AggregatorSettings
 _AIM_S = 1.5
 """For a commit. That keeps storage about nine tenths busy, and nearly every wait under 5 s."""
 _OVER_FIXED, _OVER_OTHERS, _LEAST_AIM = 1.4, 2, 0.6
-_STALLED_AIMS = 1.3
+_STALLED_AIMS, _AMPLE = 1.3, 2
 _BURST_S, _LEAST_PER_S = 0.5, 0.05
 _KEPT = 0.75
 """Each commit weighs so much less than the next."""
@@ -90,7 +90,10 @@ class Commits:
             self._interval_s = max(self._interval_s, settings.busy_commit_interval_s)
         updates, covered_s, update_seconds = self._with_last()
         self._usual_s = update_seconds / updates
-        self._per_s = max(_LEAST_PER_S, updates / covered_s * math.sqrt(self._aim_s() / self._usual_s))
+        room = self._aim_s() / self._usual_s
+        # Commits that are quick because few phones came are no sign that fewer could.
+        least_per_s = self._per_s if room > _AMPLE and self._per_s < math.inf else _LEAST_PER_S
+        self._per_s = max(least_per_s, updates / covered_s * math.sqrt(room))
 
     def _with_last(self) -> tuple[float, float, float]:
         (updates, covered_s, update_seconds), last = self._earlier, self._recent[-1]

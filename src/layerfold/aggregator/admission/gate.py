@@ -23,6 +23,7 @@ from layerfold.protocol.messages import ComeBackReason
 from layerfold.protocol.records import Beat, Limit
 
 _OFFER_S = 5.0
+_CATCHING_UP_WINDOWS = 3
 _RARE_QUORUMS, _PLACES_IN_QUORUMS, _LARGE_IN_QUORUMS = 6, 5, 30
 _RECALLED_A_PLACE = 2
 """More rare phones would win enough lots to seem common, and then all be sent away for a day."""
@@ -65,7 +66,7 @@ class Admission:
         self._returns = Returns(window_s)
         self._round: _Round | None = None
         self._limit: Limit | None = None
-        self._limited_s = self._window_began_s = -math.inf
+        self._limited_s = self._window_began_s = self._catches_up_s = -math.inf
         self._left_by_maker: dict[str, int] = {}
         self._rare_places, self._odd_place = 0, 0.0
 
@@ -155,6 +156,7 @@ class Admission:
             invited={f"{self.process}/{maker}": count for maker, count in current.invitations.own.items()},
             away=dict(self._returns.away),
             fleet=self._returns.fleet.to_tell,
+            early=self._returns.early,
             check_ins_per_s=round(self._returns.arriving_per_s, 1),
             limit=self._limit,
             trips=current.trips,
@@ -176,9 +178,8 @@ class Admission:
         last = self._round
         if last is None or book.number > last.book.number:
             self._round = _Round(book, self._window_s, last, self._load.has_cdn, now_s)
-            if last is None:
-                missed_s = min(book.elapsed_s(now_s), self._round.quota.spread_s)
-                self._round.invitations.catch_up(view.others, missed_s, now_s)
+            is_late = last is None and book.elapsed_s(now_s) > _CATCHING_UP_WINDOWS * self._window_s
+            self._catches_up_s = now_s + _CATCHING_UP_WINDOWS * self._window_s if is_late else -math.inf
             self._returns.last_round_s = now_s - last.seen_s if last else math.inf
             self._pace.new_round()
             self._load.plan(book.settings)
@@ -202,12 +203,16 @@ class Admission:
 
     def _plan_places(self, view: View, current: _Round, others: Others, seconds: float, now_s: float) -> None:
         quota, settings, servers = current.quota, current.book.settings, max(1, len(view.members))
+        # The invitations of this process's last life reach it only with a digest, a moment after it joins.
+        if is_catching_up := now_s < self._catches_up_s and bool(others.invited):
+            current.invitations.catch_up(others, min(current.book.elapsed_s(now_s), quota.spread_s), now_s)
         current.invitations.hear(others, servers, now_s)
         trips = current.trips + others.trips
         quota.reckon((current.trips_s + others.trips_s) / trips if trips else None, now_s)
         current.offered = {phone: at_s for phone, at_s in current.offered.items() if now_s < at_s + _OFFER_S}
         window_s = min(seconds, 2 * self._window_s)  # It ends with a check-in, and those come in batches.
         places = quota.places(servers, len(current.offered), window_s)
+        places = min(places, 1) if is_catching_up and quota.spread_s else places
         limit, per_s = self._slowest_stage(current, servers, seconds, now_s)
         if (most := per_s * window_s / settings.return_rate + self._odd_place) < places:
             places, self._odd_place = int(most), most % 1

@@ -29,9 +29,15 @@ class Invitations:
         self._rise(maker, 1, now_s)
 
     def catch_up(self, others: Others, over_s: float, now_s: float) -> None:
-        """Those made before this process began are taken to have been spread evenly over so long."""
+        """For a process that has just begun. All so far are taken to have been spread evenly over so long."""
+        counts, self.by_maker, self.first_s = (
+            self.by_maker | (self.own + Counter(others.invited)),
+            Counter(),
+            None,
+        )
+        self._history.clear()
         for step in range(1, _STEPS + 1):
-            for maker, count in others.invited.items():
+            for maker, count in counts.items():
                 if more := count * step // _STEPS - self.by_maker[maker]:
                     self._rise(maker, more, now_s - over_s * (1 - step / _STEPS))
 

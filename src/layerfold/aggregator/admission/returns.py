@@ -8,11 +8,13 @@ from layerfold.aggregator.admission.appointments import Appointments
 from layerfold.aggregator.admission.census import Census, FleetSize
 from layerfold.aggregator.admission.lots import Applicant
 from layerfold.aggregator.admission.recall import LEEWAY, Recall
-from layerfold.aggregator.state.others import Others
+from layerfold.aggregator.state.others import MOST_EARLY, Others
 from layerfold.protocol.settings import RoundSettings
 
 _SMOOTHING = 0.1
 _CHECKS_A_WINDOW = 100
+_NEWS_WINDOWS = 3
+"""How old the others' news may be. A phone that has learned to wait must not be barred."""
 _RUSH = 500
 """After so many answers in one window, the waits are worked out again."""
 
@@ -27,6 +29,8 @@ class Returns:
         """Anyone can claim a name, so only a time that was told to a genuine token is held against it."""
         self.takes_anyone = True
         """Even a phone that comes before its time, since those that keep theirs could not fill the round."""
+        self.early, self._early = dict[int, float](), dict[int, float]()
+        """Those barred in the last window and in this. The others are told, so that they bar them too."""
         self._arrivals = self._answers = 0
         self.arriving_per_s = self._useful_per_s = self._unfilled = 0.0
         self._settings, self._servers = RoundSettings(), 1
@@ -50,6 +54,8 @@ class Returns:
         wait_s = self.recall.wait_s(applicant.maker, applicant.luck, is_needed)
         if self.is_barred(applicant, now_s):
             wait_s = max(wait_s, self.recall.round_s)  # Or a pause in its asking would pass for patience.
+            if len(self._early) < MOST_EARLY:
+                self._early[applicant.mark] = round(wait_s * (1 - LEEWAY), 1)
         self._census.sent_away(applicant.maker, applicant.phone, applicant.mark, now_s + wait_s, is_genuine)
         self._claimed.make(applicant.mark, due_s := now_s + wait_s * (1 - LEEWAY))
         if applicant.is_proven:
@@ -68,6 +74,10 @@ class Returns:
         """Return the punctual check-ins a second. `unfilled` is a share of the last window's places."""
         latest_per_s, self._settings, self._servers = self._arrivals / seconds, settings, servers
         self._arrivals, self._answers, self._checks_left = 0, 0, _CHECKS_A_WINDOW
+        self.early, self._early = self._early, {}
+        for mark, wait_s in others.early.items():
+            if not self._proven.is_early(mark, due_s := now_s + wait_s - _NEWS_WINDOWS * self._window_s):
+                self._proven.make(mark, max(0.0, due_s))
         self.arriving_per_s += _SMOOTHING * (latest_per_s - self.arriving_per_s)
         self._unfilled += _SMOOTHING * (unfilled - self._unfilled)
         # Check-ins that leave the places empty are of no use, however many they are.

@@ -1,11 +1,14 @@
 """All that admission knows of the other aggregators. Its size does not grow with their number."""
 
+import itertools
 from collections import Counter
 from collections.abc import Iterable
 
 from msgspec import Struct
 
 from layerfold.protocol.records import Beat
+
+MOST_EARLY = 32
 
 
 class Others(Struct, frozen=True, kw_only=True):
@@ -19,6 +22,7 @@ class Others(Struct, frozen=True, kw_only=True):
     away: dict[str, int] = {}
     fleet: dict[str, int] = {}
     """The most that any reports."""
+    early: dict[int, float] = {}
     check_ins_per_s: float = 0.0
     committing: int = 0
     commits_s: float = 0.0
@@ -50,6 +54,7 @@ def pool(beats: Iterable[Beat], round_number: int, process: str) -> Others:
         trips_s=sum(beat.trips * beat.trip_s for beat in current),
         away=away,
         fleet=fleet,
+        early=dict(itertools.islice((one for beat in beats for one in beat.early.items()), MOST_EARLY)),
         check_ins_per_s=sum(beat.check_ins_per_s for beat in beats),
         committing=sum(beat.receipt_s > 0 for beat in beats),
         commits_s=sum(beat.receipt_s for beat in beats),

@@ -22,6 +22,7 @@ def _without(total: Others, own: Others) -> Others:
         trips_s=max(0.0, total.trips_s - own.trips_s),
         away=Counter(total.away) - Counter(own.away),
         fleet=total.fleet,
+        early=total.early,
         check_ins_per_s=max(0.0, total.check_ins_per_s - own.check_ins_per_s),
         committing=max(0, total.committing - own.committing),
         commits_s=max(0.0, total.commits_s - own.commits_s),
