@@ -83,12 +83,12 @@ def test_a_probe_reads_only_its_layer():
         values = [tensor(rng, odd_size(rng)) for _ in range(3)]
         runs = rng.integers(0, rng.choice([4, 200, 2**32]), rng.integers(50), np.uint32)
         for each in runs, np.sort(runs):
-            found = _kernel.probe(values, each, signs := rng.bytes(4 * len(runs)))
+            [(_, _, found)] = _kernel.examine(((values, each, signs := rng.bytes(4 * len(runs))),))
             together = _kernel.examine(((values, b"", b""), (values, each, signs)))
             np.testing.assert_equal(together, [(*_kernel.measure(values), one) for one in (0, found)])
             assert not abs(found) > 32 * len(runs) * 1.001 * _kernel.measure(values)[0] ** 0.5
     with pytest.raises(ValueError, match="bad lengths"):
-        _kernel.probe(values, np.zeros(2, np.uint32), b"1234")
+        _kernel.examine(((values, np.zeros(2, np.uint32), b"1234"),))
     for second in (values, b"", b"1234"), (values, b"", None), ([None], b"", b""), None:
         with pytest.raises((ValueError, TypeError)):
             _kernel.examine(((values, b"", b""), second, (values, b"", b"")))

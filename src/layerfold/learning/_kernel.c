@@ -492,7 +492,6 @@ static PyObject *examine(PyObject *module, PyObject *args) {
 
 static PyMethodDef methods[] = {
     {"examine", examine, METH_VARARGS, NULL},
-    {"probe", probe, METH_VARARGS, NULL},
     {"measure", measure, METH_VARARGS, NULL},
     {"squeeze", squeeze, METH_VARARGS, NULL},
     {"unsqueeze", unsqueeze, METH_VARARGS, NULL},

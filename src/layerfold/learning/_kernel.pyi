@@ -9,13 +9,13 @@ def measure(tensors: list[Values], /) -> tuple[float, float]:
 def fold(total: NDArray[np.int32], updates: list[tuple[list[Values], float, int]], /) -> None:
     """Add `rint(value * multiplier) << shift` for each of 1 to 32 updates. The caller rules out overflow."""
 
-def probe(tensors: list[Values], runs: NDArray[np.uint32], signs: bytes, /) -> float:
-    """Add up these rising runs of 32 values, each value negated where its bit of `signs` is set."""
-
 def examine(
     layers: tuple[tuple[list[Values], NDArray[np.uint32] | bytes, bytes], ...], /
 ) -> list[tuple[float, float, float]]:
-    """For each layer, with its runs and signs, what `measure` and `probe` give."""
+    """For each layer, with its runs and signs, what `measure` gives, and a product.
+
+    That is the sum of these rising runs of 32 values, each negated where its bit of the signs is set.
+    """
 
 def squeeze(plain: memoryview, into: memoryview, /) -> int:
     """Write 32-bit integers with only the bits that each run of them needs. Return the bytes used."""

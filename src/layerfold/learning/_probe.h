@@ -36,17 +36,3 @@ VECTORISED static double probe_layer(const Layer *layer, const uint32_t *runs, c
     }
     return total;
 }
-
-static PyObject *probe(PyObject *module, PyObject *args) {
-    PyObject *list;
-    Py_buffer runs, signs;
-    Layer layer = {0};
-    double total = 0;
-    if (!PyArg_ParseTuple(args, "O!y*y*", &PyList_Type, &list, &runs, &signs)) return NULL;
-    int valid = (runs.len == signs.len || refuse("bad lengths")) && borrow(&layer, list);
-    if (valid) total = probe_layer(&layer, runs.buf, signs.buf, runs.len / 4);
-    release(&layer);
-    PyBuffer_Release(&runs);
-    PyBuffer_Release(&signs);
-    return valid ? PyFloat_FromDouble(total) : NULL;
-}

@@ -11,10 +11,8 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from layerfold.learning import _kernel
 from layerfold.protocol.layout import Layer
 from layerfold.protocol.pace import Probe
-from layerfold.protocol.update import Values
 from layerfold.protocol.weights import Floats
 
 RUN = 32
@@ -58,16 +56,13 @@ class Meter:
         self._gain = math.sqrt(layer.size) / max(1, int(self._sample.lengths.sum()))
         self.runs_and_signs = self._sample.runs, self._signs
 
-    def agreement(self, values: list[Values], norm: float) -> int:
-        """An estimate of the cosine between an update's layer and the trace's signs, in parts of ONE."""
-        return self.agreement_of(_kernel.probe(values, *self.runs_and_signs), norm)
-
     def agreement_of(self, product: float, norm: float) -> int:
+        """An estimate of the cosine between an update's layer and the trace's signs, in parts of ONE."""
         cosine = product * self._gain / norm if norm else 0.0
         return round(ONE * max(-1.0, min(1.0, cosine)))
 
     def direction(self) -> Floats:
-        """What `agreement` multiplies an update by. Simulations use it for many updates at once."""
+        """What an update is multiplied by for its agreement. Simulations use it for many at once."""
         bits = np.unpackbits(np.frombuffer(self._signs, np.uint8), bitorder="little").reshape(-1, RUN)
         inside, flat = np.arange(RUN) < self._sample.lengths[:, None], np.zeros(self._size, np.float32)
         flat[(self._sample.starts[:, None] + np.arange(RUN))[inside]] = self._gain * (1 - 2.0 * bits[inside])
