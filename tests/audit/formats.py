@@ -149,13 +149,17 @@ def term(values, multiplier, shift):
     return np.rint(values * F32(multiplier)).astype(np.int64) << shift
 
 
-def orthogonalise(tensor):
+def orthogonalise(tensor, evens_out):
     x = tensor.reshape(next((size for size in tensor.shape if size > 1), 1), -1)
     tall = x.shape[0] > x.shape[1]
     x = x.T if tall else x
     strips = []
     for strip in np.array_split(x, math.ceil(len(x) / 512)):
         if strip.any():
+            squares, q = (strip.astype(np.float64) ** 2).sum(axis=0), F32(1)
+            if evens_out and len(strip) > 1:
+                q = np.sqrt(squares / squares.mean() + 0.01).astype(F32)
+            strip = strip / q
             strip = strip / F32(np.linalg.norm(strip.astype(np.float64)))
             if len(strip) == 1:
                 strip = strip * F32(0.25)
@@ -163,6 +167,7 @@ def orthogonalise(tensor):
                 for _ in range(5):
                     a = strip @ strip.T
                     strip = 3.4445 * strip + (-4.7750 * a + 2.0315 * a @ a) @ strip
+                strip = strip / q * (np.linalg.norm(strip) / np.linalg.norm(strip / q))
         strips.append(strip)
     x = np.concatenate(strips)
     return x.T if tall else x
@@ -184,5 +189,6 @@ def direction(optimiser, layer, mean, state, steps):
     if optimiser == "muon":
         shapes = [tensor["shape"] for tensor in layer["tensors"]]
         pieces = np.split(u, np.cumsum([math.prod(shape) for shape in shapes])[:-1])
-        u = flat(orthogonalise(piece.reshape(shape)) for piece, shape in zip(pieces, shapes, strict=True))
+        tensors = (piece.reshape(shape) for piece, shape in zip(pieces, shapes, strict=True))
+        u = flat(orthogonalise(tensor, steps > 50) for tensor in tensors)
     return u, {"m": m}

@@ -269,7 +269,7 @@ class Phones:
             if reply["reason"] != "not_received":
                 await asyncio.sleep(reply["retry_after_s"] + self.rng.uniform(0, 0.3))
                 event = await self.pick([self.update, self.put])(upload)
-            elif offset := int(event.get("Upload-Offset", 0)):
+            elif (offset := int(event.get("Upload-Offset", 0))) or self.pick([False, True]):
                 event = await self.patch(upload, event["server"], offset)
             else:
                 event = await self.put(upload)

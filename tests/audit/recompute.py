@@ -140,7 +140,7 @@ def check_average(where, layer, before, after, is_averaged, files, report):
     if report.require(bool(after.get("average")) == is_due, "average", where, after) and is_due:
         kinds = before.get("average") or before["float32"], after["float32"], after["average"]
         old, weights, new = (formats.flat(arrays_of(layer, files[file["name"]])) for file in kinds)
-        c = max(1 / 256, 16 / (after["steps"] - 34))
+        c = max(1 / 256, 8 / (after["steps"] - 42))
         terms = (1 - c) * old.astype(np.float64), c * weights.astype(np.float64)
         allowed = 4 * np.spacing(np.maximum(*map(abs, terms)).astype(F32))
         report.require((abs(new - sum(terms)) <= allowed).all(), "average", where, "is off")

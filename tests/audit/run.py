@@ -370,7 +370,7 @@ def add_up(reports):
 def planned(given):
     """Each run's variant, seed and old releases. There is an upgrade from each of those."""
     names = given.variants or (["lean"] if given.cluster else [*VARIANTS, *DRILLS])
-    for seed, name in itertools.product(given.seeds, names):
+    for name, seed in itertools.product(names, given.seeds):
         each = [[release] for release in given.old_release] if "upgrade" in name else [given.old_release]
         if name == "full" and given.loopback:
             print("Full disks are left out, as they need namespaces.", file=sys.stderr)

@@ -16,7 +16,7 @@ from tests.audit.exports import check_exports, export, export_after_a_disaster
 from tests.audit.formats import BUNDLES, F32, file_of
 from tests.audit.private import size_of
 
-ROUNDS, GOAL = 130, 12
+ROUNDS, GOAL, RECIPE_STEPS = 130, 12, 4
 LEAST_AND_MOST = {"block": (1e-6, 0.2), "head": (1e-8, 0.02)}
 
 
@@ -72,7 +72,9 @@ class Learning(Drill):
             rules = [Rule(layer) for layer in layers]
             for number, index, parts, mean in check_sums(reading, history, data, report):
                 stated = manifests[number]["round"]["layers"][index]
-                rules[index].step(f"version {number} layer {index}", stated, parts, mean, rules, report)
+                uploaded = sum(layer["phones"] for layer in manifests[number]["round"]["layers"])
+                p = min(1, uploaded * RECIPE_STEPS * number / (4 * sum(map(size_of, layers))))
+                rules[index].step(f"version {number} layer {index}", stated, parts, mean, rules, p, report)
             files = files_of(reading, data)
             history.last = ROUNDS
             check_downloads(history, manifests, files, report)
@@ -148,10 +150,10 @@ class Rule:
     def anchor(self):
         return statistics.geometric_mean(self.rates[25:50])
 
-    def floor(self, rules):
+    def floor(self, rules, p):
         if len(self.rates) < 50:
             return 0
-        p, ramp = GOAL / 750, min(1, (len(self.rates) + 1) / 150)
+        ramp = min(1, (len(self.rates) + 1) / 150)
         if self.layer["kind"] == "head":
             return (0.7 + 2.3 * p) * ramp * self.anchor
         blocks = [rule for rule in rules if rule.layer["kind"] == "block"]
@@ -165,7 +167,7 @@ class Rule:
         v = min(1, h / math.sqrt(self.squares / (1 - 0.9**n))) if h else 0
         return self.rates[-1] * math.exp(v * min(max(2.5 * abs(v) / n, 0.15), 0.7))
 
-    def step(self, where, stated, parts, mean, rules, report):
+    def step(self, where, stated, parts, mean, rules, p, report):
         g, due = mean * F32(stated["damping"]), self.first
         if self.rates:
             signs = np.sign(self.trace)
@@ -180,7 +182,7 @@ class Rule:
                 report.require(is_near, "agreement", where, entry, "is not", cosine)
                 report.seen["agreements"] += 1
             least, most = LEAST_AND_MOST[self.layer["kind"]]
-            free, floor = self.feedback(stated, parts, g), self.floor(rules)
+            free, floor = self.feedback(stated, parts, g), self.floor(rules, p)
             due = min(max(free, floor, least), most)
             report.seen["rates at their floor"] += floor > free
         report.require(
