@@ -1,11 +1,18 @@
 """A body that waits in a real socket for memory is counted, though the round closes meanwhile."""
 
 import asyncio
+import contextlib
+import socket
 
 import numpy as np
 
+from layerfold.aggregator.http.door import Door
+from layerfold.aggregator.load import Load
+from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.local import LocalCluster
 from layerfold.models import Checkpoint
+from layerfold.support.wire._wire import Link
+from layerfold.support.wire.connection import Connection
 from tests.aggregator.conftest import AGGREGATOR, LAYOUT, SETTINGS
 from tests.aggregator.connection import begun, connect
 from tests.aggregator.phones import Phones, until
@@ -41,3 +48,25 @@ async def test_a_body_that_waits_for_memory_is_in_time(tmp_path):
         answer, sent = await until(lambda: close_over_a_waiting_body(phones))
         counted = [(one.receipt, upload.deltas) for one, upload in sent if one.status == 200]
         await phones.check_version(answer.receipt.round, counted)
+
+
+async def test_a_body_that_a_thread_has_read_is_unread_until_the_next_batch_tells_of_it():
+    door = Door(settings := AggregatorSettings(storage=["unused"]), Load(settings), 1000)
+    door.batch(1e12)
+    phone, own = socket.socketpair()
+    own.setblocking(False)
+    with phone, contextlib.closing(door):
+        connection = Connection(Link(own.detach(), 0, True), b"", door)
+        connection.take_over()
+        receiving = asyncio.create_task(connection.receive(memoryview(bytearray(4)), 0, 3600))
+        await asyncio.sleep(0)
+        assert not connection.has_unread()
+        phone.sendall(b"body")
+
+        async def is_read():
+            return door.uploads.figures().moved_bytes == 4
+
+        await until(is_read)
+        assert not receiving.done() and connection.has_unread()
+        assert await receiving == 4 and not connection.has_unread()
+        connection.close()

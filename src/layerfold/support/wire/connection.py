@@ -59,6 +59,8 @@ class Connection(asyncio.Transport):
         self._flushing: asyncio.Task[None] | None = None
         self._is_watched = self._is_paused = self._is_taken = self._is_in_lane = self._is_closing = False
         self._linger_until_s = 0.0
+        self._moved: list[int] = []
+        """By the last job, once it has ended."""
 
     @functools.cached_property
     def _socket(self) -> socket.socket:
@@ -75,12 +77,18 @@ class Connection(asyncio.Transport):
         return openssl.has_peer_certificate(self._link)
 
     def has_unread(self) -> bool:
-        """Whether the kernel holds enough to wake a reader. All that is left of a `receive` is enough."""
+        """Whether the kernel holds enough to wake a reader. All that is left of a `receive` is enough.
+
+        A `receive` that has ended counts too until its caller knows, which a batch may put off.
+        """
         if self._is_closing:
             return False
         poller = select.poll()
         poller.register(self._link.fd, select.POLLIN)
-        return bool(poller.poll(0))
+        if poller.poll(0):
+            return True
+        self._owner.uploads.collect()
+        return self._is_in_lane and bool(self._moved)
 
     def silent_s(self) -> float:
         if self._is_closing:
@@ -171,7 +179,7 @@ class Connection(asyncio.Transport):
             await asyncio.wait([self._flushing])
         if not self._has_descriptor:
             return 0
-        moved: list[int] = []
+        self._moved = moved = []
         cancelled, waiter = None, self._loop.create_future()
 
         def on_end(count: int) -> None:

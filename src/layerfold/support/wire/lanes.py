@@ -44,7 +44,7 @@ class Lane:
         """The kernel holds bytes from and for slow peers, which saves wake-ups: `gathering_bytes` in all."""
         self.native, self._on_news = _wire.Lane(name, threads, niceness, gathering_bytes), on_news
         self._hearing = hearing
-        hearing.add(self.native.fileno(), self._collect)
+        hearing.add(self.native.fileno(), self.collect)
 
     def start(
         self,
@@ -65,9 +65,9 @@ class Lane:
     def close(self) -> None:
         self._hearing.remove(self.native.fileno())
         self.native.stop()
-        self._collect()
+        self.collect()
 
-    def _collect(self) -> None:
+    def collect(self) -> None:
         with contextlib.suppress(BlockingIOError):
             os.eventfd_read(self.native.fileno())
         while finished := self.native.take_finished():
