@@ -21,7 +21,7 @@ flow within about 2 s of a leader's death.
 Every read wakes all five members, so the nodes' own poll, once a second, was about a fifth of the idle cost. Between
 publications they now poll every 3 s.
 
-[A later entry](bookkeepers.md) halves the calls again, and covers many aggregators.
+[A later entry](bookkeepers.md) halves the calls again, and covers many aggregators. [Another](cost-of-waking.md) profiles an idle member, and raises the timer slack.
 
 ## Fewer calls
 

@@ -18,7 +18,7 @@ Two machines gave the figures. "Idle" is 32 Zen 3 vCPUs without AVX-512, running
 | The door looks at its load once a second, not four times | Fewer timers. |
 
 Together they took two loops from 8.2 and 9.3 core-s in 30 s of a paced round to 3.95 (busy, and not side by side). The prototypes had gained 42% from batches, 18% from the
-parser and 12% from the token, each by itself. We did not separate them again.
+parser and 12% from the token, each by itself. We did not separate them again. [A later entry](cost-of-waking.md) takes transfers off aiohttp too, and lengthens the batches.
 
 **When to batch** was the hard part. A fixed tick would cap any caller that waits for each answer at five requests a second: the command line, tests, and a round flat out. A rule
 on the rate of events cannot tell those from a crowd. But when phones are being turned away, the round has more than it needs, and a delay costs it nothing. So batches run while 8 to 400 a second are turned
@@ -97,4 +97,4 @@ A profile of the other threads showed a seventh of their time in page faults und
 reading phones and turning them away is 43%, uploads' requests 16%, invitations 4%, downloads' requests 4%, and the ledger and commits most of the rest. Moving downloads' requests to the quick path would save about 1% of the round.
 
 Flat out (`--lean --tls --phones 16000 --senders 900 --processes 14`, idle), four aggregators took 485 updates a second and six took 415, where 1,000 were wanted. With four, an update cost 3.7 ms on the loop, 4.3 in receiving, 0.8 in handshakes,
-7.6 in the other threads, 3.5 in storage and 12 in the load generator. The loops were under half busy. More aggregators made each of those dearer, which points to the machine's memory or its host, and we did not find out which.
+7.6 in the other threads, 3.5 in storage and 12 in the load generator. The loops were under half busy. More aggregators made each of those dearer, which points to the machine's memory or its host, and we did not find out which. [It was neither](flat-out.md).

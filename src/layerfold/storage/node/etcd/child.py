@@ -38,7 +38,7 @@ class Tuning(NamedTuple):
 
 
 BESIDE_BLOBS = Tuning(1, 50_000_000)
-"""More threads than one would only spin. See journal/ledger-cost.md."""
+"""More threads than one would only spin. See journal/cost-of-waking.md."""
 ON_ITS_OWN_MACHINE = Tuning(2, 2_000_000)
 """With one thread, a large read holds up Raft's heartbeats and every commit."""
 
