@@ -63,7 +63,7 @@ With the slower polls, five idle nodes went from 9.0 core-s in ten minutes to 4.
 | Change | Gain by itself |
 |---|---|
 | Uploads, look-ups and whole downloads skip aiohttp | Its handler, task, request and response were 11% of the loop's samples. And a look-up used to hand a kept connection over for good, so a sixth of check-ins went the slow way. |
-| Requests are heard every 0.5 s, and transfers every 0.2 s as before | Turning a phone away fell from 345 µs to 250, without its signature (runs in turn, timed by callback). With all at 0.6 s, the loop took 32.1 core-s for 31,289 check-ins, beside 31.5 for 24,918. |
+| Requests are heard every 0.5 s, and transfers every 0.2 s as before | Turning a phone away fell from 330 µs to 250, without its signature (runs in turn, timed by callback, and admission changed between them). With all at 0.6 s, the loop took 32.1 core-s for 31,289 check-ins, beside 31.5 for 24,918. |
 | One visit to a thread hashes and checks a body | 1,750 fewer visits a round, at about 0.5 ms each by the profile. Not measured alone. |
 | Chores and batches share one grid of times | 13 timers a second fire at 6 moments. Not measured alone. |
 
@@ -74,7 +74,7 @@ Longer batches for requests showed a hole that the short ones already had. A clo
 | Option | Why not |
 |---|---|
 | Ledger calls through the blobs' native link, in a thread (`experiments/ledger_transport.py`) | 1.70 ms a call against aiohttp's 1.99. Waking the thread takes back most of what it saves. |
-| A claim at the upload's first byte, riding on the last commit, and good for a few commits only | That needs no release by a live holder. But uploads take about 2.4 s, so about a sixth would miss the ride, and then six commits in ten need their claim anyway. It would save about 1 core-s. |
+| A claim at the upload's first byte, riding on the last commit, and good for a few commits only | That needs no release by a live holder. But uploads take about 2.4 s, so by our estimate a sixth would miss the ride, and six commits in ten would need their claim anyway. That saves about 1 core-s. |
 | No read with the claim, since the commit's follows | The poll would then fall due just before the commit, and go alone about half the time. |
 | Cheaper handshakes | A full one is 0.31 to 0.44 ms warm, and no tickets are sent. The rest is cold caches. |
 | A newer etcd | conda-forge's is older than Debian's, and we built none. |
