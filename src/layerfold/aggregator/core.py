@@ -146,8 +146,9 @@ class Aggregator:
                 )
                 loops = list(map(group.create_task, work))
                 await me.retired.wait()
-                for loop in loops:
-                    loop.cancel()
+                # An error at the same moment can take a cancellation's place, and a loop outlives errors.
+                while loops := [loop for loop in loops if loop.cancel()]:
+                    await asyncio.wait(loops, timeout=self.settings.poll_s)
         finally:
             me.retired.set()
             self.trouble = "joining the cluster again"
