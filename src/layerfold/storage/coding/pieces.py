@@ -15,7 +15,7 @@ from layerfold.protocol import names
 from layerfold.storage.coding.rule import MAX_PIECES
 
 _PIECE = re.compile(r"([^~]+)~([0-9]{1,3})-([0-9]{1,3})-([0-9]{1,15})\.[0-9a-f]{32}")
-_CACHED_BYTES = 14 << 20
+_CACHED_BYTES = 7 << 20
 """Pieces are hashed a strip at a time, while the code has left it in the processor's cache."""
 _LEAST_STRIP_BYTES = 1 << 20
 """Each strip gives up the GIL."""

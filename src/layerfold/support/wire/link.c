@@ -302,8 +302,8 @@ static Progress move_securely(Link *link, Py_ssize_t until) {
     if (why != YIELDED) return why;
     void *written = lend(link);
     if (!written) return end(link, ENOMEM);
-    /* Otherwise each record takes malloc's lock twice. */
-    if (link->wanted - link->moved > PLAIN_BYTES) ssl.clear_mode(link->tls, SSL_MODE_RELEASE_BUFFERS);
+    /* Otherwise each record takes malloc's lock twice. Only setting a mode tells the layer that reads records. */
+    if (link->wanted - link->moved > PLAIN_BYTES) ssl.clear_mode(link->tls, SSL_MODE_RELEASE_BUFFERS), ssl.set_mode(link->tls, 0);
     why = receive_records(link, until, own_batch(), written);
     if (why == YIELDED && link->job == SEND) why = send_in_batches(link, until, own_batch(), written);
     take_back(link);
