@@ -1,6 +1,6 @@
 # Moving and storing blobs
 
-Reno, lanes, `vmsplice` and the TLS loop have since been [replaced](between-sites.md).
+Reno, lanes, `vmsplice` and the TLS loop have since been [replaced](between-sites.md), and so have [the standard library's HTTP classes](cost-of-a-byte.md).
 
 Aggregators commit 7.5 MB sums, about 20 at a time, to three of five nodes, and the project's headline figure is
 core-seconds. The aim was 0.5 core-s per stored GB, sender included. An off-the-shelf store (Garage) had measured 8 to 11.

@@ -71,7 +71,7 @@ pass over the 30 MB of sums that it touches takes 1.1. So the floor of a fold is
 
 - We expected the compiler to vectorise the plain loops, as it does the float32 ones. Built for AVX-512 or AVX2, they stayed near 2.5 ms. They remain for other processors.
 - A group has 16 possible values. AVX-512 rounds those once, in one register, and each code is then a permutation: 11 instructions for 32 values. AVX2 holds the 8 magnitudes and adds the sign afterwards.
-- The norm keeps the protocol's 32 float64 lanes, so each lane waits for one fused addition a group. That, and not memory, is its limit. A norm with its own rule for packed tensors could save a core-second a round.
+- The norm keeps the protocol's 32 float64 lanes, so each lane waits for one fused addition a group. That, and not memory, is its limit. [Most tensors now avoid the lanes](cost-of-a-byte.md), with the same bits.
 - The exact peak would cost as much as the norm. The bound for overflow is instead 8 times the largest scale, and at most the norm, since a huge scale over zero codes would otherwise make it useless.
 - The sums are now seven times the update, so what matters is how many updates share a pass. The limit rose from 6 to 32.
 
