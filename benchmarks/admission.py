@@ -205,9 +205,9 @@ def surges(new):
     cluster.view.config.paused = False
     surge("resumed after three hours")
     for _ in range(3):
-        cluster.lose_server(with_its_phones=False)
-    for _ in range(3):
         cluster.start_server()
+        cluster.lose_server(with_its_phones=False)
+    cluster.forget_beats()
     surge("every server restarted at once")
     for times in (2, 5):
         cluster.settings = replace(USUAL, goal=times * USUAL.goal)

@@ -169,6 +169,10 @@ class Cluster:
         for visit in (*lost.uploads.visits, *lost.waiting, *lost.batch):
             self._upload(visit)
 
+    def forget_beats(self):
+        self.view.beats = []
+        self._beats.clear()
+
     def _open(self, number, expected):
         for visit in getattr(self, "visits", {}).values():
             visit.is_over = True
@@ -320,6 +324,7 @@ class Cluster:
     def tick(self):
         self.now_s += TICK_S
         view, book, now_s = self.view, self.book, self.now_s
+        book.opened_s += TICK_S * view.config.paused
         while self._events and self._events[0][0] <= now_s:
             *_, step, visit = heapq.heappop(self._events)
             if not visit.is_over:

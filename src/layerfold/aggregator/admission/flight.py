@@ -28,6 +28,14 @@ class Flight:
         self._counted = deque([(0.0, 0)])
         """The round's count, by the time since its first invitation."""
 
+    def sound_s(self, trip_s: float) -> float:
+        """For the next round. Long trips may have been a queue, which must not become the standard."""
+        return (
+            min(trip_s, max(_LONG_SHARE * self._longest_s / _LONGER, self._last_trip_s))
+            if self.is_long(trip_s)
+            else trip_s
+        )
+
     def is_long(self, trip_s: float) -> bool:
         return trip_s > max(_LONG_SHARE * self._longest_s, _LONGER * self._last_trip_s)
 

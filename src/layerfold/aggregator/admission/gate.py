@@ -195,8 +195,7 @@ class Admission:
 
     def _plan_returns(self, view: View, current: _Round, seconds: float, now_s: float) -> None:
         settings, spread_s, servers = current.book.settings, current.quota.spread_s, max(1, len(view.members))
-        unfilled = max(0, self._draw.left) / max(1, self._draw.places)
-        per_s = self._returns.next_window(settings, servers, view.others, unfilled, seconds, now_s)
+        per_s = self._returns.next_window(settings, servers, view.others, self._draw, seconds, now_s)
         coming = per_s * min(settings.deadline_s, spread_s + settings.phone_s) * settings.return_rate
         is_scarce = coming < settings.goal and current.book.elapsed_s(now_s) > spread_s / 2
         self._returns.takes_anyone = is_scarce or not spread_s

@@ -38,7 +38,10 @@ class Quota:
         """A stage of this server held its invitations back."""
         last_trip_s = (last and last.trip_s) or 0.0
         self.spread_s = timetable.spread_s(book.settings, 0.0 if last and last.was_held else last_trip_s)
-        self._flight = Flight(book.settings, self._aim, self.spread_s, last_trip_s) if has_cdn else None
+        sound_s = last._flight.sound_s(last_trip_s) if last and last._flight else last_trip_s
+        self._flight: Flight | None = (
+            Flight(book.settings, self._aim, self.spread_s, sound_s) if has_cdn else None
+        )
         self._due_s: float | None = None
         self._busy: dict[str, float] = {}
         self._open: dict[str, int] = {}

@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from layerfold.aggregator.admission.appointments import Appointments
 from layerfold.aggregator.admission.census import Census, FleetSize
+from layerfold.aggregator.admission.draw import Draw
 from layerfold.aggregator.admission.lots import Applicant
 from layerfold.aggregator.admission.recall import LEEWAY, Recall
 from layerfold.aggregator.state.others import MOST_EARLY, Others
@@ -67,11 +68,13 @@ class Returns:
         settings: RoundSettings,
         servers: int,
         others: Others,
-        unfilled: float,
+        draw: Draw,
         seconds: float,
         now_s: float,
     ) -> float:
-        """Return the punctual check-ins a second. `unfilled` is a share of the last window's places."""
+        """Return the punctual check-ins a second. `draw` is that of the window which has ended."""
+        # Places that stay empty at a server which few phones ask say nothing of the others.
+        unfilled = max(0, draw.left) / max(1, draw.places) if self._arrivals >= draw.places else 0.0
         latest_per_s, self._settings, self._servers = self._arrivals / seconds, settings, servers
         self._arrivals, self._answers, self._checks_left = 0, 0, _CHECKS_A_WINDOW
         self.early, self._early = self._early, {}
