@@ -1,6 +1,6 @@
 # Telling each phone when it is wanted
 
-*Rests have since gone: see [a phone that keeps asking](nagging.md). So has handing on a lost server's census, which needed every server's beat.*
+*Rests have since gone: see [a phone that keeps asking](nagging.md).*
 
 Phones were told to come back within a round. Two million new TLS connections a round would cost 1,600 core-s or more. The target was 50,
 with a fair chance for every phone, surges still filled, and nothing about a phone in the ledger.
@@ -50,6 +50,36 @@ Over those three days a phone had 1.09 turns on average, and each maker's phones
 
 **A miss:** phones that asked every 30 s had 165 turns in those 442 rounds. Rests give way while phones are scarce, which in that fleet is most
 of the day, and a phone that nags looks like one that was recalled. Shorter waits for phones that are awake by day would spread that load, and were not tried.
+
+## A lost census
+
+Each server counts only the phones that it sent away, so its loss shrinks the fleet and shortens every wait. Release 0.2.0 handed the count on through every server's beat, which they no longer all read.
+Having survivors add the loss to their own counts would count it twice whenever a beat was late. The fleet's size now simply falls slowly, by 1/e in three waits, and beats carry it only while the censuses fall short of it.
+It is kept by maker, or one that invented phones and left would lengthen everyone's wait. CENSUS
+
+## A rush
+
+`layerfold bench fleet --tls` once gave 27,000 check-ins a round, and another time 16,121 on the same code. The difference was how fast its 2 million phones first came. The census is a window and a beat behind, which at 13,000 a second is 40,000 phones,
+and they were told waits for a far smaller fleet.
+
+| Model: check-ins in the next ten minutes, after all came within | 60 s | 150 s | 400 s |
+|---|---|---|---|
+| As it was | 32,677 | 35,477 | 19,476 |
+| Recall at most the wanted rate (our first guess) | | 34,907 | |
+| Add twice the last window's growth | **33** | 13,320, with none for 200 s | |
+| **Follow the server's own census within the window** | 25,788 | 20,036 | |
+
+Too long a wait empties a round, and too short a one costs a few core-seconds, so the estimate may err only one way. The benchmark then gave 20,656 check-ins and 41 core-s (one run, a busy machine).
+
+## Rare reach again
+
+With 0.05% reaching the low layers, 8 to 10 of 60 model rounds starved a layer. Every rare phone was recalled, so they grew until they won enough lots to seem common, and then all were sent away for a day.
+
+| Rounds of 60 that starved a layer | 0.3% reach it | 0.05% |
+|---|---|---|
+| As it was | 0 | 10 |
+| Recall only twice as many as there are places for them | 4 | 1 |
+| **And once rare, they are common only at twice the count** | 0 | 1 |
 
 ## A place for a durable limit on turns
 

@@ -40,9 +40,29 @@ around the measured median trip, from invitation to receipt.
 - The median of the last 48 trips did badly here. A round's last phones are its slowest, so replacements stopped early, and
   a site lost at 360 s left 4,359. The last 512 are used.
 - Real rounds then reached 4,923 at 450 s and 4,995 at 585 s, because each set of replacements fell a few short. Aiming 1.2% above
-  the goal closed model rounds at 497 to 556 s with 97.6% of on-time phones counted at worst, and 2% gave 96.2%. It is 1%.
+  the goal closed model rounds at 497 to 556 s with 97.6% of on-time phones counted at worst, and 2% gave 96.2%. It was 1%.
 - **A kill over-invited,** when counts were kept by aggregator name: 124 invitations against a schedule of 94. Counts are kept by
   process, only rise, and are passed on for processes that have gone.
+
+## The end of a round
+
+A round of 1,700 with `invite_s=122` took 235 to 278 s, where 0.2.0 took 182 by inviting so many that 18% of on-time phones worked in vain. If 97% are to be counted, the last invitations need about 70 s, so 190 s is the floor.
+The benchmark's phones return at 0.82, where 0.85 is expected, and the shortfall came out in waves of replacements, each a trip long.
+
+| Model: seconds, and on-time phones counted | 18% vanish | 15% vanish |
+|---|---|---|
+| Aim 1% above the goal, and allow two windows for late counts | 277, 99.3% | 221, 98.6% |
+| 2% above | 245, 98.6% | 206, 98.2% |
+| 3% above | 229, 97.8% | 195, **97.0%**, and 95.9% at worst |
+| 2%, and learn the return rate within the round | 253, 98.3% | 246, 98.4% |
+| 2%, and more for phones that will not be back within a trip | 247, 98.4% | 206, 98.1% |
+| 2%, and no allowance for late counts | 225, 98.1% | 206, 97.9% |
+| 1.5%, no allowance, and learn the rate | 219, 98.4% | 208, 98.0% |
+
+The allowance hid 50 vanished phones just as the invitations ended, which also spoiled the learned rate. The model's counts are not late, and real ones are, so it is now one window. Real rounds at 2% counted 97.3% and 97.9%,
+which is too near the limit, so the aim is 1.5% above. A trace of a real round showed a learned rate of 0.88 at 130 s, against a true 0.825, so we did not keep that.
+
+A place used to be taken only after the ledger's read, and lapsed with its window. When reads were spaced out to save cost, rounds took 249 and 313 s in place of 210. A place is now taken when it is offered, and a window's places follow its real length.
 
 ## Not done
 

@@ -49,16 +49,36 @@ The last column is not solved. Its three slowest nodes cannot carry their share,
 Two smaller things mattered. A write that is given up resets its connection, or the kernel would go on pushing it down the slow link, in front of etcd's packets. And a writer that distrusts a majority forgives them all,
 since the fault was then its own, and *k* = 1 would send fifteen whole copies. Neither was measured alone.
 
-## An open fault: the pacer
+## The pacer on a thin link
 
-`links thin` has two writers flat out on links of 15 Mbit/s. A commit usually takes 1.6 s, but a few take 7, because [the pacer](between-sites.md#congestion-control) starves one of the two connections on some link. A write
+`links thin` has two writers flat out on links of 15 Mbit/s. A commit usually took 1.6 s, but a few took 7, because [the pacer](between-sites.md#congestion-control) starved one of the two connections on some link. A write
 now waits for its slowest connection, so it feels that.
 
 | | Commit p50, p90, worst, s | MB/s | Worst ledger call, s |
 |---|---|---|---|
-| As it is | 1.6, 4.9, 7.9 | 4.5 | 0.49 |
+| As it was | 1.6, 4.9, 7.9 | 4.5 | 0.49 |
 | No pacer | 1.9, 2.8, 3.4 | 5.3 | 0.54 |
 | Never below 0.6, or 0.8, of what the connection has carried lately | 1.7, 4.2, 7.1; 1.7, 4.4, 5.6 | 4.4, 4.5 | 0.44, 0.32 |
 | Never below 0.6, or 0.8, of what the process's other connections carry | 1.8, 4.1, 8.0; 1.4, 4.1, 8.1 | 4.5, 4.8 | 0.35, 0.59 |
 
-Neither floor helped much, so neither was kept. The pacer stays, because on separate machines the ledger starved without it, which namespaces cannot show. Try it without, on separate machines, where the ledger has machines of its own.
+Neither floor helped much. A trace of each tick then showed why. At 900 kB/s a tick holds three bursts of 64 kB, so one time-out reads as a loss of 100% and a rate near 0. The limit fell to its floor of 250 kB/s in one step,
+"lately" fell with it, and the neighbour, which lost nothing, kept the link.
+
+The pacer exists for many connections on one link, so each remedy was also run on `links full`, where the share of bytes sent again stands in for the ledger's lost packets. Each figure is one run of 25 to 60 s.
+
+| | `thin`: commit p99, s | `full`: sent again |
+|---|---|---|
+| As it was | 7.4, 7.6 | 11% |
+| No pacer | 3.6 | 22% |
+| Judge once in 250 kB, or 500 kB | 7.8, 5.4 | |
+| Once in 500 kB, and do not grow meanwhile | 9.7 | |
+| Once in 1 MB | 3.7, 2.8, 3.9 | 21% |
+| The same, but every tick while long-run loss is over 10% or 13% | 6.2 to 9.1 | |
+| Weigh each tick by its bytes | 6.0 | 15% |
+| The same, and allow slow connections 10% loss | 3.9 | 18% |
+| Never below 0.5 of the best rate over 1 MB, which fades by a tenth with each MB | 5.1, 5.1 | 15% |
+| Never below 0.7 of it | 3.9, 4.9 | 14% |
+| **Never below 0.75 of it** | 4.1, 3.5, 4.4, 3.9 | |
+
+Judging once a megabyte passes by switching the pacer off wherever shares are small. The best rate keeps most of the pacer, since on a full link no span is quick. It does cost a few points of loss there.
+The ledger's p99 was 0.3 to 0.5 s in every run, but namespaces cannot show it starving.

@@ -18,14 +18,40 @@ or a fleet that ignores its times would never fill a round. It now applies only 
 A name in an unchecked token proves nothing, and holding it against the phone would let a stranger bar anyone. So it only makes the server check
 the next early token, at most 100 in a window, and a time counts only if it was told to a genuine one.
 
-A keyed schedule would need no memory, but cannot tell a phone that slept through its slot from one that nags, and most phones sleep.
+## A keyed schedule
+
+A slot that is a keyed function of the name needs no memory, and all servers agree on it. `experiments/admission_keyed_slots.py` makes a phone's lot the time since its slot. Over one day of 300,000 phones:
+
+| | Of the goal | Turns, by hours awake: 2, 6, 10, 24 | A phone that asks every 30 s |
+|---|---|---|---|
+| Keyed slots, most phones sleep | 86% | 0.4, 0.7, 1.1, 2.6 | **120** |
+| Remembered times | 100% | 0.3, 0.7, 1.1, 4.8 | 2.6 |
+| Keyed slots, all awake | 100% | 1.4 | **107** |
+| Remembered times | 100% | 1.4 | 1.0 |
+
+Whenever places are left, the window must widen to take phones that missed their slots, and without memory one that nags is such a phone in every round. A window that never widens would fix that, and leave rounds empty at night and in a surge.
+
+## Moving between servers
+
+The audit's phones stay with a server until it fails them, and then move to one whose memory of them has run out. They had 1.8 to 3.0 turns in 12 rounds, against 0.74. Four things let them in:
+
+| Cause | Now |
+|---|---|
+| Each server knew only what it had said | Beats carry a keyed hash of up to 32 phones just barred, and the others bar them too. By itself, in virtual time: 1.7 turns became 0.2, against 1.3. |
+| After a start, the smoothed rate of check-ins was still near 0, which passed for a shortage | A shortage counts only in the second half of the invitations, and one full window ends it. |
+| A small fleet's wait is under 2 s, so a short pause passed for patience | A barred phone waits a round at least. |
+| A server that few phones asked took its empty places for the cluster's shortage | They count only if as many phones came. |
+
+AUDIT Its nagging phones all start in an empty round, while the others come over 30 s, so nearly all win that first draw, as any new phone would. In virtual time, starting them like the others gave 0.6 and 0.9 turns, against 0.7.
+
+## Earlier results
 
 In two days of 2 million phones that sleep, one that asked every 30 s had 8 turns, and an obedient one that never sleeps 2.2: while phones are scarce many are called back within a round, and so is it.
 
 Without rests more phones come back. `layerfold bench fleet --tls` gave 27,000 check-ins and 51 core-s a round on a busy machine, with the reserve lowered from 2 to 1.75. 0.2.0 had 16,000 and 36, and the target is 50.
-The model has 17,000 to 20,000, and we did not find what the benchmark adds.
+The extra ones came from [the benchmark's first rush](come-back-times.md#a-rush).
 
-**What remains.** Each aggregator knows only what it said. A phone that asks each of them twice and then waits is in that many draws. A cure needs a signed time that the phone
+**What remains.** A phone that is never caught early is never reported. One that asks each aggregator twice and then waits is in that many draws. A cure needs a signed time that the phone
 brings back, which phones of earlier releases do not, or shared state for every check-in.
 
 ## What a stranger can learn

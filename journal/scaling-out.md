@@ -32,7 +32,7 @@ different rules all reached. The flood then gave the slowest nodes the same 40 M
 - **The nodes' sweeps grew with nodes × aggregators.** Each read every share's record twice, every 30 s and at each phase of a close. With 55 and 96, closing to sealed took 15.7 s. Putting sweeps off by their size, keeping them out of the close and giving etcd a second thread
   made that 3.1 s, and fewer reads by the aggregators 1.0. The first two were not measured apart. etcd's cores did not fall, so the sweeps were the stalls and not the load.
 - **A close waits for the slowest machine.** Three of 32 moved 30 MB/s, and one of them was a reducer. Their commit *times* did not stand out, since admission had already made their commits small. Their commit *sizes* did.
-- **A site's loss starves the phones that must send again.** The door keeps out a resend as it does a newcomer, so they waited up to 147 s. This is not mended.
+- **A site's loss starves the phones that must send again.** The door kept out a resend as it did a newcomer, so they waited up to 147 s. They now [go first](door-of-commits.md#who-goes-first).
 - **An aggregator can now reach the ledger and no storage node.** While each node was both, that could hardly happen. It gave up, joined again at once, and held every close for a minute. The audit found it, and it now stays out until it reaches most nodes.
 - **A restarted aggregator repeated its invitations**, in one whole round of three on two aggregators: 89% of on-time phones were counted, and 217 GB downloaded. Short rounds had not shown it.
 

@@ -31,10 +31,12 @@ That standing queue is what keeps storage busy and shows when it has grown.
 Two were not built. Estimating storage's capacity from the duration of quiet commits fails because every server then claims all of a shared link.
 A window of phones at work needs to know who has vanished, which was the larger part of the old rule.
 
-## The door of commits
+## The first door of commits
 
-It is a window of open uploads, which each receipt opens or closes by how the longest recent wait compares with the limit.
-It is also shut while any phone has waited longer than that. The limit is stricter while another server is quick, since steering is then free.
+[A rate](door-of-commits.md) has replaced it, and the figures for storage and a slow aggregator on this page are those of the window.
+
+It was a window of open uploads, which each receipt opens or closes by how the longest recent wait compares with the limit.
+It was also shut while any phone has waited longer than that. The limit is stricter while another server is quick, since steering is then free.
 It is looser when even small commits are slow, as between sites, where fewer phones would not help.
 
 | What went wrong | Result | Now |
@@ -60,7 +62,23 @@ and an allowance that fills up is withdrawn.
 
 Behind a CDN the only sign is still the trip. We first cut the next round's aim only after a collapse, and the test of 0.2.0 showed half of the invited phones
 working in vain in every milder round. Now a round with long trips that was still counting at full rate at its deadline sets the next aim to what it counted. Slow phones
-do not meet that condition for long, because their next round invites sooner. In the model, at a third of the link, rounds count 21%, 64%, 70% and 74% of what it carries.
+do not meet that condition for long, because their next round invites sooner. In the model, at a third of the link, rounds counted 21%, 64%, 70% and 74% of what it carries.
+
+Release 0.2.0 had 86% in that first round, because it started slowly. By the time that long trips show, half of a round's invitations are out, and transfers that share a link all finish late together.
+So where `files_url` names a CDN, a round now limits the phones at work (`admission/flight.py`). We tried to have that one rule replace the cut of the next round's aim. Each cell is successive rounds in the model, with float32 files:
+
+| Phones at work | A third of the link: of what it carries | Sound CDN: of the goal | Phones twice as slow: of the goal |
+|---|---|---|---|
+| No limit | 20%, 65% | 100% | 96%, 97% |
+| A ninth of the goal, or those counted within a tolerable trip | 83%, 57% | **70%** | **30%, 56%** |
+| Three times those while trips are short | 85%, 65% | 100% | 75%, **80%** |
+| Growth that falls smoothly as trips lengthen | 88%, 60%; at a tenth the third round collapsed | 100% | 78%, 96% |
+| Growth unless trips are twice those of the first phones | **37%, 21%** | 100% | 92%, 100% |
+| **Three times while trips are short, and the next round aims at what was counted** | 93%, 92% | 100% | 92%, 100% |
+
+No measure within one round told slow phones from a full link in every case: the ratio of trips to the first phones' was 1.6 for both. So both rules stay. Two more faults showed at sizes that we had not tuned on.
+The "first phones" were a fixed eight, which spoiled a round of 1,000 (17% of on-time phones counted); they are now a share of the first flight, and four seeds counted 50% to 93% of the link. And with two thirds of the link, a round took the last one's queue for the phones' own
+pace and collapsed to 40%. Long trips no longer become the standard, and rounds there count 77% to 92%.
 
 ## Trips
 
@@ -78,6 +96,10 @@ three members or fewer no digest kept its invitations. The new process never hea
 whenever a process of the round has gone. The new process also dated every earlier invitation to its own start, took a trip of 60 s for about 800 s, and invited nobody for a minute.
 It now spreads them over the round so far. In virtual time, with real aggregators and a goal of 2,000, a restart after 5 s invited 2,760 phones before and 2,531 after, against 2,533 with no kill.
 If every aggregator is down before that digest is written, the fenced process's invitations are still forgotten.
+
+That left a gap. A trace of a real round showed the new process planning its first window 1.5 s before the digest came. It knew of 1,099 invitations out of 2,030, made 53 more, and dated the missing ones to that moment.
+Three such rounds of 1,700 counted 96.4% to 97.3% of on-time phones. Our first guess, that receipts held up by the kill passed for vanished phones, was wrong: waiting a fifth of a trip before replacing them changed nothing in the model.
+A process that joins late now offers one place a window for three windows, and dates the history afresh in each.
 
 ## Results
 
@@ -101,12 +123,9 @@ In the model, a cold cluster counted the whole goal in 450 to 480 s: 5,000 and 5
 
 ## Misses and costs
 
-- **With too little storage the p99 is 5 to 7 s, where the target was 5,** and up to 11 s in the round in which it falls. A limit of 2.75 s gave 6.7 and 3.8 s in real rounds, and only 64% to 77% of storage in the model.
-  Part of the real tail is single commits that [storage's pacer](late-writes.md) starves. The rest is the price of not throttling distant storage: from its own waits, a server cannot
-  tell a commit that is slow at any load from one that shares a full link. Comparing commits of different sizes could, and was not built.
-- Learning that a server is slow costs about 16 phones. That is over 1% of a round of 1,500.
 - At a tenth of the storage, those invited before the first slow receipt are more than the round can count: a third to two thirds of them are wasted, and the p99 is 14 to 59 s.
-- **The first round behind a jammed CDN is worse than with 0.2.0's slow start:** 21% of what it carries, against 86%. At a tenth that round stays open for its quorum, for two hours in the model.
+- Behind a CDN with a tenth of what is needed, the first round counts 15% to 30% of what it carries (0.2.0: 82% after a start), and if it falls so far after a calm round, that round can stay open for its quorum for 40 minutes.
+- Behind a sound CDN, float32 phones three times as slow give 33%, 61% and 71% of the goal, and 75% without one.
 - With float32 files, phones three times as slow give 75% of the goal. If a site's loss leaves 87% of the links needed, rounds fill, but up to 13% of on-time phones are surplus.
-- A phone that has waited long at the door gets no precedence over a new one.
 - **It is not smaller.** With `load.py` and the link's gauge, 49 named constants in 1,172 lines became 41 in 1,314. Of those, `admission/` went from 43 to 28.
+  The flight, the line at the door and the shared census and early phones have since made that about 1,580 lines.
