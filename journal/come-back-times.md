@@ -55,7 +55,7 @@ of the day, and a phone that nags looks like one that was recalled. Shorter wait
 
 Each server counts only the phones that it sent away, so its loss shrinks the fleet and shortens every wait. Release 0.2.0 handed the count on through every server's beat, which they no longer all read.
 Having survivors add the loss to their own counts would count it twice whenever a beat was late. The fleet's size now simply falls slowly, by 1/e in three waits, and beats carry it only while the censuses fall short of it.
-It is kept by maker, or one that invented phones and left would lengthen everyone's wait. CENSUS
+It is kept by maker, or one that invented phones and left would lengthen everyone's wait.
 
 ## A rush
 

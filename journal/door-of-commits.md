@@ -49,7 +49,7 @@ No server can see that a body went to one that died, so the client says so, by r
 `python -m benchmarks.admission_links CASE`, on a busy machine, all verified. Each cell is a round: phones counted, and the p99 in seconds. The pacer's [floor](late-writes.md#the-pacer-on-a-thin-link) is part of the change.
 With the window and the pacer all but off, one round had 5.9 s on too little storage, and 3.5 s with a slow aggregator.
 
-REAL
+The figures are in [the performance page](../docs/performance.md#overload-and-failures).
 
 With real aggregators in virtual time and half the storage needed, the first round's p99 was 3.3 to 4.3 s in six seeds, where the window gave 6.7 and 4.7 in two.
 
