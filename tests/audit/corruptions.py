@@ -46,9 +46,15 @@ def edit_manifest(events, data, edit, *which):
 
 def flip_signs(data, body):
     tensors, metadata = formats.unpack(data[body])
-    signs = {"uint16": np.uint16(0x8000), "uint8": np.array([0, 0x80, *[0] * 16], "u1")}
-    flipped = {name: t ^ signs[t.dtype.name] if t.dtype.kind == "u" else -t for name, t in tensors.items()}
-    data[body] = formats.pack(flipped, metadata)
+    data[body] = formats.pack({name: negated(tensor) for name, tensor in tensors.items()}, metadata)
+
+
+def negated(tensor):
+    if tensor.dtype != np.uint8:
+        return tensor ^ np.uint16(0x8000) if tensor.dtype == np.uint16 else -tensor
+    flipped = tensor.copy()
+    flipped.ravel()[1::18] ^= 0x80  # every group's scale, and a ninth of any factors
+    return flipped
 
 
 @caught_by("exactly_once")
@@ -237,7 +243,7 @@ def replay_a_packed_update_twice(events, data):
     for event in answered(events, "update"):
         tensors, metadata = formats.unpack(data[event["body"]])
         sizable = all(1e-9 < layer["norm"] < 1e9 for layer in event["reply"]["layers"])
-        if sizable and all(rows.dtype == "uint8" for rows in tensors.values()):
+        if sizable and all(rows.dtype == "uint8" and rows.ndim == 2 for rows in tensors.values()):
             doubled = {name: rows.copy() for name, rows in tensors.items()}
             for rows in doubled.values():
                 rows[:, :2] = (rows[:, :2].copy().view("<u2") + 0x80).view("u1")

@@ -96,8 +96,20 @@ def pack_int4(values):
     return np.hstack([bits[:, None].view("u1"), codes[:, :16] | codes[:, 16:] << 4])
 
 
+def pack_factored(values, multiples):
+    """Each column's factor is its root mean square times its multiple, as servers take any."""
+    columns = values.reshape(-1, values.shape[-1])
+    bits = bfloat16_bits(np.sqrt((columns.astype(np.float64) ** 2).mean(axis=0)) * multiples)
+    rows = pack_int4(columns / np.where(widen(bits) == 0, F32(1), widen(bits)))
+    return np.concatenate([rows.ravel(), bits.view("u1")])
+
+
 def unpack_rows(rows, shape):
-    """A packed tensor of either kind. The width of its rows tells which."""
+    """A packed tensor of any kind. Its own shape tells which."""
+    if rows.ndim == 1:
+        plain, factors = np.split(rows, [-2 * shape[-1]])
+        with np.errstate(invalid="ignore"):
+            return unpack_rows(plain.reshape(-1, 18), shape) * widen(factors.copy().view("<u2"))
     if rows.shape[1] == 18:
         codes = np.hstack([rows[:, 2:] & 15, rows[:, 2:] >> 4])
         with np.errstate(invalid="ignore"):  # a private round counts updates with infinite scales

@@ -36,7 +36,8 @@ async def take_part(client, about, folder, rng, is_lean):
     chosen = np.argsort(answer.prices - rng.gumbel(size=len(answer.prices)))[: PROFILE["budget"]].tolist()
     sizes = {i: sum(np.prod(tensor.shape) for tensor in layout.layers[i].tensors) for i in chosen}
     deltas = {i: rng.standard_normal(size, np.float32) / 100 for i, size in sizes.items()}
-    wire = rng.choice(["float32", "bfloat16", "int8", *["int4"] * 3 * is_lean]).item()
+    lean = ["int4", *[answer.recipe.known_wire] * 2] if is_lean else []
+    wire = rng.choice(["float32", "bfloat16", "int8", *lean]).item()
     body = bytes(encode_update(layout, deltas, 16, wire))
     about |= {
         "round": answer.round,

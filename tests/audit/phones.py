@@ -181,6 +181,7 @@ class Phones:
         recipe |= {
             "lean": self.rng.random() < self.lean_share and self.packs,
             "packs": self.packs,
+            "factors": invitation.get("recipe", {}).get("factors", False) and self.pick([False, True]),
             "scores": scores or make_scores(invitation, self.rng),
         }
         if layers := invitation.get("private_layers"):

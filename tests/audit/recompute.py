@@ -100,6 +100,7 @@ def sent_layers(receipt, manifest, history, data, report):
     )
     report.require(facts == claims, "arithmetic", facts, "were sent for", receipt)
     report.seen.update({f"counted {kind}", *(f"counted {tensor.dtype}" for tensor in tensors.values())})
+    report.seen["counted with factors"] += any(t.dtype == np.uint8 and t.ndim == 1 for t in tensors.values())
     for index in set(sent) & set(stated):
         yield index, stated[index], arrays_of(layout["layers"][index], body, metadata.get(f"scale.{index}"))
 

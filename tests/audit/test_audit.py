@@ -40,8 +40,8 @@ def test_the_audits_arithmetic_gives_the_protocols_test_vectors():
     vectors, packed = (
         json.loads(part.split("```")[0]) for part in page.split("## Test vectors")[1].split("```json")[1:]
     )
-    for kind, width in (("int4", 18), ("int6", 52)):
-        rows = np.frombuffer(bytes.fromhex(packed[kind]["data"]), "u1").reshape(-1, width)
+    for kind, shape in (("int4", (-1, 18)), ("int6", (-1, 52)), ("factored", -1)):
+        rows = np.frombuffer(bytes.fromhex(packed[kind]["data"]), "u1").reshape(shape)
         assert formats.unpack_rows(rows, packed[kind]["shape"]).ravel().tolist() == packed[kind]["values"]
     noise = np.random.default_rng(0).normal(size=1000).astype("f4")
     assert abs(formats.unpack_rows(formats.pack_int4(noise), [1000]) - noise).max() < abs(noise).max() / 14
@@ -81,6 +81,7 @@ def test_the_promises_hold_under_faults_and_a_corrupted_record_fails(tmp_path, s
         "bundles",
         "bundle ranges",
         "counted uint8",
+        "counted with factors",
         "packed weights",
         "replays",
         "sealed blobs",

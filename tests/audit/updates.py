@@ -11,7 +11,9 @@ FLAWS = ["not_finite", "bad_layout", "too_many_layers", "bad_examples", "bad_for
 NOISE = np.random.default_rng(0).normal(0.2, 1, 2**21).astype(np.float32)
 
 
-def make_update(seed, layout, max_layers, flaw=None, layers=None, lean=False, scores=None, packs=True):
+def make_update(
+    seed, layout, max_layers, flaw=None, layers=None, lean=False, scores=None, packs=True, factors=False
+):
     """Skewed to the top, so that the bottom layers often miss their quorum."""
     rng, count = np.random.default_rng(seed), len(layout["layers"])
     odds = 2.0 ** np.arange(count)
@@ -36,6 +38,9 @@ def make_update(seed, layout, max_layers, flaw=None, layers=None, lean=False, sc
             if kind == "I8":
                 metadata[f"scale.{index}"] = repr(float(spread) / 40)
                 tensors[tensor["name"]] = np.clip(values * 40, -128, 127).astype(np.int8)
+            elif kind == "U8" and factors and rng.random() < 0.75:
+                multiples = rng.choice([1, 1, 1, -1, 0.01, 300, 0], tensor["shape"][-1])
+                tensors[tensor["name"]] = formats.pack_factored(values * np.float32(spread), multiples)
             elif kind == "U8":
                 tensors[tensor["name"]] = formats.pack_int4(values * np.float32(spread))
             else:
@@ -44,7 +49,9 @@ def make_update(seed, layout, max_layers, flaw=None, layers=None, lean=False, sc
     if flaw == "not_finite":
         victim = tensors[rng.choice(list(tensors))]
         bad = np.float32(rng.choice([np.nan, np.inf, -np.inf]))
-        if lean:  # a group's scale
+        if lean and victim.ndim == 1:  # the first group's scale, or the last column's factor
+            victim[rng.choice([[0, 1], [-2, -1]])] = bad.reshape(1).view("u1")[2:]
+        elif lean:  # a group's scale
             victim[rng.integers(len(victim)), :2] = bad.reshape(1).view("u1")[2:]
         else:
             victim.flat[rng.choice([-1, rng.integers(victim.size)])] = bad
