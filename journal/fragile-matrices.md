@@ -2,8 +2,9 @@
 
 **Problem.** Both codes together should stay within 0.005 nats of float32. They cost about 0.02 on SmolLM2-135M and 0.007 on the stand-in.
 Each figure was one run, so we knew neither which code it was, nor whether it was chance.
+[Fitted grids](fitted-grids.md) and [column factors](column-factors.md) came later, and took on what is left here.
 
-All training runs here are `experiments/code_gap.py` on `1ad06cc`, in one process. Runs of one seed see the same phones and text.
+All training runs here are `experiments/code_gap.py` as it was at `d27c8f6`, run on `1ad06cc`, in one process. Runs of one seed see the same phones and text.
 
 ## Which code, and is it chance
 

@@ -30,7 +30,7 @@ and the test hung: inside one call a trickle kept renewing it.
 `SO_RCVLOWAT` has the kernel gather a megabyte before it wakes a thread, which halves the cost of a slow upload. At 12,000 uploads that asks for 8 GB. A lane now has a budget, a ninth of
 `memory_mb`, and each link may have a 64th of what is left. A few dozen uploads get the whole megabyte, and a crowd converges on equal shares with no count of its members. The default of `memory_mb` rose by that ninth, so that the pool is as large as before.
 
-Not covered: a download's send buffer. The kernel sizes it from the peer's speed, up to `tcp_wmem`, and a peer that stalls is cut off after `idle_s`.
+Downloads' send buffers [got a budget of the same kind later](download-floor.md#memory), and each is now a tenth.
 
 ## Patching TLS
 

@@ -68,7 +68,7 @@ the cipher 20%, and interrupts 8%. The ways past these are closed to us:
 | `MSG_ZEROCOPY`, or splicing from a ring | On loopback the first only moves the copy to the reader. The second cannot tell when a page is free. |
 | TLS in the kernel | These kernels lack it, so it could not be measured. |
 
-So downloads get cheaper only by being smaller, or through a CDN. The bench gives `server_core_seconds_without_downloads` for that case.
+[A later try](download-floor.md) measured the floor, and gained a little more. So downloads get much cheaper only by being smaller, or through a CDN. The bench gives `server_core_seconds_without_downloads` for that case.
 
 ## Fresh pages
 

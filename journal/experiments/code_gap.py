@@ -38,6 +38,10 @@ def int4(matrix, rng):
     matrix[...] = codes.decode_int4(codes.encode_int4(matrix), matrix.shape)
 
 
+def factored(matrix, rng):
+    matrix[...] = codes.decode_int4(codes.encode_factored(matrix), matrix.shape)
+
+
 def nudged(matrix, rng):
     """An error too small to matter by itself. It shows how far two equal runs drift apart."""
     matrix[...] = matrix.astype(ml_dtypes.bfloat16)
@@ -55,7 +59,7 @@ def rank2(matrix, rng):
     rest.addmm_(left, right.T).mul_(size)
 
 
-UPLOADS = {"float32": None, "int4": int4, "nudged": nudged, "rank2": rank2}
+UPLOADS = {"float32": None, "int4": int4, "factored": factored, "nudged": nudged, "rank2": rank2}
 
 
 class Arm(Lean):

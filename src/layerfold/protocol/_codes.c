@@ -79,7 +79,7 @@ INLINE int pack4_batch(uint8_t *restrict out, const float *restrict values) {
 }
 
 /* Draws a few grids that span the group, and takes the one whose weighed error is least. Steps differ as well as
- * shifts, or bfloat16 would leave so few grids that every version chose the same (journal/fragile-matrices.md). */
+ * shifts, or bfloat16 would leave so few grids that every version chose the same (journal/fitted-grids.md). */
 INLINE void choose_grid(float *step, float *least, const float *restrict values, const float *restrict stakes,
                         float low, float high, uint32_t seed) {
     float steps[GRIDS], leasts[GRIDS], inverses[GRIDS], errors[GRIDS];

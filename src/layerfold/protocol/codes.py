@@ -53,7 +53,8 @@ def encode_int4(delta: Floats) -> Groups | None:
 def encode_factored(delta: Floats) -> Groups | None:
     """`encode_int4` with every column brought to one size first, if the matrix has the rows to pay for that.
 
-    Otherwise a large activation's column sets each group's scale, and drowns the others.
+    Otherwise a large activation's column sets each group's scale, and drowns the others
+    (journal/column-factors.md).
     """
     rows = delta.reshape(-1, delta.shape[-1])
     if len(rows) < _FEWEST_FACTORED_ROWS:
