@@ -11,7 +11,7 @@ from layerfold.protocol.messages import CountedLayer, Manifest, Receipt
 from layerfold.protocol.privacy import Period, Spending
 from layerfold.sim.chaos.checker import arithmetic, noise
 from layerfold.sim.chaos.checker.arithmetic import Floats, Total
-from layerfold.sim.chaos.checker.optimisers import Doubles, is_step, matrices
+from layerfold.sim.chaos.checker.optimisers import Doubles, by_strip, is_step, matrices
 
 Counted = Sequence[tuple[Receipt, Mapping[int, Sequence[Floats]]]]
 """Each receipt of a round, with the tensors of each of its layers."""
@@ -38,10 +38,11 @@ def least_epsilon(rho: float, delta: float) -> float:
     return low
 
 
-def _capped(matrix: Doubles) -> Doubles:
-    """For one that is too small to be cut into strips."""
-    left, values, right = np.linalg.svd(matrix, full_matrices=False)
-    return np.asarray(left * np.minimum(values, 0.1 * np.sqrt(matrix.shape).sum()) @ right)
+def _capped(strip: Doubles) -> Doubles:
+    over = np.linalg.norm(strip, axis=0) / (0.1 * (1 + math.sqrt(len(strip))))
+    excess = np.maximum(over, 1) if len(strip) > 1 else 1
+    left, values, right = np.linalg.svd(strip / excess, full_matrices=False)
+    return np.asarray(left * np.minimum(values, 0.1 * np.sqrt(strip.shape).sum()) @ right / excess)
 
 
 class Privacy:
@@ -90,7 +91,7 @@ class Privacy:
             momentum += 0.9 * self._momenta.get(held, 0)
         self._momenta[held] = momentum
         step = after.round.layers[index].rate * np.concatenate(
-            [_capped(each).ravel() for each in matrices(after.layout.layers[index], momentum)]
+            [by_strip(_capped, each).ravel() for each in matrices(after.layout.layers[index], momentum)]
         )
         return is_step(old, new, step)
 
