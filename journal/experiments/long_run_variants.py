@@ -4,15 +4,31 @@ import numpy as np
 
 from layerfold.learning import leans, optimiser
 
-_orthogonalise = optimiser._orthogonalise
+
+def whiten_both_sides(state, mean, ahead, steps):
+    """For `optimiser._orthogonalise_evenly`: Shampoo, with each side estimated after whitening the other."""
+    left, right = state.get("roots") or map(np.eye, mean.shape)
+    for side, whitened in ("left", mean @ right), ("right", (left @ mean).T):
+        state[side] = 0.98 * state.get(side, 0) + 0.02 * whitened @ whitened.T / np.square(whitened).sum()
+    if steps < 20 or steps % 5 == 0:
+        state["roots"] = [
+            vectors * (values / values.mean() + 0.01 + 1 / steps) ** -0.5 @ vectors.T
+            for values, vectors in map(np.linalg.eigh, (state["left"], state["right"]))
+        ]
+    direction = state["roots"][0] @ ahead @ state["roots"][1]
+    return direction * 0.9 * min(mean.shape) ** 0.5 / np.linalg.norm(direction)
 
 
-def orthogonalise_even_columns(strip):
-    """For `optimiser._orthogonalise`."""
-    columns = np.square(strip, dtype=np.float64).sum(axis=0)
-    if len(strip) > 1 and columns.any():
-        strip /= np.sqrt(columns / columns.mean() + 0.01)
-    _orthogonalise(strip)
+def orthogonalise_adam(ratio):
+    """For the head's matrix, after Adam."""
+    direction = ratio.T.copy()
+    optimiser._orthogonalise(direction)
+    return direction.T * np.linalg.norm(ratio) / np.linalg.norm(direction)
+
+
+def coherence(trace, direction, steps):
+    """For `steering.plenty`: how much of a step's squared length persists in the trace."""
+    return (trace @ trace) / (direction @ direction) / (1 - 0.99**steps) ** 2
 
 
 def schedule_free(weights, lead, step, steps, near=0.9):

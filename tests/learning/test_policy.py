@@ -52,7 +52,7 @@ def test_a_block_that_half_the_phones_cannot_reach_is_held_far_below_the_fastest
 def test_after_the_search_a_rate_has_a_floor_that_few_phones_lower_and_the_reach_limit_overrides():
     paces = {layer: Pace(1e-5, 1.0, 50, anchor) for layer, anchor in enumerate([1e-5, 0.1, 1, 1, 0.01, 0.01])}
     state = msgspec.structs.replace(
-        initial_state(LAYOUT), optimiser="muon", paces=paces | {2: Pace(1e-5, 1.0, 49, 1)}, rounds=1
+        initial_state(LAYOUT), optimiser="muon", paces=paces | {2: Pace(1e-5, 1.0, 49, 1)}
     )
     receipts = [receipt([0, 1, 2, 3, 4])] + [receipt([5])] * 4
 
@@ -85,6 +85,15 @@ def test_a_wider_model_keeps_its_phones_at_the_top_until_it_has_had_as_much_text
     assert shares_of_phones(of_size(200_000), rounds=1200)[0] == pytest.approx(1 / 3)
     assert shares_of_phones(of_size(200_000), rounds=100, examples=4096)[0] < 0.1
     assert shares_of_phones(of_size(4_000_000), rounds=10**6)[0] < 0.1
+
+
+def test_a_wide_models_floor_stays_low_however_long_it_has_trained():
+    layout = Layout(tuple(Layer(f"blocks.{i}", (TensorSpec(f"w{i}", (2_000_000,)),)) for i in range(6)))
+    paces = dict.fromkeys(range(6), Pace(1e-5, 1.0, 5000, 0.01))
+    state = msgspec.structs.replace(
+        initial_state(layout), optimiser="muon", paces=paces, rounds=5000, median_examples=1
+    )
+    assert policy(state, layout=layout).rules([receipt(range(6))] * 1000)[0].least < 0.0071
 
 
 def test_the_head_keeps_more_phones_than_a_block_when_coverage_is_even():

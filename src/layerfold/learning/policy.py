@@ -158,7 +158,7 @@ class Policy:
         supply = steering.supply(weighting.usual_trainers(self._state.coverage, cohort)[blocks])
         for index, share in zip(blocks, supply.tolist(), strict=True):
             anchors[index] = share * max(anchors[index], min(top, ranges[index].first))
-        plenty = self._plenty(cohort)
+        plenty = self._plenty(cohort, rates.FLOOR_ROUNDS)
         return [rates.floor(*each, plenty) for each in zip(self._layers, paces, anchors, strict=True)]
 
     def _freedom(self, makers: Mapping[str, votes.Maker]) -> Reals:
@@ -172,15 +172,16 @@ class Policy:
                 freedom[index] = (reach[index] / reach[self._blocks[-1]]) ** self._learning.reach_power
         return freedom
 
-    def _plenty(self, cohort: Cohort) -> float:
+    def _plenty(self, cohort: Cohort, rounds: int) -> float:
         """Apps count examples as they please, so no more than one is believed for each of a phone's steps."""
         examples = min(self._state.median_examples, self._phone_steps)
         weights = sum(layer.size for layer in self._layers)
-        return steering.plenty(cohort, examples, self._state.rounds, weights)
+        return steering.plenty(cohort, examples, rounds, weights)
 
     def _targets(self, cohort: Cohort) -> Reals:
         freedom = self._freedom(self._state.makers)
-        slope = steering.loosened(self._learning.coverage_slope, freedom, self._plenty(cohort))
+        plenty = self._plenty(cohort, min(self._state.rounds, steering.REMEMBERED_ROUNDS))
+        slope = steering.loosened(self._learning.coverage_slope, freedom, plenty)
         heads = [index for index, layer in enumerate(self._layers) if layer.kind == "head"]
         return steering.targets(cohort, self._quorum, slope, heads if self._learning.coverage_slope else ())
 

@@ -41,7 +41,9 @@ SEARCH_STEPS = 50
 FLOORS = {"block": 1.5, "head": 3.0}
 """In anchors. Feedback finds the best rate for the next few rounds, and an average can bear more."""
 THIN_FLOOR = 0.7
-"""What those fall to as rounds get smaller. With 1,024 phones the stand-in stalled on the full ones."""
+"""What those fall to as rounds get thinner for the model's size. A wide model stalled on the full ones."""
+FLOOR_ROUNDS = 64
+"""The floor is full if so many rounds give plenty of text. More would not make any one step less noisy."""
 FLOOR_STEPS = 150
 """The floor rises until then, while Muon's memory lengthens."""
 

@@ -35,11 +35,11 @@ class Controller(Struct, frozen=True):
 
 
 def plenty(cohort: Cohort, examples: float, rounds: int, weights: int) -> float:
-    """From 0 to 1, as rounds like this one add up to EVEN_EXAMPLES for each of the model's weights.
+    """From 0 to 1, as so many rounds like this one add up to EVEN_EXAMPLES for each of the model's weights.
 
     Phones alone do not say how noisy a mean is: the same round is ample for one model and thin for a wider.
     """
-    seen = int(cohort.slots.sum()) * examples * min(rounds, REMEMBERED_ROUNDS)
+    seen = int(cohort.slots.sum()) * examples * rounds
     return min(1.0, seen / (EVEN_EXAMPLES * max(1, weights)))
 
 
