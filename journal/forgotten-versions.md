@@ -37,3 +37,5 @@ Two ways were left. A marker takes a node up to 3 s, so the very last version co
 The last two are built. A close that was done twice can leave two manifests of one number. A later manifest shows which was published. Without one, the receipts are kept, that number serves no weights, and the weights go on under the clock's number.
 
 A first version also skipped for a manifest whose files were incomplete. That is what stopping an aggregator in mid-publication leaves, so the loss of one disk could have dropped a sealed round. A ledger that has the round sealed now finishes it.
+
+The manifest with the clock's number is stored before the ledger names it, and that transaction fails whenever a starting node has just changed the list of nodes. At first the next try took that manifest up as a forgotten version. Lost rounds were then counted from the clock's number, and cost one round's budget however many they were. Training now goes on only from a version that a round made.

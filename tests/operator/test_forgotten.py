@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from layerfold.errors import Missing
 from layerfold.operator import forgotten
+from layerfold.operator.restore import renumbered
 from layerfold.protocol import records
 from layerfold.protocol.weights import sign_manifest
 from layerfold.storage import garbage
@@ -90,5 +91,26 @@ def test_versions_with_no_marker_yet_keep_their_numbers(closed_twice):
             assert (skip_above, found[2].has_weights, found[2].has_receipts) == (3, False, True)
         else:
             assert (skip_above, found[2].ref, found[2].has_weights) == (None, world.history.refs[3], True)
+
+    simulate(main)
+
+
+@pytest.mark.parametrize(("closed_twice", "is_marked"), [(False, False), (True, False), (False, True)])
+def test_a_rescue_that_is_tried_again_does_not_take_up_its_own_new_number(closed_twice, is_marked):
+    """Lost rounds are counted from the last version found, so they would cost no privacy budget."""
+
+    async def main(world):
+        disks, opened, secrets, manifests = await three_rounds(world)
+        if not is_marked:
+            del disks[garbage.marker(world.history.refs[3])[0]]
+        stray = {"reverted_to": 0} if closed_twice else {"version": 5, "previous": "lost"}
+        ref, data = sign_manifest(replace(manifests[3], **stray), secrets)
+        disks[ref.manifest] = data
+        first, _ = await disks.found(opened, secrets)
+        ref, data = sign_manifest(renumbered(first[-1].ref, manifests[3], manifests[3], 1000), secrets)
+        disks.update([(ref.manifest, data), *[garbage.marker(ref)] * is_marked])
+        again, skip_above = await disks.found(opened, secrets)
+        assert [(one.ref, one.has_weights) for one in again] == [(one.ref, one.has_weights) for one in first]
+        assert skip_above == 1000
 
     simulate(main)

@@ -46,6 +46,8 @@ async def versions(
     found += unmarked
     while found and not newest:
         entry, manifest = found.pop()
+        if not manifest.round:  # A rescue's own. Lost rounds would be counted from it, and go unpaid.
+            continue
         needed = set(garbage.version_files(replace(entry, has_receipts=False), manifest))
         needed -= {garbage.marker(entry.ref)[0]}
         try:
@@ -91,14 +93,15 @@ class _Search(NamedTuple):
     async def unmarked(self, manifests: Collection[str], last: VersionRef) -> tuple[list[Version], bool]:
         """The line from `last` that goes furthest, and whether another ends at the same number.
 
-        A close that is done twice can store two manifests. Only a later one shows which was published.
+        A close that is done twice can store two manifests. Only a later one shows which was published,
+        and not one that an earlier try of this rescue left.
         """
         lines: dict[str | None, list[Version]] = {last.manifest: []}
         ends = [last.manifest]
         for name in _after(last, manifests):
             if (one := await self._version(name)) and one[1].previous in lines:
                 lines[name] = [*lines[one[1].previous], one]
-                ends.append(name)
+                ends += [name] if one[1].round else []
         numbers = list(map(garbage.number_in, ends))
         return lines[ends[-1]], numbers.count(numbers[-1]) > 1
 
