@@ -95,4 +95,7 @@ Two rounds side by side, both verified. The new side also has the new admission,
 
 Two earlier runs of the old code took 59.1 and 65.4 for the three, in rounds of 210 and 220 s.
 
+On 32 idle Zen 3 vCPUs, one run of the new code took 18.0 core-s in the loops, 2.3 in handshakes and 13.5 in etcd, with a receipt p99 of 1.77 s and a round of 230 s. **That is 33.8 where it was 46.6, and 25 was missed.**
+The 46.6 is a median of three runs on another machine of the same kind.
+
 What is left of the loop is flat: check-ins 23%, invitations and transfers' requests 13%, signatures 11%, the ledger's calls 13%, asyncio's own turns 13%, and commits and the close most of the rest.

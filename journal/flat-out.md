@@ -45,7 +45,21 @@ and those are hyperthreads: 32 processes encrypt 20 times what one does.
 | Change | Gain |
 |---|---|
 | Uploads skip aiohttp, and a server commits when all servers' updates would reach the goal, if each has as many | 520 and 499 a second became 547. The loop's 3.2 ms became 3.0. |
-| A crowd of updates is committed once no more are coming | The counts that the last rule rests on are seconds old on a server that is no bookkeeper. |
+| A crowd of updates is committed once no more are coming | The counts that the last rule rests on are seconds old on a server that is no bookkeeper. With six aggregators the end fell from 8 s to under 4, though the close got quicker meanwhile too. |
 | The collector runs by the clock | The 50,000 objects that wait for a commit set it off each time. With the small model, side by side, loop and threads took 3.30 and 3.44 ms an update against 3.69 and 3.78. |
 | Two checking threads in place of 36 | Nothing, so not taken. |
 | A generator that checks no certificate | 0.1 to 0.15 ms of its 11, so not taken. |
+
+## The whole
+
+Updates a second, every run. The last column also has this release's cheaper commits and closes. A star marks a run that waited over 10 s in all for its host's cores.
+
+| | Before | After |
+|---|---|---|
+| Four aggregators | 520, 499, 492* | 638, 636, 555* |
+| Six | 545, with the first change | 749, 678* |
+| Eight | | 685 |
+| Six, and 36,000 phones | | 808 |
+
+**1,000 was missed.** Six aggregators take about 1,000 a second while the uploads flow, for 12 s on a quiet host, and about 900 over 40 s. That uses 26 of the 32 vCPUs, and the generator has two fifths of them.
+Eight are no faster. Four stay bound by their GILs, at about 830. So the next step is fewer cycles for each byte, or the generator on another machine.
