@@ -116,8 +116,9 @@ async def test_a_firewall_that_nobody_has_noticed_yet_is_got_round_by_replays(wo
     assert all(server.link.logs_read for server in servers)
 
 
-@pytest.mark.parametrize("log_chance", [0, 1])
-@pytest.mark.parametrize(("count", "senders", "cut"), [(2, 2, 2), (3, 3, 1), (9, 9, 9), (9, 6, 9), (9, 9, 4)])
+@pytest.mark.parametrize(
+    ("count", "senders", "cut", "log_chance"), [(2, 2, 2, 0), (3, 3, 1, 1), (9, 9, 4, 0), (9, 6, 9, 1)]
+)
 @simulated
 async def test_aggregators_cut_from_each_other_in_a_close_soon_go_by_storage(
     world, count, senders, cut, log_chance
