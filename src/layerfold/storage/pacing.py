@@ -22,7 +22,7 @@ log = logging.getLogger(__name__)
 TICK_S = 0.2
 FULL_LOSS = 0.05
 """Below this, TCP repairs the ledger's packets before anyone misses them."""
-LONG_QUEUE_S = 0.15
+LONG_QUEUE_S, SHORT_QUEUE_S = 0.15, 0.03
 NEWS_WEIGHT = 0.2
 """Of one tick, in the averages. A short burst of loss is usual when a connection speeds up."""
 LEAST_BYTES_PER_S = 250e3
@@ -55,8 +55,8 @@ def counts_of(connection: socket.socket) -> Counts:
 class Limit:
     """One connection's, in bytes a second."""
 
-    def __init__(self) -> None:
-        self.rate = math.inf
+    def __init__(self, is_burst: bool = False) -> None:
+        self.rate, self._is_burst = math.inf, is_burst
         self._counts = self._span_began = Counts()
         self._loss = self._queue_s = self._carried = self._best = 0.0
 
@@ -64,6 +64,7 @@ class Limit:
         before, self._counts = self._counts, now
         sent_bytes, busy_s = now.sent_bytes - before.sent_bytes, (now.busy_us - before.busy_us) / 1e6
         self._follow_best(now)
+        growth = 1.1
         if sent_bytes and busy_s and self._best:
             loss = (now.resent_bytes - before.resent_bytes) / sent_bytes
             queue_s = (now.round_trip_us - now.least_round_trip_us) / 1e6
@@ -75,7 +76,9 @@ class Limit:
                 cut = 0.8 * min(self.rate, max(carried, self._carried))
                 self.rate = max(cut, LEAST_OF_BEST * self._best, LEAST_BYTES_PER_S)
                 return
-        self.rate = 1.1 * self.rate if self.rate < UNLIMITED_FROM_BYTES_PER_S else math.inf
+            if self._is_burst and not loss and queue_s < SHORT_QUEUE_S:
+                growth = 2.0
+        self.rate = growth * self.rate if self.rate < UNLIMITED_FROM_BYTES_PER_S else math.inf
 
     def _follow_best(self, now: Counts) -> None:
         span_bytes = now.acknowledged_bytes - self._span_began.acknowledged_bytes
@@ -108,8 +111,11 @@ class _Pacer:
 _pacer = functools.cache(_Pacer)
 
 
-def pace(connection: socket.socket) -> None:
-    """For a connection that will send blobs, until it is closed."""
+def pace(connection: socket.socket, is_burst: bool = False) -> None:
+    """For a connection that will send blobs, until it is closed.
+
+    In a burst many begin together and all are waited for. So the last must claim the link as the others end.
+    """
     if is_loopback(connection.getpeername()[0]):
         return
     try:
@@ -117,7 +123,7 @@ def pace(connection: socket.socket) -> None:
     except OSError:
         _warn_of_no_bbr()
     else:
-        _pacer().limits.setdefault(connection, Limit())
+        _pacer().limits.setdefault(connection, Limit(is_burst))
 
 
 @functools.cache

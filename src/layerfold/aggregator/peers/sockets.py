@@ -171,7 +171,7 @@ class Sockets:
             while not (await asyncio.wait([answering], timeout=_WORKING_EVERY_S))[0]:
                 await _on_thread(self._serving, stream, lambda: stream.sendall(_WORKING))
             frames = answering.result()
-            pacing.pace(stream)
+            pacing.pace(stream, is_burst=True)
         except BaseException:
             answering.cancel()
             stream.close()
