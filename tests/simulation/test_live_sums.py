@@ -162,12 +162,17 @@ async def test_survivors_share_the_layers_of_a_reducer_that_dies(world):
 
 @pytest.mark.parametrize("layers", [3, 8])
 def test_a_slow_aggregator_only_sends_its_sums_and_a_leader_that_can_be_spared_too(layers):
+    async def put_after(seconds, put, *arguments):
+        await asyncio.sleep(seconds)
+        await put(*arguments)
+
     async def main(world):
-        leader, *_, slow = servers = await world.start(5, layers=layers)
+        leader, *_, slow = servers = await world.start(5, layers=layers, goal=20)
         for server in servers:
-            server.core.me.committed(20 if server is slow else 10, 10**9)
-        await fill(world, servers)
-        await close(world, 10)
+            server.link.put = partial(put_after, 2 if server is slow else 1, server.link.put)
+        with mock.patch("layerfold.aggregator.state.incarnation._ENOUGH_BYTES", 1):
+            await fill(world, servers, each=4)  # The plan is made near the goal, once all have committed.
+            await close(world, 20)
         assert not asked([slow], "live") + asked([slow], "reduce")
         assert bool(asked([leader], "reduce")) == (layers == 8)
 

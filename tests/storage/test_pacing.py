@@ -6,9 +6,9 @@ import pytest
 from layerfold.storage import pacing
 
 
-def after(*ticks, bytes_per_s=10e6):
+def after(*ticks, bytes_per_s=10e6, is_burst=False):
     """Each is a loss and a queue in ms. The connection sends at its limit, but for what is lost."""
-    limit, sent, resent = pacing.Limit(), 0, 0
+    limit, sent, resent = pacing.Limit(is_burst), 0, 0
     for count, (loss, queue_ms) in enumerate(ticks, 1):
         more = min(limit.rate, bytes_per_s) * pacing.TICK_S
         sent, resent = sent + more, resent + loss * more
@@ -27,6 +27,13 @@ def test_a_full_link_slows_a_connection_but_never_stops_it(full):
     assert after(*[full] * 5) < 10e6
     assert after(*[full] * 300) == pacing.LEAST_BYTES_PER_S
     assert after(*[full] * 300, *[(0, 0)] * 100) == math.inf
+
+
+def test_a_connection_of_a_burst_soon_claims_a_link_that_has_emptied_and_no_other():
+    crowded = [(0.1, 20)] * 300
+    assert after(*crowded, *[(0, 2)] * 6, is_burst=True) > 10e6 > 10 * after(*crowded, *[(0, 2)] * 6)
+    for busy in [(0.01, 2), (0, 60)]:
+        assert after(*crowded, *[busy] * 6, is_burst=True) == after(*crowded, *[busy] * 6)
 
 
 def test_a_time_out_on_a_thin_link_does_not_cost_a_connection_its_share():
