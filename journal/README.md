@@ -19,6 +19,8 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Counting what had arrived before the close](arrived-work.md)
 - [The GIL and the way from a body to its sums](checking-an-update.md)
 - [A ledger load that grows with the aggregators, and not with their square](bookkeepers.md)
+- [Planning the close, and a peer that falls silent](planning-the-close.md)
+- [Committing early on a slow link](early-commits.md)
 
 ## Admission
 
@@ -27,6 +29,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Telling each phone when it is wanted](come-back-times.md)
 - [Admitting by the slowest stage](slowest-stage.md)
 - [A phone that keeps asking](nagging.md)
+- [A rate at the door of commits](door-of-commits.md)
 
 ## Moving bytes
 
@@ -41,6 +44,8 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Leaving a silent server](client-time-outs.md)
 - [One stranger could stop a server](one-stranger.md)
 - [Which code costs loss, and the matrices that 6 bits harm](fragile-matrices.md)
+- [A factor for each column of an upload](column-factors.md)
+- [Fitting the 6-bit grid to the columns that matter](fitted-grids.md)
 
 ## Storage
 
@@ -110,6 +115,10 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [What etcd costs](ledger-cost.md)
 - [Making and checking 150 GB a round](load-generator.md)
 - [Waking cold: the event loop and the downloads](waking-cold.md)
+- [What the loop and the ledger cost when nothing much happens](cost-of-waking.md)
+- [The cost of a byte, from the fold to the disk](cost-of-a-byte.md)
+- [The floor under a download, and its memory](download-floor.md)
+- [What holds a flat-out round back](flat-out.md)
 
 ## Checking
 

@@ -61,3 +61,11 @@ On a busy machine, 17 s of load on 3 storage nodes took about 43 core-s for 550 
 aggregators, 9 in the load and 4 in the blob servers. The model's size plays no part. With the default poll of 0.5 s a
 round took about 2.5 s, so runs poll at 0.2 s and fence at 1.5 s. Faults against aggregators and against storage run as two
 independent series, which gives about one fault every 4 s, and overlaps that nobody planned.
+
+## A plant that did nothing
+
+One CI run passed `--plant zombie_live_sum` with no violation. Forty more runs were all caught, so the cause is inferred and was not seen. The plant counted as felt once it had dropped a commit. But the total is still
+right if the dropped updates are zero in every layer that the ledger lists for that aggregator, and one layer in fifty is sent as zeros. It is also right if the close takes that share from storage.
+
+Running the test again until it fails would hide a checker that misses the bug half of the time. So the plant now counts as felt only when a sum that is really wrong has been handed to a close, and the run makes
+a new zombie each round until then, five at most. The checker must still catch that one sum.

@@ -26,3 +26,8 @@ Binding port 0 and closing the socket gives a port from the range that outgoing 
 thousands of those. etcd also needs the next two ports, and remembers them. So blocks of four come from 12,000 to 32,000,
 below that range. A UDP socket with the block's number is the lock between clusters: it does not hinder the TCP listeners,
 holds while the node is down, and needs no lock file to clean up.
+
+## The port that no lock covered
+
+In one CI run an aggregator could not listen on 28016, though its cluster held that block's lock. Aggregators that are set up by `certs` also listen 1,000 above their port, and two tests start such servers. That is the only
+listener that we found outside the locks. Locking both blocks would stop a stored cluster whose own ports happen to lie 1,000 apart. So new blocks come from every other thousand, and a stored cluster keeps what it has.
