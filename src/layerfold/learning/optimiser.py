@@ -17,6 +17,7 @@ from layerfold.protocol.layout import Layer
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.pace import Pace
 from layerfold.protocol.weights import Floats, split
+from layerfold.support.pages import recycled_array
 
 MOMENTUM = 0.9
 MUON_MOMENTUM = (0.8, 0.95)
@@ -144,7 +145,7 @@ def _muon_momentum(steps: int) -> float:
 
 
 def _blend(old: Floats | None, new: Floats, keep: float) -> Floats:
-    blended = new * np.float32(1 - keep)
+    blended = np.multiply(new, np.float32(1 - keep), out=recycled_array(len(new), np.float32))
     if old is not None:
         for block in blocks(len(old)):
             blended[block] += old[block] * np.float32(keep)

@@ -25,7 +25,7 @@ def split(layer: Layer, flat: Floats) -> dict[str, Floats]:
 
 def join(layer: Layer, arrays: Mapping[str, NDArray[np.generic]]) -> Floats:
     pieces = [arrays[tensor.name].reshape(-1) for tensor in layer.tensors]
-    return np.concatenate(pieces, dtype=np.float32, casting="unsafe")
+    return np.concatenate(pieces, out=recycled_array(layer.size, np.float32), casting="unsafe")
 
 
 def encode_file(arrays: Mapping[str, NDArray[np.generic]]) -> memoryview:
