@@ -1,8 +1,8 @@
 """The server's step on a noised total. It sees nothing else of the round, so it costs no privacy.
 
 Each round takes back most of the last one's noise, and that works only while steps are linear in the totals
-and the rate changes slowly. So this is plain momentum, but for the few directions and neurons that stand out
-of the noise. Totals and rates are in deviations of the noise. `journal/private-learning.md` has what lost.
+and the rate changes slowly. So this is plain momentum, but for the few directions that stand out of the
+noise. Totals and rates are in deviations of the noise. `journal/private-learning.md` has what lost.
 """
 
 import math
@@ -39,11 +39,8 @@ def step(
     zeros, state, pace = np.zeros_like(noised), state if pace else {}, pace or Pace(FIRST_RATE)
     momentum = MOMENTUM * state.get("private_momentum", zeros) + _FRESH * noised
     direction, kept = momentum.copy(), {"private_momentum": momentum}
-    # A period that release 0.2 began keeps its step, since its rates were found for that.
-    if is_even := "private_momentum" not in state or "private_even" in state:
-        kept["private_even"] = np.ones(1, np.float32)
     for strip in strips(layer, direction):
-        (_cap_evenly if is_even and len(strip) > 1 else _cap)(strip)
+        _cap(strip)
     rounds = period.budget.rounds
     search = max(min(SEARCH_ROUNDS, rounds / 3), rounds / 10)
     if pace.steps < search:
@@ -65,15 +62,6 @@ def _after(pace: Pace, agreement: float, left: float) -> Pace:
     square = SQUARE_DECAY * pace.square + (1 - SQUARE_DECAY) * agreement**2
     vote = min(1.0, agreement / math.sqrt(square / (1 - SQUARE_DECAY**pace.steps))) if square else 0.0
     return Pace(pace.rate * math.exp(vote * GAIN * math.sqrt(left / pace.steps)), square, pace.steps)
-
-
-def _cap_evenly(strip: Floats) -> None:
-    """The busiest neurons, and a head's commonest words, would hold the rate down for all the others."""
-    edge = _FRESH * (1 + math.sqrt(len(strip)))
-    gains = np.maximum(np.einsum("ij,ij->j", strip, strip) / edge**2, 1) ** -0.5
-    strip *= gains
-    _cap(strip)
-    strip *= gains
 
 
 def _cap(strip: Floats) -> None:

@@ -39,10 +39,8 @@ def least_epsilon(rho: float, delta: float) -> float:
 
 
 def _capped(strip: Doubles) -> Doubles:
-    over = np.linalg.norm(strip, axis=0) / (0.1 * (1 + math.sqrt(len(strip))))
-    excess = np.maximum(over, 1) if len(strip) > 1 else 1
-    left, values, right = np.linalg.svd(strip / excess, full_matrices=False)
-    return np.asarray(left * np.minimum(values, 0.1 * np.sqrt(strip.shape).sum()) @ right / excess)
+    left, values, right = np.linalg.svd(strip, full_matrices=False)
+    return np.asarray(left * np.minimum(values, 0.1 * np.sqrt(strip.shape).sum()) @ right)
 
 
 class Privacy:
