@@ -131,4 +131,5 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Checks that need separate machines](separate-machines.md)
 - [What separate machines showed of the scale-out](scaling-out.md)
 - [Reading the scale-out against the promises](reading-the-scale-out.md)
+- [Reading the lean round for faults](reading-the-lean-round.md)
 - [Auditing coded storage, and drills](audit-drills.md)

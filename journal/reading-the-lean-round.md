@@ -1,0 +1,45 @@
+# Reading the lean round for faults
+
+The work that made a round cheaper touched the places where a promise is easiest to break: one pool of memory for everything, a second way in for uploads, squeezed sums,
+a new code, and a close that waits for more. So the changes since `d27c8f6` were read again, by a model that had written none of them. A suspicion counted as a fault only once a test showed it.
+
+## The fault
+
+`declare-lost` stores a manifest under the clock's number, and then names it in the ledger. That transaction fails whenever a starting node has just changed the list of nodes. The next try took the manifest up
+as a forgotten version, so `resume` counted lost rounds from the clock's number and charged one, however many there were. On a real cluster with three lost rounds, ε was 5.12 in place of 5.24.
+The same retry forgot that two manifests had shared the last number. [Both are mended](forgotten-versions.md#numbers-that-were-still-used-twice).
+
+## Suspicions that did not hold
+
+| Suspicion | How it was tried | Result |
+|---|---|---|
+| The pool lends pages that a thread, socket or late write still uses, or stale bytes get stored. | A copy that pools every size, and overwrites each buffer as it is lent and as it comes back. `chaos` seeds 11 and 12 (private), 5 nodes, 70 s each. | 2,572 receipts, 49 versions, 24 faults and no violation |
+| The quick path and aiohttp read one request differently. | 200,000 mutated uploads and downloads. The quick parser took 13,009, and a quarter of those also went to aiohttp's. | The same body, length, token and keep-alive |
+| Column factors or the quicker norm let an update exceed its length in a private round. | 6,000 tensors with scales and factors of any exponent, at each width of vector | At most 0.999999 of the bound, and the same integers |
+| The new C reads or writes out of bounds. | The fuzz, transport and code tests under ASan and UBSan, with 300 seeds | 215 passed |
+| A stall of storage keeps the door of commits shut long afterwards. | Admission's model, with stalls of 5, 10 and 25 s | After 25 s, receipts were at their rate again in 30 s, against 50 s before |
+| Data of 0.1.0 or 0.2.0 no longer opens. | The stored clusters and the rolling upgrade | 21 passed |
+| New tests depend on luck or load. | 43 simulated ones under 6 hash seeds, and 44 others 8 times, at a load of 20 to 45 | No failure |
+
+These were settled by reading alone.
+
+- Only bodies go back to the pool while views of them may linger. Their two writers are waited for: a lane before a cancellation is raised, and a read from the scratch disk until it ends. A late reader belongs to sums that no longer match the ledger's counts.
+- No final refusal comes before the hash. A replay opens every head, and its counts are checked against the ledger's.
+- Sums are squeezed neither on disk nor between aggregators in a private round. A factored upload's size follows from the layout. The 6-bit grids read only the optimiser's state, which the observer may have anyway.
+- A request without a ticket holds a close only while its ticket is being refused, and only if it began before the close. A phone can add `flush_s` at most, and must keep the socket full to do it.
+- A reducer that starts before it has the round's final counts takes its owners' counts from the ledger, which the seal has fixed.
+- A plan names only who reduces, and a stale one costs time. A node skips the hash only for bytes that its own client has just checked.
+
+## Changed tests
+
+No assertion about a promise was weakened. Three tests ask less than they did, because the mechanism changed. The pacer gets 300 ticks and not 100 to reach its floor.
+A close's plan is bounded on fetches and steps together, and no longer on fetches alone. No test on a real cluster now runs a private round's number twice, so the salt has only its unit test.
+
+The zombie plant is as strict as before, and was caught in 12 runs of 12. Its cause in CI remains an inference. It can still be felt without effect, if a wrong sum is handed over and arrives too late to be used.
+
+## Not confirmed, and left
+
+- `resume --last-version` believes a number below one whose manifest the rescue saw, and `--spent` overrides it for the cost. [The manual](../docs/privacy.md#the-guarantee) puts an understatement outside the guarantee.
+- The quicker norm takes longer for some values than for others, and a slow answer between aggregators is padded with signs of work. Both show only the servers' timing, which is not hidden.
+- Any phone can claim to be resending, and so pass others at a full door.
+- Nothing here ran between machines, or checked how well the new rules learn. The pacer, etcd's late timers and the kernel's send limits were only read.
