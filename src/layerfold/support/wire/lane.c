@@ -19,7 +19,8 @@
 enum { MAX_THREADS = 256, MAX_KINDS = 8, MAX_OPENINGS = 16, EVENTS = 64, CROWD = 256 };
 enum { KICK = 1, LISTENER = 2 }; /* above the descriptor, in an event's data */
 enum { STACK_BYTES = 1 << 20 };
-enum { GATHERING_SHARES = 64 }; /* a link may have this part of what is left, so many come to equal shares */
+/* A link may have this part of what is left, so many come to equal shares. Downloads are fewer and want more. */
+enum { GATHERING_SHARES = 64, SENDING_SHARES = 16 };
 static const double SWEEP_S = 0.05, HEARING_S = 0.001, LOOKING_S = 0.002;
 static const double BEHIND_S = 0.02; /* the first thread is behind when it has had no rest for this long */
 static const double CALLING_S = 0.001; /* between calls for one more thread, or all would come for a moment each */
@@ -95,8 +96,9 @@ static void make_ready(Lane *lane, Link *link, double at_s) {
     REQUIRE(lane->waiting[link->fd] == (link->place == WAITING ? link : NULL));
     if (link->place == WAITING) {
         lane->waiting_count--;
-        /* A socket wants more when a third or more of it has gone. If that was so quick, a nap could leave it empty. */
-        if (at_s < link->waiting_s + 1.5 * NAP_S) lane->hurried_s = at_s;
+        /* A socket wants more when a third or more of it has gone. If that was so quick, a nap could leave it empty.
+         * Every download's last few steps are quick, since its queue shrinks, and those can wait. */
+        if (at_s < link->waiting_s + 1.5 * NAP_S && link->queue_bytes == link->share_bytes) lane->hurried_s = at_s;
     }
     link_go(link, READY);
     int place = lane->ready_count++;
@@ -210,7 +212,8 @@ static void serve(Lane *lane, Link *link) {
     bool is_shed = is_new && lane->ready_count > CROWD && began_s - link->ready_s > HANDSHAKE_WAIT_S;
     void *context = lane->context;
     lane->gathering_bytes -= link_held_bytes(link);
-    link->share_bytes = Py_MIN(QUEUE_BYTES, (lane->most_gathering_bytes - lane->gathering_bytes) / GATHERING_SHARES);
+    int shares = link->job == SEND ? SENDING_SHARES : GATHERING_SHARES;
+    link->share_bytes = Py_MIN(QUEUE_BYTES, (lane->most_gathering_bytes - lane->gathering_bytes) / shares);
     int reserved_bytes = Py_MAX(link->share_bytes, link_held_bytes(link));
     lane->gathering_bytes += reserved_bytes;
     pthread_mutex_unlock(&lane->lock);
