@@ -139,7 +139,8 @@ async def both_answers(phones, request):
             await connection.answer()
             await connection.send(request)
             answers.append(await connection.answer())
-            if answers[-1].headers.get("Connection") == "close":
+            # After an unread body the server lingers, which test_lingering.py waits for.
+            if answers[-1].headers.get("Connection") == "close" and len(request) < 2000:
                 assert await connection.is_closed_by_the_server()
     quick, full = answers
     assert is_quick(quick) and not is_quick(full)
