@@ -36,6 +36,8 @@ We first shortened the interval by the last commit's time, on 16 aggregators of 
 **No interval helps there.** Only fewer phones or fewer bytes do. Where there is room, the wait falls by about a second: before the rule has its first 200 MB to go by, the last row's waits were 1.4 and 2.6 s at
 86 a second, and afterwards 0.7 and 1.8 s at 88 to 96.
 
+Full rounds of 50,000 then had a p99 of 2.1 s on 32 aggregators, and 4.0 s on 16.
+
 ## The rule
 
 In a paced round, once the waiting updates would take a fifth of `commit_interval_s` to store at this aggregator's recent rate, they wait only a quarter of it.

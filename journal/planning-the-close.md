@@ -37,6 +37,17 @@ The rate of commits was chosen because it follows the machines' real cost for a 
 did not. A step was first priced at ten fetches. The slow machines with one layer then came last, while the fast ones stood idle, so it is seven.
 A reducer's last step is not priced at all, since it cannot begin until the helpers are done.
 
+## The pacer's tail
+
+Full rounds of 50,000 then closed in 10.2 s on 32 aggregators and 10.6 on 16, although nearly every reducer was done by 7 or 8. In the second we sampled each connection.
+One had begun while its sender's link was crowded, and had lost 33 packets. [The pacer](between-sites.md#congestion-control) cut it to 2.7 Mbit/s, and then raised it by a tenth a tick, for four seconds, on an idle link with a round trip of 2 ms.
+That suits commits, which come again and again. In a close every connection is waited for, and the link empties as the others end.
+
+So between aggregators the limit doubles after a tick with no loss and under 30 ms of queue. We kept the pacer, since beats share those links, and we did not add a second request for the same sum, which would double a slow owner's load.
+One round of 30,000 on 14 aggregators then closed in 6.0 s, with the last reducer 0.6 s behind the median. One short round on three sites took 8.3 s, so there it showed no gain. Two runs prove little.
+
+A round of 50,000 also takes the leader a second from the seal to the final counts. Fetching no longer waits for them.
+
 ## A death as the round closes
 
 One of 16 was killed as it saw closing begin, with a full backlog of logs. The close took 13.8 s: 3.1 to fence it, 1.9 to count what its phones sent again, and 8.8 from the seal.
@@ -56,7 +67,9 @@ Half of that kernel time was threads waking each other. NumPy gives up the GIL f
 | **Blocks of 262,144** | 1.2, 1.1 | 5.5, 4.8 | 5,000, 4,000 |
 | Small blocks on 4 threads | 1.5, 1.5 | 5.1, 4.9 | 3,400, 3,500 |
 
-An aggregator also polled 16 times a second while it reduced, although nothing can be published until it is done. It now polls twice a second then.
+An aggregator also polled 16 times a second while it reduced, although nothing can be published until it is done. It now polls twice a second then, and etcd's part fell from 0.7 to 0.4 core-s.
+**In whole closes neither gain showed.** In turns at a load average of 35 to 45, six closes took 2.2 to 3.3 s and 11.0 to 14.8 core-s before, and 2.7 to 3.8 s and 11.0 to 14.4 after, with other changes in between too.
+The kernel then spent 1.4 core-s on clearing fresh pages, where it had spent 0.3. Twelve layers under way at once need 200 to 300 MB more than the round did. Fewer at once were not tried.
 
 ## Silence
 
