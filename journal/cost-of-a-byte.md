@@ -38,11 +38,11 @@ the disks and Muon the floor is about 48. So the guess had left out the wire, an
 
 ## What was changed
 
-Each figure is from runs side by side on the busy machine, unless it is marked as an estimate.
+Figures are from the busy machine, side by side or in turns, unless they are marked as estimates.
 
 | Change | By itself |
 |---|---|
-| One pool of pages for bodies, parity, sealed sums, reads and the close's totals and files. A replay drops each sum as it seals it, and reads two logs at once. | The largest process went from 1.43 to 1.18 GB. Page faults were 8 to 12 core-s before and 7.5 after, and vary most with the host. |
+| One pool of pages for bodies, parity, sealed sums, reads and the close's totals and files. A replay drops each sum as it seals it, and reads two logs at once. | The largest process went from 1.43 to 1.18 GB, and to 0.97 once the optimiser's arrays were there too (single runs). Page faults were 8 to 12 core-s before and 7.5 after, and vary most with the host. |
 | Each file of a new version is joined by one node, and copied from it by the others | Copying a version: 4.1 to 3.1 core-s, and 4.85 before any change here |
 | httptools in place of `http.server` and `http.client`, plain strings for paths, and no second hash of a copied blob | A commit's fixed cost: 7.6 to 6.1 ms for the writer, and 17.4 to 14.8 for five nodes |
 | An idle connection's thread sleeps. Each woke twice a second. | 1.3 core-s, estimated |
@@ -81,3 +81,31 @@ These were rejected by arithmetic, and not built:
 | Hashing inside the native receive loop | About 2 core-s, by calling into the `xxhash` wheel's symbols from C. It is the next thing to take. |
 | No check of a blob against its name before it is cut | 0.7 core-s, and a buffer that changed would be acknowledged and unreadable. |
 | Muon's eigenvalues in float32 | Good on a benchmark's noise, and wrong on a gradient with a dominant direction. |
+
+## A lost cancellation
+
+One of 100 storms stalled after these changes, and the cause was older. A replay's thread overran, which retires its incarnation and raises an error at the same moment. `TaskGroup` raised the error and dropped the
+cancellation. The replay's loop outlives errors, so the aggregator waited for it for ever and never joined again. `tasks.each` now lets a cancellation win, and an incarnation cancels its loops until they have ended.
+
+## The whole
+
+`layerfold bench --paced --tls --lean --phones 1700 --set invite_s=122 --seed 1`, verified, with a kill. The new side also has this release's other work, such as a dearer 6-bit encoder and quieter polls.
+
+| Core-s | Working threads | Upload threads | Blob servers | Together | Largest process, GB |
+|---|---|---|---|---|---|
+| Zen 3, five rounds at once: before | 55.2, 57.9 | 7.4, 7.1 | 33.1, 37.2 | 96, 102 | 1.42, 1.48 |
+| ... after | 46.1, 50.0 | 6.0, 6.0 | 30.0, 29.5 | **82, 85** | 1.18, 1.34 |
+| ... after, without the sender's prefetch | 42.8 | 6.2 | 26.7 | 76 | 0.99 |
+| Zen 3 alone, each on its own host: before | 43.8 | 5.5 | 32.9 | 82 | 1.5 |
+| ... after all but the last change, on a quiet host | 44.4 | 5.8 | 24.1 | 74 | |
+| ... after most, on a noisy one | 46.2 | 6.4 | 32.1 | 85 | 1.22 |
+| Busy, in turns: before | 46.4, 48.9, 46.1 | 6.3, 6.4, 5.3 | 34.9, 40.3, 37.4 | 88, 96, 89 | 1.45, 1.43, 1.42 |
+| ... after most, and last after all | 36.0, 38.3, 33.4 | 4.6, 3.9, 4.1 | 24.3, 25.9, 21.2 | 65, 68, 59 | 1.18, 1.34, 0.97 |
+
+**The aim of 0.51 was missed: the one comparison on the same machine in the same minutes gives 0.85.** The busy machine gives about 0.7, but its load fell between the runs. The five rounds shared a disk, which took every
+receipt p99 to 4 s or more and kept bodies in memory longer. Alone it was 1.77 and 1.91 s. The row without the prefetch is one run, and its downloads cost 4% more, so we read it as noise.
+
+float32 flat out (`--tls --phones 3000 --senders 96 --processes 10`, idle, in turns) cost 1.92 and 1.81 core-s a GB, against 2.17 and 1.95 for release 0.2.0, at 4.2 and 4.6 GB/s against 3.6 and 3.7.
+Its largest process was 2.3 GB against 2.0. Sealed sums moved into the pool after that, and it was not measured again.
+
+What is left is mostly TLS and sockets. A large further gain needs fewer bytes on the wire.
