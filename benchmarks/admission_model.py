@@ -129,6 +129,7 @@ class Server:
         self.admission = rule(name, WINDOW_S, self.load)
         self.downloads, self.uploads = Pipe(), Pipe()
         self.waiting, self.batch, self.commit_began_s, self.commit_left = [], [], -math.inf, 0.0
+        self.stores_per_s = math.inf
         self.commits_per_s, self.is_lost, self.counted = math.inf, False, 0
 
 
@@ -291,8 +292,15 @@ class Cluster:
             for server in self.servers:
                 is_busy = len(server.waiting) >= SERVER.busy_updates
                 interval_s = SERVER.busy_commit_interval_s if is_busy else SERVER.commit_interval_s
+                if not is_busy and len(server.waiting) > 0.2 * interval_s * server.stores_per_s:
+                    interval_s /= 4  # As in `Tally`, heavy commits come early.
                 is_due = now_s >= server.commit_began_s + interval_s or self.view.round.phase != "open"
                 if server.waiting and not server.batch and is_due:
+                    commits = server.load.commits
+                    usual_s = min(commits.spacing_s, interval_s := SERVER.commit_interval_s)
+                    commits.spacing_s = (
+                        usual_s + (min(now_s - server.commit_began_s, interval_s) - usual_s) / 3
+                    )
                     server.batch, server.waiting = server.waiting, []
                     server.commit_began_s, server.commit_left = now_s, len(server.batch)
             if storing := [one for one in self.servers if one.batch and one.commit_left > 1e-9]:
@@ -308,7 +316,8 @@ class Cluster:
                     self._count(server, lands_s)
 
     def _count(self, server, now_s):
-        book = self.book
+        book, storing_s = self.book, server.stored_s - server.commit_began_s
+        server.stores_per_s = len(server.batch) / storing_s if storing_s else math.inf
         for visit in server.batch:
             applicant, limit = visit.applicant, book.maker_limit(now_s)
             is_counted = not visit.is_over and (limit is None or book.by_maker[applicant.maker] < limit)

@@ -48,6 +48,15 @@ def test_a_fleet_that_first_comes_in_a_rush_does_not_come_back_in_one():
     assert (cluster.check_ins - before) / 300 < 40
 
 
+def test_a_pause_does_not_pass_for_a_shortage_of_phones():
+    cluster, fleet = quick_fleet(20_000)
+    play(cluster, fleet, seconds=300)
+    play(cluster, fleet, 1)
+    cluster.view.config.paused = True
+    play(cluster, fleet, seconds=300)
+    assert cluster.check_ins / 300 < 30
+
+
 def test_check_ins_do_not_rise_when_every_server_is_replaced_in_turn():
     cluster, fleet = quick_fleet(20_000)
     play(cluster, fleet, seconds=400)

@@ -11,9 +11,9 @@ from dataclasses import dataclass
 
 from layerfold.aggregator.settings import AggregatorSettings
 
-_AIM_S = 1.5
-"""For a commit. That keeps storage about nine tenths busy, and nearly every wait under 5 s."""
-_OVER_FIXED, _OVER_OTHERS, _LEAST_AIM = 1.4, 2, 0.6
+_AIM_S = 1.1
+"""For a commit. Heavy commits come early, so that keeps storage busy, and nearly every wait under 5 s."""
+_OVER_FIXED, _OVER_OTHERS, _OF_INTERVAL, _LEAST_AIM_S = 1.4, 2, 0.6, 0.9
 _STALLED_AIMS, _AMPLE = 1.3, 2
 _BURST_S, _LEAST_PER_S = 0.5, 0.05
 _KEPT = 0.75
@@ -56,7 +56,7 @@ class Commits:
     def _aim_s(self) -> float:
         """It is shorter while other servers are quick, since steering phones to them is then free."""
         aim_s = min(max(_AIM_S, _OVER_FIXED * self._fixed_s), _OVER_OTHERS * (self.others_s or math.inf))
-        return max(aim_s, _LEAST_AIM * max(self._interval_s, _AIM_S))
+        return max(aim_s, _LEAST_AIM_S, _OF_INTERVAL * self._interval_s)
 
     def has_room(self, seniority: float, now_s: float) -> bool:
         """A phone may run ahead of the rate by `seniority` bursts, so the first in line gets in first."""

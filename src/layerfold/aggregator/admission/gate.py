@@ -195,7 +195,8 @@ class Admission:
 
     def _plan_returns(self, view: View, current: _Round, seconds: float, now_s: float) -> None:
         settings, spread_s, servers = current.book.settings, current.quota.spread_s, max(1, len(view.members))
-        per_s = self._returns.next_window(settings, servers, view.others, self._draw, seconds, now_s)
+        draw = Draw() if view.config.paused or current.book.is_spent else self._draw  # No place was open.
+        per_s = self._returns.next_window(settings, servers, view.others, draw, seconds, now_s)
         coming = per_s * min(settings.deadline_s, spread_s + settings.phone_s) * settings.return_rate
         is_scarce = coming < settings.goal and current.book.elapsed_s(now_s) > spread_s / 2
         self._returns.takes_anyone = is_scarce or not spread_s
