@@ -450,3 +450,15 @@ def give_an_old_phone_a_receipt_that_is_not_counted(events, data):
         "release": "0.2.0",
     }
     events.append(event | {"told": [event["round"], event["digest"], [0]]})
+
+
+@caught_by("private_step")
+def misstate_a_private_rate(events, data):
+    def has_a_step(manifest):
+        return is_private(manifest) and any(layer["applied"] for layer in manifest["round"]["layers"])
+
+    def double(manifest):
+        for layer in manifest["round"]["layers"]:
+            layer["rate"] = layer["rate"] and 2 * layer["rate"]
+
+    edit_manifest(events, data, double, has_a_step)

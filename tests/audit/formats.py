@@ -161,28 +161,32 @@ def term(values, multiplier, shift):
     return np.rint(values * F32(multiplier)).astype(np.int64) << shift
 
 
-def orthogonalise(tensor, evens_out):
-    x = tensor.reshape(next((size for size in tensor.shape if size > 1), 1), -1)
-    tall = x.shape[0] > x.shape[1]
-    x = x.T if tall else x
-    strips = []
-    for strip in np.array_split(x, math.ceil(len(x) / 512)):
-        if strip.any():
-            squares, q = (strip.astype(np.float64) ** 2).sum(axis=0), F32(1)
-            if evens_out and len(strip) > 1:
-                q = np.sqrt(squares / squares.mean() + 0.01).astype(F32)
-            strip = strip / q
-            strip = strip / F32(np.linalg.norm(strip.astype(np.float64)))
-            if len(strip) == 1:
-                strip = strip * F32(0.25)
-            else:
-                for _ in range(5):
-                    a = strip @ strip.T
-                    strip = 3.4445 * strip + (-4.7750 * a + 2.0315 * a @ a) @ strip
-                strip = strip / q * (np.linalg.norm(strip) / np.linalg.norm(strip / q))
-        strips.append(strip)
-    x = np.concatenate(strips)
-    return x.T if tall else x
+def by_strips(layer, values, change):
+    """A layer's values, with `change` applied to each strip that is not all zeros."""
+    shapes = [tensor["shape"] for tensor in layer["tensors"]]
+    pieces = np.split(values, np.cumsum([math.prod(shape) for shape in shapes])[:-1])
+    changed = []
+    for piece, shape in zip(pieces, shapes, strict=True):
+        x = piece.reshape(next((size for size in shape if size > 1), 1), -1)
+        tall = x.shape[0] > x.shape[1]
+        x = x.T if tall else x
+        x = np.concatenate([change(s) if s.any() else s for s in np.array_split(x, math.ceil(len(x) / 512))])
+        changed.append(x.T if tall else x)
+    return flat(changed)
+
+
+def orthogonalise(strip, evens_out):
+    squares, q = (strip.astype(np.float64) ** 2).sum(axis=0), F32(1)
+    if evens_out and len(strip) > 1:
+        q = np.sqrt(squares / squares.mean() + 0.01).astype(F32)
+    strip = strip / q
+    strip = strip / F32(np.linalg.norm(strip.astype(np.float64)))
+    if len(strip) == 1:
+        return strip * F32(0.25)
+    for _ in range(5):
+        a = strip @ strip.T
+        strip = 3.4445 * strip + (-4.7750 * a + 2.0315 * a @ a) @ strip
+    return strip / q * (np.linalg.norm(strip) / np.linalg.norm(strip / q))
 
 
 def direction(optimiser, layer, mean, state, steps):
@@ -199,8 +203,5 @@ def direction(optimiser, layer, mean, state, steps):
         return np.clip(ratio, -3, 3), {"m": m, "v": v}
     u = old * m + new * mean
     if optimiser == "muon":
-        shapes = [tensor["shape"] for tensor in layer["tensors"]]
-        pieces = np.split(u, np.cumsum([math.prod(shape) for shape in shapes])[:-1])
-        tensors = (piece.reshape(shape) for piece, shape in zip(pieces, shapes, strict=True))
-        u = flat(orthogonalise(tensor, steps > 50) for tensor in tensors)
+        u = by_strips(layer, u, lambda strip: orthogonalise(strip, steps > 50))
     return u, {"m": m}

@@ -87,7 +87,7 @@ def check_noise(history, data, report):
 
 
 def check_private_total(where, manifest, stated, parts, count, noise, report):
-    """Returns no mean: the manual does not give a private round's step."""
+    """Returns the total with its noise, in deviations of the noise."""
     facts = {"phones": len(parts), "weight": len(parts)}
     report.require(stated | facts == stated, "totals", where, stated, "not", facts)
     if len(parts) < manifest["round"]["quorum"]:
@@ -99,9 +99,25 @@ def check_private_total(where, manifest, stated, parts, count, noise, report):
         with np.errstate(all="ignore"):
             if 1e-30 < (norm := formats.norm(arrays)) < math.inf and length > 0:
                 total += formats.term(formats.flat(arrays), length / norm, period["shift"])
-    due = formats.file_hash((total + noise()).astype("<i8").tobytes())
+    total += noise()
+    due = formats.file_hash(total.astype("<i8").tobytes())
     report.require(stated["total_hash"] == due, "private_totals", where, stated, "not", due)
     report.seen["private totals"] += 1
+    return total / NOISE_VARIANCE**0.5
+
+
+def cut_what_stands_out(strip):
+    left, values, right = np.linalg.svd(strip, full_matrices=False)
+    return left * np.minimum(values, 0.1 * sum(side**0.5 for side in strip.shape)) @ right
+
+
+def check_private_step(where, layer, stated, old, new, momentum, report):
+    """The weights must show nothing but the totals with their noise."""
+    step = stated["rate"] * formats.by_strips(layer, momentum, cut_what_stands_out)
+    error = np.linalg.norm(new - (old + step))
+    allowed = 1e-3 * np.linalg.norm(step) + np.linalg.norm(np.spacing(new).astype(np.float64))
+    report.require(error <= allowed, "private_step", where, error, "is over", allowed)
+    report.seen["private steps"] += 1
 
 
 def check_account(number, account, before, manifest, report):

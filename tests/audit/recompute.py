@@ -9,7 +9,14 @@ from tests.audit import formats
 from tests.audit.downloads import check_downloads
 from tests.audit.exports import check_exports
 from tests.audit.formats import F32, PRECISIONS, arrays_of
-from tests.audit.private import check_noise, check_private_total, is_private, noise_of, size_of
+from tests.audit.private import (
+    check_noise,
+    check_private_step,
+    check_private_total,
+    is_private,
+    noise_of,
+    size_of,
+)
 
 
 def final_reading(history, data, report):
@@ -179,6 +186,7 @@ def check_versions(history, data, report):
     check_first(manifests[0], files, data[history.ops["model"][0]["bytes"]], report)
     layout = manifests[0]["layout"]
     states = [{} for _ in layout["layers"]]
+    momenta = {}
     for layer, entry in zip(layout["layers"], manifests[0]["layers"], strict=True):
         check_lean_files("version 0", layer, entry, files, report)
     for number in range(1, history.last + 1):
@@ -199,13 +207,17 @@ def check_versions(history, data, report):
             count = size_of(layer)
             if is_private(new):
                 noise = functools.partial(noise_of, manifests, number, index, history, data)
-                mean = check_private_total(where, new, stated, parts[index], count, noise, report)
+                mean, noisy = (
+                    None,
+                    check_private_total(where, new, stated, parts[index], count, noise, report),
+                )
             else:
                 mean = check_total(where, stated, parts[index], count, report)
             if target is not None:
                 due = manifests[target]["layers"][index] | {"state": None, "steps": 0}
                 report.require(after == due and not stated["applied"], "revert", where, after, "not", due)
                 states[index] = {}
+                momenta.pop(index, None)
                 continue
             has_quorum = len(parts[index]) >= summary["quorum"]
             report.require(stated["applied"] == has_quorum, "quorum", where, len(parts[index]), stated)
@@ -214,6 +226,17 @@ def check_versions(history, data, report):
                 states[index] = check_step(
                     where, layer, summary, stated, before, after, mean, states[index], files, report
                 )
+                period, momentum = momenta.pop(index, (None, 0))
+                if is_private(new):
+                    # The manual does not say what a layer carries straight from one period into the next.
+                    is_known = momentum is not None and period in (None, new["privacy"]["period"])
+                    momentum = 0.9 * momentum + 0.1 * noisy if is_known else None
+                    momenta[index] = new["privacy"]["period"], momentum
+                    if is_known:
+                        weights = [arrays_of(layer, files[of["float32"]["name"]]) for of in (before, after)]
+                        check_private_step(
+                            where, layer, stated, *map(formats.flat, weights), momentum, report
+                        )
             else:
                 report.seen["layers carried with contributions"] += bool(parts[index])
                 report.require(after == before, "quorum", where, before, "became", after)

@@ -73,7 +73,7 @@ class Learning(Drill):
             for number, index, parts, mean in check_sums(reading, history, data, report):
                 stated = manifests[number]["round"]["layers"][index]
                 uploaded = sum(layer["phones"] for layer in manifests[number]["round"]["layers"])
-                p = min(1, uploaded * RECIPE_STEPS * number / (4 * sum(map(size_of, layers))))
+                p = min(1, 64 * uploaded * RECIPE_STEPS / (4 * sum(map(size_of, layers))))
                 rules[index].step(f"version {number} layer {index}", stated, parts, mean, rules, p, report)
             files = files_of(reading, data)
             history.last = ROUNDS
