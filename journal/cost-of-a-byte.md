@@ -43,11 +43,11 @@ Figures are from the busy machine, side by side or in turns, unless they are mar
 | Change | By itself |
 |---|---|
 | One pool of pages for bodies, parity, sealed sums, reads and the close's totals and files. A replay drops each sum as it seals it, and reads two logs at once. | The largest process went from 1.43 to 1.18 GB, and to 0.97 once the optimiser's arrays were there too (single runs). Page faults were 8 to 12 core-s before and 7.5 after, and vary most with the host. |
-| Each file of a new version is joined by one node, and copied from it by the others | Copying a version: 4.1 to 3.1 core-s, and 4.85 before any change here |
+| Each file of a new version is joined by one node, and copied from it by the others | Copying a version of 140 MB to five nodes: 4.1 to 3.1 core-s, and 4.85 before any change here |
 | httptools in place of `http.server` and `http.client`, plain strings for paths, and no second hash of a copied blob | A commit's fixed cost: 7.6 to 6.1 ms for the writer, and 17.4 to 14.8 for five nodes |
 | An idle connection's thread sleeps. Each woke twice a second. | 1.3 core-s, estimated |
 | A packed tensor's norm in any order, where that is exact (below) | An update: 1,360 to 330 µs with AVX2, and 550 to 280 with AVX-512 |
-| Stored sums are squeezed, except in private rounds | 25 to 35% of their bytes. That is 3% of a lean round's, and the whole of a float32 round's. |
+| Stored sums are squeezed, except in private rounds | 35% of their bytes on Gaussian values, and about a quarter on [a round's sums](live-sums.md). By arithmetic that is 3% of what a lean round stores, and a quarter for float32. |
 | Squeezing works on rows of eight values | 0.5 to 0.7 core-s a GB became 0.25, and 0.2 to undo. Before, it cost half of what it saved. |
 | A log is hashed as each record is sealed, and pieces a strip at a time as they are coded | Cutting a log: 0.41 to 0.26 a GB. XXH3 fell only a tenth in a round, since that machine's cache is never warm. |
 | A fold takes a thread for each 96 MB, not each 32 | With the above, waking in the working threads fell by a third. |
