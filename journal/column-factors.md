@@ -33,7 +33,21 @@ redraws it and every rate takes another path. Two float32 runs that differed onl
 
 ## Training
 
-Nats above float32 with the same seed, with 24 phones of 128 tokens: SmolLM2 ended 0.0027 and 0.0055 above after 50 rounds, in two seeds. Without factors the first was 0.0085.
+Nats above float32 with the same seed, under the learning rule of `d27c8f6`. SmolLM2 had 24 phones of 128 tokens, and the stand-in 128 of 32. "Nudged" is float32 with each matrix
+scaled by a random 1%. Blank cells were not run.
+
+| Up, down | SmolLM2, seed 0: round 25, 50 | Seed 1 | Stand-in, seed 0: round 100, 200, 300 | Seed 1 |
+|---|---|---|---|---|
+| Float32's own loss | 4.2296, 4.1153 | 4.2178, 4.0985 | 4.3076, 4.1803, 4.0892 | 4.3142, 4.1879, 4.0859 |
+| Nudged | | 0.0018, 0.0023 | | -0.0005 at 100 |
+| Float32, fitted grids | -0.0016, 0.0003 | | | |
+| `int4`, float32 | 0.0025, 0.0040 | | | |
+| `int4`, fitted grids | 0.0061, 0.0085 | | 0.0022, 0.0035, 0.0050 | |
+| **Factors, fitted grids** | **0.0007, 0.0027** | **0.0016, 0.0055** | **-0.0007, 0.0015, 0.0041** | **0.0090, 0.0030, 0.0038** |
+| Factors, carried errors | 0.0004, 0.0003 | | | |
+
+The stand-in ends within 0.005 in both seeds, though one was 0.009 above at rounds 100 and 125. SmolLM2's mean is 0.004, and one seed is just over. A pair is good to about 0.002,
+so **the aim is met on average, with no room to spare**. Two seeds do not prove the factors' gain on the stand-in. No run was made through a cluster.
 
 ## The format
 

@@ -47,7 +47,7 @@ Between whole processes the two chosen ways gained 4%, not 8%.
 
 ## Memory
 
-The download lane has a tenth of `memory_mb`, shared out [as the uploads' is](one-stranger.md#kernel-memory), and a link's share is its `TCP_NOTSENT_LOWAT`. Bytes in flight are not limited, so a long link stays full.
+The download lane has a tenth of `memory_mb`, shared out much [as the uploads' is](one-stranger.md#kernel-memory), and a link's share is its `TCP_NOTSENT_LOWAT`. Bytes in flight are not limited, so a long link stays full.
 A file smaller than a share would go into the kernel whole, and its job would end with the memory still held. So the limit falls to three quarters of what is left to send.
 
 Each wake-up costs, so a budget does too. Zen 5, side by side with 0.51 to 0.55 for no limit:
@@ -60,5 +60,18 @@ Each wake-up costs, so a budget does too. Zen 5, side by side with 0.51 to 0.55 
 | 144 MB, with no fall at the end | 1.01 |
 | 144 MB, with the prefetch and 128 KiB | 0.98 |
 | **Also waking when a quarter is left, not a half** | **0.96** |
+
+Those were at 7 phones a second. Paced rounds on Zen 3 then showed 57 and 65 core-s of downloads, where there had been 48.5, though on other hosts and not in turns. A wake-up costs
+more on an idle machine, so we counted them, at that round's 14 phones a second. Small shares, and the short last steps of every download, had been cancelling the nap:
+
+| Zen 5, side by side | Wake-ups a second | Core-s a GB |
+|---|---|---|
+| No budget | 102 | 0.542 |
+| A link's share is a 64th of what is left | 154 | 0.524 |
+| A 16th | 110 | 0.510 |
+| A 64th, and the last steps do not count as hurried | 112 | 0.531 |
+| **Both** | **73** | **0.505** |
+
+The Zen 3 figures at the top are from before this. With a 16th, about a hundred stalled peers use up the budget until `idle_s` cuts them off, and others meanwhile send in steps of 64 KiB.
 
 A nap of 40 ms cost 6% more than one of 20, since more links then count as hurried and cancel it. Napping whatever the links' speed would gain 2 to 6%, and would hold a CDN to one buffer a nap.

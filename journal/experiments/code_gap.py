@@ -44,7 +44,11 @@ def factored(matrix, rng):
 
 def nudged(matrix, rng):
     """An error too small to matter by itself. It shows how far two equal runs drift apart."""
-    matrix[...] = matrix.astype(ml_dtypes.bfloat16)
+    matrix *= np.float32(1 + 0.01 * rng.standard_normal())
+
+
+def bfloat16(vector, rng):
+    vector[...] = vector.astype(ml_dtypes.bfloat16)
 
 
 def rank2(matrix, rng):
@@ -81,7 +85,7 @@ class Arm(Lean):
             return Training.upload(self, deltas, rng)
         for layer, delta in deltas.items():
             for tensor in split(self.layout.layers[layer], delta).values():
-                (self._change if codes.is_worth_packing(tensor.shape) else nudged)(tensor, rng)
+                (self._change if codes.is_worth_packing(tensor.shape) else bfloat16)(tensor, rng)
         return deltas, 0
 
     def _score(self, number, maker):
