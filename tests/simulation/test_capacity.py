@@ -259,6 +259,14 @@ def test_behind_a_jammed_cdn_even_the_first_round_counts_most_of_what_it_carries
     assert min(one.counted for one in play(cluster, crowds * 2, 2)) >= 0.8 * per_s * 545
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known miss: see journal/slowest-stage.md")
+def test_behind_a_jammed_cdn_even_a_small_first_round_counts_most_of_what_it_carries():
+    for seed in range(4):
+        vars(cluster := Cluster(SMALL, 2, seed)).update(sizes_mb=LEAN, slowness=0.5)
+        cluster.capacity_per_s = {"cdn": (per_s := 1000 / 180 / 3)}
+        assert min(one.counted for one in play(cluster, [WalkIns(cluster, 16)], 2)) >= 0.75 * per_s * 275
+
+
 def test_behind_a_jammed_cache_that_the_servers_know_nothing_of_the_next_round_is_smaller_and_counts_more():
     cluster, crowds = model(capacity_per_s={"cdn": 1000 / 180 / 3}, sets_files_url=False)
     first, second = play(cluster, crowds, 2)

@@ -25,8 +25,8 @@ def test_a_lossy_line_or_a_burst_slows_no_connection(ticks):
 @pytest.mark.parametrize("full", [(0.1, 20), (0, 400)])
 def test_a_full_link_slows_a_connection_but_never_stops_it(full):
     assert after(*[full] * 5) < 10e6
-    assert after(*[full] * 300) == pacing.LEAST_BYTES_PER_S
-    assert after(*[full] * 300, *[(0, 0)] * 100) == math.inf
+    assert after(*[full] * 100) == pacing.LEAST_BYTES_PER_S
+    assert after(*[full] * 100, *[(0, 0)] * 100) == math.inf
 
 
 def test_a_connection_of_a_burst_soon_claims_a_link_that_has_emptied_and_no_other():

@@ -27,10 +27,10 @@ NEWS_WEIGHT = 0.2
 """Of one tick, in the averages. A short burst of loss is usual when a connection speeds up."""
 LEAST_BYTES_PER_S = 250e3
 """Other traffic may be what fills the link, and commits must still get through."""
-SPAN_BYTES, BEST_KEPT, LEAST_OF_BEST = 1e6, 0.9, 0.75
+SPAN_BYTES, BEST_KEPT, LEAST_OF_BEST, LASTING_TICKS = 1e6, 0.9, 0.85, 15
 """On a thin link a tick holds a few packets, and one time-out looks like a collapse. A connection that is cut
 for it loses its share to its neighbour, and goes on losing packets. So the limit stays near the best rate
-over a span of bytes, which fades with each span."""
+over a span of bytes, which fades with each span, and with each tick once a link has stayed full."""
 UNLIMITED_FROM_BYTES_PER_S = 2e9
 _SO_MAX_PACING_RATE = 47
 _TCP_INFO = struct.Struct("=68x I 48x Q 20x I 16x Q 24x Q Q")
@@ -59,6 +59,7 @@ class Limit:
         self.rate, self._is_burst = math.inf, is_burst
         self._counts = self._span_began = Counts()
         self._loss = self._queue_s = self._carried = self._best = 0.0
+        self._cuts_running = 0
 
     def observe(self, now: Counts) -> None:
         before, self._counts = self._counts, now
@@ -73,9 +74,12 @@ class Limit:
             self._queue_s += NEWS_WEIGHT * (queue_s - self._queue_s)
             self._carried += NEWS_WEIGHT * (carried - self._carried)
             if min(loss, self._loss) > FULL_LOSS or min(queue_s, self._queue_s) > LONG_QUEUE_S:
+                self._cuts_running += 1
+                self._best *= BEST_KEPT if self._cuts_running > LASTING_TICKS else 1
                 cut = 0.8 * min(self.rate, max(carried, self._carried))
                 self.rate = max(cut, LEAST_OF_BEST * self._best, LEAST_BYTES_PER_S)
                 return
+            self._cuts_running = 0
             if self._is_burst and not loss and queue_s < SHORT_QUEUE_S:
                 growth = 2.0
         self.rate = growth * self.rate if self.rate < UNLIMITED_FROM_BYTES_PER_S else math.inf
