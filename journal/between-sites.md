@@ -122,3 +122,20 @@ A ledger call with TLS costs the client 2.5 ms against 2.3, and five etcd member
 there was little to gain, and it was left on aiohttp.
 
 One start of five nodes in that benchmark never became ready, and its logs were not kept. Over 400 further starts did not repeat it.
+
+## An open fault: downloads crowd out commits
+
+In a round of 5,000 lean phones on three sites, with a site lost, the receipt's p99 was 23 s. Of the 70 waits over 10 s, 64 were never sent again, and they ended in groups: they had sat in one slow commit.
+We compared three such spells with each machine's counters.
+
+| Spell | The aggregators concerned |
+|---|---|
+| 87 s, before the loss | One sent 60 to 70 MB/s of downloads throughout, with its tunnel at its ceiling of three quarters of a core. Its writes to all three far nodes fell silent for 15 s, one after another. |
+| Up to 51 s, just after the loss | Three were at that ceiling, and each was also replaying a lost aggregator's logs, for 27 to 78 s. |
+| Up to 33 s, later | Two were at that ceiling, with 70 to 90 MB/s going out. |
+
+So the likely cause is a full link. Downloads are many connections with no delay, and a commit is a few long ones that the pacer also holds back. Admission stopped that aggregator's *uploads* at once, but it went on
+taking downloads, which it judges only by their own speed. With a site lost, six aggregators carry the downloads of nine, and every write needs every node that is left.
+An earlier build had a p99 of 10.7 s, on other machines and with 94% of the goal counted, so we cannot say how much of the difference is the code's.
+
+The next thing to try is to refuse new downloads while downloads are under way and a commit is late. It was not built. A CDN takes the downloads off these links.

@@ -69,7 +69,16 @@ Half of that kernel time was threads waking each other. NumPy gives up the GIL f
 
 An aggregator also polled 16 times a second while it reduced, although nothing can be published until it is done. It now polls twice a second then, and etcd's part fell from 0.7 to 0.4 core-s.
 **In whole closes neither gain showed.** In turns at a load average of 35 to 45, six closes took 2.2 to 3.3 s and 11.0 to 14.8 core-s before, and 2.7 to 3.8 s and 11.0 to 14.4 after, with other changes in between too.
-The kernel then spent 1.4 core-s on clearing fresh pages, where it had spent 0.3. Twelve layers under way at once need 200 to 300 MB more than the round did. Fewer at once were not tried.
+The kernel then spent 1.4 core-s on clearing fresh pages, where it had spent 0.3. Twelve layers under way at once need 200 to 300 MB more than the round did.
+
+| Six closes each, in turns, at a load average of 21 to 50: median and range | Seal to published, s | Core-s | An aggregator's GB after two |
+|---|---|---|---|
+| Before this work | 2.4 (2.0 to 2.9) | 14.0 (12.4 to 15.8) | 1.2 |
+| **Twelve layers at once** | 2.2 (1.8 to 2.9) | 12.2 (11.2 to 14.4) | 1.0 |
+| Six | 1.8 (1.6 to 2.3) | 11.3 (9.1 to 13.0) | 0.8 |
+
+Six is cheaper here, and twelve stays. A layer keeps its place while it is stored, so with slow storage six failed the simulation's bound on a close of 40 layers.
+Freeing the place once a layer is encoded, under a separate bound on the files that wait, should give both. It was not built.
 
 ## Silence
 
