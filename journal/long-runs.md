@@ -58,8 +58,7 @@ The narrow model's constants were wrong for the 21M-parameter stand-in with 1,02
 | **Both in proportion to the phones for each layer, up to 750** | 4.140 | 3.921 | 3.798 | 3.751 |
 
 Even coverage cost the first 0.07, before any floor. The two changes were made together, so the floor's part in the rest is a guess. They leave rounds of 5,000 as they were.
-So on the stand-in the new rule only ties for 200 rounds. **A wide model with 5,000 phones gets the even coverage and the whole floor, and that has not been run.** It is the next
-measurement to make, at about 200 core-seconds a round. If it falls behind, `learning.rate` lowers the floor.
+So on the stand-in the new rule only ties for 200 rounds. A wide model with 5,000 phones then stalled as well, and [the rule now goes by the text for each weight](wide-models.md).
 
 ## Why equal uploads still win
 
@@ -86,7 +85,7 @@ Phones that trained four adjacent layers did no better by round 300 (4.317 again
 | Decay toward the first weights | -0.019 |
 | A clip of 12 usual norms, or weights by maker alone, at round 200 | under 0.005 |
 
-None of those paid for a change to the step that auditors recompute.
+None of those paid for a change to the step that auditors recompute. Scaling the columns again after Muon [later did](wide-models.md#where-the-gap-to-fedadam-comes-from).
 
 ## Gradient importance, and privacy
 

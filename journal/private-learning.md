@@ -62,3 +62,24 @@ Pulling blocks to one rate gained no more than a seed does. pythia's three block
 
 We planned a C sampler, and noise drawn while the round is open. NumPy draws a default round's noise in 0.2 core-s, and four layers make a round a third cheaper than one without privacy. So neither was built.
 With all 24 layers open, two runs cost 17% more and 4% less than without, and closes took 2.8 to 7.4 s on a busy machine, against a target of 3 s. Drawing ahead is the next step if anyone needs that.
+
+## A faster step that we took back
+
+With all 5,000 phones on the narrow model, ε = 8 and 300 rounds, the step above gains 0.486 on the first text, where the rule without privacy gains 0.708. We aimed at 80%. These are single runs.
+
+| Four layers open, unless stated | Gain |
+|---|---|
+| A fixed rate of 0.07, fading | 0.484 |
+| Columns divided by their running length over the noise's; by its square | 0.517; 0.528 |
+| The first of those, with nine layers | 0.551 |
+| The first, and Shampoo above the noise's floor | 0.537 to 0.541, and 0.450 at twice the blocks' rate |
+| That at ε = 50 | 0.569 |
+| With the rate's search and no new state: long columns cut before the singular values | 0.497 |
+| Cut before and after (`experiments/long_run_variants.py`) | 0.523 |
+| That with the head boosted by 5; with 13 layers | 0.523; 0.537 |
+
+Even at ε = 50, four layers keep only 80%, so tighter accounting cannot meet the aim: it is worth 5% of the noise. More layers help a narrow model, and lost on the stand-in.
+
+Cutting before and after also gained on the third text (0.546 against 0.50) and at width 64 (0.761 against 0.706), and we had put it in the product. Then it took pythia-70m from 5.0 to 6.9 in 10 rounds, and to 10.3 in 15.
+Those rounds had 16 phones standing for 5,000, which is harsh: the old step rose by 0.24 in them too, but was back within 0.03 of its start by round 10. Our reading is that a column which is divided twice
+moves less the harder it is pulled, so nothing brings it back. A budget cannot be spent again, so the old step stays. A bound on the divisor is the next thing to try.

@@ -3,6 +3,9 @@
 import numpy as np
 
 from layerfold.learning import leans, optimiser
+from layerfold.privacy import steps as private_steps
+
+_cap = private_steps._cap
 
 
 def whiten_both_sides(state, mean, ahead, steps):
@@ -24,6 +27,14 @@ def orthogonalise_adam(ratio):
     direction = ratio.T.copy()
     optimiser._orthogonalise(direction)
     return direction.T * np.linalg.norm(ratio) / np.linalg.norm(direction)
+
+
+def cap_evenly(strip):
+    """For `privacy.steps._cap`. It diverged on pythia-70m."""
+    excess = np.maximum(np.linalg.norm(strip, axis=0) / (0.1 * (1 + len(strip) ** 0.5)), 1)
+    strip /= excess
+    _cap(strip)
+    strip /= excess
 
 
 def coherence(trace, direction, steps):
