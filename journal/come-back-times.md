@@ -56,6 +56,10 @@ of the day, and a phone that nags looks like one that was recalled. Shorter wait
 Each server counts only the phones that it sent away, so its loss shrinks the fleet and shortens every wait. Release 0.2.0 handed the count on through every server's beat, which they no longer all read.
 Having survivors add the loss to their own counts would count it twice whenever a beat was late. The fleet's size now simply falls slowly, by 1/e in three waits, and beats carry it only while the censuses fall short of it.
 It is kept by maker, or one that invented phones and left would lengthen everyone's wait.
+In the model, with 300,000 phones and one of two servers replaced, check-ins a round rose from 15,000 to 23,267 before, and now from 13,700 to 16,650. If all servers restart at once it is still lost: 32,000 for six hours at least.
+
+A pause left every place empty, which passed for a shortage, so every phone was recalled: 3.2 million check-ins in three hours of the model, once its clock stood still as the real one does. Places now do not count in a pause.
+If nine phones in ten go for good, the next four model rounds count 69%, 29%, 46% and 65% of the goal, and then they fill.
 
 ## A rush
 
@@ -79,7 +83,7 @@ With 0.05% reaching the low layers, 8 to 10 of 60 model rounds starved a layer. 
 |---|---|---|
 | As it was | 0 | 10 |
 | Recall only twice as many as there are places for them | 4 | 1 |
-| **And once rare, they are common only at twice the count** | 0 | 1 |
+| **And once rare, they are common only at twice the count** | 0 | 1, and 2 in a later run |
 
 ## A place for a durable limit on turns
 

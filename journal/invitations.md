@@ -62,6 +62,8 @@ The benchmark's phones return at 0.82, where 0.85 is expected, and the shortfall
 The allowance hid 50 vanished phones just as the invitations ended, which also spoiled the learned rate. The model's counts are not late, and real ones are, so it is now one window. Real rounds at 2% counted 97.3% and 97.9%,
 which is too near the limit, so the aim is 1.5% above. A trace of a real round showed a learned rate of 0.88 at 130 s, against a true 0.825, so we did not keep that.
 
+Real rounds then took 206, 222 and 231 s, and counted 98.0%, 98.8% and 99.4%. One other took 279 s, having counted its goal long before. That fits a wait for a bottom layer below its quorum of 6, which the benchmark's unsteered phones cause in about 3% of rounds.
+
 A place used to be taken only after the ledger's read, and lapsed with its window. When reads were spaced out to save cost, rounds took 249 and 313 s in place of 210. A place is now taken when it is offered, and a window's places follow its real length.
 
 ## Not done

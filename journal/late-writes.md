@@ -78,7 +78,10 @@ The pacer exists for many connections on one link, so each remedy was also run o
 | The same, and allow slow connections 10% loss | 3.9 | 18% |
 | Never below 0.5 of the best rate over 1 MB, which fades by a tenth with each MB | 5.1, 5.1 | 15% |
 | Never below 0.7 of it | 3.9, 4.9 | 14% |
-| **Never below 0.75 of it** | 4.1, 3.5, 4.4, 3.9 | |
+| Never below 0.75 of it | 4.1, 3.5, 4.4, 3.9 | |
+| The same, and the best fades by 1.2% with each cut | 4.6, 4.7, 4.6, 7.2 | |
+| The same, but by a tenth, and only after 3 s of cuts | 3.3 to 4.5 in five runs, and 5.2 | |
+| **The same, at 0.85** | 2.9 to 4.6 in six runs | 14% |
 
-Judging once a megabyte passes by switching the pacer off wherever shares are small. The best rate keeps most of the pacer, since on a full link no span is quick. It does cost a few points of loss there.
+Judging once a megabyte passes by switching the pacer off wherever shares are small. The best rate keeps most of the pacer, since on a full link no span is quick. It does cost a few points of loss there. Without the fading on cuts, a fast connection took 40 s or more to reach the floor, where it had taken under 20.
 The ledger's p99 was 0.3 to 0.5 s in every run, but namespaces cannot show it starving.

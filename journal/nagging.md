@@ -42,7 +42,7 @@ The audit's phones stay with a server until it fails them, and then move to one 
 | A small fleet's wait is under 2 s, so a short pause passed for patience | A barred phone waits a round at least. |
 | A server that few phones asked took its empty places for the cluster's shortage | They count only if as many phones came. |
 
-It then had 0.9 and 1.6 turns, before the last of those. Its nagging phones all start in an empty round, while the others come over 30 s, so nearly all win that first draw, as any new phone would. In virtual time, starting them like the others gave 0.6 and 0.9 turns, against 0.7.
+The audit then measured 0.9 and 1.6 turns before the last of those, and 1.1 and 0.6 with it, against 0.7 to 0.8. Its nagging phones all start in an empty round, while the others come over 30 s, so nearly all win that first draw, as any new phone would. In virtual time, starting them like the others gave 0.6 and 0.9 turns, against 0.7.
 
 ## Earlier results
 

@@ -78,7 +78,7 @@ So where `files_url` names a CDN, a round now limits the phones at work (`admiss
 
 No measure within one round told slow phones from a full link in every case: the ratio of trips to the first phones' was 1.6 for both. So both rules stay. Two more faults showed at sizes that we had not tuned on.
 The "first phones" were a fixed eight, which spoiled a round of 1,000 (17% of on-time phones counted); they are now a share of the first flight, and four seeds counted 50% to 93% of the link. And with two thirds of the link, a round took the last one's queue for the phones' own
-pace and collapsed to 40%. Long trips no longer become the standard, and rounds there count 77% to 92%.
+pace and collapsed to 40%. Long trips no longer become the standard, and rounds there count 69% to 97%. With a third of the link, the first round now counts 78% to 95% and later ones 71% to 87%.
 
 ## Trips
 
@@ -125,6 +125,7 @@ In the model, a cold cluster counted the whole goal in 450 to 480 s: 5,000 and 5
 
 - At a tenth of the storage, those invited before the first slow receipt are more than the round can count: a third to two thirds of them are wasted, and the p99 is 14 to 59 s.
 - Behind a CDN with a tenth of what is needed, the first round counts 15% to 30% of what it carries (0.2.0: 82% after a start), and if it falls so far after a calm round, that round can stay open for its quorum for 40 minutes.
+- A first round of 1,000 behind a jammed CDN is below 75% of the link in some seeds. A strict xfail test marks that.
 - Behind a sound CDN, float32 phones three times as slow give 33%, 61% and 71% of the goal, and 75% without one.
 - With float32 files, phones three times as slow give 75% of the goal. If a site's loss leaves 87% of the links needed, rounds fill, but up to 13% of on-time phones are surplus.
 - **It is not smaller.** With `load.py` and the link's gauge, 49 named constants in 1,172 lines became 41 in 1,314. Of those, `admission/` went from 43 to 28.
