@@ -3,11 +3,17 @@
 The work that made a round cheaper touched the places where a promise is easiest to break: one pool of memory for everything, a second way in for uploads, squeezed sums,
 a new code, and a close that waits for more. So the changes since `d27c8f6` were read again, by a model that had written none of them. A suspicion counted as a fault only once a test showed it.
 
-## The fault
+## A rescue that gave budget back
 
 `declare-lost` stores a manifest under the clock's number, and then names it in the ledger. That transaction fails whenever a starting node has just changed the list of nodes. The next try took the manifest up
 as a forgotten version, so `resume` counted lost rounds from the clock's number and charged one, however many there were. On a real cluster with three lost rounds, ε was 5.12 in place of 5.24.
 The same retry forgot that two manifests had shared the last number. [Both are mended](forgotten-versions.md#numbers-that-were-still-used-twice).
+
+## A lane that slept through its jobs
+
+The test of downloads that nobody reads hung once, for ten minutes. In a loop it stalled twice in 383 runs. A lane's first thread is woken by one edge-triggered event, and a busy second thread polls the same set and could take it.
+The first thread was by then marked as awake, so no later job and no stop woke it, until some socket did or a deadline came. Reading had missed this. A thread that takes the event now sends it again, and 1,250 runs had no stall.
+The cause was read from the code and borne out by that count. No test forces the race.
 
 ## Suspicions that did not hold
 
@@ -19,7 +25,7 @@ The same retry forgot that two manifests had shared the last number. [Both are m
 | The new C reads or writes out of bounds. | The fuzz, transport and code tests under ASan and UBSan, with 300 seeds | 215 passed |
 | A stall of storage keeps the door of commits shut long afterwards. | Admission's model, with stalls of 5, 10 and 25 s | After 25 s, receipts were at their rate again in 30 s, against 50 s before |
 | Data of 0.1.0 or 0.2.0 no longer opens. | The stored clusters and the rolling upgrade | 21 passed |
-| New tests depend on luck or load. | 43 simulated ones under 6 hash seeds, and 44 others 8 times, at a load of 20 to 45 | No failure |
+| New tests depend on luck or load. | 43 simulated ones under 6 hash seeds, and 44 others 8 times, at a load of 20 to 45 | No failure. The hang above came later, in a longer loop. |
 
 These were settled by reading alone.
 
@@ -32,7 +38,7 @@ These were settled by reading alone.
 
 ## Changed tests
 
-No assertion about a promise was weakened. Three tests ask less than they did, because the mechanism changed. The pacer gets 300 ticks and not 100 to reach its floor.
+No assertion about a promise was weakened. Some tests ask less than they did, because the mechanism changed.
 A close's plan is bounded on fetches and steps together, and no longer on fetches alone. No test on a real cluster now runs a private round's number twice, so the salt has only its unit test.
 
 The zombie plant is as strict as before, and was caught in 12 runs of 12. Its cause in CI remains an inference. It can still be felt without effect, if a wrong sum is handed over and arrives too late to be used.

@@ -175,7 +175,7 @@ static void accept_some(Lane *lane, int listener) {
 }
 
 /* Lets go of the lock meanwhile. An event may be about a link that has left, and then costs at most a step. */
-static void hear(Lane *lane, bool may_rest) {
+static void hear(Lane *lane, bool is_first, bool may_rest) {
     struct epoll_event events[EVENTS];
     double wait_s = may_rest ? Py_MAX(0, lane->sweep_s - now_s()) : 0;
     bool may_nap = lane->is_for_sending && wait_s > NAP_S && lane->waiting_count >= NAP_LINKS && now_s() > lane->hurried_s + NAP_S;
@@ -187,6 +187,8 @@ static void hear(Lane *lane, bool may_rest) {
     int count = epoll_wait(lane->poller, events, EVENTS, isinf(wait_s) ? -1 : (int)ceil(1000 * Py_MIN(wait_s, 3600)));
     for (int i = 0; i < count; i++)
         if (events[i].data.u64 >> 32 == LISTENER) accept_some(lane, (int)events[i].data.u64);
+        /* A kick is for the first thread. It comes only once, so that thread would sleep through all later jobs. */
+        else if (events[i].data.u64 >> 32 == KICK && !is_first) eventfd_write(lane->kick, 1);
     double at_s = now_s();
     pthread_mutex_lock(&lane->lock);
     for (int i = 0; i < count; i++) {
@@ -263,7 +265,7 @@ static void *work(void *argument) {
     lane->has_first = true;
     while (!lane->is_stopping) {
         /* Under a flood of connections, accepting after every step would leave no time for handshakes. */
-        if (lane->ready_count ? now_s() >= lane->heard_s + HEARING_S : is_first) hear(lane, !lane->ready_count);
+        if (lane->ready_count ? now_s() >= lane->heard_s + HEARING_S : is_first) hear(lane, is_first, !lane->ready_count);
         if (lane->ready_count > 1 && now_s() > Py_MAX(lane->rested_s + BEHIND_S, lane->called_s + CALLING_S))
             lane->called_s = now_s(), pthread_cond_signal(&lane->needed);
         if (lane->ready_count) {
