@@ -110,7 +110,7 @@ class Refill:
 
         disk = self._state.disk
         try:
-            disk.write([(name, len(data)) for name, data in batch.items()], fill, True)
+            disk.write([(name, len(data)) for name, data in batch.items()], fill, are_checked=True)
             disk.delete_files(filter(pieces.parse, disk.stored(batch)))
         except OSError as error:
             self._state.disk_failed(str(error))
