@@ -20,8 +20,9 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.hashes import SHA256
 
 from layerfold.errors import LayerfoldError
-from layerfold.storage.channel import MAX_HEAD_BYTES, Channel, NotHttp
+from layerfold.storage.channel import MAX_HEAD_BYTES, Channel
 from layerfold.support import tls
+from layerfold.support.heard import NotHttp
 from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.stream import Stream
 from layerfold.trust.authority import Authority

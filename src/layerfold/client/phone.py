@@ -1,7 +1,6 @@
 """The calls that a phone makes in a round."""
 
 import asyncio
-import contextlib
 import functools
 import random
 import time
@@ -165,14 +164,16 @@ class Client:
 
     async def release(self) -> Release:
         """The version that the operator wants phones to use. Raises `not_found` before the first."""
-        for _ in range(self._anchor.tries):
-            release: Release = await self._servers.call(
+
+        async def ask() -> Release:
+            answer: Release = await self._servers.call(
                 "/v1/release", Release, self.token, is_behind=lambda got: got.number < self.seen_release
             )
-            if await self._anchor.believes(release.signature, release.statement(self.token)):
-                break
-        else:
-            raise LayerfoldError(f"release {release.number} is not signed by manifest_key")
+            return answer
+
+        first = await ask()
+        if not (release := await self._anchor.believed(first, lambda got: got.statement(self.token), ask)):
+            raise LayerfoldError(f"release {first.number} is not signed by manifest_key")
         self._files_source = fetching.Source.of(release)
         self.seen_release = max(self.seen_release, release.number)
         self._released = self._saw(release.target)
@@ -184,7 +185,7 @@ class Client:
         if self._last_manifest and self._last_manifest[0] == ref:
             return self._last_manifest[1]
         data = await fetching.fetch(self._servers, self._cache, origin, ref.manifest, _LONGEST_MANIFEST_BYTES)
-        if not await self._is_signed(ref, data):
+        if not await self._anchor.believed(ref, lambda _: data, lambda: self._signed_anew(ref)):
             raise LayerfoldError(f"version {ref.version}'s manifest is not signed by manifest_key")
         manifest = decode_manifest(data)
         if manifest.version != ref.version:
@@ -194,13 +195,12 @@ class Client:
         self._last_manifest = ref, manifest
         return manifest
 
-    async def _is_signed(self, ref: VersionRef, manifest: names.Bytes) -> bool:
-        for _ in range(self._anchor.tries - 1):
-            if await self._anchor.believes(ref.signature, manifest):
-                return True
-            with contextlib.suppress(Refusal):
-                ref = await self._servers.call(f"/v1/versions/{ref.version}", VersionRef, self.token)
-        return await self._anchor.believes(ref.signature, manifest)
+    async def _signed_anew(self, ref: VersionRef) -> VersionRef:
+        try:
+            anew: VersionRef = await self._servers.call(f"/v1/versions/{ref.version}", VersionRef, self.token)
+        except Refusal:
+            return ref
+        return anew
 
     async def download(self, source: Invitation | VersionRef, precision: Precision | None = None) -> Model:
         """Fetch and verify a whole version: by default as an invitation's recipe says, or else in float32.

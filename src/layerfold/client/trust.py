@@ -3,7 +3,8 @@
 import functools
 import re
 import ssl
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Protocol, TypeVar
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -15,6 +16,16 @@ from layerfold.errors import LayerfoldError
 from layerfold.protocol import keyring, names
 from layerfold.protocol.messages import PROTOCOL_VERSION, ServerInfo, SignedKeyring
 from layerfold.support.tls import is_loopback
+
+_TIMES_ASKED_AGAIN = 2
+
+
+class _Signed(Protocol):
+    @property
+    def signature(self) -> str: ...
+
+
+S = TypeVar("S", bound=_Signed)
 
 
 @functools.lru_cache(2)
@@ -49,8 +60,6 @@ class Anchor:
         if root_key and manifest_key:
             raise LayerfoldError("give root_key or manifest_key, not both")
         self._key, self._number, self._authorities = self._pinned, 0, ""
-        self.tries = 1 if self._pinned else 3
-        """How often to ask for something signed. A sound signature fails once its key is replaced."""
         self._own_sessions: list[aiohttp.ClientSession] = []
         self._follows_authorities = False
         self.saved: str | None = None
@@ -73,7 +82,18 @@ class Anchor:
         while self._own_sessions:
             await self._own_sessions.pop().close()
 
-    async def believes(self, signature_hex: str, data: names.Bytes) -> bool:
+    async def believed(
+        self, answer: S, signed_bytes: Callable[[S], names.Bytes], ask_again: Callable[[], Awaitable[S]]
+    ) -> S | None:
+        """The first answer whose signature holds. A sound one fails once its key is replaced."""
+        asks_left = 0 if self._pinned else _TIMES_ASKED_AGAIN
+        while not await self._believes(answer.signature, signed_bytes(answer)):
+            if not asks_left:
+                return None
+            answer, asks_left = await ask_again(), asks_left - 1
+        return answer
+
+    async def _believes(self, signature_hex: str, data: names.Bytes) -> bool:
         if self._key and keyring.is_signed(self._key, signature_hex, data):
             return True
         if not self._pinned:

@@ -3,22 +3,16 @@
 The standard library's classes were a third of a request's Python, which runs from cold caches.
 """
 
-import contextlib
 from collections.abc import Mapping
 from typing import NamedTuple
 
-import httptools
-
 from layerfold.protocol.names import Bytes
+from layerfold.support.heard import Heard, NotHttp
 from layerfold.support.wire.stream import Stream
 
 MAX_HEAD_BYTES = 128 << 10
 _READ_BYTES = 16 << 10
 _END_OF_HEAD = b"\r\n\r\n"
-
-
-class NotHttp(ConnectionError):
-    pass
 
 
 class Head(NamedTuple):
@@ -31,38 +25,13 @@ class Head(NamedTuple):
     keeps_alive: bool
 
 
-class _Heard:
-    """What httptools calls."""
-
-    def __init__(self, is_request: bool) -> None:
-        self.targets, self.headers = list[bytes](), dict[bytes, bytes]()
-        self.on_url, self.on_header = self.targets.append, self.headers.__setitem__
-        self.keeps_alive: bool | None = None
-        self.parser: httptools.HttpRequestParser | httptools.HttpResponseParser = (
-            httptools.HttpRequestParser(self) if is_request else httptools.HttpResponseParser(self)
-        )
-
-    def on_headers_complete(self) -> None:
-        self.keeps_alive = self.parser.should_keep_alive()
-
-
 def _parse(data: bytes, is_request: bool) -> Head:
-    heard = _Heard(is_request)
-    parser = heard.parser
-    try:
-        with contextlib.suppress(httptools.HttpParserUpgrade):  # an offer, which may be ignored
-            parser.feed_data(data)
-    except httptools.HttpParserError as error:
-        raise NotHttp(f"this is not plain HTTP: {error}") from None
-    finally:
-        del heard.parser  # or the two would wait for a collection
+    heard = Heard(data, is_request)  # An offer to upgrade may be ignored.
     headers = {name.decode().title(): value.decode("latin-1") for name, value in heard.headers.items()}
-    if heard.keeps_alive is None or "Transfer-Encoding" in headers:
+    if not heard.has_head or "Transfer-Encoding" in headers:
         raise NotHttp("a message needs a head, and a body needs a Content-Length")
-    rest = headers, int(headers.get("Content-Length", 0)), heard.keeps_alive
-    if isinstance(parser, httptools.HttpRequestParser):
-        return Head(parser.get_method().decode(), b"".join(heard.targets).decode("latin-1"), 0, *rest)
-    return Head("", "", parser.get_status_code(), *rest)
+    path, body_bytes = b"".join(heard.target_pieces).decode("latin-1"), int(headers.get("Content-Length", 0))
+    return Head(heard.method.decode(), path, heard.status, headers, body_bytes, heard.keeps_alive)
 
 
 class Channel:

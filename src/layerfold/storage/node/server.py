@@ -16,12 +16,13 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.storage import gateway, messages, pacing
-from layerfold.storage.channel import Channel, Head, NotHttp
+from layerfold.storage.channel import Channel, Head
 from layerfold.storage.coding import pieces
 from layerfold.storage.node.disk import BadBlob
 from layerfold.storage.node.sqlite import SqliteLedger
 from layerfold.storage.node.state import NodeState
 from layerfold.support import logs
+from layerfold.support.heard import NotHttp
 from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.stream import Stream
 
