@@ -53,6 +53,13 @@ async def private_round(cluster, key, names):
         return (await asyncio.gather(*map(take_part, names)))[0]
 
 
+async def blinded_digests(cluster, number):
+    """Without the salt that follows each."""
+    token = tokens.sign(cluster.maker_keys["maker-0"], "maker", maker="maker-0")
+    _, receipts = await call(f"{cluster.urls[0]}/v1/receipts/{number}", "GET", token)
+    return {receipt["blinded"][:64] for receipt in receipts}
+
+
 async def restored(cli, start_cluster, old, source="safe"):
     for node in old.aggregators + old.storage:
         await node.kill()
@@ -99,7 +106,8 @@ async def test_a_backup_from_before_the_budget_does_not_switch_privacy_off(cli, 
     assert 3 < (await private_round(cluster, key, "abcd")).privacy.epsilon < 8
 
 
-async def test_declaring_disks_lost_gives_no_budget_back(cli, start_cluster, tiny_settings):
+async def rescued_after_two_rounds(cli, start_cluster, tiny_settings):
+    """The surviving disk knows of neither. Also gives the second round's account and blinded digests."""
     cli.use(cluster := await start_cluster(replace(tiny_settings, privacy=BUDGET), storage_nodes=3))
     key, (lagging, *lost) = cluster.maker_keys["maker-0"], cluster.storage
     async with asyncio.timeout(120):
@@ -108,6 +116,7 @@ async def test_declaring_disks_lost_gives_no_budget_back(cli, start_cluster, tin
     await lagging.kill()
     await private_round(cluster, key, "abcd")
     spent = (await private_round(cluster, key, "efgh")).privacy
+    digests = await blinded_digests(cluster, 2)
     await asyncio.gather(*(node.kill() for node in lost))
     for node in lost:
         shutil.rmtree(node.data_dir)
@@ -119,13 +128,29 @@ async def test_declaring_disks_lost_gives_no_budget_back(cli, start_cluster, tin
     await cluster.aggregators[0].start()
     await cluster.ready()
     assert (await cluster.status()).version == 0 and "--last-version" in await cli.error("resume")
+    return cluster, spent, digests
+
+
+async def test_declaring_disks_lost_gives_no_budget_back(cli, start_cluster, tiny_settings):
+    cluster, spent, _ = await rescued_after_two_rounds(cli, start_cluster, tiny_settings)
     await cli.text("resume", "--last-version", 2)
-    after = await private_round(cluster, key, "efgh")
+    after = await private_round(cluster, cluster.maker_keys["maker-0"], "efgh")
     assert after.privacy.period.rho_before > spent.rho and after.privacy.noise_id != spent.noise_id
     assert after.version > 2
     for number in (1, 2):  # Phones have other weights under these numbers.
         with pytest.raises(Refusal, match="not published"):
             await cluster.operator.version(number)
+
+
+async def test_a_round_that_runs_twice_does_not_show_that_its_phones_sent_the_same_bytes(
+    cli, start_cluster, tiny_settings
+):
+    """A number comes twice only if the operator names too low a version."""
+    cluster, spent, digests = await rescued_after_two_rounds(cli, start_cluster, tiny_settings)
+    await cli.text("resume", "--last-version", 0)
+    again = await private_round(cluster, cluster.maker_keys["maker-0"], "efgh")
+    assert again.version == 2 and again.privacy.noise_id != spent.noise_id
+    assert len(digests | await blinded_digests(cluster, 2)) == 8
 
 
 async def test_a_ledger_that_went_back_takes_up_the_versions_that_storage_nodes_hold(
