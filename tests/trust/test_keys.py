@@ -1,15 +1,17 @@
 """The cluster's keys are replaced under phones that pin only the root."""
 
+import asyncio
 import itertools
 import json
 
 import msgspec
+import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from layerfold import storage
-from layerfold.client import Client
-from layerfold.errors import LayerfoldError
+from layerfold.client import Client, Timeouts
+from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator import rekey
 from layerfold.protocol import keyring, names, records, tickets, tokens, weights
 from layerfold.protocol.messages import Profile, Release, ServerInfo, SignedKeyring, VersionRef
@@ -80,6 +82,29 @@ async def test_after_a_leak_the_keys_change_and_nothing_acknowledged_or_publishe
 
     keys.create_key(tmp_path / "other")
     assert "--new-root" in (await command("keys", "replace", tmp_path / "other")).stderr
+
+
+async def test_a_phone_at_work_takes_a_new_ticket_and_one_of_a_revoked_maker_gets_no_final_answer(
+    start_cluster, tmp_path
+):
+    cluster, root = await start_cluster(), keys.create_key(tmp_path / "root")
+    deltas, brief = {0: np.ones(72, np.float32)}, Timeouts(transfer_patience_s=0)
+    async with (
+        Client(cluster.urls, phone_of(cluster, "maker-0", "a").token) as kept,
+        Client(cluster.urls, phone_of(cluster, "maker-1", "b").token, timeouts=brief) as revoked,
+    ):
+        invitations = [await client.invitation(Profile(1)) for client in (kept, revoked)]
+        await asyncio.gather(kept.download(invitations[0]), revoked.download(invitations[1]))
+        async with storage.connect(cluster.storage_urls) as nodes:
+            await rekey.endorse(nodes.ledger, root, "", new_keys=True)
+        key_id = min(keys.trusted(cluster.maker_keys["maker-1"]))
+        done = await layerfold("makers", "revoke", "maker-1", key_id, "--config", cluster.config_path)
+        assert done.returncode == 0, done.stderr
+        receipt = await kept.submit(invitations[0], deltas, 1)
+        assert await kept.receipt(invitations[0].ticket, receipt.digest) == receipt
+        with pytest.raises(Unavailable, match="key_revoked"):
+            await revoked.submit(invitations[1], deltas, 1)
+    assert (await cluster.status()).round.counted == 1
 
 
 async def test_a_cluster_of_the_first_release_takes_a_root_key_and_then_new_keys(tmp_path):

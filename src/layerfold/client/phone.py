@@ -104,6 +104,7 @@ class Client:
         """The Unix time at which the phone is wanted next, often hours away. Save it too."""
         self._last_manifest: tuple[VersionRef, Manifest] | None = None
         self._released: VersionRef | None = None
+        self._profile: Profile | None = None
 
     async def __aenter__(self) -> Self:
         self._servers = self._anchor.connect(self._ca, self._shared_session, self._timeouts)
@@ -127,6 +128,7 @@ class Client:
         )
         if isinstance(answer, Invitation):
             self._saw(answer.base)
+            self._profile = profile
         self.next_check_in_at = time.time() + told_wait_s(answer)
         self._require_privacy(answer)
         return answer
@@ -280,7 +282,21 @@ class Client:
         self._require_privacy(invitation)
         if not isinstance(body, Body):
             body = await asyncio.to_thread(Body, [Piece(memoryview(body))])
-        return await upload.upload(self._servers, _ticket(invitation), body)
+        return await upload.upload(
+            self._servers, _ticket(invitation), body, lambda: self._new_ticket(invitation)
+        )
+
+    async def _new_ticket(self, old: Invitation | str) -> str | None:
+        """One under which the same bytes can count."""
+        if isinstance(old, str) or self._profile is None:
+            return None
+        try:
+            new = await self.check_in(self._profile)
+        except LayerfoldError:
+            return None
+        if not isinstance(new, Invitation) or new.base.manifest != old.base.manifest:
+            return None
+        return new.ticket if new.private_layers == old.private_layers else None
 
     async def receipt(self, invitation: Invitation | str, digest: str) -> Receipt | None:
         """Look up an update by its hash. None means that the round is open and does not have it."""

@@ -42,13 +42,14 @@ class Setback(Exception):
         self,
         message: str,
         *,
+        reason: str = "",
         retry_after_s: float = 0.0,
         stay: bool = False,
         hopeless: bool = False,
         silent: bool = False,
     ) -> None:
         super().__init__(message)
-        self.retry_after_s = retry_after_s
+        self.reason, self.retry_after_s = reason, retry_after_s
         self.stay = stay
         """The same server is the best one to ask next."""
         self.hopeless = hopeless
@@ -66,7 +67,7 @@ def judge(status: int, problem: Problem | None) -> Setback | LayerfoldError:
     text = f"{problem.reason}: {problem.message}"
     if problem.retry_after_s is not None:
         stay = problem.reason not in _ABOUT_ONE_SERVER
-        return Setback(text, retry_after_s=problem.retry_after_s, stay=stay)
+        return Setback(text, reason=problem.reason, retry_after_s=problem.retry_after_s, stay=stay)
     try:
         return Refusal(Reason(problem.reason), problem.message)
     except ValueError:

@@ -3,7 +3,7 @@
 import asyncio
 import socket
 import struct
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Any, cast
 
 import aiohttp
@@ -146,11 +146,29 @@ async def _send(
                     on_begun()
 
 
-async def upload(servers: Servers, ticket: str, body: Body) -> Receipt:
-    """The first attempt needs no look-up: with `Expect`, a stale phone is refused before its body."""
-    attempted, begun = False, asyncio.Event()
+async def upload(
+    servers: Servers, ticket: str, body: Body, new_ticket: Callable[[], Awaitable[str | None]]
+) -> Receipt:
+    """The first attempt needs no look-up: with `Expect`, a stale phone is refused before its body.
+
+    `new_ticket` is tried once, after `key_revoked`. Without one, the old ticket still gets the final answer.
+    """
+    attempted, may_renew, begun = False, True, asyncio.Event()
 
     async def attempt(url: str) -> Receipt:
+        nonlocal ticket, may_renew
+        try:
+            return await ask_and_send(url)
+        except Setback as setback:
+            if not (may_renew and setback.reason == Reason.KEY_REVOKED.value):
+                raise
+            may_renew = False
+            if not (renewed := await new_ticket()):
+                raise
+            ticket = renewed
+        return await ask_and_send(url)
+
+    async def ask_and_send(url: str) -> Receipt:
         nonlocal attempted
         known = await look_up(servers, url, ticket, body.digest) if attempted else 0
         attempted = True
