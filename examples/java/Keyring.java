@@ -39,8 +39,8 @@ record Keyring(long number, String manifestKey, String authorities) {
                 byte[] body = transfer.body();
                 if (transfer.response.statusCode() != 200) throw new IOException("status " + transfer.response.statusCode());
                 return verified(Json.parse(body).get("keyring"), rootKey, seen);
-            } catch (IOException | IllegalArgumentException failure) {
-                last = failure;
+            } catch (IOException | IllegalArgumentException | GeneralSecurityException failure) {
+                last = failure; // Such as an older keyring, from a server that is behind.
             }
         }
         throw new IOException("no server gave a keyring: " + last);

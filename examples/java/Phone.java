@@ -1,22 +1,14 @@
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509TrustManager;
 
 /** Takes part in one round and prints the receipt. */
 public final class Phone {
@@ -31,11 +23,8 @@ public final class Phone {
         }
         try {
             List<URI> servers = Arrays.stream(args[0].split(",")).map(URI::create).toList();
-            Keyring ring = args[1].startsWith("root:") ? Keyring.fetch(servers, args[1].substring(5), 0) : new Keyring(0, args[1], "");
-            // A CDN's certificate comes from one of the system's authorities, so only a CA file shuts those out.
-            SSLContext tls = args.length == 3 ? trusting(Files.readString(Path.of(args[2])), List.of())
-                    : trusting(ring.authorities(), systemAuthorities());
-            System.out.println(takePart(new Client(servers, token.strip(), ring.manifestKey(), tls)));
+            var trust = new Trust(servers, args[1], args.length == 3 ? Files.readString(Path.of(args[2])) : null);
+            System.out.println(takePart(new Client(servers, token.strip(), trust, BUDGET_LAYERS)));
         } catch (Client.Refusal | IOException | GeneralSecurityException failure) {
             System.err.println(failure);
             System.exit(1);
@@ -44,7 +33,7 @@ public final class Phone {
 
     private static Json takePart(Client client)
             throws IOException, InterruptedException, Client.Refusal, GeneralSecurityException {
-        Json invitation = client.invitation(BUDGET_LAYERS);
+        Json invitation = client.invitation();
         System.err.println("the next check-in is due at " + client.nextCheckIn);
         requirePrivacy(invitation.get("budget"));
         Json manifest = client.manifest(invitation);
@@ -89,25 +78,5 @@ public final class Phone {
         float[] delta = new float[weights.values().length];
         for (int i = 0; i < delta.length; i++) delta[i] = -weights.values()[i] / 1024;
         return new Safetensors.Tensor(weights.name(), weights.shape(), delta);
-    }
-
-    private static List<Certificate> systemAuthorities() throws GeneralSecurityException {
-        TrustManagerFactory system = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-        system.init((KeyStore) null);
-        return List.of(((X509TrustManager) system.getTrustManagers()[0]).getAcceptedIssuers());
-    }
-
-    private static SSLContext trusting(String authorities, List<Certificate> others) throws IOException, GeneralSecurityException {
-        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-        store.load(null, null);
-        var pem = new ByteArrayInputStream(authorities.getBytes(StandardCharsets.UTF_8));
-        List<Certificate> all = new ArrayList<>(others);
-        all.addAll(CertificateFactory.getInstance("X.509").generateCertificates(pem));
-        for (var certificate : all) store.setCertificateEntry("layerfold-" + store.size(), certificate);
-        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-        trust.init(store);
-        SSLContext context = SSLContext.getInstance("TLS");
-        context.init(null, trust.getTrustManagers(), null);
-        return context;
     }
 }

@@ -8,7 +8,7 @@ import shutil
 import ssl
 import subprocess
 import time
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, closing, suppress
 from datetime import datetime
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -20,7 +20,9 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 from msgspec.structs import replace
 
+from layerfold import storage
 from layerfold.models import Checkpoint
+from layerfold.operator import rekey
 from layerfold.protocol import tensors, tokens
 from layerfold.protocol.codes import encode_factored, encode_int4
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
@@ -29,6 +31,7 @@ from layerfold.trust.authority import Authority
 from layerfold.trust.keys import create_key
 from tests.learning.test_codes import documented
 from tests.trust.callers import call, layerfold, model_of, published, run
+from tests.trust.test_renewal import sign_again
 
 pytestmark = pytest.mark.skipif(not shutil.which("javac"), reason="needs a JDK, 17 or later")
 
@@ -211,6 +214,121 @@ async def test_java_is_counted_once_over_a_bad_link(classes, start_cluster, tiny
     await check_round(cluster, checkpoint, done, is_lean=False)
     assert events == ["spoilt", "cut", "resumed", "lost receipt"]
     assert "does not match its hash" in done.stderr
+
+
+@asynccontextmanager
+async def watched_link(url, watch):
+    """`await watch(data, writer)` sees what the phone sends before the server does, and may cut the link."""
+
+    async def relay(reader, writer, back=None):
+        with suppress(ConnectionError):
+            while (data := await reader.read(65_536)) and not (back and await watch(data, back) == "cut"):
+                writer.write(data)
+                await writer.drain()
+        writer.close()
+
+    async def connect(phone_reader, phone_writer):
+        with suppress(ConnectionError), closing(phone_writer):
+            reader, writer = await asyncio.open_connection("127.0.0.1", urlsplit(url).port)
+            await asyncio.gather(relay(phone_reader, writer, phone_writer), relay(reader, phone_writer))
+
+    async with await asyncio.start_server(connect, "127.0.0.1") as server:
+        yield f"{urlsplit(url).scheme}://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+
+
+def request_in(data):
+    """Its method, its route and any `Upload-Offset`."""
+    if line := re.match(rb"([A-Z]+) /v1/([a-z-]+)\S* HTTP/1.1\r\n", data):
+        return b" ".join([*line.groups(), *re.findall(rb"\r\nUpload-Offset: (\d+)", data)]).decode()
+    return None
+
+
+async def test_java_resumes_where_it_was_cut_and_then_leaves_a_silent_server_with_offset_0(
+    classes, start_cluster, tiny_settings, checkpoint
+):
+    recipe = RecipeSettings(wire="float32", precision="float32")
+    settings = replace(tiny_settings, goal=1, quorum=1, recipe=recipe)
+    cluster = await start_cluster(settings, checkpoint, aggregators=2)
+    sends, later, sent_bytes, cuts, is_over = [], [], 0, 0, asyncio.Event()
+
+    async def cut_twice_and_freeze(data, writer):
+        nonlocal sent_bytes, cuts
+        if cuts == 2:  # A phone that is still waiting after 25 s is refused for good.
+            with suppress(TimeoutError):
+                await asyncio.wait_for(is_over.wait(), 25)
+            writer.write(b"HTTP/1.1 400 Bad Request\r\nContent-Length: 0\r\n\r\n")
+            return "cut"
+        if data.startswith((b"PUT /v1/", b"PATCH /v1/")):
+            sends.append(request_in(data))
+            sent_bytes = 0
+        if (sent_bytes := sent_bytes + len(data)) > 200_000:
+            sent_bytes, cuts = 0, cuts + 1
+            return "cut"
+        return None
+
+    async def note(data, _):
+        later.extend(filter(None, [request_in(data)]))
+
+    async with (
+        watched_link(cluster.urls[0], cut_twice_and_freeze) as first,
+        watched_link(cluster.urls[1], note) as second,
+    ):
+        done = await java_phone(classes, cluster, [first, second])
+        is_over.set()
+    await check_round(cluster, checkpoint, done, is_lean=False)
+    assert re.fullmatch(r"PUT updates,PATCH updates [1-9]\d*", ",".join(sends))
+    assert later[-2:] == ["GET updates", "PATCH updates 0"]
+
+
+async def test_java_is_counted_though_the_keys_are_replaced_twice_in_its_round(
+    classes, start_cluster, tiny_settings, checkpoint, tmp_path
+):
+    """Its keyring is older than its invitation, and the next one is newer, which revokes its ticket too."""
+    cluster = await start_cluster(replace(tiny_settings, goal=1, quorum=1), checkpoint)
+    root, requests = create_key(tmp_path / "root"), []
+    async with storage.connect(cluster.storage_urls) as nodes:
+        await rekey.endorse(nodes.ledger, root, "", new_keys=False)
+
+        async def replace_keys(data, _):
+            if (request := request_in(data)) and requests[-1:] != [request]:
+                requests.append(request)
+                if len(requests) in (2, 4):
+                    await rekey.endorse(nodes.ledger, root, "", new_keys=True)
+
+        async with watched_link(cluster.urls[0], replace_keys) as url:
+            done = await java_phone(classes, cluster, [url], f"root:{tokens.public_hex(root)}")
+    await check_round(cluster, checkpoint, done)
+    assert requests == [
+        *("GET info", "POST check-in", "GET files", "GET info", "GET versions", "GET files"),
+        *("GET updates", "POST check-in", "GET updates", "PUT updates"),
+    ]
+
+
+async def test_java_follows_a_new_authority(classes, start_cluster, tiny_settings, checkpoint, tmp_path):
+    cluster = await start_cluster(replace(tiny_settings, goal=1, quorum=1), checkpoint, tls=True)
+    root_key, config = tokens.public_hex(create_key(tmp_path / "root")), ("--config", cluster.config_path)
+    await layerfold("keys", "endorse", tmp_path / "root", *config)
+    connections, has_keyring, is_replaced = set(), asyncio.Event(), asyncio.Event()
+
+    async def hold_all_but_the_first(_, writer):
+        if connections - {writer} and not is_replaced.is_set():
+            has_keyring.set()
+            await is_replaced.wait()
+        connections.add(writer)
+
+    async with watched_link(cluster.urls[0], hold_all_but_the_first) as url:
+        cluster.identity = None
+        phone = asyncio.create_task(java_phone(classes, cluster, [url], f"root:{root_key}"))
+        await asyncio.wait_for(has_keyring.wait(), 90)
+        sign_again(cluster, Authority.replace(cluster.directory / "tls"))
+        for node in cluster.storage + cluster.aggregators:
+            await node.kill()
+            await node.start()
+        assert (await layerfold("keys", "replace", tmp_path / "root", *config)).returncode == 0
+        is_replaced.set()
+        done = await phone
+    assert done.returncode == 0 and json.loads(done.stdout)["round"] == 1, done.stderr
+    assert re.search("SSLHandshakeException.*\nfollowing keyring", done.stderr)
 
 
 async def test_java_downloads_from_a_public_cdn_that_stalls_and_then_redirects(

@@ -1,0 +1,81 @@
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+
+/** Which signing key and certificate authorities the phone believes. With a root key, both follow the keyring. */
+final class Trust {
+    private static final String ROOT = "root:";
+
+    /** Only `files` follows redirects, as a CDN may ask: its requests hold no credential. */
+    HttpClient http, files;
+    /** Null if a manifest key is pinned instead. */
+    final String rootKey;
+    private final List<URI> servers;
+    private final String pinnedAuthorities;
+    private Keyring ring;
+
+    /** `key` is "root:" and the root key, or a manifest key. `pinnedAuthorities` is PEM, or null. */
+    Trust(List<URI> servers, String key, String pinnedAuthorities) throws IOException, InterruptedException, GeneralSecurityException {
+        this.servers = servers;
+        this.pinnedAuthorities = pinnedAuthorities;
+        rootKey = key.startsWith(ROOT) ? key.substring(ROOT.length()) : null;
+        adopt(rootKey == null ? new Keyring(0, key, "") : Keyring.fetch(servers, rootKey, 0));
+    }
+
+    boolean believes(String signatureHex, byte[] data) throws IOException, InterruptedException, GeneralSecurityException {
+        return Keyring.isSigned(ring.manifestKey(), signatureHex, data)
+                || refresh() && Keyring.isSigned(ring.manifestKey(), signatureHex, data);
+    }
+
+    /** Fetches the keyring again, and says whether it has changed. */
+    boolean refresh() throws IOException, InterruptedException, GeneralSecurityException {
+        Keyring newest = rootKey == null ? ring : Keyring.fetch(servers, rootKey, ring.number());
+        if (newest.equals(ring)) return false;
+        System.err.println("following keyring " + newest.number());
+        adopt(newest);
+        return true;
+    }
+
+    private void adopt(Keyring newest) throws IOException, GeneralSecurityException {
+        // A CDN's certificate comes from one of the system's authorities, so only pinned ones shut those out.
+        SSLContext tls = pinnedAuthorities == null ? trusting(newest.authorities(), systemAuthorities())
+                : trusting(pinnedAuthorities, List.of());
+        var builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(tls)
+                .connectTimeout(Duration.ofSeconds(10));
+        http = builder.build();
+        files = builder.followRedirects(HttpClient.Redirect.NORMAL).build();
+        ring = newest;
+    }
+
+    private static List<Certificate> systemAuthorities() throws GeneralSecurityException {
+        TrustManagerFactory system = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        system.init((KeyStore) null);
+        return List.of(((X509TrustManager) system.getTrustManagers()[0]).getAcceptedIssuers());
+    }
+
+    private static SSLContext trusting(String authorities, List<Certificate> others) throws IOException, GeneralSecurityException {
+        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+        store.load(null, null);
+        var pem = new ByteArrayInputStream(authorities.getBytes(StandardCharsets.UTF_8));
+        List<Certificate> all = new ArrayList<>(others);
+        all.addAll(CertificateFactory.getInstance("X.509").generateCertificates(pem));
+        for (var certificate : all) store.setCertificateEntry("layerfold-" + store.size(), certificate);
+        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(store);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, trust.getTrustManagers(), null);
+        return context;
+    }
+}
