@@ -61,6 +61,37 @@ async def test_a_phone_that_stops_reading_is_cut_off_after_the_idle_limit():
             await asyncio.wait_for(ended.wait(), 20)
 
 
+@pytest.mark.parametrize("size_bytes", [1_500_000, 2_600_000])
+async def test_a_phone_that_reads_slowly_is_not_cut_off_while_the_kernel_takes_nothing_new(size_bytes):
+    ended, got = asyncio.Event(), bytearray()
+
+    def read_a_little():
+        """Called once in each idle limit."""
+        wanted_bytes = len(got) + 100_000
+        with contextlib.suppress(TimeoutError):
+            while len(got) < wanted_bytes:
+                got.extend(phone.recv(wanted_bytes - len(got)))
+        return True
+
+    async def send(request):
+        await (connection := connection_of(request)).send([bytes(size_bytes)], read_a_little)
+        connection.close()
+        ended.set()
+        return web.Response()
+
+    async with serving(send, idle_s=0.1) as address:
+        with socket.socket() as phone:
+            phone.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32 << 10)
+            phone.settimeout(1)
+            phone.connect(address)
+            phone.sendall(b"GET / HTTP/1.1\r\nHost: a\r\n\r\n")
+            await asyncio.wait_for(ended.wait(), 60)
+            phone.settimeout(30)
+            while more := phone.recv(1 << 20):
+                got.extend(more)
+    assert len(got) == size_bytes
+
+
 async def test_a_long_answer_arrives_whole_and_the_connection_goes_on():
     async def talk(request):
         return web.Response(body=request.path.encode() * 4_000_000)

@@ -23,8 +23,8 @@ _DIRECT_BYTES = 128 << 10
 """The most that the loop encrypts at once."""
 _SLOWEST_BYTES_S = 4096
 _LINGER_S, _LINGER_SILENCE_S = 10.0, 2.0
-_LAST_DATA_MS = struct.Struct("52xI")
-"""`tcpi_last_data_recv` in Linux's `tcp_info`."""
+_LAST_DATA_MS, _ACKNOWLEDGED_BYTES = struct.Struct("52xI"), struct.Struct("120xQ")
+"""`tcpi_last_data_recv` and `tcpi_bytes_acked` in Linux's `tcp_info`."""
 
 
 class Owner(Protocol):
@@ -91,10 +91,10 @@ class Connection(asyncio.Transport):
         return self._is_in_lane and bool(self._moved)
 
     def silent_s(self) -> float:
-        if self._is_closing:
-            return 0.0
-        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_MS.size)
-        return float(_LAST_DATA_MS.unpack(info)[0] / 1000)
+        return 0.0 if self._is_closing else self._ask_kernel(_LAST_DATA_MS) / 1000
+
+    def _ask_kernel(self, field: struct.Struct) -> int:
+        return int(field.unpack(self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, field.size))[0])
 
     # Reading on the loop
 
@@ -165,10 +165,14 @@ class Connection(asyncio.Transport):
         await self._send(parts, is_wanted)
 
     async def _send(self, parts: Parts, is_wanted: Callable[[], bool] = lambda: True) -> None:
-        idle_s = self._owner.idle_s
+        idle_s, acknowledged_bytes = self._owner.idle_s, 0
         deadline_s = self._loop.time() + idle_s + sum(map(len, parts)) / _SLOWEST_BYTES_S
         while parts := after(parts, count := await self._run(self._owner.downloads, Job.SEND, parts, idle_s)):
-            if not count or self._link.error or self._loop.time() > deadline_s or not is_wanted():
+            if not self._has_descriptor or self._link.error or self._loop.time() > deadline_s:
+                return self.abort()
+            # The kernel may take nothing more until the peer has read a megabyte of what it holds.
+            before_bytes, acknowledged_bytes = acknowledged_bytes, self._ask_kernel(_ACKNOWLEDGED_BYTES)
+            if not (count or acknowledged_bytes > before_bytes) or not is_wanted():
                 return self.abort()
 
     async def _run(
