@@ -38,8 +38,13 @@ These were settled by reading alone.
 
 ## Changed tests
 
-No assertion about a promise was weakened. Some tests ask less than they did, because the mechanism changed.
-A close's plan is bounded on fetches and steps together, and no longer on fetches alone. No test on a real cluster now runs a private round's number twice, so the salt has only its unit test.
+No assertion about a promise was weakened. Three tests had come to ask less, and were mended later.
+
+| Test | What had changed | Now |
+|---|---|---|
+| A close's plan | It bounded fetches and steps together, with the plan's own price for a step. Before, no reducer had over 2 fetches more than the mean. | That old bound holds when steps are free. It cannot when they are priced, since a reducer with two layers [hands fetches over on purpose](planning-the-close.md): the most is 5.7 over the mean, with 14 reducers. The test allows 6, and states the price itself. |
+| The salt of a private round that runs twice | A rescue had begun to skip numbers, so only a unit test was left. | A real cluster is told too low a `--last-version`, and runs round 2 again. Without the salt the test finds the same noise. |
+| Aggregators that are cut apart | It ran 4 of its 10 cases, for the suite's time. | All 10 run. |
 
 The zombie plant is as strict as before, and was caught in 12 runs of 12. Its cause in CI remains an inference. It can still be felt without effect, if a wrong sum is handed over and arrives too late to be used.
 

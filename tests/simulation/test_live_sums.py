@@ -116,9 +116,8 @@ async def test_a_firewall_that_nobody_has_noticed_yet_is_got_round_by_replays(wo
     assert all(server.link.logs_read for server in servers)
 
 
-@pytest.mark.parametrize(
-    ("count", "senders", "cut", "log_chance"), [(2, 2, 2, 0), (3, 3, 1, 1), (9, 9, 4, 0), (9, 6, 9, 1)]
-)
+@pytest.mark.parametrize("log_chance", [0, 1])
+@pytest.mark.parametrize(("count", "senders", "cut"), [(2, 2, 2), (3, 3, 1), (9, 9, 9), (9, 6, 9), (9, 9, 4)])
 @simulated
 async def test_aggregators_cut_from_each_other_in_a_close_soon_go_by_storage(
     world, count, senders, cut, log_chance
@@ -348,11 +347,20 @@ async def test_a_total_that_is_not_the_receipts_is_never_published(world, field)
 
 @pytest.mark.parametrize("dead", [0, 3])
 def test_no_reducer_has_much_more_to_do_than_the_mean(dead):
+    """One with a second layer to step is spared fetches on purpose, so the others have a few more."""
     for count in range(1, 65):
-        check_groups(count, dead)
+        fetches, extra_steps = planned(count, dead)
+        work = fetches + Counter({one: 7 * steps for one, steps in extra_steps.items()})
+        assert above_mean(work, count) <= 2 and above_mean(fetches, count) <= 6
+        with mock.patch.object(plan, "_FETCHES_A_STEP", 0):
+            assert above_mean(planned(count, dead)[0], count) <= 2
 
 
-def check_groups(count, dead):
+def above_mean(work, count):
+    return max(work.values(), default=0) - work.total() / count
+
+
+def planned(count, dead):
     reducers, sizes = [f"{i:02x}" for i in range(count)], [100] * 24
     owners = reducers + [f"dead-{i}" for i in range(dead)]
     layers, fetches = {layer: reducers[layer % count] for layer in range(24)}, Counter()
@@ -362,8 +370,7 @@ def check_groups(count, dead):
         fetches[layers[layer]] += len(owners) - 1 - len(grouped) + len(groups)
         fetches.update({helper: len(group) - 1 for helper, group in groups.items()})
     assert fetches.total() == 24 * (len(owners) - 1)
-    fetches.update({one: (n - 1) * plan._FETCHES_A_STEP for one, n in Counter(layers.values()).items()})
-    assert max(fetches.values()) <= fetches.total() / count + 2
+    return fetches, {one: taken - 1 for one, taken in Counter(layers.values()).items()}
 
 
 @pytest.mark.parametrize("reply", [lambda request: [request], lambda _: [b"x"], lambda _: [b""]])
