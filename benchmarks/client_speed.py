@@ -15,12 +15,13 @@ from layerfold.client import Client
 from layerfold.local import LocalCluster
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import Invitation, Profile
+from layerfold.protocol.recipe import RecipeSettings
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.update import encode_update
 from layerfold.sim import shapes
 
 REPEATS = 5
-WIRES = "float32", "int4"
+WIRES = "float32", RecipeSettings().known_wire
 
 
 async def measure(shape, name, call):

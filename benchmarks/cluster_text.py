@@ -1,10 +1,13 @@
 """Fine-tunes a model from the Hugging Face hub on real text, through a real cluster with TLS.
 
     python benchmarks/cluster_text.py pythia-70m
-    python benchmarks/cluster_text.py smollm2-135m --set recipe.wire=float32 --set recipe.precision=float32
+    python benchmarks/cluster_text.py gpt2 --paired --set recipe.wire=float32 --set recipe.precision=float32
 
 Phones follow the invitation's recipe with the product's `Trainer`, and churn as the simulator's do.
 Every round is verified against what they sent, and every version is scored.
+
+Equal runs end about 0.01 apart. To compare settings, give each run `--paired` and the same `--seed`. They
+then have the same phones and text, no churn, and servers that sample the same values for the makers' votes.
 """
 
 import argparse
@@ -22,13 +25,15 @@ from functools import cache
 from pathlib import Path
 
 os.environ["OMP_NUM_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
-sys.path.insert(0, str(Path(__file__).parents[1]))
+sys.path.insert(0, ROOT := str(Path(__file__).parents[1]))
+os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), ROOT]))
 
 import numpy as np
 import torch
 from msgspec.structs import replace
 
-from benchmarks.text_study import corpora, subjects
+from benchmarks.text_study import corpora, paired, subjects
+from benchmarks.text_study.cohorts import Cohorts
 from layerfold.client import Client
 from layerfold.client.training import Trainer
 from layerfold.local import LocalCluster
@@ -139,18 +144,22 @@ async def run(options, folder, pool):
     settings = config.convert(config.merged(small, config.assignments(options.set)), RoundSettings, "--set")
     model, phones = checkpoint(options.model), Phones(options, pool, folder)
     results, problems = Counter(), []
+    servers = {"aggregator_settings": PATIENT, "module": paired.__name__ if options.paired else "layerfold"}
     async with (
-        LocalCluster(
-            folder / "cluster", options.storage_nodes, 2, aggregator_settings=PATIENT, tls=True
-        ) as cluster,
+        LocalCluster(folder / "cluster", options.storage_nodes, 2, tls=True, **servers) as cluster,
         Client(cluster.urls, cluster.operator_token, ca=cluster.ssl_context) as client,
     ):
         await cluster.init(fragility.marked(model)[0], settings)
         await cluster.operator.change_retention({"versions": 4})
         losses = [await phones.losses(client, 0)]
-        population = Population(layers=blocks(model.layout), recomputing=float(settings.recipe.recompute))
-        plan = FleetSettings(workers=options.workers + 1)
-        fleet = Fleet(cluster.urls, cluster.maker_keys, population, phones, plan, cluster.ssl_context)
+        population = Population(
+            seed=options.seed, layers=blocks(model.layout), recomputing=float(settings.recipe.recompute)
+        )
+        if options.paired:
+            fleet = Cohorts(cluster, settings, population, phones)
+        else:
+            plan = FleetSettings(workers=options.workers + 1)
+            fleet = Fleet(cluster.urls, cluster.maker_keys, population, phones, plan, cluster.ssl_context)
         async with aclosing(fleet.rounds(options.rounds)) as reports:
             async for report in reports:
                 results.update(outcome.result for outcome in report.outcomes)
@@ -166,6 +175,7 @@ async def run(options, folder, pool):
         "loss_end": overall[-1],
         "worst_rise": round(overall.max() - overall[0], 4),
         "worst_maker_gain": np.subtract(losses[0], losses[-1]).min().round(4),
+        "losses": overall.tolist(),
         "phones": results,
         "problems": problems,
     }
@@ -177,6 +187,8 @@ def main():
     parser.add_argument("--text", choices=corpora.TEXTS, default="second")
     parser.add_argument("--rounds", type=int, default=50)
     parser.add_argument("--goal", type=int, default=24)
+    parser.add_argument("--seed", type=int, default=0, help="of the phones and their text")
+    parser.add_argument("--paired", action="store_true", help="make runs of one seed comparable")
     parser.add_argument("--workers", type=int, default=6)
     parser.add_argument("--storage-nodes", type=int, default=3)
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a round setting")

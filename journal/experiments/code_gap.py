@@ -4,10 +4,8 @@ UP is one of `UPLOADS`, DOWN is `float32`, `int6` or `blind`, and the pairs are 
 such as seed=1. Runs of one seed see the same phones and text, and sample the same values for the votes.
 """
 
-import itertools
 import json
 import sys
-from collections import defaultdict
 
 import ml_dtypes
 import numpy as np
@@ -15,23 +13,14 @@ import torch
 from msgspec.structs import replace
 
 from benchmarks.text_study.lean import Lean
+from benchmarks.text_study.paired import share_samples
 from benchmarks.text_study.rounds import Run, Training
-from layerfold.learning import probe
 from layerfold.protocol import codes
-from layerfold.protocol.pace import Probe
 from layerfold.protocol.weights import decode_layer, encode_layer, split
 from layerfold.support import config
 
 FRAGILE = ("layers.11.mlp.down_proj", "layers.28.mlp.down_proj", "layers.29.mlp.up_proj")
 """What `init` finds in SmolLM2."""
-_steps = defaultdict(itertools.count)
-
-
-def shared_probe(layer, trace):
-    """The product draws its sample from the trace's last bits, so any rounding would change every vote."""
-    seed = f"{next(_steps[layer.name])} {layer.name}".encode()
-    values = trace.take(probe.Sample.of(layer, seed).starts[:, None] + np.arange(probe.RUN), mode="clip")
-    return Probe(seed, np.packbits(values < 0, bitorder="little").tobytes())
 
 
 def int4(matrix, rng):
@@ -94,7 +83,7 @@ class Arm(Lean):
 
 
 if __name__ == "__main__":
-    probe.take = shared_probe
+    share_samples()
     fields = config.assignments(sys.argv[3:])
     workers = int(fields.pop("workers", 1))
     curve = Arm(*sys.argv[1:3], config.convert(fields, Run, "the run")).train(workers)
