@@ -1,6 +1,7 @@
 """A phone's score counts once, only for its maker, and is readable nowhere."""
 
 import asyncio
+import functools
 
 import msgspec
 import numpy as np
@@ -9,7 +10,7 @@ import pytest
 from layerfold.aggregator.http.score_reports import ScoreReports
 from layerfold.protocol import names, records, scores
 from layerfold.protocol.messages import Receipt
-from layerfold.protocol.privacy import BudgetSettings
+from layerfold.protocol.privacy import BudgetSettings, Loss
 from layerfold.protocol.scores import BASE, RoundScores, Score
 from layerfold.protocol.settings import Retention
 from layerfold.protocol.tickets import Ticket
@@ -104,3 +105,23 @@ def test_private_scores_have_noise_and_one_length(share):
             assert 0 < abs(loss.mean - 4) < 2 * loss.margin < 3
 
     simulate(main)
+
+
+@pytest.mark.parametrize("after_a_rescue", [False, True])
+def test_a_round_that_runs_again_does_not_show_that_the_phones_that_differ_had_no_scores(after_a_rescue):
+    """Otherwise equal sums get equal noise, so that every publisher of a round releases the same figures."""
+    budget, figures = BudgetSettings(epsilon=8, rounds=3, scores_share=0.5), []
+
+    async def main(world, without_scores):
+        [server] = await world.start(1, goal=60, quorum=5, privacy=budget)
+        if after_a_rescue:
+            loss = Loss(version=0, manifest="", open_budget=budget, next_budget=budget, repeats_numbers=True)
+            world.configure(loss=loss)
+        updates = [*(scored(world, f"p{i}", 4) for i in range(59)), scored(world, without_scores, None)]
+        await asyncio.gather(*(server.upload(update) for update in updates))
+        name = (await world.published(1)).round.scores.name
+        figures.append(msgspec.json.decode(world.storage.find(name), type=RoundScores).base.makers["acme"])
+
+    for phone in ("x", "y"):
+        simulate(functools.partial(main, without_scores=phone))
+    assert (figures[0] != figures[1]) == after_a_rescue
