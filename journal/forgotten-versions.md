@@ -39,3 +39,6 @@ The last two are built. A close that was done twice can leave two manifests of o
 A first version also skipped for a manifest whose files were incomplete. That is what stopping an aggregator in mid-publication leaves, so the loss of one disk could have dropped a sealed round. A ledger that has the round sealed now finishes it.
 
 The manifest with the clock's number is stored before the ledger names it, and that transaction fails whenever a starting node has just changed the list of nodes. At first the next try took that manifest up as a forgotten version. Lost rounds were then counted from the clock's number, and cost one round's budget however many they were. Training now goes on only from a version that a round made.
+
+The operator's word came too late if the round ended first. A ledger that had gone back to a closing or sealed round published it as soon as an aggregator started, and `end-round` and `revert` did the same on request.
+A later skip then neither undid that number nor paid for its second noise. No close now takes a step until `resume` has the word.

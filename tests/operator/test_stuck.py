@@ -15,9 +15,10 @@ from layerfold.operator import losses
 from layerfold.operator.catalogue import find_version
 from layerfold.protocol import names, records, tokens
 from layerfold.protocol.messages import Invitation, Profile
+from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.update import encode_update
 from layerfold.protocol.weights import decode_manifest
-from layerfold.storage import connect
+from layerfold.storage import connect, transactions
 
 
 async def upload(cluster, phone, layer):
@@ -141,3 +142,34 @@ async def test_a_rescue_skips_the_numbers_of_lost_versions(cli, start_cluster, t
         assert (await client.manifest(skipped)).layers == (
             await client.manifest(await client.version(1))
         ).layers
+
+
+@pytest.mark.parametrize("phase", ["open", "closing", "sealed"])
+@pytest.mark.parametrize("last_version", [1, 2])
+async def test_a_rescue_publishes_nothing_before_the_operators_word(
+    cli, start_cluster, train_round, phase, last_version
+):
+    """The ledger went back to the middle of round 2, and no disk knows whether that was published."""
+    cli.use(cluster := await start_cluster())
+    await train_round(cluster)
+    await upload(cluster, "early", 0)
+    await cluster.aggregators[0].kill()
+    async with connect([node.url for node in cluster.storage]) as storage:
+        seen = await storage.ledger.read(records.ROUND, records.CONFIG)
+        stale = replace(seen.required(records.ROUND, records.Round), phase=phase, reducers=("0",))
+        assert await storage.ledger.write(transactions.move(seen, "close", stale))
+        assert await losses._note_loss(storage, insists=True)
+    await cluster.aggregators[0].start()
+    await cluster.ready()
+    await status_says(cli, "--last-version N")
+    for command in (["end-round"], ["revert", 0, "--yes"]):
+        assert "--last-version N" in await cli.error(*command)
+    await asyncio.sleep(2)  # Long enough for a close.
+    assert (await cluster.status()).version == 1
+    await cli.text("resume", "--without-privacy", "--last-version", last_version)
+    if last_version == 1:
+        assert (await cli.json("end-round", 2))["phones"] == 1
+    else:
+        with pytest.raises(Refusal, match="not published"):
+            await cluster.operator.version(2)
+        assert min(receipt.round for _, receipt in await train_round(cluster)) > 3

@@ -67,6 +67,13 @@ def test_a_stated_epsilon_and_a_round_that_runs_twice_each_add_the_dearest_round
     assert settle(loss, known, Word(epsilon=0), 3, BUDGET, BUDGET).rho > rho(known)
 
 
+def test_a_smaller_delta_after_the_loss_does_not_make_the_stated_epsilon_cheaper():
+    loose, tight = replace(BUDGET, delta=1e-4), replace(BUDGET, delta=1e-12)
+    known, truth = run([loose]), run([loose] * 8)
+    paid = settle(loss_at(known, loose, loose), known, Word(epsilon=truth.privacy.epsilon), 2, loose, tight)
+    assert paid.rho >= rho(run([loose], truth)) and paid.delta == tight.delta
+
+
 @pytest.mark.parametrize(
     ("then", "now", "word", "more"),
     [

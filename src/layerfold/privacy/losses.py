@@ -60,6 +60,16 @@ def advice(loss: Loss, budget: Budget | None) -> str:
     )
 
 
+def holds_the_round(loss: Loss | None) -> bool:
+    """The open round's number may have been published already, and only an operator can say."""
+    return bool(loss and loss.repeats_numbers and not loss.settlement)
+
+
+def require_that_round_may_end(loss: Loss | None, budget: Budget | None) -> None:
+    if loss and holds_the_round(loss):
+        raise LayerfoldError(advice(loss, budget))
+
+
 def chosen(budget: Budget | None, number: int) -> Loss | None:
     """What is left of `UNCHOSEN`. Round `number` opened with no budget, so with one it must end empty."""
     return replace(UNCHOSEN, settlement=Settlement(number, 0.0, budget.delta)) if budget else None
@@ -98,7 +108,9 @@ def settle(
         raise LayerfoldError(advice(loss, budget))
     # The round that was open at the end counts too, since its noised layers may have reached a disk.
     if word.epsilon is not None:
-        rho = max(accounting.rho_of(word.epsilon, delta), before) + _dearest_round(known, budgets)
+        # It may have been shown at any of these deltas, and means the most at the largest.
+        said = accounting.rho_of(word.epsilon, max((each.delta for each in budgets), default=delta))
+        rho = max(said, before) + _dearest_round(known, budgets)
     elif word.last_version is not None and _is_enough_to_count_rounds(loss, budget):
         if word.last_version < loss.version:
             raise LayerfoldError(f"version {loss.version} is known to have been published")

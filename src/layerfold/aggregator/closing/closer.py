@@ -28,6 +28,7 @@ from layerfold.aggregator.state.tracker import State, Tracker, now_s
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Unavailable
+from layerfold.privacy import losses
 from layerfold.protocol import records
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import under
@@ -76,6 +77,8 @@ class Closer:
     async def step(self, state: State) -> bool:
         """Do what the round needs of this aggregator now. Return whether that was anything."""
         view, book = state
+        if losses.holds_the_round(view.config.loss):
+            return False
         leads = view.leader == self._me.id
         if self._bases and self._bases.base is not book.base:
             self._bases.close()

@@ -38,6 +38,8 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
     settings, layers = book.settings, book.base.layout.layers
     if view.leader is None:
         return "No aggregator leads. One takes over within seconds."
+    if (loss := view.config.loss) and losses.holds_the_round(loss):
+        return losses.advice(loss, view.config.settings.budget)
     if lost := _lost_blobs(view, book):
         return (
             f"The round cannot finish, because {lost[0]}. Bring back a disk that has it, or give up those "

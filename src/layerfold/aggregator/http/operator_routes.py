@@ -64,7 +64,10 @@ class OperatorRoutes:
             config = state.view.config
             if number > state.book.number:
                 raise LayerfoldError(f"round {number} has not opened: the open one is {state.book.number}")
-            return replace(config, ended_round=number) if number == state.book.number else config
+            if number < state.book.number:
+                return config
+            losses.require_that_round_may_end(config.loss, config.settings.budget)
+            return replace(config, ended_round=number)
 
         await self._configure(request, change)
         return json_answer({"round": number})

@@ -14,6 +14,7 @@ from layerfold.aggregator.http.answers import caller, json_answer, json_body, wh
 from layerfold.aggregator.http.changes import changes_in, make_change, patched
 from layerfold.aggregator.state.tracker import State, now_s
 from layerfold.errors import LayerfoldError
+from layerfold.privacy import losses
 from layerfold.protocol import records
 from layerfold.protocol.messages import Release, VersionRef
 from layerfold.protocol.operator import Deletions
@@ -149,6 +150,7 @@ class VersionRoutes:
             view = state.view
             if view.config.revert and view.config.revert.id == asked.id:
                 return None, view.config.revert.round
+            losses.require_that_round_may_end(view.config.loss, view.config.settings.budget)
             entry, kept = await self._archive.kept(asked.version)
             wanted = records.Revert(asked.id, view.round.number, entry.ref)
             return transactions.revert(view, kept, view.config, wanted), wanted.round
