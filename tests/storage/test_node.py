@@ -18,7 +18,7 @@ from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.serving import serve
 from layerfold.storage.settings import StorageSettings, address
 from layerfold.support.tls import Identity
-from tests.storage.rig import Rig, a_sum
+from tests.storage.rig import Node, Rig, a_sum
 
 ONE = {"a": "http://127.0.0.1:7400"}
 
@@ -95,3 +95,22 @@ async def test_a_client_that_resets_is_not_taken_for_a_failed_disk(tmp_path):
         assert [await rig.blobs.get(name) for _ in range(20)] == [data] * 20
         async with session.get(f"{node.url}/metrics") as response:
             assert "layerfold_storage_disk_errors_total 0.0" in await response.text()
+
+
+async def test_a_second_host_with_a_nodes_settings_starts_no_ledger(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        real, twin = rig.nodes[2], Node(rig, "s2")
+        port = address(twin.url)[1]
+        twin.data, life = tmp_path / "twin", (await real.info()).life
+        rig.settings = {
+            "listen": f"127.0.0.1:{port}",
+            "etcd_client_port": port + 1,
+            "etcd_peer_port": port + 2,
+        }
+        twin.start()
+        try:
+            await twin.says(f"another node answers at {real.url}")
+        finally:
+            twin.kill()
+        assert not (twin.data / "etcd").exists()
+        assert (await real.info()).life == life

@@ -1,5 +1,7 @@
 """Calls the operator routes on whichever aggregator answers."""
 
+import asyncio
+import contextlib
 import secrets
 import ssl
 from collections.abc import Mapping, Sequence
@@ -22,6 +24,9 @@ from layerfold.protocol.shipping import Shipping
 
 T = TypeVar("T")
 
+_HEAD_START_S = 0.5
+_CHOICE_S = 3.0
+
 
 class Pins(TypedDict, total=False):
     root_key: str
@@ -31,8 +36,8 @@ class Pins(TypedDict, total=False):
 class OperatorClient:
     """Holds no connection, so it needs no closing.
 
-    A call tries each server in turn, and goes round again for `patience_s`. It raises `Refusal` when a
-    server says no, and `Unavailable` when none could answer.
+    A call begins with a server that is ready, tries each in turn, and goes round again for `patience_s`.
+    It raises `Refusal` when a server says no, and `Unavailable` when none could answer.
     """
 
     def __init__(
@@ -44,7 +49,8 @@ class OperatorClient:
         patience_s: float = 10.0,
         timeout_s: float = 15.0,
     ) -> None:
-        self._failover, self._token, self._ssl_context = Failover(urls), token, ssl_context
+        self._urls, self._token, self._ssl_context = list(urls), token, ssl_context
+        self._failover: Failover | None = None
         self._patience_s, self._timeout_s = patience_s, timeout_s
 
     async def status(self, history: int = 50) -> Status:
@@ -176,7 +182,30 @@ class OperatorClient:
                         raise judge(response.status, await read_problem(response))
                     return await response.read()
 
+            self._failover = self._failover or Failover(await self._ready_first(session))
             return await self._failover.persist(attempt, self._patience_s)
+
+    async def _ready_first(self, session: aiohttp.ClientSession) -> list[str]:
+        """Each silent server would cost a whole time-out, in the outages where commands are most urgent."""
+
+        async def if_ready(url: str) -> str | None:
+            await asyncio.sleep(0 if url == self._urls[0] else _HEAD_START_S)
+            with contextlib.suppress(aiohttp.ClientError, OSError):
+                async with session.get(f"{url.rstrip('/')}/readyz", ssl=self._ssl_context or True) as answer:
+                    return url if answer.ok else None
+            return None
+
+        asked = [asyncio.create_task(if_ready(url)) for url in self._urls if len(self._urls) > 1]
+        try:
+            with contextlib.suppress(TimeoutError):
+                for answer in asyncio.as_completed(asked, timeout=_CHOICE_S):
+                    if ready := await answer:
+                        return sorted(self._urls, key=lambda url: url != ready)
+            return self._urls
+        finally:
+            for task in asked:
+                task.cancel()
+            await asyncio.gather(*asked, return_exceptions=True)
 
 
 def _key_path(maker: str, key: str) -> str:

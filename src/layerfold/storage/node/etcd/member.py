@@ -54,6 +54,7 @@ class Member:
     async def run(self) -> None:
         while True:
             try:
+                await self._require_own_url()
                 if self._only_stores:
                     await self._attach()
                     continue
@@ -66,6 +67,16 @@ class Member:
                 self._state.report = None
                 self._state.say("member", str(error))
                 await asyncio.sleep(1.0)
+
+    async def _require_own_url(self) -> None:
+        """A second node of one name would answer etcd's leader for the first, and ruin the first's ledger.
+
+        Silence proves nothing, since a host behind NAT may be unable to call its own address.
+        """
+        url = self._settings.url
+        with contextlib.suppress(Unavailable):
+            if (await self._peers.info(url, strangers=True)).life != self._state.life:
+                raise LayerfoldError(f"another node answers at {url}: stop it, or use this host's settings")
 
     @property
     def _only_stores(self) -> bool:
