@@ -12,7 +12,7 @@ import pytest
 from layerfold.errors import Missing, Unavailable
 from layerfold.protocol import records
 from layerfold.storage import messages
-from layerfold.storage.client import spread
+from layerfold.storage.client import spread, transfer
 from layerfold.storage.client.peer import Peer
 from layerfold.storage.node import disk
 from layerfold.trust.authority import Authority
@@ -134,6 +134,21 @@ async def test_a_node_that_refuses_a_large_write_is_heard(tmp_path, is_secure):
             await rig.blobs.put({"unsound": bytes(64 << 20)}, await rig.storage())
 
 
+@pytest.mark.parametrize("is_writing", [True, False])
+async def test_a_connection_is_replaced_before_its_key_has_sealed_too_much(tmp_path, monkeypatch, is_writing):
+    opened, real = [], transfer.Channel
+    monkeypatch.setattr(transfer, "CONNECTION_BYTES", 250_000)
+    monkeypatch.setattr(transfer, "Channel", lambda stream: opened.append(real(stream)) or opened[-1])
+    async with Rig(tmp_path, 1) as rig:
+        storage, blobs = await rig.storage(), sums(*[100_000] * 9)
+        for name, data in blobs.items():
+            await rig.blobs.put({name: data}, storage)
+        if not is_writing:
+            opened.clear()
+            assert {name: await rig.blobs.get(name) for name in blobs} == blobs
+        assert [(one.body_bytes // 100_000, one.stream.fileno()) for one in opened] == [(3, -1)] * 3
+
+
 async def test_a_deletion_goes_with_the_next_write(tmp_path, monkeypatch):
     monkeypatch.setattr("layerfold.storage.client.blobs.DELETE_WITHIN_S", 600)
     monkeypatch.setattr(spread, "PATIENCE_S", 600)
@@ -171,9 +186,9 @@ async def test_only_a_sound_copy_written_since_its_node_started_is_counted(tmp_p
 def test_a_transfer_is_late_only_beside_a_faster_majority(slow_count, is_late):
     peers = [Peer(str(index), None) for index in range(5)]
     transfers = [peer.begin(20_000_000) for peer in peers[:slow_count]]
-    for transfer in transfers:
-        transfer.began_s -= 10
-    assert [transfer.notice_if_late(peers) for transfer in transfers] == [is_late] * slow_count
+    for one in transfers:
+        one.began_s -= 10
+    assert [one.notice_if_late(peers) for one in transfers] == [is_late] * slow_count
 
 
 def test_a_nearly_full_disk_leaves_room_for_the_ledger(tmp_path, monkeypatch):

@@ -37,12 +37,15 @@ def _parse(data: bytes, is_request: bool) -> Head:
 class Channel:
     def __init__(self, stream: Stream) -> None:
         self.stream = stream
+        self.body_bytes = 0
+        """Moved either way, so far."""
         self._early = b""
         """What came with the last head, and follows it."""
 
     def send(self, first_line: str, headers: Mapping[str, object], *body: Bytes) -> None:
         head = "".join([first_line, *(f"\r\n{name}: {value}" for name, value in headers.items())]).encode()
-        if sum(map(len, body)) <= _READ_BYTES:  # so that a short message is one packet
+        self.body_bytes += (size_bytes := sum(map(len, body)))
+        if size_bytes <= _READ_BYTES:  # so that a short message is one packet
             self.stream.sendall(b"".join([head, _END_OF_HEAD, *body]))
         else:
             self.stream.send_each([head + _END_OF_HEAD, *body])
@@ -61,6 +64,7 @@ class Channel:
         return _parse(bytes(data[:end]), is_request)
 
     def fill(self, view: memoryview) -> None:
+        self.body_bytes += len(view)
         count = min(len(view), len(self._early))
         view[:count], self._early = self._early[:count], self._early[count:]
         if count < len(view):

@@ -23,6 +23,8 @@ CONNECT_TIMEOUT_S = 3.0
 SILENCE_TIMEOUT_S = 15.0
 MAX_TRANSFERS = 32
 MAX_IDLE = 12
+CONNECTION_BYTES = 64 << 30
+"""It is not used again after this. TLS allows one AES-GCM key 389 GB, and OpenSSL never changes it."""
 LARGE_BYTES = 1 << 20
 _REASON_BYTES = 4096
 
@@ -150,7 +152,7 @@ class Link:
         except OSError as error:
             raise _Broken(str(error) or type(error).__name__) from None
         finally:
-            if reusable and len(self._idle) < MAX_IDLE:
+            if reusable and len(self._idle) < MAX_IDLE and opened[0].body_bytes < CONNECTION_BYTES:
                 self._idle += opened
             else:
                 for stream in (channel.stream for channel in opened):
