@@ -42,6 +42,9 @@ class Case(NamedTuple):
     to_phones_mbit: float = 0
     """Of all aggregators together. The goal needs 370."""
     one_aggregator_mbit: float = 0
+    aggregator_mbit: float = 0
+    """Of each, for phones and storage together. The goal needs 480 of them all."""
+    sites: int = 1
     limited_from: int = 1
 
 
@@ -58,6 +61,7 @@ CASES = {
     "minority": Case(storage_mbit=30, nodes_down=2, limited_from=2),
     "link": Case(downloads=True, to_phones_mbit=37),
     "link-falls": Case(downloads=True, to_phones_mbit=37, limited_from=2),
+    "shared-link": Case(aggregators=3, downloads=True, aggregator_mbit=130, sites=3),
 }
 
 
@@ -76,6 +80,8 @@ async def impose(case: Case, cluster: LocalCluster, hosts: Hosts) -> None:
         hosts.limit(node.name, case.storage_mbit, queue_ms=100)
     for node in cluster.storage[: case.nodes_down]:
         await node.kill()
+    for node in cluster.aggregators if case.aggregator_mbit else ():
+        hosts.limit(node.name, case.aggregator_mbit, queue_ms=100)
     if case.one_aggregator_mbit:
         hosts.limit("aggregator-0", case.one_aggregator_mbit, queue_ms=100)
     for node in cluster.aggregators if case.to_phones_mbit else ():
@@ -92,6 +98,7 @@ def describe(outcomes: list, problems: list[str]) -> figures.Figures:
         "on_time_counted": figures.of_timeliness(outcomes)["on_time_counted_share"],
         "receipt_p50_s": figures.percentile(waits_s, 0.5),
         "receipt_p99_s": figures.percentile(waits_s, 0.99),
+        "receipt_longest_s": max(waits_s, default=None),
         "steady_per_s": (len(middle) - 1) / (middle[-1] - middle[0]) if len(middle) > 1 else 0,
         "results": dict(Counter(one.result for one in outcomes)),
         "verified": not problems,
@@ -102,8 +109,12 @@ async def measure(case: Case, rounds: int, flat_out: bool, scratch: Path) -> Non
     hosts = Hosts(scratch / "hosts")
     counts = {"storage": NODES, "ledger": 3, "aggregator": case.aggregators}
     placements = {
-        f"{role}-{i}": hosts.add(f"{role}-{i}", 1000) for role in counts for i in range(counts[role])
+        f"{role}-{i}": hosts.add(f"{role}-{i}", 1000, i % case.sites)
+        for role in counts
+        for i in range(counts[role])
     }
+    if case.sites > 1:
+        hosts.separate_sites()
     write_pool(scratch / "pool", shapes.layout("tenth"), "int4", 0)
     phones = FleetSettings(
         workers=4 * case.goal,

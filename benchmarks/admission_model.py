@@ -181,7 +181,7 @@ class Cluster:
             for visit in server.downloads.visits:
                 visit.carrying.close()
             for visit in (*server.uploads.visits, *server.waiting, *server.batch):
-                visit.upload.end(False, self.now_s)
+                visit.upload.end(False)
             server.downloads, server.uploads, server.waiting, server.batch = Pipe(), Pipe(), [], []
             server.counted = 0
         self.book, self._cdn = Book(number, self.settings, expected, self.now_s), Pipe()
@@ -277,7 +277,7 @@ class Cluster:
                 visit.carrying.close()
                 self._train(visit)
             received, done = server.uploads.step(share * self.capacity_per_s.get("upload", math.inf))
-            server.load.observe(sent * 10**6, received * 10**6, TICK_S)
+            server.load.observe(sent * 10**6, received * 10**6, TICK_S, self.now_s)
             for visit in done:
                 visit.last_byte_s = visit.last_byte_s or self.now_s
                 visit.upload.arrived(self.now_s)
@@ -296,11 +296,6 @@ class Cluster:
                     interval_s /= 4  # As in `Tally`, heavy commits come early.
                 is_due = now_s >= server.commit_began_s + interval_s or self.view.round.phase != "open"
                 if server.waiting and not server.batch and is_due:
-                    commits = server.load.commits
-                    usual_s = min(commits.spacing_s, interval_s := SERVER.commit_interval_s)
-                    commits.spacing_s = (
-                        usual_s + (min(now_s - server.commit_began_s, interval_s) - usual_s) / 3
-                    )
                     server.batch, server.waiting = server.waiting, []
                     server.commit_began_s, server.commit_left = now_s, len(server.batch)
             if storing := [one for one in self.servers if one.batch and one.commit_left > 1e-9]:
@@ -318,10 +313,11 @@ class Cluster:
     def _count(self, server, now_s):
         book, storing_s = self.book, server.stored_s - server.commit_began_s
         server.stores_per_s = len(server.batch) / storing_s if storing_s else math.inf
+        server.load.commits.speed.counted(len(server.batch), server.commit_began_s, now_s)
         for visit in server.batch:
             applicant, limit = visit.applicant, book.maker_limit(now_s)
             is_counted = not visit.is_over and (limit is None or book.by_maker[applicant.maker] < limit)
-            visit.upload.end(is_counted, now_s)
+            visit.upload.end(is_counted)
             if is_counted:
                 book.record(applicant.phone, applicant.maker, applicant.reach, now_s)
                 server.admission.counted(book.number, visit.invited_s, now_s)
@@ -349,7 +345,7 @@ class Cluster:
                 self._closed_s, view.round.phase = now_s, "closing"
                 for server in self.servers:  # Bodies that are not whole are cut off.
                     for visit in server.uploads.visits:
-                        visit.upload.end(False, now_s)
+                        visit.upload.end(False)
                     server.uploads = Pipe()
         is_flushed = not any(server.waiting or server.batch for server in self.servers)
         if self._closed_s and is_flushed and now_s >= self._closed_s + CLOSE_S:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from benchmarks.admission_model import LEAN, Cluster, WalkIns, play
 from layerfold.aggregator.admission import limits
 from layerfold.aggregator.counting.commit import Committer
-from layerfold.aggregator.state.incarnation import Incarnation
+from layerfold.aggregator.counting.speed import CommitSpeed
 from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.protocol.settings import RoundSettings
@@ -301,7 +301,7 @@ def test_commits_come_early_on_a_slow_link_and_the_door_keeps_up(monkeypatch, is
     async def main(world):
         servers = await world.start(1, aggregator={"commit_interval_s": 1.5}, **ROUND)
         update_bytes, per_s = len(world.update("any").body), 20 if is_link_slow else 500
-        monkeypatch.setattr(Incarnation, "stores_bytes_per_s", per_s * update_bytes)
+        monkeypatch.setattr(CommitSpeed, "bytes_per_s", per_s * update_bytes)
         limit_commits(monkeypatch, servers, [per_s])
         crowd = Crowd(world)
         assert (await world.published(1, 85)).round.phones >= ROUND["goal"]

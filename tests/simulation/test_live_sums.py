@@ -169,7 +169,7 @@ def test_a_slow_aggregator_only_sends_its_sums_and_a_leader_that_can_be_spared_t
         leader, *_, slow = servers = await world.start(5, layers=layers, goal=20)
         for server in servers:
             server.link.put = partial(put_after, 2 if server is slow else 1, server.link.put)
-        with mock.patch("layerfold.aggregator.state.incarnation._ENOUGH_BYTES", 1):
+        with mock.patch("layerfold.aggregator.counting.speed._ENOUGH_BYTES", 1):
             await fill(world, servers, each=4)  # The plan is made near the goal, once all have committed.
             await close(world, 20)
         assert not asked([slow], "live") + asked([slow], "reduce")
@@ -182,7 +182,7 @@ def test_a_slow_aggregator_only_sends_its_sums_and_a_leader_that_can_be_spared_t
 async def test_the_fastest_take_the_extra_layers_and_have_their_old_weights_before_the_seal(world):
     servers = await world.start(5, layers=7)
     for server, seconds in zip(servers, [10, 11, 10.5, 9, 9.5], strict=True):
-        server.core.me.committed(seconds, 10**9)
+        server.core.load.commits.speed.stored(seconds, 10**9)
     await asyncio.sleep(2)
     await fill(world, servers)
     await asyncio.sleep(5)

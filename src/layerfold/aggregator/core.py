@@ -177,7 +177,9 @@ class Aggregator:
         if self._tally is None or self._tally.book is not state.book:
             self._end_tally()
             seal = self._seal_key.for_round(state.book.number)
-            self._tally = Tally(self.tracker, self.me, state.book, self.settings, seal)
+            self._tally = Tally(
+                self.tracker, self.me, state.book, self.settings, seal, self.load.commits.speed
+            )
         return self._tally
 
     def _end_tally(self) -> None:
@@ -213,7 +215,6 @@ class Aggregator:
         tally = self._tally_for(state)
         if tally:
             tally.hear(is_receiving=self.uploads.open > self.uploads.received)
-            self.load.commits.spacing_s = tally.spacing_s
         if tally and self.draining:
             tally.hurry()
         if tally and view.round.phase == "sealed":
@@ -242,7 +243,7 @@ class Aggregator:
         return replace(
             self._with_flushing(self.admission.beat(*state, now_s()), state),
             cut_off_from=tuple(self._cut_off_from(state.view)[:3]),
-            stores_bytes_per_s=self.me.stores_bytes_per_s if self.me else 0,
+            stores_bytes_per_s=self.load.commits.speed.bytes_per_s,
             lost_blob=self._losses.of(state.book.number),
             open_uploads=self.uploads.open,
             refusals=self.refusals,

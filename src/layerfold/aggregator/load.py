@@ -11,6 +11,8 @@ from collections.abc import Iterator
 from statistics import fmean
 
 from layerfold.aggregator.admission.commits import Commits
+from layerfold.aggregator.counting.speed import CommitSpeed
+from layerfold.aggregator.headroom import Headroom
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.protocol.records import Limit
 from layerfold.protocol.settings import RoundSettings
@@ -107,18 +109,19 @@ class Upload:
         self._sending = None
         self._load.commits.arrived(self, now_s)
 
-    def end(self, is_counted: bool, now_s: float) -> None:
+    def end(self, is_counted: bool) -> None:
         load = self._load
         if self._sending:
             self._sending.close()
         else:
-            load.commits.answered(self, is_counted, now_s)
+            load.commits.answered(self, is_counted)
         load.counted += is_counted
 
 
 class Load:
     def __init__(self, settings: AggregatorSettings) -> None:
-        self.downloads, self.uploads, self.commits = Link(), Link(), Commits(settings)
+        self.downloads, self.uploads, self.commits = Link(), Link(), Commits(CommitSpeed(settings))
+        self.headroom = Headroom()
         self.has_cdn = bool(settings.cdn[0])
         """Then no server sees the downloads."""
         self.is_paced = False
@@ -139,10 +142,13 @@ class Load:
         self.uploads.plan(allowed_s)
         self._line.clear()
 
-    def observe(self, sent_bytes: float, received_bytes: float, seconds: float) -> None:
+    def observe(self, sent_bytes: float, received_bytes: float, seconds: float, now_s: float) -> None:
         """What the phones' transfers have moved since the last call."""
         self.downloads.observe(sent_bytes, seconds)
         self.uploads.observe(received_bytes, seconds)
+        is_late = self.is_paced and self.commits.were_late(now_s - seconds, now_s)
+        stored_s, stored_bytes = self.commits.speed.last_stored
+        self.headroom.observe(sent_bytes / seconds, stored_bytes / (stored_s or math.inf), is_late, seconds)
 
     def has_room_for_download(self, now_s: float, threads_are_behind: bool = False) -> bool:
         if is_full := threads_are_behind or self.downloads.is_full:

@@ -46,7 +46,7 @@ class Intake:
         finally:
             if upload:
                 # A close slows every commit, which says nothing of the next round.
-                upload.end(receipt is not None and self._is_open(ticket.round), now_s())
+                upload.end(receipt is not None and self._is_open(ticket.round))
             if upload and receipt:
                 self._admission.counted(ticket.round, ticket.invited_s, now_s())
 

@@ -8,7 +8,6 @@ the updates that were folded into it, and an incarnation that loses track of eit
 import asyncio
 import itertools
 import logging
-import math
 
 import msgspec
 
@@ -20,6 +19,7 @@ from layerfold.aggregator.counting.draft import Draft
 from layerfold.aggregator.counting.layer_sums import Sums
 from layerfold.aggregator.counting.log import Checked
 from layerfold.aggregator.counting.seats import Seats
+from layerfold.aggregator.counting.speed import CommitSpeed
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.incarnation import Incarnation
@@ -61,10 +61,16 @@ class Tally:
     """The updates of one incarnation in one round."""
 
     def __init__(
-        self, tracker: Tracker, me: Incarnation, book: Book, settings: AggregatorSettings, seal: Seal
+        self,
+        tracker: Tracker,
+        me: Incarnation,
+        book: Book,
+        settings: AggregatorSettings,
+        seal: Seal,
+        speed: CommitSpeed,
     ) -> None:
         self.me, self.book = me, book
-        self._tracker, self._settings = tracker, settings
+        self._tracker, self._settings, self._speed = tracker, settings, speed
         self._claims = Claims(tracker, me, book.number, settings.commit_interval_s)
         self._seats = Seats(tracker, me, book)
         self._committer = Committer(tracker, me, book.number, len(book.base.layers))
@@ -90,8 +96,8 @@ class Tally:
         self._nudge = asyncio.Event()
         self._hurry = self._flush = self._has_dried_up = False
         self._added_s = 0.0
-        self.spacing_s = math.inf
-        """The usual time from one commit to the next, while they come early."""
+        self._due_s = now_s()
+        """Of the commit under way, or else the last."""
         self.task = spawn(self._commit_forever())
 
     @property
@@ -101,7 +107,7 @@ class Tally:
     @property
     def commit_s(self) -> float:
         """How long the next commit may take, judged by the last one."""
-        seconds, size_bytes = self.me.last_commit
+        seconds, size_bytes = self._speed.last_stored
         return seconds * (1 + self._flush * self._backlog.owed_bytes / max(size_bytes, _LATENCY_BYTES))
 
     def hurry(self, flush: bool = False) -> None:
@@ -211,13 +217,8 @@ class Tally:
     def _is_heavy(self) -> bool:
         """On a slow link a whole interval's updates take most of another, and phones would wait for both."""
         held_bytes = sum(self._arriving.values()) + len(self._drafts[0].log)
-        light_bytes = _EARLY_WORK * self._settings.commit_interval_s * self.me.stores_bytes_per_s
+        light_bytes = _EARLY_WORK * self._settings.commit_interval_s * self._speed.bytes_per_s
         return is_paced(self.book) and 0 < light_bytes < held_bytes
-
-    def _note_spacing(self, seconds: float) -> None:
-        usual_s = min(self.spacing_s, interval_s := self._settings.commit_interval_s)
-        usual_s += (min(seconds, interval_s) - usual_s) / 3
-        self.spacing_s = usual_s if usual_s < 0.95 * interval_s else math.inf
 
     def _reaches_goal(self) -> bool:
         """Late in a round, each other server is taken to have as many updates waiting as this one."""
@@ -230,14 +231,13 @@ class Tally:
         is_last = self._flush and not self._pending
         return bool(self._drafts[0].receipts or (is_last and self._committer.logs))
 
-    def _wait_s(self, last_started_s: float) -> float:
-        return last_started_s + self._interval_s() - now_s() if self._has_work() or self._arriving else 60.0
+    def _wait_s(self) -> float:
+        return self._due_s + self._interval_s() - now_s() if self._has_work() or self._arriving else 60.0
 
     async def _commit_forever(self) -> None:
         try:
-            started_s = now_s()
             while True:
-                while (wait_s := self._wait_s(started_s)) > 0:
+                while (wait_s := self._wait_s()) > 0:
                     self._nudge.clear()
                     await wait_for_event(self._nudge, max(wait_s, 0.001))
                 due_s = now_s()
@@ -245,11 +245,10 @@ class Tally:
                 if self._arriving:
                     await asyncio.wait(self._arriving, timeout=_ARRIVAL_PATIENCE_S)
                 if self._has_work():
-                    self._note_spacing(due_s - started_s)
-                    started_s = due_s
+                    self._due_s = due_s
                     if not await self._commit():
                         return
-                    metrics.commit_seconds.observe(now_s() - started_s)
+                    metrics.commit_seconds.observe(now_s() - due_s)
         except asyncio.CancelledError:
             pass  # The task would keep the traceback, and so this tally and its book, until a collection.
         except Exception as error:
@@ -285,7 +284,9 @@ class Tally:
         for receipt in receipts:
             self._settle(phone_key(receipt.maker, receipt.phone))
         log_bytes, sums_bytes = len(log), sum(len(part.data) for part in sums.values())
-        self.me.committed(now_s() - began_s, log_bytes + sums_bytes)
+        self._speed.stored(now_s() - began_s, log_bytes + sums_bytes)
+        if receipts and not self._hurry:
+            self._speed.counted(len(receipts), self._due_s, now_s())
         metrics.updates.inc(len(receipts))
         metrics.commit_bytes.inc(log_bytes + sums_bytes)
         metrics.log_bytes.inc(log_bytes)

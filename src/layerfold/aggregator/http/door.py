@@ -178,7 +178,8 @@ class Door:
             if refused := figures[0].refused - before[0].refused:
                 metrics.refusals.labels(Reason.OVERLOADED.value).inc(refused)
             received, sent = (figures[lane].moved_bytes - before[lane].moved_bytes for lane in (1, 2))
-            self._load.observe(sent, received, took_s)
+            self._load.observe(sent, received, took_s, now_s())
+            self.downloads.limit(self._load.headroom.downloads_bytes_per_s)
             metrics.upload_kernel_bytes.set(figures[1].gathering_bytes)
             self._load.trouble = bodies.disk.trouble
             self._use_credentials()

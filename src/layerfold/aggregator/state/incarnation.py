@@ -7,7 +7,6 @@ Clocks only suggest when to do so.
 
 import asyncio
 import logging
-import math
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field
 
@@ -19,8 +18,6 @@ from layerfold.support import logs
 
 logger = logging.getLogger(__name__)
 
-_ENOUGH_BYTES, _RECENT_BYTES = 200e6, 2e9
-
 
 @dataclass
 class Incarnation:
@@ -28,20 +25,6 @@ class Incarnation:
     revision: int
     give_up_s: float
     retired: asyncio.Event = field(default_factory=asyncio.Event)
-    last_commit: tuple[float, int] = (0.0, 0)
-    """How many seconds it took, for how many bytes."""
-    _recent_s: float = 0.0
-    _recent_bytes: float = 0.0
-
-    def committed(self, seconds: float, size_bytes: int) -> None:
-        kept, self.last_commit = math.exp(-size_bytes / _RECENT_BYTES), (seconds, size_bytes)
-        self._recent_s = kept * self._recent_s + seconds
-        self._recent_bytes = kept * self._recent_bytes + size_bytes
-
-    @property
-    def stores_bytes_per_s(self) -> int:
-        is_clear = self._recent_bytes >= _ENOUGH_BYTES and self._recent_s
-        return round(self._recent_bytes / self._recent_s) if is_clear else 0
 
     @property
     def guard(self) -> dict[str, int]:

@@ -27,6 +27,7 @@ static const double CALLING_S = 0.001; /* between calls for one more thread, or 
 /* Senders that are slow enough are served together after a nap, which saves a twentieth (journal/waking-cold.md). */
 static const double NAP_S = 0.02;
 enum { NAP_LINKS = 4 };
+static const double SAVED_S = 0.1; /* a lane under a limit may make up for this much idleness */
 static const double HANDSHAKE_WAIT_S = 1.0; /* in a crowd, a connection that waits this long is dropped */
 
 typedef struct {
@@ -48,6 +49,7 @@ typedef struct {
     int capacity, ready_count, waiting_count; /* both arrays have room for every descriptor seen */
     double heard_s, rested_s, called_s, hurried_s, answered_s, sweep_s;
     Py_ssize_t moved;
+    double byte_s, held_until_s; /* under a limit on the rate, each byte that moves puts off the next step */
     Py_ssize_t gathering_bytes, most_gathering_bytes; /* that sockets may hold, so as to wake a thread less often */
     Queue finished;
 
@@ -232,6 +234,7 @@ static void serve(Lane *lane, Link *link) {
 
     pthread_mutex_lock(&lane->lock);
     lane->moved += link->moved - before;
+    lane->held_until_s = Py_MAX(lane->held_until_s, began_s - SAVED_S) + lane->byte_s * (link->moved - before);
     lane->gathering_bytes += link_held_bytes(link) - reserved_bytes;
     REQUIRE(0 <= lane->gathering_bytes && lane->gathering_bytes <= lane->most_gathering_bytes);
     if (why == YIELDED) make_ready(lane, link, ended_s);
@@ -268,8 +271,13 @@ static void *work(void *argument) {
         if (lane->ready_count ? now_s() >= lane->heard_s + HEARING_S : is_first) hear(lane, is_first, !lane->ready_count);
         if (lane->ready_count > 1 && now_s() > Py_MAX(lane->rested_s + BEHIND_S, lane->called_s + CALLING_S))
             lane->called_s = now_s(), pthread_cond_signal(&lane->needed);
-        if (lane->ready_count) {
+        if (lane->ready_count && !(lane->byte_s && now_s() < lane->held_until_s)) {
             serve(lane, take_oldest(lane));
+        } else if (lane->ready_count && is_first) {
+            pthread_mutex_unlock(&lane->lock);
+            usleep(1e6 * NAP_S);
+            pthread_mutex_lock(&lane->lock);
+            lane->rested_s = now_s();
         } else if (!is_first && !lane->is_stopping) {
             rouse(lane); /* this thread's links may have deadlines that the first knows nothing of */
             pthread_cond_wait(&lane->needed, &lane->lock);
@@ -438,6 +446,17 @@ static PyObject *Lane_use_context(Lane *lane, PyObject *address) {
     Py_RETURN_NONE;
 }
 
+static PyObject *Lane_limit(Lane *lane, PyObject *rate) {
+    double bytes_per_s = PyFloat_AsDouble(rate);
+    if (!(bytes_per_s > 0)) return PyErr_Occurred() ? NULL : PyErr_Format(PyExc_ValueError, "a rate must be above 0");
+    pthread_mutex_lock(&lane->lock);
+    double at_s = now_s(), owed_bytes = lane->byte_s ? Py_MAX(0, lane->held_until_s - at_s) / lane->byte_s : 0;
+    lane->byte_s = 1 / bytes_per_s;
+    if (owed_bytes) lane->held_until_s = at_s + owed_bytes * lane->byte_s;
+    pthread_mutex_unlock(&lane->lock);
+    Py_RETURN_NONE;
+}
+
 static PyObject *Lane_listen(Lane *lane, PyObject *listener) {
     int fd = PyObject_AsFileDescriptor(listener);
     if (fd < 0) return NULL;
@@ -467,6 +486,7 @@ PyTypeObject LaneType = {
         {"take_finished", (PyCFunction)Lane_take_finished, METH_NOARGS},
         {"expect", (PyCFunction)Lane_expect, METH_VARARGS},
         {"use_context", (PyCFunction)Lane_use_context, METH_O},
+        {"limit", (PyCFunction)Lane_limit, METH_O},
         {"listen", (PyCFunction)Lane_listen, METH_O},
         {"take_greeted", (PyCFunction)Lane_take_greeted, METH_O},
         {"figures", (PyCFunction)Lane_figures, METH_NOARGS},

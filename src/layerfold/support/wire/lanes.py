@@ -59,6 +59,10 @@ class Lane:
         """`on_end` gets the bytes moved. Until then the link, its socket and the buffers are the lane's."""
         self.native.start(link, job, what, following_bytes, rank_s, patience_s, on_end)
 
+    def limit(self, bytes_per_s: float) -> None:
+        """For all its jobs together. They then wait as if the threads could not keep up."""
+        self.native.limit(bytes_per_s)
+
     def figures(self) -> Figures:
         return Figures(*self.native.figures())
 
