@@ -78,14 +78,14 @@ class Wrapper:
 
         real_write = Disk.write
 
-        def write(*arguments: Any) -> None:
+        def write(*arguments: Any, **named: Any) -> None:
             if self.read(f"full_disk-{self.name}"):
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
             began_s = time.monotonic()
             while time.monotonic() - began_s < float(self.read(f"slow_disk-{self.name}") or 0):
                 time.sleep(0.1)
             self.spring("before_disk_write")
-            real_write(*arguments)
+            real_write(*arguments, **named)
             self.spring("after_disk_write")
 
         patch.object(Disk, "write", write).start()
