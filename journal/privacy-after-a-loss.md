@@ -57,3 +57,4 @@ And the open round must be published while the old seal key still opens it. So t
 Privacy was off by default, and the deployment guide never mentioned it. The first remedy had `init` refuse to run off loopback without a choice. That also stopped scripts that only load a model and serve it, which
 harm nobody. So `init` loads it, and the cluster waits as after a loss. A round's settings never change once it is open, so a budget ends round 1 empty. Exporting from a surviving disk and running `init`
 was one more way to a fresh budget: an export now notes its ρ in the safetensors metadata.
+At first a `spent_at_least` given to `init` replaced that note. But `layerfold settings` prints `spent_at_least = 0.0`, so a saved settings file wiped the account. The higher now counts.

@@ -13,6 +13,7 @@ from safetensors.numpy import save_file
 from layerfold.client import Client, NotPrivate
 from layerfold.operator.backup import Backup
 from layerfold.operator.settings import OperatorSettings
+from layerfold.privacy import accounting
 from layerfold.privacy.accounting import epsilon_of
 from layerfold.protocol import tickets, tokens
 from layerfold.protocol.messages import Invitation, Profile
@@ -288,6 +289,21 @@ async def test_a_model_takes_what_it_spent_into_a_new_cluster(cli, start_cluster
     for _ in range(2):
         await cli.text("end-round")
     assert (await cluster.status()).privacy.period.rho_before == spent > 0
+
+
+@pytest.mark.parametrize("at_least", [0, 0.5, 7])
+async def test_saved_settings_do_not_lower_what_a_model_spent(cli, start_cluster, tiny_settings, at_least):
+    cli.use(cluster := await start_cluster(replace(tiny_settings, privacy=BUDGET)))
+    await cli.text("end-round")
+    await cli.text("export", "out")
+    spent = (await cluster.status()).privacy.epsilon
+    Path("saved.toml").write_text(await cli.text("settings", f"--set=privacy.spent_at_least={at_least}"))
+    cli.use(cluster := await start_cluster(checkpoint=None))
+    await cli.text("init", "out", "--settings", "saved.toml")
+    await cluster.ready()
+    await cli.text("end-round")
+    before = accounting.epsilon_of((await cluster.status()).privacy.period.rho_before, BUDGET.delta)
+    assert 0.5 < spent < 7 and before == pytest.approx(max(spent, at_least))
 
 
 async def test_a_saved_settings_file_does_not_switch_privacy_off(cli, start_cluster):

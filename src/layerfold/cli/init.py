@@ -1,6 +1,5 @@
 """`layerfold init`."""
 
-import dataclasses
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -97,8 +96,6 @@ def init(
         raise LayerfoldError(f"the layers of the built-in {model} are fixed. For a folder, write ./{model}")
     else:
         checkpoint = _built_in(model)
-    if settings.budget and "spent_at_least" in given["privacy"]:
-        checkpoint = dataclasses.replace(checkpoint, spent_rho=0.0)
     if (spent := first_spending(checkpoint)) and not as_json:
         say([f"This model had spent epsilon {spent.epsilon:.2f}, which counts against any budget."])
     if is_public and (why := worth.refusal(settings, spent, checkpoint.layout)):
