@@ -49,6 +49,7 @@ Between whole processes the two chosen ways gained 4%, not 8%.
 
 The download lane has a tenth of `memory_mb`, shared out much [as the uploads' is](one-stranger.md#kernel-memory), and a link's share is its `TCP_NOTSENT_LOWAT`. Bytes in flight are not limited, so a long link stays full.
 A file smaller than a share would go into the kernel whole, and its job would end with the memory still held. So the limit falls to three quarters of what is left to send.
+A slow phone may then read for minutes before the kernel takes more, so a stall is judged by what it has acknowledged.
 
 Each wake-up costs, so a budget does too. Zen 5, side by side with 0.51 to 0.55 for no limit:
 

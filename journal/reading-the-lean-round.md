@@ -36,6 +36,38 @@ These were settled by reading alone.
 - A reducer that starts before it has the round's final counts takes its owners' counts from the ledger, which the seal has fixed.
 - A plan names only who reduces, and a stale one costs time. A node skips the hash only for bytes that its own client has just checked.
 
+## What the libraries and the kernel promise
+
+That reading took their behaviour from memory. A later one, again by a model that wrote none of the code, looked each reliance up or tried it, and found two faults.
+
+| Fault | Evidence | Now |
+|---|---|---|
+| A download counted as stalled when the kernel took no new byte for `idle_s`. But `TCP_NOTSENT_LOWAT` falls toward a file's end, so a phone may first have to read a megabyte. | On loopback at the default settings, three of six readers at 8 to 32 kB/s were reset after a minute. | Acknowledged bytes count as progress too. |
+| TLS allows one AES-GCM key 2^24.5 records, or 389 GB, and OpenSSL never changes it ([openssl 23566](https://github.com/openssl/openssl/issues/23566)). A storage connection lived for as long as it was busy. | By reading | It is replaced after 64 GiB. Those between aggregators end after 2 s of rest. Nothing bounds a CDN's, whose files are public. |
+
+| Reliance | Checked against |
+|---|---|
+| Seven offsets in `tcp_info`, `SO_MAX_PACING_RATE`, and four constants of OpenSSL's | The installed headers, and `cryptography`'s own values |
+| A sender is woken at half of `TCP_NOTSENT_LOWAT`. `SO_RCVLOWAT` grows the buffer that it needs. | Linux's `tcp_stream_memory_free` and `tcp_set_rcvlowat` |
+| Each write to an edge-triggered eventfd wakes a poller, though it is never read. | The manual does not say so, but [libuv](https://github.com/libuv/libuv/pull/4400) and libevent rely on it too. |
+| `SSL_set_bio` frees the buffer that it replaces. | Its manual |
+| llhttp keeps a value's trailing space, and reports a header with no value. | Tried. A padded `Expect` or `Upload-Offset` goes to aiohttp. |
+| aiohttp's `read_nowait` may refill its own buffer, and return only a part. | Its source. The reader calls it until it is empty. |
+| ISA-L's tables differ by processor ([isa-l 334](https://github.com/intel/isa-l/issues/334)), and its loops stay inside their rows. | Tables are made in each process. 19,488 encodings, of 1 to 4,095 bytes between guard pages, matched plain arithmetic in each of five x86 loops. |
+| A read at a given revision inside a write can split etcd's members ([etcd 18667](https://github.com/etcd-io/etcd/issues/18667)), and only a reply's outer revision is final ([etcd 14490](https://github.com/etcd-io/etcd/issues/14490)). | The one such read stands alone, and only the outer revision is used. Nothing uses a watch. |
+| `O_DIRECT` takes a page-aligned buffer and multiples of 4 KiB. | That holds for sectors up to 4 KiB. ZFS asks for whole pages, so on a host with 64 KiB pages its writes may be refused. That was not tried. |
+
+## Privacy, once more
+
+The proof, the sampler and the turns were derived again, with no break. 9,000 private folds, of five codes at three widths of vector and with values from 1e-46 to beyond float32, came to at most 0.99997 of the bound. Each code's bodies had one length.
+Comparisons cannot change once a round has a phone, so two publishers release the same scores. The faults were all in how the account survives an operator's acts, and each has a test that failed.
+
+| Steps | Result |
+|---|---|
+| `init` an exported model with a file saved from `layerfold settings` | [The whole budget came back](privacy-after-a-loss.md#a-new-cluster): ε fell from 2.73 to 0. |
+| After a loss, set a smaller δ, and then `resume --spent` | The stated ε was read at the new δ. From 1e-4 to 1e-12, ρ was 0.65 where 1.21 was owed. It is now read at the largest δ. |
+| After `declare-lost`, start an aggregator on a closing round, or run `end-round` before `resume` | [The number was published again](forgotten-versions.md#numbers-that-were-still-used-twice), and a later skip did not pay for it. |
+
 ## Changed tests
 
 No assertion about a promise was weakened. Three tests had come to ask less, and were mended later.
@@ -53,4 +85,4 @@ The zombie plant is as strict as before, and was caught in 12 runs of 12. Its ca
 - `resume --last-version` believes a number below one whose manifest the rescue saw, and `--spent` overrides it for the cost. [The manual](../docs/privacy.md#the-guarantee) puts an understatement outside the guarantee.
 - The quicker norm takes longer for some values than for others, and a slow answer between aggregators is padded with signs of work. Both show only the servers' timing, which is not hidden.
 - Any phone can claim to be resending, and so pass others at a full door.
-- Nothing here ran between machines, or checked how well the new rules learn. The pacer, etcd's late timers and the kernel's send limits were only read.
+- Nothing here ran between machines, or checked how well the new rules learn. The pacer and etcd's late timers were only read, and no Arm processor was tried.

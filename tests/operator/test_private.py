@@ -13,7 +13,6 @@ from safetensors.numpy import save_file
 from layerfold.client import Client, NotPrivate
 from layerfold.operator.backup import Backup
 from layerfold.operator.settings import OperatorSettings
-from layerfold.privacy import accounting
 from layerfold.privacy.accounting import epsilon_of
 from layerfold.protocol import tickets, tokens
 from layerfold.protocol.messages import Invitation, Profile
@@ -302,7 +301,7 @@ async def test_saved_settings_do_not_lower_what_a_model_spent(cli, start_cluster
     await cli.text("init", "out", "--settings", "saved.toml")
     await cluster.ready()
     await cli.text("end-round")
-    before = accounting.epsilon_of((await cluster.status()).privacy.period.rho_before, BUDGET.delta)
+    before = epsilon_of((await cluster.status()).privacy.period.rho_before, BUDGET.delta)
     assert 0.5 < spent < 7 and before == pytest.approx(max(spent, at_least))
 
 
