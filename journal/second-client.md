@@ -29,6 +29,13 @@ backup, and printed version 1799161373665. The document had said that versions r
 same guess would have broken on the day of a disaster recovery. The client now uses `long`, and a test runs it against a
 restored cluster.
 
+## Rules that came later
+
+The protocol then gained a keyring and a precedence for resent uploads, and the Java client followed neither. Its tests now replace the keys twice in one round, replace the authority, and cut an upload twice before a server goes silent.
+
+Writing them showed a gap in the document. It said to check in again after `key_revoked`, and not what to do with the update. Both clients kept asking with the old ticket until it was `stale`, so `keys replace` cost every
+phone at work its update. They now send the same bytes under a new ticket. They check in only once, since an aggregator that did not invite the phone takes it for one that came early.
+
 ## The shell
 
 `docs/curl.md` is a third client, which also signs its own token with OpenSSL. Its test runs the page's own code blocks,
