@@ -109,7 +109,7 @@ def pretrained(width: int, world: text.World) -> Model:
     return model
 
 
-@mock.patch.object(optimiser, "MUON_MOMENTUM", 0.9)  # Every release's study starts from the same weights.
+@mock.patch.object(optimiser, "MUON_MOMENTUM", (0.9, 0.9))  # Every release starts from the same weights.
 def _pretrain(model: Model, world: text.World) -> None:
     rng = np.random.default_rng(world.seed)
     layers = model.layout.layers
