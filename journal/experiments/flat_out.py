@@ -10,12 +10,13 @@ import json
 import multiprocessing
 import os
 import pkgutil
+import re
 import subprocess
 import sys
 import tempfile
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 
 import numpy as np
@@ -23,6 +24,18 @@ import psutil
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 STEP_S = 1.0
+ENDS = {"write": (999, 199, 9, 0), "_commit": range(20, -1, -1), "_move": (1, 0)}
+"""For these calls, counted back from the last, how long before the last layer was reduced they ended."""
+CAUSES = [
+    "try_to_wake",
+    "hrtimer",
+    "_copy_",
+    "alloc_frozen",
+    "free_frozen",
+    "__schedule",
+    "page_fault",
+    "tcp_",
+]
 STAGES = {
     "layerfold.sim.bench.generator": [
         "client.phone:Client.check_in",
@@ -44,13 +57,15 @@ STAGES = {
         "aggregator.counting.layer_sums:Sums.sealed",
         "aggregator.counting.tally:Tally._commit",
         "aggregator.counting.uploads:Uploads._outcome",
+        "aggregator.closing.closer:Closer._move",
+        "aggregator.closing.reduce:Reducer.reduce",
     ],
 }
 
 
 def time_stages(folder):
     """Runs in each of the benchmark's processes."""
-    seconds, counts = Counter(), Counter()
+    seconds, counts, ends = Counter(), Counter(), {}
 
     def timed(name, call):
         async def wrapper(*arguments, **named):
@@ -60,12 +75,14 @@ def time_stages(folder):
             finally:
                 seconds[name] += time.monotonic() - began
                 counts[name] += 1
+                ends.setdefault(name, []).append(time.monotonic())
 
         return wrapper
 
     def save():
         while not time.sleep(0.5):
-            Path(folder, f"{os.getpid()}.new").write_text(json.dumps([dict(seconds), dict(counts)]))
+            late = {name: times[-400:] for name, times in dict(ends).items()}
+            Path(folder, f"{os.getpid()}.new").write_text(json.dumps([dict(seconds), dict(counts), late]))
             Path(folder, f"{os.getpid()}.new").replace(Path(folder, f"{os.getpid()}.json"))
 
     for role in STAGES.keys() & sys.orig_argv:
@@ -77,10 +94,17 @@ def time_stages(folder):
 
 
 def say_stages(folder):
-    seconds, counts = Counter(), Counter()
+    seconds, counts, ends = Counter(), Counter(), {}
     for path in Path(folder).glob("*.json"):
-        for total, part in zip((seconds, counts), json.loads(path.read_text()), strict=True):
-            total.update(part)
+        spent, calls, late = json.loads(path.read_text())
+        seconds.update(spent), counts.update(calls)
+        for name, times in late.items():
+            ends.setdefault(name, []).extend(times)
+    if ends:
+        reduced = max(ends["reduce"])
+        for name, ranks in ENDS.items():
+            before = sorted(reduced - at for at in ends[name] if at <= reduced)
+            print(name, *(f"{before[rank]:.2f}" for rank in ranks if rank < len(before)), end="; ")
     print(*(f"{name} {counts[name]}x{1000 * seconds[name] / counts[name]:.0f}" for name in sorted(counts)))
 
 
@@ -116,10 +140,30 @@ def counters():
     return np.array([cpu.user + cpu.nice, cpu.system + cpu.softirq, cpu.steal, *(one / 1e8 for one in moved)])
 
 
-def hottest(data, order, lines):
-    command = ["perf", "report", "-i", data, "--stdio", "-q", "--sort", order]
-    found = subprocess.run(command, capture_output=True, text=True).stdout.splitlines()[:lines]
-    print("; ".join(" ".join(word[:22] for word in line.split() if word[-1] != "]") for line in found))
+def hottest(data, roles):
+    """Shares of the machine by thread, and within each by library, or for the kernel by its cause."""
+    command = ["perf", "script", "-i", data, "-F", "comm,pid,tid,ip,sym,dso"]
+    samples = subprocess.run(command, capture_output=True, text=True).stdout.strip().split("\n\n")
+    found = defaultdict(Counter)
+    for head, *frames in (sample.strip().split("\n") for sample in samples):
+        name, (pid, tid) = head.split()[0], head.split()[-1].split("/")
+        role = roles.get(pid, name)
+        thread = name if role != "aggregator" or name in ("uploads", "handshakes") else "work"
+        thread = role if role != "aggregator" else "loop" if pid == tid else thread
+        kernel = " ".join(frame for frame in frames if "kernel.k" in frame)
+        cause = re.search("|".join(CAUSES), kernel)
+        library = re.search(r"\(.*/(?:lib|_)?([a-z]+)", frames[0]) if frames else None
+        found[thread][cause[0] if cause else "kernel" if kernel else library[1] if library else "?"] += 1
+    for thread, counts in sorted(found.items(), key=lambda item: -item[1].total())[:8]:
+        shares = [(name, 100 * count / len(samples)) for name, count in counts.most_common()]
+        print(thread, f"{sum(share for _, share in shares):.1f}:", end=" ")
+        print(*(f"{name} {share:.1f}" for name, share in shares if share >= 0.1))
+
+
+def roles_of_processes():
+    words = {"aggregator": "aggregator", "storage": "storage", "layerfold.sim.bench.generator": "load"}
+    children = psutil.Process().children(recursive=True)
+    return {str(one.pid): words[word] for one in children for word in words.keys() & one.cmdline()}
 
 
 def watch(mode, options, folder):
@@ -134,11 +178,10 @@ def watch(mode, options, folder):
         if rows or row[3] > 8:
             rows.append("/".join(f"{value:.0f}" for value in row))
         if mode == "perf" and len(rows) == 4:
-            record = f"perf record -a -F 299 -o {data} sleep 6"
+            roles, record = roles_of_processes(), f"perf record -a -g -F 299 -o {data} sleep 6"
             perf = subprocess.Popen(record.split(), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     if perf and not perf.wait():
-        hottest(data, "dso", 8)
-        hottest(data, "comm,sym", 30)
+        hottest(data, roles)
         os.unlink(data)
     else:
         print("cores in user/kernel/stolen, then 100 MB/s on loopback/to disk:", *rows[:32])
