@@ -26,7 +26,7 @@ from layerfold.sim.phones.links import pause
 from layerfold.sim.phones.outcomes import Outcome, check_round, receipts_of
 from layerfold.sim.phones.payloads import PayloadSource
 from layerfold.sim.phones.population import MAKERS, Phone, Population
-from layerfold.sim.phones.visit import Churn, RoundLog, Source, Visit
+from layerfold.sim.phones.visit import Churn, RoundLog, Source, Visit, will_deliver
 from layerfold.sim.totals import RunningTotals
 
 __all__ = ["Churn", "Fleet", "FleetSettings", "Outcome", "RoundReport", "Source"]
@@ -190,10 +190,16 @@ class Fleet:
                 await places.acquire()
             if settings.check_ins_per_s:
                 await asyncio.sleep(started + turn / settings.check_ins_per_s - time.monotonic())
-            self._group.create_task(self._play(self._population.phone(await self._phones.next())))
+            phone = self._population.phone(await self._phones.next())
+            free_quota = functools.cache(self._quota.release)
+            # Or the last round would end in a chain of check-ins, each to replace a phone that vanished.
+            is_last = settings.quota and len(self._numbers) == 1
+            if is_last and not will_deliver(phone, self._numbers[0], settings.churn):
+                free_quota()
+            self._group.create_task(self._play(phone, free_quota))
 
-    async def _play(self, phone: Phone) -> None:
-        free_worker, free_quota = functools.cache(self._workers.release), functools.cache(self._quota.release)
+    async def _play(self, phone: Phone, free_quota: Callable[[], None]) -> None:
+        free_worker = functools.cache(self._workers.release)
         with ExitStack() as held:
             held.callback(self._open.release)
             held.callback(free_worker)

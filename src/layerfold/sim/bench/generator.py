@@ -1,14 +1,26 @@
 """One load process, which plays its share of one round."""
 
+import asyncio
 import time
 from pathlib import Path
 
 from layerfold.sim.bench import children
-from layerfold.sim.bench.load import COUNTED, PUBLISHED, Generator, Job, Record
+from layerfold.sim.bench.load import PUBLISHED, Generator, Job, Record
 from layerfold.sim.fleet import Fleet
 from layerfold.sim.phones.links import phone_tls
 from layerfold.sim.phones.payloads import open_pool
 from layerfold.sim.phones.population import Population
+
+_TELL_EVERY_S = 0.1
+
+
+async def _tell_the_count(fleet: Fleet) -> None:
+    told = 0
+    while True:
+        await asyncio.sleep(_TELL_EVERY_S)
+        if fleet.counted > told:
+            children.say(str(fleet.counted - told))
+            told = fleet.counted
 
 
 async def _play(job: Job) -> Record:
@@ -21,7 +33,6 @@ async def _play(job: Job) -> Record:
             source,
             load.fleet,
             phone_tls(cluster.ssl_context()),
-            on_outcome=lambda outcome: children.say(COUNTED) if outcome.receipt else None,
         )
         children.wait_for_the_word()
         started_at, cpu_s, loop_s, generators = time.time(), time.process_time(), time.thread_time(), []
@@ -41,7 +52,9 @@ async def _play(job: Job) -> Record:
             )
 
         fleet.on_published = on_published
+        teller = asyncio.create_task(_tell_the_count(fleet))
         (report,) = [report async for report in fleet.rounds(1)]
+        teller.cancel()
     return Record(
         seed=load.seed,
         wire=load.wire,

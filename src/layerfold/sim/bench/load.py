@@ -19,7 +19,8 @@ from layerfold.sim.phones.outcomes import Outcome
 from layerfold.sim.phones.payloads import Choice
 
 RECORD_FORMAT = 1
-COUNTED, PUBLISHED = "counted", "published"
+PUBLISHED = "published"
+"""A load process's other notes are how many more of its phones have been counted."""
 
 
 class Load(Struct, frozen=True, kw_only=True):
@@ -99,7 +100,7 @@ class RunningLoad:
         if note == PUBLISHED:
             self.published.set()
         else:
-            self.counted += 1
+            self.counted += int(note)
 
 
 @asynccontextmanager

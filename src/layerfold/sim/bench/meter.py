@@ -3,7 +3,7 @@
 import asyncio
 import os
 import stat
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -14,6 +14,7 @@ from layerfold.local import LocalCluster, Node
 
 _SAMPLE_S = 0.5
 _LANES = ("downloads", "uploads", "handshakes")
+_TICKS_A_S = os.sysconf("SC_CLK_TCK")
 
 
 def _disk_bytes(node: Node) -> int:
@@ -73,21 +74,25 @@ class Meter:
             totals[kind] += seconds
         return totals
 
-    def _sample_threads(self, process: psutil.Process) -> None:
-        for thread in process.threads():
-            with suppress(OSError):
-                name = Path(f"/proc/{process.pid}/task/{thread.id}/comm").read_text().strip()
-                if thread.id == process.pid or name in _LANES:
-                    key = "loop" if thread.id == process.pid else name, thread.id
-                    self._thread_core_seconds[key] = thread.user_time + thread.system_time
+    def _sample_threads(self, pid: int) -> None:
+        for thread in map(int, os.listdir(f"/proc/{pid}/task")):
+            with suppress(OSError), open(f"/proc/{pid}/task/{thread}/stat", "rb", buffering=0) as file:
+                head, _, rest = file.read(1024).rpartition(b") ")
+                kind = "loop" if thread == pid else head.partition(b"(")[2].decode(errors="replace")
+                if kind in ("loop", *_LANES):
+                    self._thread_core_seconds[kind, thread] = sum(map(int, rest.split()[11:13])) / _TICKS_A_S
 
     def _sample(self, disks: bool) -> None:
+        """The meter shares the machine that it measures, so it lists the processes once for all nodes."""
+        groups = defaultdict[int, list[int]](list)
+        for pid in psutil.pids():
+            with suppress(OSError):
+                groups[os.getpgid(pid)].append(pid)
         for role, nodes in self._roles.items():
             for node in nodes:
-                with suppress(psutil.NoSuchProcess):
-                    leader = psutil.Process(node.pid)
-                    for process in leader, *leader.children(recursive=True):
-                        self._sample_process(process, role)
+                for pid in groups[node.pid]:
+                    with suppress(psutil.NoSuchProcess, FileNotFoundError, ProcessLookupError):
+                        self._sample_process(psutil.Process(pid), role)
                 if disks:
                     self._peak_disk[role] = max(self._peak_disk[role], _disk_bytes(node))
 
@@ -96,5 +101,5 @@ class Meter:
             role, times = "etcd", process.cpu_times()
             self._etcd_core_seconds[process.pid] = times.user + times.system
         elif role == "aggregator":
-            self._sample_threads(process)
+            self._sample_threads(process.pid)
         self._peak_memory[role] = max(self._peak_memory[role], process.memory_info().rss)

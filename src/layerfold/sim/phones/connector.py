@@ -8,7 +8,6 @@ import aiohttp
 from aiohttp.client_proto import ResponseHandler
 
 from layerfold.sim.phones.line import Dialler, Line
-from layerfold.support.sharing import spawn
 
 _INBOX = memoryview(bytearray(256 << 10))
 
@@ -19,59 +18,71 @@ class _Transport(asyncio.Transport):
     def __init__(self, line: Line, protocol: asyncio.Protocol) -> None:
         super().__init__({"socket": line.socket})
         self._line, self._protocol = line, protocol
-        self._unsent: deque[bytes | bytearray | memoryview] = deque()
-        self._sender: asyncio.Task[None] | None = None
-        self._receiver: asyncio.Task[None] | None = None
-        self._ending: asyncio.Task[None] | None = None
-        self._is_reading, self._is_closing = asyncio.Event(), False
-        self._is_reading.set()
+        self._loop, self._descriptor = asyncio.get_running_loop(), line.socket.fileno()
+        self._unsent: deque[memoryview] = deque()
+        self._is_reading = self._awaits_room = self._is_closing = self._has_ended = False
         protocol.connection_made(self)
+        self.resume_reading()
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
-        if self._is_closing:
+        if self._is_closing or not data:
             return
-        self._unsent.append(data)
-        if not self._sender:
-            self._sender = spawn(self._send())
+        self._unsent.append(memoryview(data))
+        if len(self._unsent) == 1 and not self._send():
             self._protocol.pause_writing()
 
-    async def _send(self) -> None:
+    def _send(self) -> bool:
+        """Return whether all has gone."""
         try:
-            while self._unsent:
-                await self._line.send(self._unsent[0])
+            while self._unsent and not (left := self._line.send_some(self._unsent[0])):
                 self._unsent.popleft()
-                self._receiver = self._receiver or spawn(self._receive())
         except OSError as error:
-            return self._end(error)
-        self._sender = None
-        self._protocol.resume_writing()
-        if self._is_closing:
-            self._end(None)
+            self._end(error)
+            return False
+        if self._unsent:
+            self._unsent[0] = left
+        self._await_room(bool(self._unsent) and not self._line.is_shaking_hands)
+        return not self._unsent
 
-    async def _receive(self) -> None:
+    def _await_room(self, is_wanted: bool) -> None:
+        if is_wanted and not self._awaits_room:
+            self._loop.add_writer(self._descriptor, self._send_the_rest)
+        elif self._awaits_room and not is_wanted:
+            self._loop.remove_writer(self._descriptor)
+        self._awaits_room = is_wanted
+
+    def _send_the_rest(self) -> None:
+        if self._send():
+            self._protocol.resume_writing()
+            if self._is_closing:
+                self._end(None)
+
+    def _receive(self) -> None:
+        if self._line.is_shaking_hands:  # A server that speaks first, or hangs up, has failed.
+            return self._send_the_rest() if self._unsent else self._end(None)
         try:
-            while await self._is_reading.wait() and (count := await self._line.receive(_INBOX)):
-                if not self._is_closing:
+            while self._is_reading:
+                count = self._line.receive_some(_INBOX)
+                if count and not self._is_closing:
                     self._protocol.data_received(bytes(_INBOX[:count]))
+                if self._line.has_ended and not count:
+                    self._end(None)
+                elif count < len(_INBOX) and not self._line.has_ended:
+                    return
         except OSError as error:
-            return self._end(error)
-        self._end(None)
+            self._end(error)
 
     def _end(self, error: OSError | None) -> None:
-        async def end() -> None:
-            # The descriptor's number may be used again only when neither task watches it.
-            with self._line:
-                if tasks := [task for task in (self._sender, self._receiver) if task]:
-                    for task in tasks:
-                        task.cancel()
-                    await asyncio.wait(tasks)
-            self._protocol.connection_lost(error)
-
-        self._is_closing, self._ending = True, self._ending or spawn(end())
+        if not self._has_ended:
+            self._is_closing = self._has_ended = True
+            self.pause_reading()
+            self._await_room(False)
+            self._line.socket.close()
+            self._loop.call_soon(self._protocol.connection_lost, error)
 
     def close(self) -> None:
         self._is_closing = True
-        if not self._sender:
+        if not self._unsent:
             self._end(None)
 
     def abort(self) -> None:
@@ -84,10 +95,16 @@ class _Transport(asyncio.Transport):
         return sum(map(len, self._unsent))
 
     def pause_reading(self) -> None:
-        self._is_reading.clear()
+        if self._is_reading:
+            self._is_reading = False
+            self._loop.remove_reader(self._descriptor)
 
     def resume_reading(self) -> None:
-        self._is_reading.set()
+        if not (self._is_reading or self._has_ended):
+            self._is_reading = True
+            self._loop.add_reader(self._descriptor, self._receive)
+            if not self._line.is_shaking_hands:
+                self._loop.call_soon(self._receive)  # OpenSSL may hold bytes that no poller sees.
 
 
 class _Connector(aiohttp.BaseConnector):

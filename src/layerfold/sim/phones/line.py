@@ -16,11 +16,11 @@ from layerfold.support.wire._wire import Link
 
 
 class Line:
-    """One task may send while another receives, but only after the first send, which shakes hands."""
+    """The first send shakes hands, and nothing may be received until it has."""
 
     def __init__(self, connected: socket.socket, link: Link) -> None:
         self.socket, self._link, self._loop = connected, link, asyncio.get_running_loop()
-        self._is_shaking_hands = bool(link.tls)
+        self.is_shaking_hands = bool(link.tls)
 
     def __enter__(self) -> Self:
         return self
@@ -28,22 +28,32 @@ class Line:
     def __exit__(self, *_: object) -> None:
         self.socket.close()
 
+    @property
+    def has_ended(self) -> bool:
+        return self._link.has_ended
+
+    def send_some(self, data: memoryview) -> memoryview:
+        """Return the rest. It waits for the peer's bytes while `is_shaking_hands`, and otherwise for room."""
+        count = self._link.send([data], 0)
+        if count < len(data) and self._link.error:
+            raise openssl.failure(self._link)
+        self.is_shaking_hands &= not count
+        return data[count:]
+
+    def receive_some(self, into: memoryview) -> int:
+        count = self._link.receive([into], len(into), 0)
+        if not count and self._link.error:
+            raise openssl.failure(self._link)
+        return count
+
     async def send(self, data: bytes | bytearray | memoryview) -> None:
         left = memoryview(data)
-        while left := left[self._link.send([left], 0) :]:
-            if self._link.error:
-                raise openssl.failure(self._link)
-            self._is_shaking_hands &= len(left) == len(data)
-            await self._ready(to_read=self._is_shaking_hands)
-        self._is_shaking_hands = False
+        while left := self.send_some(left):
+            await self._ready(to_read=self.is_shaking_hands)
 
     async def receive(self, into: memoryview) -> int:
         """What has arrived, or 0 at the end. Callers may share `into` if they use it before they wait."""
-        while not (count := self._link.receive([into], len(into), 0)):
-            if self._link.error:
-                raise openssl.failure(self._link)
-            if self._link.has_ended:
-                break
+        while not ((count := self.receive_some(into)) or self.has_ended):
             await self._ready(to_read=True)
         return count
 

@@ -40,6 +40,10 @@ class Assembled(NamedTuple):
     layers: tuple[int, ...]
     examples: int
 
+    @property
+    def size_bytes(self) -> int:
+        return sum(len(part.data) for part in self.parts)
+
 
 class _Payload(NamedTuple):
     whole: memoryview

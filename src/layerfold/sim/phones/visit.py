@@ -26,6 +26,8 @@ from layerfold.sim.totals import RunningTotals
 
 _MEDIAN_TRAINING_S = 45.0
 _VANISH_WHILE_SENDING = 0.1
+_HASHED_ON_THE_LOOP_BYTES = 8 << 20
+"""A visit to a thread would cost as much as hashing this."""
 
 
 class Source(Protocol):
@@ -60,6 +62,15 @@ class Churn(Struct, frozen=True, kw_only=True):
         return rng.choices(list(shares), list(shares.values()))[0]
 
 
+def _dice(phone: Phone, round_number: int) -> random.Random:
+    return random.Random(f"{phone.seed}/{round_number}")
+
+
+def will_deliver(phone: Phone, round_number: int, churn: Churn) -> bool:
+    """Whether the phone, if invited to that round, would send a whole update while it is open."""
+    return churn.fate(_dice(phone, round_number)) not in ("vanish", "vanish_sending", "late")
+
+
 @dataclass
 class RoundLog:
     """What the phones of one round share."""
@@ -78,7 +89,7 @@ class Visit:
     ) -> None:
         """`speed` is 1 for a real phone's link and training time, 2 for twice as fast, None for no waits."""
         self._phone, self._invitation, self._log, self._speed = phone, invitation, log, speed
-        self._rng = random.Random(f"{phone.seed}/{invitation.round}")
+        self._rng = _dice(phone, invitation.round)
         self.outcome = Outcome(
             round=invitation.round, phone=phone.name, maker=phone.maker, fate=churn.fate(self._rng)
         )
@@ -105,7 +116,8 @@ class Visit:
             await pause(training_s / self._speed, self._log.published)
         started = time.monotonic()
         update = await source.update(phone, self._invitation, client)
-        body = await asyncio.to_thread(self._prepare, update)
+        is_light = isinstance(update, Assembled) and update.size_bytes <= _HASHED_ON_THE_LOOP_BYTES
+        body = self._prepare(update) if is_light else await asyncio.to_thread(self._prepare, update)
         self.making_s = time.monotonic() - started
         needs_s = training_s + body.size_bytes / phone.uplink_bytes_s
         needs_s += download.size_bytes / phone.downlink_bytes_s if download else 0
