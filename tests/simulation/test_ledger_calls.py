@@ -156,3 +156,30 @@ async def test_a_crowd_of_updates_waits_for_the_interval_only_while_more_are_com
     began_s = now_s()
     await asyncio.gather(*(counted(server, world.update(f"p{number}")) for number in range(4)))
     assert (now_s() - began_s > 2) == is_receiving
+
+
+@simulated
+async def test_the_stragglers_of_a_crowd_do_not_wait_for_the_interval_and_later_updates_do(world):
+    settings = {"commit_interval_s": 10, "busy_updates": 4}
+    [server] = await world.start(servers=1, goal=1000, aggregator=settings)
+    await asyncio.gather(*(counted(server, world.update(f"p{number}")) for number in range(4)))
+    await asyncio.wait_for(counted(server, world.update("straggler")), 2)
+    await asyncio.sleep(4)
+    began_s = now_s()
+    await counted(server, world.update("later"))
+    assert now_s() - began_s > 4
+
+
+@simulated
+async def test_polls_are_quick_near_the_end_of_a_rush_and_slow_again_if_it_stalls(world):
+    [server] = await world.start(servers=1, goal=401)
+    await asyncio.gather(*(counted(server, world.update(f"p{number}")) for number in range(400)))
+
+    async def reads_in_two_seconds():
+        server.link.calls.clear()
+        await asyncio.sleep(2)
+        return server.link.calls["read"]
+
+    assert await reads_in_two_seconds() >= 10
+    await asyncio.sleep(8)
+    assert await reads_in_two_seconds() <= 5

@@ -22,6 +22,8 @@ _FLEET_CHECK_INS_PER_S = 4
 """With fewer, the caller may be a person who is trying a new cluster out."""
 _LAST_PHONES, _LAST_SHARE = 3, 0.03
 """With so few of the goal to come, the close is near, if their uploads have begun."""
+_RUSH_PER_S, _RUSH_SPEED_UP = 50, 4
+"""An unpaced round that counts so many is over in seconds, and its end waits for several polls in a row."""
 
 
 def spacing_s(settings: AggregatorSettings, state: State, leads: bool, now_s: float) -> float:
@@ -33,6 +35,9 @@ def spacing_s(settings: AggregatorSettings, state: State, leads: bool, now_s: fl
     if view.round.phase != "open" or rules.hold(view, book, 0.0 if book.is_due(now_s) else None) is None:
         crowd_s = len(view.members) / _CLOSING_READS_PER_S / (_LEADERS_SPEED_UP if leads else 1)
         return min(_LONGEST_CLOSING_IN_POLLS * poll_s, longest_s, max(poll_s / _CLOSING_SPEED_UP, crowd_s))
+    is_rushed = not is_paced(book) and book.counted > _RUSH_PER_S * max(1.0, book.elapsed_s(now_s))
+    if is_rushed and rules.is_nearly_due(book, now_s) and not view.config.paused:
+        return min(poll_s, max(poll_s / _RUSH_SPEED_UP, len(view.members) / _CLOSING_READS_PER_S))
     # Only a bookkeeper has every beat, and a count that is up to date.
     coming = sum(beat.open_uploads for beat in view.beats.values()) if view.is_booked else math.inf
     left = goal - book.counted

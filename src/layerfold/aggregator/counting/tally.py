@@ -95,7 +95,7 @@ class Tally:
         self._deleting: list[asyncio.Task[None]] = []
         self._nudge = asyncio.Event()
         self._hurry = self._flush = self._has_dried_up = False
-        self._added_s = 0.0
+        self._added_s = self._crowded_until_s = 0.0
         self._due_s = now_s()
         """Of the commit under way, or else the last."""
         self.task = spawn(self._commit_forever())
@@ -117,8 +117,10 @@ class Tally:
 
     def hear(self, is_receiving: bool) -> None:
         """Call this after each poll, since others' commits may have brought the goal within reach."""
-        has_many = len(self._unlisted) >= self._settings.busy_updates
-        self._has_dried_up = has_many and not is_receiving and now_s() > self._added_s + _DRY_S
+        if has_many := len(self._unlisted) >= self._settings.busy_updates:
+            self._crowded_until_s = now_s() + self._settings.busy_commit_interval_s
+        had_many = has_many or now_s() < self._crowded_until_s  # A crowd's stragglers get no company either.
+        self._has_dried_up = had_many and not is_receiving and now_s() > self._added_s + _DRY_S
         if self._has_dried_up or self._reaches_goal():
             self._nudge.set()
 
