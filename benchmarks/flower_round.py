@@ -9,6 +9,9 @@ the server up and is not reported, and later rounds are the fastest.
 
 Flower keeps every update in memory until the round ends, which is why
 a round here has 64 phones and not 5,000. Nothing that it receives is saved to a disk.
+
+`--update-bytes 4240000 --phones 448` gives it the bytes of lean updates. FedAvg has no 4-bit format, so they
+are still float32, and Flower adds up a seventh of the values that Layerfold does.
 """
 
 import argparse
@@ -33,17 +36,17 @@ import numpy as np
 import psutil
 from flwr.proto import transport_pb2
 
-UPDATE_VALUES = 7_500_000
 CLIENT_PROCESSES = 8
 
 
-def update_of(seed: int, arrays: int) -> list[np.ndarray]:
-    return np.split(np.random.default_rng(seed).standard_normal(UPDATE_VALUES, np.float32), arrays)
+def update_of(seed: int, options: argparse.Namespace) -> list[np.ndarray]:
+    values = np.random.default_rng(seed).standard_normal(options.update_bytes // 4, np.float32)
+    return np.array_split(values, options.arrays)
 
 
 def send_updates(options: argparse.Namespace) -> None:
     """Be every phone whose number, modulo the processes, is `options.client`."""
-    tensors = flwr.common.ndarrays_to_parameters(update_of(options.client, options.arrays))
+    tensors = flwr.common.ndarrays_to_parameters(update_of(options.client, options))
     result = transport_pb2.ClientMessage.FitRes(
         parameters=transport_pb2.Parameters(tensors=tensors.tensors, tensor_type=tensors.tensor_type),
         num_examples=1,
@@ -86,7 +89,7 @@ class MeasuredFedAvg(flwr.server.strategy.FedAvg):
             initial_parameters=self.nothing,
         )
         self.options, self.clients, self.rounds = options, clients, []
-        updates = [np.concatenate(update_of(seed, options.arrays)) for seed in range(CLIENT_PROCESSES)]
+        updates = [np.concatenate(update_of(seed, options)) for seed in range(CLIENT_PROCESSES)]
         phones = [len(range(seed, options.phones, CLIENT_PROCESSES)) for seed in range(CLIENT_PROCESSES)]
         self.expected = np.average(updates, axis=0, weights=phones)
 
@@ -104,11 +107,12 @@ class MeasuredFedAvg(flwr.server.strategy.FedAvg):
         seconds, core_s, client_core_s = (self.clocks() - self.started).tolist()
         mean, gb = (
             np.concatenate(flwr.common.parameters_to_ndarrays(model)),
-            len(results) * UPDATE_VALUES * 4e-9,
+            len(results) * self.options.update_bytes / 1e9,
         )
         self.rounds.append(
             {
                 "acknowledged": len(results),
+                "updates_per_second": round(len(results) / seconds),
                 "uploaded_mb_per_second": round(1000 * gb / seconds),
                 "server_core_seconds_per_gb": round(core_s / gb, 2),
                 "server_cores": round(core_s / seconds, 2),
@@ -159,6 +163,7 @@ if __name__ == "__main__":
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--phones", type=int, default=64)
+    parser.add_argument("--update-bytes", type=int, default=30_000_000)
     parser.add_argument("--rounds", type=int, default=3, help="measured rounds, after the warm-up")
     parser.add_argument("--threads", type=int, default=4, help="updates that the server takes at once")
     parser.add_argument("--cores", type=int, default=4, help="pin the server to this many cores")
