@@ -6,7 +6,7 @@ all downloads is cut while commits are late, and grows back while they are not. 
 
 import math
 
-_CUT, _GROWTH = 0.75, 1.04
+_CUT, _GROWTH = 0.75, 1.06
 """For each second."""
 _LEAST_SHARE = 0.4
 """Of what downloads moved before. Commits need about a third of a link, and may be late for another cause."""

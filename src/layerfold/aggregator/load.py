@@ -147,8 +147,7 @@ class Load:
         self.downloads.observe(sent_bytes, seconds)
         self.uploads.observe(received_bytes, seconds)
         is_late = self.is_paced and self.commits.were_late(now_s - seconds, now_s)
-        stored_s, stored_bytes = self.commits.speed.last_stored
-        self.headroom.observe(sent_bytes / seconds, stored_bytes / (stored_s or math.inf), is_late, seconds)
+        self.headroom.observe(sent_bytes / seconds, self.commits.speed.last_bytes_per_s, is_late, seconds)
 
     def has_room_for_download(self, now_s: float, threads_are_behind: bool = False) -> bool:
         if is_full := threads_are_behind or self.downloads.is_full:

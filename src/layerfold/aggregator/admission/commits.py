@@ -12,7 +12,7 @@ from layerfold.aggregator.counting.speed import CommitSpeed
 _AIM_S = 1.3
 """For a commit. Heavy commits come early, so that keeps storage busy, and nearly every wait under 5 s."""
 _OVER_FIXED, _OVER_OTHERS, _OF_INTERVAL, _LEAST_AIM_S = 1.4, 2, 0.6, 0.9
-_STALLED_AIMS, _AMPLE = 1.3, 2
+_STALLED_AIMS, _LATE, _AMPLE = 1.3, 1.5, 2
 _BURST_S, _LEAST_PER_S = 0.5, 0.05
 _IDLE_S = 4.0
 
@@ -39,10 +39,12 @@ class Commits:
         return next(iter(self._waiting.values()), math.inf)
 
     def were_late(self, since_s: float, now_s: float) -> bool:
-        """Whether a commit has ended that took longer than the aim, or the one under way already has."""
+        """One that is a little over the aim only because it is large is for this door to mend."""
         speed, aim_s = self.speed, self._aim_s()
-        due_s = max(self._first_s(), speed.ended_s, speed.due_s + speed.interval_s)
-        return now_s - due_s > aim_s or (speed.ended_s > since_s and speed.last_s > aim_s)
+        is_slow = speed.last_bytes_per_s * _LATE < (speed.bytes_per_s or math.inf)
+        if speed.ended_s > since_s and speed.last_s > aim_s * (1 if is_slow else _LATE):
+            return True
+        return now_s - max(self._first_s(), speed.ended_s, speed.due_s + speed.interval_s) > _LATE * aim_s
 
     def has_room(self, seniority: float, now_s: float) -> bool:
         """A phone may run ahead of the rate by `seniority` bursts, so the first in line gets in first."""

@@ -40,6 +40,10 @@ class CommitSpeed:
         return round(self._stored_bytes / self._stored_s) if is_clear else 0
 
     @property
+    def last_bytes_per_s(self) -> float:
+        return self.last_stored[1] / (self.last_stored[0] or math.inf)
+
+    @property
     def last_s(self) -> float:
         return self._recent[-1].seconds if self._recent else 0.0
 
