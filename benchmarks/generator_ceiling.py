@@ -38,7 +38,8 @@ class Sink(socketserver.BaseRequestHandler):
         left = int(re.search(r"Content-Length: (\d+)", head)[1])
         while left and (got := self.request.recv_into(NOWHERE, min(left, len(NOWHERE)), socket.MSG_TRUNC)):
             left -= got
-        receipt = msgspec.json.encode(Receipt(1, "", "", head.split()[1][-64:], 1, Profile(1), ()))
+        digest = head.split()[1].rpartition("/")[2]
+        receipt = msgspec.json.encode(Receipt(1, "", "", digest, 1, Profile(1), ()))
         self.request.sendall(b"HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n" + receipt)
 
 

@@ -83,7 +83,7 @@ async def measure(phones: int, folder: str) -> None:
         await timed("a full collection of garbage", on_loop(gc.collect))
         await timed("the layers' rules", asyncio.to_thread(book.policy.rules, list(book.receipts.values())))
         view.round = msgspec.structs.replace(opened := view.round, phase="sealed")
-        making = asyncio.to_thread(listing.make, view, book, KEY, scores.RoundScores())
+        making = asyncio.to_thread(listing.make, view, book, KEY, scores.RoundScores(), blobs)
         listed = await timed("receipts' files and scores, while reducing", making)
         results = {i: records.Reduced(0, "", files, 0.0) for i, files in enumerate(book.base.layers)}
         making = asyncio.to_thread(publish.version_files, view, book, results, None, listed)

@@ -1,5 +1,6 @@
 """Fine-tunes the pre-trained stand-in on generated text through a real cluster, and verifies every round.
 
+python benchmarks/standin_pretrain.py    # once
 python benchmarks/standin_rounds.py --rounds 100 --goal 64 --workers 4
 """
 
