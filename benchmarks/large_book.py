@@ -85,6 +85,7 @@ async def measure(phones: int, folder: str) -> None:
         view.round = msgspec.structs.replace(opened := view.round, phase="sealed")
         making = asyncio.to_thread(listing.make, view, book, KEY, scores.RoundScores(), blobs)
         listed = await timed("receipts' files and scores, while reducing", making)
+        await timed("storing the receipts, while reducing", listed.stored.store(view))
         results = {i: records.Reduced(0, "", files, 0.0) for i, files in enumerate(book.base.layers)}
         making = asyncio.to_thread(publish.version_files, view, book, results, None, listed)
         ref, files = await timed("the manifest and the learning state", making)
