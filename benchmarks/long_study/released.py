@@ -1,5 +1,6 @@
 """The rule of release 0.2.0, as today's with what has been added taken out again."""
 
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from unittest import mock
@@ -20,7 +21,9 @@ class ReleasedPolicy(Policy):
         least = (
             rates.range_of(optimiser.method(self._learning, layer), layer).least for layer in self._layers
         )
-        return [replace(rule, least=each) for rule, each in zip(super().rules(receipts), least, strict=True)]
+        with mock.patch.object(rates, "FADE_POWER", 0):
+            rules = super().rules(receipts)
+        return [replace(rule, least=each, calm=math.inf) for rule, each in zip(rules, least, strict=True)]
 
     def _targets(self, cohort: Cohort) -> Reals:
         return steering.targets(cohort, self._quorum, self._learning.coverage_slope)

@@ -35,7 +35,7 @@ RULES = {
 """The change in the log of the rate. Only the last was run with the trace corrected for its age."""
 
 
-def after(rule, agreement):
+def after(rule, agreement, _swing):
     pace, vote = rule.pace, 0.0
     if sys.argv[1] == "cautious" and pace.steps:
         agreement /= 1 - rates.TRACE_DECAY**pace.steps

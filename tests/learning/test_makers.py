@@ -126,7 +126,7 @@ def test_a_maker_that_stops_pushing_regains_its_weight():
     assert crowd.server.policy.concerns() == [] and crowd.server.policy.weight("m0", ANY, 0, 1) == 256
 
 
-def test_no_maker_moves_the_vote_beyond_the_next_and_a_sudden_push_is_damped():
+def test_feedback_believes_no_more_than_two_makers_bear_out_and_a_sudden_push_is_damped():
     crowd = Crowd()
     crowd.play(2)
 
@@ -139,5 +139,6 @@ def test_no_maker_moves_the_vote_beyond_the_next_and_a_sudden_push_is_damped():
         assert crowd.server.policy.rules(receipts) == crowd.server.policy.rules(receipts[::-1])
         return crowd.server.policy.rules(receipts)[0]
 
-    assert rule(9000).vote == rule(80).vote > rule(10).vote == rule(-9000).vote > 0
+    assert rule(9000).believed == rule(80).believed > rule(10).believed == rule(-9000).believed > (0, 0)
+    assert rule(-9000).believed[0] == 0
     assert rule(80).damping == 1 and rule(9000).damping < 0.2 > rule(-9000).damping

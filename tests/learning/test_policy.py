@@ -58,11 +58,24 @@ def test_after_the_search_a_rate_has_a_floor_that_few_phones_lower_and_the_reach
 
     def next_rates(receipts, examples=0):
         deciding = policy(msgspec.structs.replace(state, median_examples=examples))
-        return [rule.after(-1.0).rate for rule in deciding.rules(receipts)]
+        return [rule.after(-1.0, 0.0).rate for rule in deciding.rules(receipts)]
 
     assert next_rates(receipts * 500, examples=1)[:3] == pytest.approx([0.0051, 0.051, 1e-5], abs=5e-6)
     assert next_rates(receipts)[:2] == pytest.approx([0.00238 / 4, 0.0238 / 4], rel=0.01)
     assert next_rates([receipts[0], receipt([5], profile=Profile(1, 3))] * 160)[0] < 1e-5
+
+
+def test_a_block_that_some_phones_cannot_reach_travels_a_bounded_way_however_long_the_run():
+    def limits(steps, lowest):
+        paces = dict.fromkeys(range(6), Pace(0.05, 1.0, steps, 0.05))
+        state = msgspec.structs.replace(initial_state(LAYOUT), optimiser="muon", paces=paces)
+        receipts = [receipt([3, 4], profile=Profile(2, reach)) for reach in (0, 0, lowest)]
+        return [rule.most for rule in policy(state).rules(receipts)]
+
+    assert limits(10, 2) == limits(150, 2) == pytest.approx([0.05 * (2 / 3) ** 6] * 2 + limits(10, 0)[2:])
+    travels = [steps * limits(steps, 2)[0] for steps in (500, 5000, 50_000)]
+    assert travels[0] > 5 * travels[1] > 25 * travels[2]
+    assert limits(50_000, 0) == limits(10, 0)
 
 
 def shares_of_phones(layout, rounds, reach=0, examples=10):
@@ -113,7 +126,7 @@ def test_a_state_of_the_second_format_keeps_its_weights_and_its_sunken_rates_rec
         [],
     )
     receipts = [receipt(range(6))]
-    pace = after.rules(receipts)[0].after(-1.0)
+    pace = after.rules(receipts)[0].after(-1.0, 0.0)
     assert (pace.rate, pace.anchor, pace.steps) == pytest.approx(
         (1.5 * MUON.first, MUON.first, 701), rel=0.01
     )

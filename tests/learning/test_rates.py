@@ -5,10 +5,11 @@ import pytest
 
 from benchmarks.server import Server
 from layerfold.learning.optimiser import step, stored
-from layerfold.learning.rates import range_of
+from layerfold.learning.rates import Rule, range_of
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.messages import Profile
+from layerfold.protocol.pace import Pace
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.weights import decode_state, encode_file
 
@@ -41,6 +42,38 @@ def goal(size, seed=1):
 def test_one_default_suits_near_and_far_minima_and_never_makes_either_worse(optimiser, size):
     losses = descend(server_with(optimiser=optimiser), goal(size), 100)
     assert losses.max() <= 1 and losses[-1] < 0.05
+
+
+@pytest.mark.parametrize("size", [0.003, 0.01, 0.03])
+def test_one_steep_direction_of_a_wide_layer_does_not_set_the_loss_swinging(size):
+    """Pre-trained models have such. Its steps cancel in the trace, while the others still ask for more."""
+    rng, steepness = np.random.default_rng(0), np.repeat(np.float32([1000] + [1] * 31), 1536)
+    layout = Layout((Layer("wide", (TensorSpec("w", (32, 1536)),)),))
+    server = Server(layout, [np.zeros_like(steepness)], RoundSettings(quorum=1))
+    best, losses = size * rng.standard_normal(len(steepness), np.float32) / steepness, []
+    for _ in range(30):
+        delta = steepness * (best - server.weights[0]) + size * rng.standard_normal(len(best), np.float32)
+        server.close([server.count("a", Profile(1), 1, {0: np.float32(0.001) * delta})])
+        losses.append(steepness @ (best - server.weights[0]) ** 2 / (steepness @ best**2))
+    assert (losses - np.minimum.accumulate(losses)).max() < 0.1 and losses[-1] < 0.3
+
+
+def test_means_that_swing_on_purpose_take_the_rate_no_lower_than_the_first():
+    server, first = server_with(), range_of("muon", LAYOUT.layers[0]).first
+    descend(server, goal(1), 3)
+    assert server.rates[0] > 3 * first
+    swung = np.where(np.arange(64) < 8, goal(1, seed=2), 0)
+    for sign in (1, -1) * 10:
+        delta = np.float32(0.001) * (goal(1) + 30 * sign * swung)
+        server.close([server.count("a", Profile(1), 1, {0: delta})])
+    assert first / 2 < server.rates[0] < 2 * first
+
+
+@pytest.mark.parametrize(("believed", "sign"), [((0, 9), 0), ((-9, 9), -1), ((-9, 0), -1)])
+def test_makers_samples_bound_the_means_own_agreement_and_never_replace_it(believed, sign):
+    state, rule = {"trace": goal(1)}, Rule(1, Pace(0.01, 1e-9, 5), believed=believed)
+    taken = step(LearningSettings(), LAYOUT.layers[0], goal(0), -goal(0.1), state, 5, rule)
+    assert np.sign(taken.rate - 0.01) == sign
 
 
 @pytest.mark.parametrize("optimiser", WITH_FEEDBACK)

@@ -37,10 +37,11 @@ class Pushes:
     """The maker's mean update along the trace, less the median maker's."""
     variances: Reals
     """Of a lean, by the luck of which phones came."""
-    votes: list[float | None]
-    """By layer: the mean update along the trace, in which no maker counts as further out than the next one.
+    believed: Reals
+    """By layer: the least and the most of the mean along the trace that two makers bear out, as true lengths.
 
-    None with too few voters.
+    They are infinite with too few voters. They always include 0, because a sample of a wide layer can be far
+    off for all makers at once. That is also why they only bound the mean's own agreement.
     """
     damping: Reals
     """By layer: what the mean is multiplied by, so that a new push is lost in the mean's own noise."""
@@ -62,15 +63,14 @@ class Pushes:
 
         voters = present & (phones >= VOTING_PHONES)
         lowest, highest = (sign * _second_least(sign * means, voters) for sign in (1, -1))
-        weights *= present
-        votes = (weights * np.clip(means, lowest, highest)).sum(axis=0) / np.maximum(weights.sum(axis=0), 1)
-        has_vote = voters.sum(axis=0) >= LEAST_MAKERS
+        borne_out = usual * np.array([np.minimum(lowest, 0), np.maximum(highest, 0)])
+        believed = np.where(voters.sum(axis=0) >= LEAST_MAKERS, borne_out, [[-np.inf], [np.inf]]).T
 
+        weights *= present
         surplus = (weights * np.abs(leans) * (1 - trust(leans, variances))[:, None]).sum(axis=0)
         noise = SURPLUS_OVER_NOISE * np.sqrt(squares.sum(axis=0))
         damping = np.divide(noise, surplus, out=np.ones_like(noise), where=surplus > noise)
-        cast = [vote if counts else None for vote, counts in zip(votes.tolist(), has_vote, strict=True)]
-        return cls(leans, variances, cast, damping)
+        return cls(leans, variances, believed, damping)
 
 
 def remembered(leans: Reals, variances: Reals, new_leans: Reals, new_variances: Reals) -> tuple[Reals, Reals]:

@@ -72,7 +72,7 @@ def step(
         rate, pace = rule.factor, None
         if rule.pace:
             trace = state.get("trace") if rule.pace.steps else None
-            pace = rule.after(_agreement(mean, trace, rule.vote))
+            pace = rule.after(_agreement(mean, trace, *rule.believed), _swing(mean, state.get("momentum")))
             rate *= pace.rate
             kept["trace"] = _blend(trace, moved, trace_decay(pace))
             pace = replace(pace, probe=probe.take(layer, kept["trace"]))
@@ -111,11 +111,18 @@ def product(one: Floats, other: Floats) -> float:
     return sum(float(one[block] @ other[block]) for block in blocks(len(one)))
 
 
-def _agreement(mean: Floats, trace: Floats | None, vote: float | None) -> float:
-    if trace is None:
+def _agreement(mean: Floats, trace: Floats | None, least: float, most: float) -> float:
+    if trace is None or not (length := math.sqrt(product(trace, trace))):
         return 0.0
-    agreement = product(mean, trace) if vote is None else vote * math.sqrt(product(trace, trace))
+    agreement = min(max(product(mean, trace), least * length), most * length)
     return agreement if math.isfinite(agreement) else 0.0
+
+
+def _swing(mean: Floats, momentum: Floats | None) -> float:
+    if momentum is None:
+        return 0.0
+    lengths = math.sqrt(product(mean, mean)) * math.sqrt(product(momentum, momentum))
+    return -product(mean, momentum) / lengths if 0 < lengths < math.inf else 0.0
 
 
 def _direction(

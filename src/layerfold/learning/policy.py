@@ -143,12 +143,15 @@ class Policy:
                 least=max(within.least, floors[index]),
                 most=min(
                     pace.rate if taken_over[index] else within.most,
-                    fastest * float(freedom[index]) if freedom[index] < 1 else within.most,
+                    fastest * rates.held_back(freedom[index], pace) if freedom[index] < 1 else within.most,
                 ),
-                vote=None if vote is None else vote * self._state.median_norms[index],
+                believed=(lowest, highest),
                 damping=float(pushes.damping[index]),
+                calm=within.first,
             )
-            for index, (pace, within, vote) in enumerate(zip(paces, ranges, pushes.votes, strict=True))
+            for index, (pace, within, (lowest, highest)) in enumerate(
+                zip(paces, ranges, pushes.believed.tolist(), strict=True)
+            )
         ]
 
     def _floors(self, cohort: Cohort, paces: Sequence[Pace], ranges: Sequence[rates.Range]) -> list[float]:

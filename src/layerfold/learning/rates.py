@@ -2,6 +2,7 @@
 
 The best rate differs fifty times between pre-trained models, so none is a safe default. A layer starts far
 too slowly, speeds up while new means still point along its earlier steps, and slows when they point back.
+Steps that swing to and fro cancel in that history, so they are watched for apart (`journal/swings.md`).
 
 Once noise outweighs the signal, that feedback only ever slows down, and learning stalls. So the rate then
 keeps a floor that the first search sets, and an average of the weights takes the noise out
@@ -31,6 +32,8 @@ EARLY_GAIN = 2.5
 MOST_GAIN = 0.7
 LEAST_GAIN = 0.15
 """A service runs for years, and its phones' text keeps changing."""
+FREE_SWING = 0.2
+"""Noise alone turns a mean so far against the momentum. At 0, GPT-2 lost a tenth of its gain."""
 SQUARE_DECAY = 0.9
 TRACE_DECAY = 0.99
 SETTLED_TRACE_DECAY = 0.98
@@ -46,6 +49,8 @@ FLOOR_ROUNDS = 64
 """The floor is full if so many rounds give plenty of text. More would not make any one step less noisy."""
 FLOOR_STEPS = 150
 """The floor rises until then, while Muon's memory lengthens."""
+FADE_POWER = 2.0
+"""From then on, the limit of a block that few phones reach falls as this power of its steps."""
 
 
 def range_of(method: str, layer: Layer) -> Range:
@@ -74,6 +79,15 @@ def floor(layer: Layer, pace: Pace, anchor: float, plenty: float) -> float:
     return anchor * multiple * min(1, steps / FLOOR_STEPS) if steps > SEARCH_STEPS else 0.0
 
 
+def held_back(freedom: float, pace: Pace) -> float:
+    """A block's most rate over the fastest block's, given its freedom from 0 to 1.
+
+    A biased block pulls against the others for as long as it moves, and the floor keeps them moving for good.
+    So its limit fades, and the faster the more phones it lacks (`journal/drift.md`).
+    """
+    return float(freedom * (FLOOR_STEPS / max(FLOOR_STEPS, pace.steps)) ** (FADE_POWER * (1 - freedom)))
+
+
 def usual_anchor(paces: Sequence[Pace]) -> float:
     """The geometric mean of the anchors that are final, or 0."""
     anchors = [pace.anchor for pace in paces if pace.steps >= SEARCH_STEPS]
@@ -90,13 +104,18 @@ class Rule:
     least: float = 0.0
     most: float = math.inf
     """Feedback undoes any lasting factor, so whatever must hold a layer back is in here."""
-    vote: float | None = None
-    """The mean update along the trace with one vote for each maker, if enough trained the layer."""
+    believed: tuple[float, float] = (-math.inf, math.inf)
+    """The mean's length along the trace counts only within these, which no one maker can move."""
     damping: float = 1.0
     """What the round's mean is multiplied by."""
+    calm: float = math.inf
+    """A swing takes the rate no lower than this, so a maker that swings on purpose cannot stop a layer."""
 
-    def after(self, agreement: float) -> Pace:
-        """`agreement` is the product of the round's updates with the trace of earlier directions."""
+    def after(self, agreement: float, swing: float) -> Pace:
+        """`agreement` is the product of the round's mean with the trace of earlier directions.
+
+        `swing` is the cosine by which that mean points against the momentum.
+        """
         pace = self.pace
         assert pace is not None
         if not pace.steps:
@@ -106,7 +125,8 @@ class Rule:
         usual = math.sqrt(square / (1 - SQUARE_DECAY**pace.steps))
         vote = min(1.0, agreement / usual) if usual else 0.0
         gain = min(MOST_GAIN, max(LEAST_GAIN, EARLY_GAIN * abs(vote) / pace.steps))
-        rate, anchor = self._bounded(pace.rate * math.exp(vote * gain)), pace.anchor
+        steady = max(self.calm, pace.rate * math.exp(FREE_SWING - swing))
+        rate, anchor = self._bounded(min(steady, pace.rate * math.exp(vote * gain))), pace.anchor
         if SEARCH_STEPS // 2 <= pace.steps < SEARCH_STEPS:
             anchor = (anchor or rate) * (rate / (anchor or rate)) ** (
                 1 / (pace.steps + 1 - SEARCH_STEPS // 2)
