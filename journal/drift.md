@@ -66,3 +66,21 @@ decay (0.020) and passes with it (0.004).
 A round of 5,000 phones is far less noisy, and may not need the faster decay. We could not afford to check.
 
 That schedule has since been replaced by [feedback](feedback-rates.md), and the recipe now sets the phones' rate.
+
+## The floor brought the first drift back
+
+The limit by reach is a share of the fastest block's rate. That rate used to sink fifty times in a long run, and so the unreached blocks came to rest. [The floor](long-runs.md) ended that, and nobody
+had run it past round 600 without recomputing. With 5,000 phones the gain then peaked near round 1,000 and fell ever faster, and one maker's loss rose by 0.13.
+
+A biased mean keeps its direction, and Muon steps as far on it as on any other. So any lasting rate takes a block arbitrarily far, while the others pull against it.
+The limit now falls as `steps^(-2 (1 - f))` from step 150, so the whole way is bounded wherever `f` is under a half. These are single runs of the narrow model.
+
+| Gain, with no phone recomputing | Round 500 | 1,000 | 1,500 | 2,000 |
+|---|---|---|---|---|
+| Release 0.2.0 | 0.626 | 0.639 | 0.644 | 0.648 |
+| The floor, and a lasting limit | 0.701 | 0.719 | 0.713 | **0.661** |
+| **The floor, and a limit that fades** | 0.693 | 0.732 | 0.748 | **0.759** |
+| That, with 60% of labels shuffled | 0.687 | 0.720 | 0.736 | 0.748 |
+| That, but 70% of phones recompute | 0.763 | 0.816 | 0.838 | 0.845 |
+
+The last three rows also have [the limit on swings](swings.md). We tried no other power. A geometric fade would bound the way for any `f`, but would in time freeze the bottom blocks for the sake of one phone in 200.
