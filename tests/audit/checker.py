@@ -74,7 +74,7 @@ class History:
         for event in events:
             self.ops[event["op"]].append(event)
         self.reading_at, self.retention_at = self.time_of("reading"), self.time_of("retention")
-        self.forgets_at = min(self.retention_at, self.time_of("most_lost"))
+        self.forgets_at = min(self.retention_at, self.time_of("most_lost"), self.time_of("seal_key_replaced"))
         self.last = max((event["version"] for event in self.ops["last_version"]), default=0)
         self.references = [
             *((event, event["reply"]) for event in self.answered("latest") + self.answered("version")),

@@ -4,6 +4,8 @@ from urllib.parse import urlsplit
 
 # What a phone has written may still be on its way through a busy machine's buffers.
 ON_ITS_WAY_S = 1.0
+# The leader logs `closing` just after it begins.
+LOGGED_WITHIN_S = 0.25
 
 
 def record_closes(cluster, record):
@@ -14,6 +16,14 @@ def record_closes(cluster, record):
                 record.add("closing", at=at, round=event["round"])
             else:
                 record.add("upset", at=at, host=event.get("name", node.host), what=event["event"])
+
+
+def had_arrived(event, closing_at):
+    """It was written long before. Or the server had asked for it, and its machine had acknowledged it all."""
+    is_certain = (
+        event.get("asked_for") and event.get("acknowledged_at", closing_at) + LOGGED_WITHIN_S < closing_at
+    )
+    return is_certain or event["at"] + ON_ITS_WAY_S < closing_at
 
 
 def waited_its_turn(answer, closing_at, history):
@@ -41,7 +51,7 @@ def check_arrivals(history, report):
     for event in history.ops["whole"]:
         answer = event["answer"]
         closing_at = began.get(answer["round"], 0)
-        if not event["at"] + ON_ITS_WAY_S < closing_at < answer["end"]:
+        if not (had_arrived(event, closing_at) and closing_at < answer["end"]):
             continue
         report.seen["bodies waiting at a close"] += 1
         if answer.get("Layerfold-Reason") not in ("stale", "round_closing"):

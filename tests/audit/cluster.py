@@ -26,6 +26,8 @@ FIRST_HOSTS = {"storage": 11, "aggregator": 101, "ledger": 151}
 Address = namedtuple("Address", "url host")
 OWN_DISK_BYTES = 2**32
 FORWARDING = "echo 1 > /proc/sys/net/ipv4/ip_forward"
+# For the phones alone. The kernel takes a whole body at once, so none lingers in this busy process.
+ROOMY_SOCKETS = "echo 4096 16777216 16777216 > /proc/sys/net/ipv4/tcp_wmem"
 
 
 def shell(script):
@@ -38,7 +40,8 @@ def environment_of(release):
 
 
 def why_no_partitions():
-    probe = f"{FORWARDING}; ip link add name one type veth peer name two; ip rule add to 10.0.0.1 blackhole"
+    probe = f"{FORWARDING}; {ROOMY_SOCKETS}"
+    probe += "; ip link add name one type veth peer name two; ip rule add to 10.0.0.1 blackhole"
     try:
         shell(f"{' '.join(UNSHARE)} sh -ec '{probe}; nsenter --version'")
     except subprocess.CalledProcessError as error:
@@ -260,7 +263,7 @@ class Cluster(Deployed):
 
     async def __aenter__(self):
         if self.namespaces:
-            shell(f"ip link set lo up; {FORWARDING}")
+            shell(f"ip link set lo up; {FORWARDING}; {ROOMY_SOCKETS}")
         made = await self.install(**self.counts)
         self.storage, self.ledger, self.aggregators = made["storage"], made["ledger"], made["aggregator"]
         self.open_session()

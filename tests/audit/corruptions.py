@@ -441,6 +441,15 @@ def refuse_a_body_that_had_arrived(events, data):
     events += [answer, {"op": "whole", "at": closing["at"] - 2, "answer": answer}]
 
 
+@caught_by("arrived")
+def refuse_a_body_that_had_only_just_arrived(events, data):
+    closing = next(event for event in events if event["op"] == "closing")
+    answer = refusal(answered(events, "update")[0], "stale", 409, final=True)
+    answer |= {"phone": "punctual", "round": closing["round"], "end": closing["at"] + 1, "server": "sound"}
+    times = dict.fromkeys(["at", "acknowledged_at"], closing["at"] - 0.5)
+    events += [answer, {"op": "whole", **times, "asked_for": True, "answer": answer}]
+
+
 @caught_by("old_phones")
 def give_an_old_phone_a_receipt_that_is_not_counted(events, data):
     event = answered(events, "update")[0] | {

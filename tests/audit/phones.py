@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 import aiohttp
 
 from tests.audit import formats
+from tests.audit.bodies import PacedBody
 from tests.audit.scores import make_scores
 from tests.audit.updates import FLAWS, make_update
 
@@ -18,17 +19,6 @@ HABITS = ["plain"] * 6 + ["everywhere"] * 2 + ["two_bodies", "two_digests", "cut
 HABITS += ["flawed", "garbled", "slow", "slow", "cut_often", "new_link"] + ["together"] * 5
 BURST_EVERY_S = 2.5
 CANARY_BYTES = 24
-
-
-async def paced(data, pauses, when_sent):
-    """The body in pieces. `pauses` maps a number of bytes sent to what is awaited there."""
-    sent = 0
-    for place, pause in sorted(pauses.items()):
-        yield data[sent:place]
-        await pause()
-        sent = place
-    yield data[sent:]
-    when_sent()
 
 
 class Phones:
@@ -217,12 +207,11 @@ class Phones:
         return self.put_slowly(upload, server, {}, self.pick([False, True]))
 
     async def put_slowly(self, upload, server, pauses, expect100=False):
-        sent = []
-        data = paced(upload["data"], pauses, lambda: sent.append(self.record.now()))
+        data = PacedBody(upload["data"], pauses, self.record.now)
         headers = {"Content-Length": str(len(upload["data"]))}
         event = await self.update(upload, "PUT", server, data=data, headers=headers, expect100=expect100)
-        if sent:
-            self.record.add("whole", at=sent[0], answer=event)
+        if data.times:
+            self.record.add("whole", **data.times, asked_for=expect100, answer=event)
         return event
 
     def patch(self, upload, server, offset):

@@ -2,10 +2,15 @@
 
 import asyncio
 import itertools
+import json
+import subprocess
+import sys
+from pathlib import Path
 
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from tests.audit import formats
+from tests.audit.cluster import environment_of
 from tests.audit.faults import STALL_S, Faults, Stall
 from tests.audit.operating import Operator, options
 from tests.audit.phones import Phones
@@ -17,10 +22,10 @@ PATIENT = {"goal": 100, "quorum": 2, "deadline_s": 3000, "invite_s": 0, "max_lay
 
 
 class Drill:
-    def __init__(self, cluster, record, rng, is_odd):
+    def __init__(self, cluster, record, rng, is_odd, old_releases):
         self.cluster, self.record, self.rng, self.is_odd = cluster, record, rng, is_odd
         self.names = (f"p-{number}" for number in itertools.count())
-        self.phones = None
+        self.old_releases, self.phones = old_releases, None
 
     async def connect(self):
         """Phones that trust today's authority, and have seen no version."""
@@ -44,6 +49,22 @@ class Drill:
         if (output := await self.command(*words)) is None:
             raise Stall(f"{words} failed: {self.cluster.last_error}")
         return output
+
+    def expect(self, name, case, due, got):
+        """The check of this name fails unless the two are equal."""
+        self.record.add("expected", name=name, case=case, due=due, got=got, errors=self.cluster.last_error)
+
+    async def launch(self, app, release=None, **options):
+        """One round of a release's Python client, as a new phone with the keyring that this app saved."""
+        given = {"urls": self.phones.urls, "token": self.phones.token(MAKERS[0], next(self.names))}
+        given |= {"root_key": self.phones.root_key, "saved": str(self.cluster.folder / f"{app}.keyring")}
+        process = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-P", Path(__file__).with_name("app.py")),
+            env=environment_of(release),
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+        )
+        return (await process.communicate(json.dumps(given | options).encode()))[0].decode().strip()
 
     async def init(self, settings):
         await asyncio.gather(
@@ -139,6 +160,12 @@ class Drill:
 
 def one(events, op, **fields):
     return next(event for event in events if event["op"] == op and event | fields == event)
+
+
+def check_expected(history, report):
+    report.require(history.ops["finished"], "progress", "the drill did not end")
+    for event in history.ops["expected"]:
+        report.seen[event["name"]] += report.require(event["got"] == event["due"], event["name"], event)
 
 
 def check_numbers(history, report):

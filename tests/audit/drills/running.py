@@ -7,7 +7,10 @@ import numpy as np
 
 from tests.audit.checker import History, Report, check_answers
 from tests.audit.cluster import Cluster
+from tests.audit.drills.budgets import Budgets
+from tests.audit.drills.credentials import Credentials
 from tests.audit.drills.guards import Guards
+from tests.audit.drills.keeping import Keeping
 from tests.audit.drills.learning import Learning
 from tests.audit.drills.losses import Losses
 from tests.audit.drills.manners import Manners
@@ -28,6 +31,9 @@ DRILLS = {
     "steering": (Steering, QUICK),
     "guards": (Guards, VARIANTS["tiny"]),
     "new-keys": (NewKeys, VARIANTS["tiny"]),
+    "credentials": (Credentials, VARIANTS["tiny"]),
+    "budgets": (Budgets, QUICK),
+    "keeping": (Keeping, replace(QUICK, blocks=MEDIUM, sizes=((3, 0, 2), (5, 3, 2)))),
     "rescue": (Rescue, replace(VARIANTS["lean"], blocks=MEDIUM, sizes=((3, 0, 2), (5, 3, 2)))),
     "upgrade": (Upgrade, VARIANTS["lean"]),
     "busy-upgrade": (BusyUpgrade, replace(VARIANTS["lean"], blocks=MEDIUM)),
@@ -39,7 +45,7 @@ async def record_drill(folder, name, seed, given):
     record.add("drill", name=name)
     release = given.old_release[0] if issubclass(kind, Upgrade) else None
     async with Cluster(folder, variant.counts(seed), not given.loopback, variant, release) as cluster:
-        drill = kind(cluster, record, np.random.default_rng(seed), bool(seed % 2))
+        drill = kind(cluster, record, np.random.default_rng(seed), bool(seed % 2), given.old_release)
         try:
             await asyncio.wait_for(drill.run(), DRILL_LIMIT_S)
         except* (Stall, TimeoutError) as stalls:
