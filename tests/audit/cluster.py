@@ -251,7 +251,7 @@ class Cluster(Deployed):
 
     async def install(self, **counts):
         """Starts new hosts, and returns them by kind."""
-        made = {kind: [self._new_node(kind) for _ in range(count)] for kind, count in counts.items()}
+        made = {kind: [self.new_node(kind) for _ in range(count)] for kind, count in counts.items()}
         hosts = {kind: ",".join(node.host for node in nodes) for kind, nodes in made.items() if nodes}
         await self.certs(*(f"--{kind}={names}" for kind, names in hosts.items()))
         for nodes in made.values():
@@ -273,7 +273,7 @@ class Cluster(Deployed):
         await asyncio.gather(*(node.kill() for node in self.all_ever))
         await self._session.close()
 
-    def _new_node(self, kind):
+    def new_node(self, kind):
         role, number = "aggregator" if kind == "aggregator" else "storage", self.next_hosts[kind]
         self.next_hosts[kind] += 1
         node = Node(role, self.pattern.format(number), self.folder, self.variant)

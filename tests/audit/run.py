@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import logging
 import os
 import shutil
 import sys
@@ -248,14 +249,12 @@ class Audit:
         await self.each(phones.get_version, [(number,) for number in {*kept, phones.latest}])
 
 
-def report_unless_reset(loop, context):
+def is_no_reset(entry):
     """aiohttp leaves this error unread when a server refuses an upload before its body."""
-    if not isinstance(context.get("exception"), ConnectionResetError):
-        loop.default_exception_handler(context)
+    return not (entry.exc_info and isinstance(entry.exc_info[1], ConnectionResetError))
 
 
 async def record_run(folder, variant, seed, given):
-    asyncio.get_running_loop().set_exception_handler(report_unless_reset)
     record = Recorder(folder / "record")
     if given.cluster:
         cluster = Deployed(folder, given.cluster)
@@ -407,6 +406,7 @@ def main():
     parser.add_argument("--record-in", type=Path, help=argparse.SUPPRESS)
     given = parser.parse_args()
     if given.record_in:
+        logging.getLogger("asyncio").addFilter(is_no_reset)
         name, seed = given.variants[0], given.seeds[0]
         if name in DRILLS:
             return asyncio.run(record_drill(given.record_in, name, seed, given))

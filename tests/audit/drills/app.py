@@ -3,6 +3,7 @@
 import asyncio
 import json
 import pickle
+import subprocess
 import sys
 from pathlib import Path
 
@@ -12,8 +13,11 @@ from layerfold.client import Client
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.messages import Profile
 
+HEARD_WITHIN_S = 2
 
-async def main(urls, token, saved, **options):
+
+async def main(urls, token, saved, meanwhile=None, **options):
+    """`meanwhile` is a command to run between the download and the upload."""
     saved = Path(saved)
     keyring = pickle.loads(saved.read_bytes()) if saved.exists() else None
     try:
@@ -22,6 +26,9 @@ async def main(urls, token, saved, **options):
             layers = (await client.download(invitation)).manifest.layout.layers
             chosen = invitation.private_layers or [4, 5]
             sizes = {i: sum(np.prod(tensor.shape) for tensor in layers[i].tensors) for i in chosen}
+            if meanwhile:
+                await asyncio.to_thread(subprocess.run, meanwhile, stdout=subprocess.DEVNULL, check=True)
+                await asyncio.sleep(HEARD_WITHIN_S)
             await client.submit(invitation, {i: np.ones(size, np.float32) for i, size in sizes.items()}, 1)
             saved.write_bytes(pickle.dumps(client.keyring))
             print("counted")

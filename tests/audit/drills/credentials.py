@@ -12,6 +12,7 @@ from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.serialization import Encoding, load_pem_private_key
 
 from tests.audit import formats
+from tests.audit.cluster import LAYERFOLD
 from tests.audit.drills.drill import MAKERS, Drill, check_expected, one
 from tests.audit.faults import ended
 from tests.audit.old_phones import THIS_RELEASE, version_of
@@ -33,6 +34,7 @@ class Credentials(Drill):
         await self.init({"privacy": "off", "return_rate": 0.2})
         await self.must("keys", "endorse", "root.pem")
         await self.apps_take_part("at first")
+        await self.replace_under_an_upload()
         await self.renew()
         await self.new_authority()
         await self.replace_all()
@@ -50,6 +52,12 @@ class Credentials(Drill):
         self.expect(
             "no_app_release", f"the round {case}", len(apps), (await self.play_round(0))["round"]["phones"]
         )
+
+    async def replace_under_an_upload(self):
+        root, config = self.cluster.folder / "root.pem", self.cluster.config
+        replace = [*LAYERFOLD, "keys", "replace", str(root), "--config", str(config)]
+        self.expect("spans_keys", "an upload", "counted", await self.launch("spans", meanwhile=replace))
+        self.expect("spans_keys", "its round", 1, (await self.play_round(0))["round"]["phones"])
 
     async def serves_its_file(self, node):
         address, name = urlsplit(node.url), "phones.crt" if node.role == "aggregator" else "cluster.crt"

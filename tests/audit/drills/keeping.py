@@ -29,6 +29,7 @@ class Keeping(Drill):
         await self.check_receipts()
         await self.try_on_a_share()
         self.last = await read(self, "at first")
+        await self.start_a_twin()
         await self.damage_versions()
         await self.damage_ledgers()
         await self.restore_a_busy_backup()
@@ -80,6 +81,22 @@ class Keeping(Drill):
         self.faults.start(self.cluster.aggregators)
         await self.faults.ready(self.cluster.aggregators)
         await read(self, stage, self.last)
+
+    async def start_a_twin(self):
+        """A host that was given another's folder by mistake."""
+        real, twin = self.cluster.voters[-1], self.cluster.new_node("storage")
+        twin.config = real.config
+        twin.options = ["--listen", f"{twin.host}:7400", "--data-dir", self.cluster.folder / "twin"]
+
+        async def has_decided():
+            return twin.logged("etcd_started") or "another node answers" in twin.log.read_text()
+
+        twin.start()
+        await self.faults.until("the twin to refuse", has_decided)
+        await self.play_round()
+        await twin.kill()
+        self.expect("twin", "its starts of etcd", [], twin.logged("etcd_started"))
+        self.expect("twin", "the real node's troubles", [], real.logged("etcd_stopped", "ledger_set_aside"))
 
     async def damage_versions(self):
         """Every file of a minority, twice. Nothing reads the second lot, so only the scrub can mend it."""

@@ -49,7 +49,7 @@ class Rescue(Drill):
         await self.declare_lost(lost)
         self.record.add("most_lost")
         await self.faults.ready(self.cluster.aggregators)
-        unasked = await self.command("resume", "--without-privacy")
+        unasked = await self.command("resume", "--without-privacy") or await self.command("end-round")
         await self.must("resume", "--without-privacy", "--last-version", seen)
         await self.command("end-round")
         for _ in range(4):
