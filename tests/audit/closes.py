@@ -28,7 +28,7 @@ def had_arrived(event, closing_at):
 
 def waited_its_turn(answer, closing_at, history):
     """A phone has one upload open on a server, so a body behind its own unfinished one has not been taken."""
-    whole = [e["answer"] for e in history.ops["whole"] if e["at"] + ON_ITS_WAY_S < closing_at]
+    whole = [e["answer"] for e in history.ops["whole"] if had_arrived(e, closing_at)]
     return any(
         all(other[name] == answer[name] for name in ("round", "maker", "phone", "server"))
         and other["method"] in ("PUT", "PATCH")
