@@ -28,6 +28,7 @@ enum {
     GATHER_MS = 500,
     IDLE_MS = 60000,
 };
+enum { KEEPING_DESCRIPTORS = 1024 }; /* links below this may keep two records' buffers, which is 34 MB in all */
 enum { CREDIT_BYTES = 256 << 10, CREDIT_A_BYTE = 4, RECORD_TOLL_BYTES = 128, MESSAGE_TOLL_BYTES = 8 << 10 };
 enum { SSL_ERROR_WANT_READ = 2, SSL_ERROR_ZERO_RETURN = 6 };
 enum { SSL_MODE_AUTO_RETRY = 0x4, SSL_MODE_RELEASE_BUFFERS = 0x10 };
@@ -87,6 +88,8 @@ bool link_secure(Link *link, void *context, bool is_server) {
     if (!context) return link->is_open = true;
     if (!(link->tls = ssl.new(context))) return false;
     ssl.clear_mode(link->tls, SSL_MODE_AUTO_RETRY); /* so that each key update ends a call, and can be charged */
+    /* Otherwise each record that is sent takes malloc's lock twice, and after the handshake nothing changes that. */
+    if (link->fd < KEEPING_DESCRIPTORS) ssl.clear_mode(link->tls, SSL_MODE_RELEASE_BUFFERS);
     (is_server ? ssl.set_accept_state : ssl.set_connect_state)(link->tls);
     return true;
 }
