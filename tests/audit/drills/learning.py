@@ -17,6 +17,7 @@ from tests.audit.formats import BUNDLES, F32, file_of
 from tests.audit.private import size_of
 
 ROUNDS, GOAL, RECIPE_STEPS = 130, 12, 4
+SWINGING_ROUNDS = range(14, 20)
 LEAST_AND_MOST = {"block": (1e-6, 0.2), "head": (1e-8, 0.02)}
 
 
@@ -30,10 +31,11 @@ class Learning(Drill):
         for number in range(1, ROUNDS + 1):
             layers = await self.weights(number - 1)
             self.goal = self.goal or {n: w + self.noise(w) / 50 for layer in layers for n, w in layer.items()}
-            # The last round leaves the bottom layer out, and one in five has no vote.
+            # The last round leaves the bottom layer out, and one in five has no bounds.
             layers = layers[1:] if number == ROUNDS else layers
             makers = [*MAKERS[:2] * 5, *MAKERS[2:] * 2] if number % 5 == 0 else MAKERS * 4
-            await asyncio.gather(*(self.step(maker, layers) for maker in makers))
+            swing = (-1) ** number / 10 * (number in SWINGING_ROUNDS)
+            await asyncio.gather(*(self.step(maker, layers, swing) for maker in makers))
             if number % 40 == 0:
                 await self.faults.bounce_aggregators()
             await self.published(number)
@@ -56,10 +58,12 @@ class Learning(Drill):
             await export(cluster, record, number, "--version", number)
         await export_after_a_disaster(cluster, record, ROUNDS, self.faults.minority())
 
-    async def step(self, maker, layers):
+    async def step(self, maker, layers, swing):
         invited = await self.invited(maker)
         deltas = {
-            n: (self.goal[n] - w + self.noise(w) / 20) / 10**4 for one in layers for n, w in one.items()
+            n: (self.goal[n] - w + self.noise(w) / 20 + swing) / 10**4
+            for one in layers
+            for n, w in one.items()
         }
         await self.send_deltas(invited, deltas)
 
@@ -75,6 +79,7 @@ class Learning(Drill):
                 uploaded = sum(layer["phones"] for layer in manifests[number]["round"]["layers"])
                 p = min(1, 64 * uploaded * RECIPE_STEPS / (4 * sum(map(size_of, layers))))
                 rules[index].step(f"version {number} layer {index}", stated, parts, mean, rules, p, report)
+            report.require(report.seen["rates held steady"], "rate", "no swing was slowed")
             files = files_of(reading, data)
             history.last = ROUNDS
             check_downloads(history, manifests, files, report)
@@ -119,8 +124,8 @@ class Learning(Drill):
         yield from (("average", ship_the_noisy_weights), ("average", average_too_early))
 
 
-def vote_of(parts, clip):
-    """In norms. None with fewer than three makers of four phones."""
+def bounds_of(parts, clip):
+    """`low` and `high`, in norms. There are none with fewer than three makers of four phones."""
     makers = defaultdict(list)
     for entry, _ in parts:
         makers[entry["maker"]].append(entry)
@@ -132,8 +137,8 @@ def vote_of(parts, clip):
     }
     voters = sorted(push for maker, push in pushes.items() if len(makers[maker]) >= 4)
     if len(voters) < 3:
-        return None
-    return np.average(np.clip(list(pushes.values()), voters[1], voters[-2]), weights=list(weights.values()))
+        return -math.inf, math.inf
+    return min(voters[1], 0), max(voters[-2], 0)
 
 
 class Rule:
@@ -161,11 +166,20 @@ class Rule:
         return (0.7 + 0.8 * p) * ramp * max(self.anchor, min(top, self.first))
 
     def feedback(self, stated, parts, g):
-        n, vote = len(self.rates), vote_of(parts, stated["clip"])
-        h = float(g @ self.trace if vote is None else vote * np.linalg.norm(self.trace)) / (1 - 0.99**n)
+        n, length = len(self.rates), float(np.linalg.norm(self.trace))
+        h = (
+            np.clip(float(g @ self.trace) / length, *bounds_of(parts, stated["clip"]))
+            * length
+            / (1 - 0.99**n)
+        )
         self.squares = 0.9 * self.squares + 0.1 * h**2
         v = min(1, h / math.sqrt(self.squares / (1 - 0.9**n))) if h else 0
         return self.rates[-1] * math.exp(v * min(max(2.5 * abs(v) / n, 0.15), 0.7))
+
+    def steady(self, g):
+        momentum, g = self.state["m"].astype(np.float64), g.astype(np.float64)
+        cosine = g @ momentum / np.linalg.norm(g) / np.linalg.norm(momentum)
+        return max(self.first, self.rates[-1] * math.exp(0.2 + cosine))
 
     def step(self, where, stated, parts, mean, rules, p, report):
         g, due = mean * F32(stated["damping"]), self.first
@@ -182,8 +196,9 @@ class Rule:
                 report.require(is_near, "agreement", where, entry, "is not", cosine)
                 report.seen["agreements"] += 1
             least, most = LEAST_AND_MOST[self.layer["kind"]]
-            free, floor = self.feedback(stated, parts, g), self.floor(rules, p)
-            due = min(max(free, floor, least), most)
+            free, steady, floor = self.feedback(stated, parts, g), self.steady(g), self.floor(rules, p)
+            due = min(max(min(free, steady), floor, least), most)
+            report.seen["rates held steady"] += floor < steady < free
             report.seen["rates at their floor"] += floor > free
         report.require(
             math.isclose(stated["rate"], due, rel_tol=0.01), "rate", where, stated["rate"], "not", due
