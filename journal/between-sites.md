@@ -123,7 +123,7 @@ there was little to gain, and it was left on aiohttp.
 
 One start of five nodes in that benchmark never became ready, and its logs were not kept. Over 400 further starts did not repeat it.
 
-## An open fault: downloads crowd out commits
+## Downloads crowded out commits
 
 In a round of 5,000 lean phones on three sites, with a site lost, the receipt's p99 was 23 s. Of the 70 waits over 10 s, 64 were never sent again, and they ended in groups: they had sat in one slow commit.
 We compared three such spells with each machine's counters.
@@ -138,4 +138,4 @@ So the likely cause is a full link. Downloads are many connections with no delay
 taking downloads, which it judges only by their own speed. With a site lost, six aggregators carry the downloads of nine, and every write needs every node that is left.
 An earlier build had a p99 of 10.7 s, on other machines and with 94% of the goal counted, so we cannot say how much of the difference is the code's.
 
-The next thing to try is to refuse new downloads while downloads are under way and a commit is late. It was not built. A CDN takes the downloads off these links.
+[Downloads now give way](headroom.md) to late commits.

@@ -11,6 +11,7 @@ Traces showed three faults.
 
 A phone waits for the commit under way and then for its own, so the thing to hold is a commit's duration. That is known a commit sooner than the wait, and shows the room left while all is well.
 Tokens let uploads in at the rate that commits have been storing, times a power of the aim over the duration (`admission/commits.py`).
+The aim has since become 1.3 s, with [another measure of the duration](headroom.md#one-measure-of-commits).
 
 In the model, with storage at a third of the need. Cells are the first and second round: the share counted of what storage could carry with no pause between commits, and the p99 in seconds.
 
