@@ -82,4 +82,19 @@ Even at ε = 50, four layers keep only 80%, so tighter accounting cannot meet th
 
 Cutting before and after also gained on the third text (0.546 against 0.50) and at width 64 (0.761 against 0.706), and we had put it in the product. Then it took pythia-70m from 5.0 to 6.9 in 10 rounds, and to 10.3 in 15.
 Those rounds had 16 phones standing for 5,000, which is harsh: the old step rose by 0.24 in them too, but was back within 0.03 of its start by round 10. Our reading is that a column which is divided twice
-moves less the harder it is pulled, so nothing brings it back. A budget cannot be spent again, so the old step stays. A bound on the divisor is the next thing to try.
+moves less the harder it is pulled, so nothing brings it back. A budget cannot be spent again, so the old step stays.
+
+We then bounded the second divisor, and also opened other layers than the top ones. These runs have the third text, where the rule without privacy gains 0.732.
+
+| One run each | Gain | Share |
+|---|---|---|
+| The product | 0.503 | 69% |
+| Seven layers | 0.514 | 70% |
+| No second division; one bounded by 2 | 0.517; 0.535 | 71%; 73% |
+| Bounded by 3, with seven layers | 0.553 | 76% |
+| The product's step on blocks 0, 8 and 16 and the head; on 0, 1, 23 and the head | 0.531; 0.531 | 73% |
+| Blocks 0, 8 and 16, and the bound of 2 | 0.560 | 77% |
+
+The bound of 2 diverged on pythia-70m as well, from 5.02 to 7.27 in 10 rounds. The product's step stood 0.11 above its start in round 3 of the same trial, and below it in rounds 5 and 10.
+So the steep columns need more than a bound, and nothing here reaches 80%. Opening the first block gains four points with the old step. It needs a period that lists its layers, and
+an answer for phones that cannot reach them, and it has not been run on a pre-trained model. That is the next thing to try.

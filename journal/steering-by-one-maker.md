@@ -56,6 +56,9 @@ Large pushes cost the others nothing, because the model stops serving that maker
 Two details were reasoned and not ablated. A usual phone now weighs 256 and not 16, since no weight is below 1 and a sixteenth of a whole clip still outweighs the mean.
 And weights are fixed when an update arrives, so the first round of a push would sit in the momentum for twenty more. That round's mean is damped.
 
+The vote has since become [a bound on the mean's own agreement](swings.md), because its sample is too noisy on a wide layer. The cut does most of the work:
+at 0.007 against, the others now keep 90.2% of their gain, and kept at least 91.0% with the vote.
+
 ## What it does not do
 
 - It cannot tell a push from an honest maker whose text is far from everyone else's. Nine sources in up to six languages were never named. Nor was one Finnish maker among eight English ones cut, on the narrow model.

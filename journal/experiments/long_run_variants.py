@@ -29,12 +29,12 @@ def orthogonalise_adam(ratio):
     return direction.T * np.linalg.norm(ratio) / np.linalg.norm(direction)
 
 
-def cap_evenly(strip):
-    """For `privacy.steps._cap`. It diverged on pythia-70m."""
+def cap_evenly(strip, most=np.inf):
+    """For `privacy.steps._cap`. It diverged on pythia-70m, also with a `most` of 2."""
     excess = np.maximum(np.linalg.norm(strip, axis=0) / (0.1 * (1 + len(strip) ** 0.5)), 1)
     strip /= excess
     _cap(strip)
-    strip /= excess
+    strip /= np.minimum(excess, most)
 
 
 def coherence(trace, direction, steps):
@@ -52,7 +52,7 @@ def schedule_free(weights, lead, step, steps, near=0.9):
 
 
 def median_votes(means, voters):
-    """For the votes of `leans.Pushes.of`."""
+    """For the mean's own agreement in `optimiser._agreement`, from the means of `leans.Pushes.of`."""
     return leans._median(means, voters)
 
 
