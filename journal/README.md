@@ -121,6 +121,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [What the loop and the ledger cost when nothing much happens](cost-of-waking.md)
 - [The cost of a byte, from the fold to the disk](cost-of-a-byte.md)
 - [The floor under a download, and its memory](download-floor.md)
+- [Why the lean round does not reach 0.55](floor-of-a-round.md)
 - [What holds a flat-out round back](flat-out.md)
 
 ## Checking
