@@ -28,7 +28,7 @@ Ways to avoid the hash, none of them built:
 - *Reuse a hasher's state.* The header comes first and differs by phone, so no two bodies share a prefix.
 - *A few hundred whole bodies, each sent by many phones.* Then a server that mixed up two phones, or keyed anything by
   digest alone, could pass.
-- *Hash before the clock starts.* This only moves the work, and needs to know which phones will be invited. Hashing already runs
+- *Hash before the clock starts.* This only moves the work, and needs to know which phones will be invited. Bodies over 8 MiB are hashed
   in threads, off the event loop. In the first full round the busiest loop was 40% used, and senders spent 5% of their time making updates.
 
 ## Checking
@@ -64,6 +64,8 @@ encryption in Python's OpenSSL 3.0 (2 GB/s here) and 12% was handshakes.
 We guessed that large pieces were falling out of the cache, and that was hardly so. Of what is left, about two fifths is the interpreter
 running the real client, and a quarter the kernel. So 1,000 a second needs about eight cores of load. A bare sender would be cheaper, but it would no longer
 test the client's retries, which the bench's churn relies on. A 37 MB download over TLS adds 25 ms.
+
+Its tasks, threads and notes were [later trimmed](flat-out.md#the-generator), which took a sixth off its cost.
 
 A packed payload has only a few thousand distinct values. The checker rounds each of those once for each multiplier, and then looks the layer up.
 

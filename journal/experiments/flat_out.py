@@ -2,7 +2,7 @@
 
 python journal/experiments/flat_out.py machine          how work and memory scale with processes
 python journal/experiments/flat_out.py time OPTIONS...  `layerfold bench`, with the machine's use each second
-python journal/experiments/flat_out.py perf OPTIONS...  the same, with the hottest functions
+python journal/experiments/flat_out.py perf OPTIONS...  the same, with where each thread's time goes
     python journal/experiments/flat_out.py waits OPTIONS... the same, with the mean ms in each stage
 """
 
@@ -153,7 +153,7 @@ def hottest(data, roles):
         kernel = " ".join(frame for frame in frames if "kernel.k" in frame)
         cause = re.search("|".join(CAUSES), kernel)
         library = re.search(r"\(.*/(?:lib|_)?([a-z]+)", frames[0]) if frames else None
-        found[thread][cause[0] if cause else "kernel" if kernel else library[1] if library else "?"] += 1
+        found[thread][cause[0] if cause else "linux" if kernel else library[1] if library else "?"] += 1
     for thread, counts in sorted(found.items(), key=lambda item: -item[1].total())[:8]:
         shares = [(name, 100 * count / len(samples)) for name, count in counts.most_common()]
         print(thread, f"{sum(share for _, share in shares):.1f}:", end=" ")
