@@ -35,7 +35,12 @@ So rounds on full links are 4% to 9% longer. Nothing in the close changed, and i
 **The first rule called every commit over the aim late,** and grew by 4%. The round with all sites up ran on it. With a site lost, a line forms at the door, which fills commits up to its aim. Many were then over it at their
 usual speed, and for 100 s downloads ran at 17 to 52 MB/s where they had had 60. That run was void in the end, because the test's disks of 8 GiB filled up.
 
-`python -m benchmarks.admission_links shared-link` shows the fault only mildly, since a socket's buffer holds one of its small downloads whole. On a busy machine its first round counted 1,196 with a p99 of 4.9 s before, and 1,115 with 3.4 s on the first rule.
+`python -m benchmarks.admission_links shared-link` shows the fault only mildly, since a socket's buffer holds one of its small downloads whole. Each cell is a round on a busy machine: phones counted, and the p99 and longest wait in seconds.
+
+| Before | The first rule | Now |
+|---|---|---|
+| 1,196, 4.9, 6.4. Again: 1,101, 4.8, 11; 1,299, 6.6, 7.6 | 1,115, 3.4, 4.5 | 1,229, 4.6, 6.0; 1,283, 4.9, 6.1 |
+
 `tests/aggregator/test_headroom.py` has a link that is shared by connections, in counted time.
 
 The lane serves its oldest download first. After a cut the newest may get nothing for some seconds, and a client that hears nothing for 4 s tries another aggregator. Large answers to operators wait in the same lane.
