@@ -80,6 +80,9 @@ No assertion about a promise was weakened. Three tests had come to ask less, and
 
 The zombie plant is as strict as before, and was caught in 12 runs of 12. Its cause in CI remains an inference. It can still be felt without effect, if a wrong sum is handed over and arrives too late to be used.
 
+The audit's `arrived` had counted a body as sent while it still lay in the audit's own buffer. Four of its 13 flags had timings that could tell, and each of those bodies left 0.8 to 1.8 s after closing began.
+Its new rule holds the server to every body that the old one did, and to more. A seal that waits for no commit drew 52 flags. A close that ignores unread bodies drew none in two runs, and only `tests/aggregator/test_unread.py` showed it.
+
 ## Not confirmed, and left
 
 - `resume --last-version` believes a number below one whose manifest the rescue saw, and `--spent` overrides it for the cost. [The manual](../docs/privacy.md#the-guarantee) puts an understatement outside the guarantee.
