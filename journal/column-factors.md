@@ -29,7 +29,8 @@ We ran it for 50 rounds, when no code's cost shows yet, and stopped. A rotation 
 
 The first runs showed gaps of 0.012 to 0.014 by round 50, and those were not the codes'. The sample for the [makers' votes](one-vote-a-maker.md) is drawn from the trace's last bits, so any rounding
 redraws it and every rate takes another path. Two float32 runs that differed only in that sample were 0.012 and 0.014 apart at rounds 25 and 50.
-`experiments/code_gap.py` therefore gives both runs of a pair the same sample. A run through a cluster cannot be paired so, and cannot show a gap of 0.005.
+`experiments/code_gap.py` therefore gives both runs of a pair the same sample. `benchmarks/cluster_text.py --paired` does so through a cluster. Its servers start through a wrapper that fixes the sample,
+since a setting for that would let an operator give the secret away. It also plays exactly the goal's phones, because a fleet's cohort depends on timing.
 
 ## Training
 
@@ -47,7 +48,10 @@ scaled by a random 1%. Blank cells were not run.
 | Factors, carried errors | 0.0004, 0.0003 | | | |
 
 The stand-in ends within 0.005 in both seeds, though one was 0.009 above at rounds 100 and 125. SmolLM2's mean is 0.004, and one seed is just over. A pair is good to about 0.002,
-so **the aim is met on average, with no room to spare**. Two seeds do not prove the factors' gain on the stand-in. No run was made through a cluster.
+so **the aim is met on average, with no room to spare**. Two seeds do not prove the factors' gain on the stand-in.
+
+Muon later [evened out columns](wide-models.md) from step 51, which could have magnified the rounding of quiet ones. It did not. With that step, and a stand-in pre-trained afresh, seed 0's pair was 0.0047 apart at round 50 and -0.0018 at round 300.
+With [the limit on swings](swings.md) as well, it ended 0.0024 apart, and SmolLM2 through a cluster 0.0022. [The studies](../benchmarks/learning.md#what-the-codes-cost) have those two.
 
 ## The format
 

@@ -100,4 +100,4 @@ Weights by maker alone win here only because this text does not depend on a phon
 
 It cost something too. By round 2,000 on the third text the new step only ties with the old one, 0.899 against 0.900, so it is faster and no better in the end. One maker's loss rose by 0.022 on the way, against 0.017.
 A push that is too small to be named now costs the others up to 8.4% of their gain, against 5.3%. With 16 phones, pythia-70m and SmolLM2 kept improving from step 51 until we stopped them, at 65 and 75.
-Even columns have not been run on 4-bit uploads.
+Even columns [cost no more on 4-bit uploads](column-factors.md#training).
