@@ -44,4 +44,5 @@ Through a cluster the run now ends at 3.022, twice over, and no version is above
 - The step's own product with the next mean told harmful swings from harmless ones better than the momentum's cosine. It needs another 2 bytes a weight of state, so we did not build it.
 - From step 51 the floor overrides the limit. Releases then ship the average, in which a swing cancels.
 - On a quadratic loss with one direction 1,000 times as steep as the rest, the limit removes the swing and is slower: a fifth of the loss is left after 30 steps, against a tenth.
+- A maker can swing on purpose. With a tenth of the phones at 0.03, 0.1 and 1 of the clip, the narrow model gained 0.669, 0.654 and 0.629 in 200 rounds, against 0.687. Its first rate is near its best, so a wide model would lose more.
 - Private rounds have [their own rule](private-learning.md), which was not changed.

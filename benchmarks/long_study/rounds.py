@@ -46,6 +46,8 @@ class Run(Plan, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fi
     push_until: int = 10**9
     push_every: int = 1
     """In which rounds it does."""
+    push_swings: bool = False
+    """It pushes to and fro along one fixed direction instead, to set off the limit on swings."""
     epsilon: float = 0.0
     """The budget for all of `rounds`. 0 is no privacy."""
     budget_rounds: int = 0
@@ -170,6 +172,9 @@ class Training:
             return ()
         states = zip(self.server.optimiser_states, self.server.totals, strict=True)
         traces = [state.get("trace", np.zeros_like(total)) for state, total in states]
+        if run.push_swings:
+            draw = np.random.default_rng(run.seed)
+            traces = [(-1) ** number * draw.standard_normal(len(trace), np.float32) for trace in traces]
         push = [
             trace * clip / (np.linalg.norm(trace) or 1) for trace, clip in zip(traces, clips, strict=True)
         ]

@@ -42,6 +42,9 @@ RUNS: dict[str, dict[str, Any]] = {
 USUAL = list(RUNS)
 RUNS |= {
     "importance": {"choice": "importance"},
+    **{
+        f"push_swing_{size}": {"push": size, "push_swings": True, "rounds": PUSHED} for size in (0.03, 0.1, 1)
+    },
     "private": {"epsilon": 8, "rounds": 300, "score_every": 100},
     "private_long": {"epsilon": 8, "rounds": 1200, "score_every": 100},
     "private_year": {"epsilon": 8, "rounds": LONG, "budget_rounds": 52_560, "turns": 132, "score_every": 100},
