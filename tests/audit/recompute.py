@@ -168,8 +168,12 @@ def check_step(where, layer, summary, stated, before, after, mean, state, files,
     damped = mean * F32(stated.get("damping", 1))
     step, state = formats.direction(optimiser, layer, damped, state, before["steps"] + 1)
     step = F32(stated["rate"]) * step
-    error = np.linalg.norm((new - (old + step)).astype(np.float64))
-    allowed = 0 if optimiser == "mean" else 1e-3 * np.linalg.norm(step.astype(np.float64))
+    if optimiser == "mean":
+        error, allowed = np.linalg.norm((new - (old + step)).astype(np.float64)), 0
+    else:
+        # From the nearest step that rounds to these weights. One large weight's last place can outweigh 0.1%.
+        beyond = abs(new - (old.astype(np.float64) + step)) - np.spacing(abs(new)) / 2
+        error, allowed = np.linalg.norm(beyond.clip(0)), 1e-3 * np.linalg.norm(step.astype(np.float64))
     report.require(error <= allowed, "weights", where, optimiser, error, "is over", allowed)
     report.seen[f"steps by {optimiser}"] += 1
     return state

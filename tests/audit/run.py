@@ -407,6 +407,9 @@ def main():
     given = parser.parse_args()
     if given.record_in:
         logging.getLogger("asyncio").addFilter(is_no_reset)
+        if not given.loopback:
+            # Linux shares a busy machine among sessions, and each server has its own.
+            os.setsid()
         name, seed = given.variants[0], given.seeds[0]
         if name in DRILLS:
             return asyncio.run(record_drill(given.record_in, name, seed, given))
