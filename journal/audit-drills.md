@@ -23,6 +23,13 @@ Two more excuses came from six flags in a full run. In five, the body waited unr
 In the sixth its maker was at its cap. Two flags are undecided: bodies written 1.0 and 1.4 s before a close, to aggregators with 32 MB that were over a second behind.
 A phone cannot tell when a server has read its last byte.
 
+Later runs on an overloaded machine raised 34 more. The audit had called a body written while it was still in its own buffer: in all six flags for which we then recorded the times, it left after closing began.
+The other 28 have no such record and stay undecided. The phones' kernel now takes each body whole, and 6,769 bodies at a close raised no flag.
+A planted seal that waits for no commit raises 52. A planted close that ignores unread bodies raised none in two runs, and only `tests/aggregator/test_unread.py` catches it.
+
+`weights` once flagged a sound step, in which one weight of -52 lay on a rounding tie. Allowing every weight its rounding was too lax: a step 0.2% too long was caught in 70 of 95 layers, against 94 before,
+and a weight at float32's maximum always passed, since its last place is infinite. So the old rule stands, and the allowance comes only with a tolerance ten times as tight.
+
 ## What it found
 
 No receipt was lost or counted twice. The manual was enough to recompute every rate to 1%, and every average.

@@ -115,7 +115,9 @@ def check_private_step(where, layer, stated, old, new, momentum, report):
     """The weights must show nothing but the totals with their noise."""
     step = stated["rate"] * formats.by_strips(layer, momentum, cut_what_stands_out)
     error = np.linalg.norm(new - (old + step))
-    allowed = 1e-3 * np.linalg.norm(step) + np.linalg.norm(np.spacing(new).astype(np.float64))
+    allowed = 1e-3 * np.linalg.norm(step) + np.linalg.norm(
+        np.spacing((old + step).astype(np.float32)).astype(np.float64)
+    )
     report.require(error <= allowed, "private_step", where, error, "is over", allowed)
     report.seen["private steps"] += 1
 

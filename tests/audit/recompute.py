@@ -155,6 +155,16 @@ def check_average(where, layer, before, after, is_averaged, files, report):
         report.seen["averages"] += 1
 
 
+def is_near_step(old, new, step):
+    """Within 0.1%. A large weight at a tie can outweigh that, so 0.01% beyond their rounding also passes."""
+    length, off = np.linalg.norm(step.astype(np.float64)), old.astype(np.float64) + step - new
+    gap = abs(np.nextafter(new, np.copysign(np.inf, off).astype(F32)) - new)
+    return (
+        np.linalg.norm((new - (old + step)).astype(np.float64)) <= 1e-3 * length
+        or np.linalg.norm((abs(off) - gap / 2).clip(0)) <= 1e-4 * length
+    )
+
+
 def check_step(where, layer, summary, stated, before, after, mean, state, files, report):
     """Returns the optimiser's next state. That is None once a private step has gone into it."""
     report.require(after["steps"] == before["steps"] + 1, "weights", where, "steps")
@@ -168,13 +178,8 @@ def check_step(where, layer, summary, stated, before, after, mean, state, files,
     damped = mean * F32(stated.get("damping", 1))
     step, state = formats.direction(optimiser, layer, damped, state, before["steps"] + 1)
     step = F32(stated["rate"]) * step
-    if optimiser == "mean":
-        error, allowed = np.linalg.norm((new - (old + step)).astype(np.float64)), 0
-    else:
-        # From the nearest step that rounds to these weights. One large weight's last place can outweigh 0.1%.
-        beyond = abs(new - (old.astype(np.float64) + step)) - np.spacing(abs(new)) / 2
-        error, allowed = np.linalg.norm(beyond.clip(0)), 1e-3 * np.linalg.norm(step.astype(np.float64))
-    report.require(error <= allowed, "weights", where, optimiser, error, "is over", allowed)
+    is_right = np.array_equal(new, old + step) if optimiser == "mean" else is_near_step(old, new, step)
+    report.require(is_right, "weights", where, optimiser, "is off by", abs(new - (old + step)).max())
     report.seen[f"steps by {optimiser}"] += 1
     return state
 

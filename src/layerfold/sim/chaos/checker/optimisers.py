@@ -63,7 +63,8 @@ def is_average(optimiser: str, steps: int, old: Floats, weights: Floats, new: Fl
 
 
 def is_step(old: Floats, new: Floats, step: Doubles) -> bool:
-    error = np.maximum(np.abs(old + step - new) - np.spacing(np.abs(new)), 0)
+    wanted = old + step
+    error = np.maximum(np.abs(wanted - new) - np.spacing(np.abs(wanted).astype(np.float32)), 0)
     return bool(np.linalg.norm(error) <= TOLERANCE * np.linalg.norm(step))
 
 
