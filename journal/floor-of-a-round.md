@@ -1,6 +1,6 @@
 # Why the lean round does not reach 0.55
 
-**Problem.** The ten-minute round should cost 0.55 of release 0.2.0's core-seconds, which is about 300 on Zen 3. It cost 0.78. We profiled it again, to find a part that was far above its floor.
+**Problem.** The ten-minute round should cost 0.55 of release 0.2.0's core-seconds, which is about 300 on Zen 3. It cost 0.78, and [0.83 in the last measurement](../benchmarks/performance.md#the-ten-minute-round), on a noisy host. We profiled it again, to find a part that was far above its floor.
 
 ## Where it goes
 
@@ -15,7 +15,7 @@
 | etcd | 26 | It costs three quarters as much before the first upload as in the middle of the round. |
 | Uploads and handshakes | 10 | |
 
-By arithmetic the whole round has about 300 GB with an end of TLS in these servers: 193 down, 21 up, and both ends of 42 between them. On Zen 3 an end costs 0.72 core-s a GB.
+By arithmetic the whole round has about 300 GB with an end of TLS in these servers: 193 down, 21 up, and both ends of 42 between them. On Zen 3 an end costs about 0.72 core-s a GB, and the downloads of whole rounds took 0.78 to 1.0.
 **So TLS alone is 216 of the 300 core-s that the target allows.** The other 84 would have to pay for checking, sealing, coding, folding, the disks, the close, the loops and etcd, which take about twice that.
 At [the floor of a send](download-floor.md#the-floor) on a quiet host, 0.45, the same bytes would cost 135, and the round would be close to the target.
 

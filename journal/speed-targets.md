@@ -34,10 +34,10 @@ Flower does no hashing, checking, sealing or storing. The target assumed that al
 
 | Target | Measured | |
 |---|---|---|
-| The lean round at 0.55 of 0.2.0 | 0.80 on an idle machine with 1,700 phones. With 5,000, on three shared machines: 460, 531 and 496 core-s became 323, 377 and 374 at 6342e16, in pairs, and 370, 383 and 422 at 444b4e7, a few minutes later. | **Missed** |
+| The lean round at 0.55 of 0.2.0 | 0.83: 464 core-s against 556, in three pairs that give 0.71, 0.89 and 0.70. Three earlier pairs gave 0.78. [TLS alone is most of the target](floor-of-a-round.md). | **Missed** |
 | 1,000 lean updates a second | [855](flat-out.md), in a round of 50,000 on ten aggregators. With 12,000 on four, 621 against 453 in turns. | **Missed** |
 | The fleet's check-ins, 50 core-s | 51.5, where 0.2.0 took 36 | **Missed** |
 | float32 flat out | 1.85 core-s a GB against 1.93, and 4.7 GB/s against 3.9. That is 0.90 of Flower's cost, at 5.4 times its rate. | Better |
 
-One round of 377 divided into downloads 97, the aggregators' working threads 88, blob servers 58, the event loop 56, etcd 54, uploads 14 and handshakes 10. No part is over about a quarter, and
-downloads and etcd's idle timers alone are half of the target. [The loop and the downloads](waking-cold.md), [pieces](coded-storage.md) and [etcd](ledger-machines.md#etcds-own-timers) have what each change gained.
+The cheapest round, of 383, divided into downloads 153, the aggregators' working threads 89, blob servers 54, the event loops 37, etcd 26, uploads 17 and handshakes 7.
+[The loop and the downloads](waking-cold.md), [pieces](coded-storage.md) and [etcd](ledger-machines.md#etcds-own-timers) have what each change gained.
