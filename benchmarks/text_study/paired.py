@@ -4,12 +4,10 @@ The product draws that sample from the trace's last bits, to keep it secret. Any
 and equal runs end 0.012 nats apart. As a program, this is `layerfold` with a sample that anyone can foresee.
 """
 
-import numpy as np
 from msgspec.structs import replace
 
 from layerfold.cli import main
 from layerfold.learning import optimiser, probe
-from layerfold.protocol.pace import Probe
 
 
 def share_samples() -> None:
@@ -19,10 +17,8 @@ def share_samples() -> None:
         taken = secret_step(settings, layer, weights, mean, state, steps, rule)
         if "trace" not in taken.state:
             return taken
-        seed = f"{steps} {layer.name}".encode()
-        places = probe.Sample.of(layer, seed).starts[:, None] + np.arange(probe.RUN)
-        signs = np.packbits(taken.state["trace"].take(places, mode="clip") < 0, bitorder="little")
-        return taken._replace(pace=replace(taken.pace, probe=Probe(seed, signs.tobytes())))
+        shared = probe.take_by_seed(layer, taken.state["trace"], f"{steps} {layer.name}".encode())
+        return taken._replace(pace=replace(taken.pace, probe=shared))
 
     optimiser.step = step
 

@@ -45,7 +45,10 @@ class Sample(NamedTuple):
 
 def take(layer: Layer, trace: Floats) -> Probe:
     """The trace's last bits choose the sample. Published weights do not give those away."""
-    seed = blake3(trace[:: 1 + len(trace) // _SEED_VALUES].tobytes()).digest(16)
+    return take_by_seed(layer, trace, blake3(trace[:: 1 + len(trace) // _SEED_VALUES].tobytes()).digest(16))
+
+
+def take_by_seed(layer: Layer, trace: Floats, seed: bytes) -> Probe:
     values = trace.take(Sample.of(layer, seed).starts[:, None] + np.arange(RUN), mode="clip")
     return Probe(seed, np.packbits(values < 0, bitorder="little").tobytes())
 
