@@ -30,6 +30,22 @@ outside that case is the same as a stranger beside silent nodes. With a single a
 
 An SQLite node had no id, and now draws one. A node of 0.1.0 with SQLite has none, and is a stranger to any process that has an id.
 
+## A second host with a node's settings
+
+The cluster's id does not tell two copies of one node apart. In a rehearsal on separate machines, a fourth host was started with the third node's folder. Its etcd answered the leader under that member's id,
+so the real member panicked and set its sound ledger aside, again and again. One more emptied disk then stalled the cluster until `declare-lost`.
+
+Before each start of etcd, a node now calls its own URL, and waits while another process answers there. That is one request for each start, and up to 2 s if the address is silent.
+Only this option was built. The others were ruled out by reasoning:
+
+| Option | Why not |
+|---|---|
+| Require an answer from itself | A host behind NAT may be unable to call its own address. |
+| Exit instead of waiting | A replacement host would need starting again once the old one has stopped. |
+| Ask all the time | Every node would pay for it in every round. |
+
+So a copy that starts while the real node is down, or that cannot reach it, is not stopped until its etcd next starts and finds it.
+
 ## Tests
 
 `tests/storage/test_strangers.py` gives a dead node's address to a stranger with either ledger, under a client that has just been

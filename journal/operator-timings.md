@@ -26,6 +26,14 @@ the writer that layers use, which sends each tensor to the file from where it li
 pages and [a cheaper transport](blob-transport.md), at a load average of about 20 and one run each, `init` of 1.8 GB went from
 6.4 to 3.8 s and `export` from 4.5 to 3.1 s. Neither `export` nor `status` grows with the number of versions.
 
+## A silent first aggregator
+
+A command tried the aggregators in the order of its settings, and a silent one cost 15 s for each new client. With a site lost, `settings`, `release` and `revert` took 35 to 38 s, against 2.
+A client now begins with the first aggregator to pass `/readyz`, and the first in the list has a head start of 0.5 s. With a site lost, those commands take 2 to 8 s. A sound cluster pays one more request.
+
+Three other ways were not built. Remembering the server that answered still pays one time-out for each command. A shorter time-out would cut off slow commands. Sending the command itself to several servers would repeat a change.
+`status` still waits 10 s, because it asks every aggregator in order to name the silent ones.
+
 ## What is left
 
 A backup of 1,000 versions takes 10.6 s, because it still asks for each small file by itself.
