@@ -2,13 +2,14 @@
 
 import asyncio
 import os
+import shutil
 import signal
 import subprocess
 
 import psutil
 
 from layerfold.protocol import records
-from layerfold.storage import connect, gateway, membership
+from layerfold.storage import connect, gateway, membership, messages
 from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.node.disk import Disk
 from layerfold.storage.node.etcd import child, wal
@@ -220,3 +221,29 @@ async def test_a_full_disk_delays_a_start_and_costs_no_ledger(tmp_path, monkeypa
         finally:
             serving.cancel()
             await asyncio.wait([serving])
+
+
+async def test_a_word_that_nodes_are_lost_does_not_reach_a_later_start(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        behind, emptied, knows = rig.nodes
+        await membership.declare_lost(rig.cluster, [emptied.name, knows.name])
+        late = messages.Word((await emptied.info()).life, frozenset([emptied.name, knows.name]))
+        await rig.peers.call(emptied.url + messages.LOST, late, bool, 5)
+        knows.kill()
+        shutil.rmtree(emptied.data / "etcd")
+        psutil.Process(emptied.process.pid).children()[0].kill()
+        await emptied.says("no ledger majority: waiting for s2")
+        await asyncio.sleep(1)
+        assert not psutil.Process(emptied.process.pid).children()
+        await rig.start(knows)
+        await rig.ready(behind, emptied)
+
+
+async def test_members_that_ran_on_without_a_majority_get_the_word_once_they_stop(tmp_path):
+    async with Rig(tmp_path, 5) as rig:
+        for node in rig.nodes[2:]:
+            node.kill()
+        rig.nodes[2].start()
+        await rig.nodes[2].says("waiting for s3, s4")
+        await membership.declare_lost(rig.cluster, ["s3", "s4"])
+        await rig.ready(*rig.nodes[:3])

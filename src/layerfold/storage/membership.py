@@ -18,6 +18,7 @@ from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.settings import checked_name, checked_url
 
 PATIENCE_S = 600.0
+STOPPING_S = 15.0
 Nodes = Mapping[str, str]
 Edit = Callable[[records.StorageMap], records.StorageMap]
 
@@ -94,8 +95,17 @@ async def declare_lost(cluster: Cluster, names: Collection[str]) -> None:
             f"only {len(answering)} of {len(voters)} nodes answer, and the ledger needs a majority: "
             "start the lost ones again at their addresses, with empty disks"
         )
-    for name in answering:
-        await cluster.peers.call(nodes[name] + messages.LOST, list(names), bool, 5.0)
+    # Members that ran on without a majority may now be asked to stop, and then they need the word too.
+    ran_on = {found[name].life for name in answering - set(names) if found[name].running}
+    deadline = time.monotonic() + STOPPING_S
+    while waiting := [info for name, info in found.items() if name in voters and not info.running]:
+        for info in waiting:
+            word = messages.Word(info.life, frozenset(names))
+            await cluster.peers.call(nodes[info.name] + messages.LOST, word, bool, 5.0)
+        if ran_on.isdisjoint(info.life for info in found.values()) or time.monotonic() > deadline:
+            return
+        await asyncio.sleep(0.2)
+        found = await cluster.peers.survey(voters)
 
 
 def _require_known(nodes: Nodes, names: Collection[str]) -> None:

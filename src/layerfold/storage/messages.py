@@ -9,7 +9,7 @@ from layerfold.protocol.operator import Fault
 from layerfold.protocol.records import StorageMap
 
 NODE = "/v1/node"  # GET: NodeInfo
-LOST = "/v1/lost"  # POST a list of node names: stop waiting for them
+LOST = "/v1/lost"  # POST a Word
 RESTART = "/v1/restart"  # POST a `life`: stop the etcd member of that life, and start it by the rule
 BLOBS = "/v1/blobs"  # POST: store the blobs that BATCH_HEADER lists. GET BLOBS/NAME: see WANT_HEADER.
 SMALL = "/v1/small"  # POST a list of blob names: name -> bytes, for those up to SMALL_BYTES that it has
@@ -70,6 +70,14 @@ class Report(Struct, frozen=True):
     """It has been part of a working cluster."""
     position: Position | None = None
     """Of a waiting node's log. None if it has no usable one."""
+
+
+class Word(Struct, frozen=True):
+    """An operator's word to one waiting node, that it need not wait for these nodes' ledgers."""
+
+    life: str = ""
+    """The node's. Its etcd member starts once in a life, so the word cannot reach a later start."""
+    lost: frozenset[str] = frozenset()
 
 
 class NodeInfo(Struct, frozen=True, kw_only=True):

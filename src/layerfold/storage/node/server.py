@@ -143,7 +143,7 @@ class _Handler:
         elif self.path == messages.RESTART:
             state.life_to_end = self._json(str)
         elif self.path == messages.LOST:
-            state.lost = frozenset(self._json(list[str]))
+            state.word = self._json(messages.Word)
         else:
             raise LayerfoldError("no such route")
         self._reply_json(True)

@@ -70,8 +70,7 @@ class NodeState:
         """Running members that its etcd member cannot call."""
         self.takes_writes = False
         self.synced_epoch = 0
-        self.lost: frozenset[str] = frozenset()
-        """Nodes that an operator has told this one not to wait for."""
+        self.word = messages.Word()
         self.lost_blobs = 0
         remembered = records.StorageMap(data.memory.nodes, data.memory.ledger_nodes)
         self.map = remembered if remembered.nodes and settings.ledger == "etcd" else settings.map
@@ -89,6 +88,12 @@ class NodeState:
     @property
     def nodes(self) -> dict[str, str]:
         return self.map.nodes
+
+    @property
+    def lost(self) -> frozenset[str]:
+        """Nodes that an operator has told this one not to wait for."""
+        word = self.word
+        return word.lost if word.life == self.life else frozenset()
 
     @property
     def holds_blobs(self) -> bool:

@@ -251,7 +251,7 @@ class Member:
         cluster = next((info.cluster for info in others.values() if info.formed and info.cluster), "")
         self._data.remember(formed=True, learner=False, cluster=cluster or self._data.memory.cluster)
         self._state.report = Report("running", formed=True)
-        self._failures, self._last_failure, self._state.lost = 0, "", frozenset()
+        self._failures, self._last_failure = 0, ""
         self._state.serving = True
         self._state.say("member", "")
         await asyncio.to_thread(shutil.rmtree, self._data.etcd_set_aside, ignore_errors=True)
