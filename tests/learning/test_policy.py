@@ -4,10 +4,11 @@ import msgspec
 import numpy as np
 import pytest
 
+from benchmarks.server import Server
 from layerfold.errors import LayerfoldError
 from layerfold.learning.choice import choose
 from layerfold.learning.policy import Policy
-from layerfold.learning.rates import range_of
+from layerfold.learning.rates import Rule, range_of
 from layerfold.learning.state import decode_state, initial_state
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.learning_settings import REMOVED, LearningSettings
@@ -297,3 +298,36 @@ def test_stored_settings_lose_the_removed_ones_and_a_typed_one_is_refused():
 def test_bad_settings_are_refused_by_name(bad):
     with pytest.raises(msgspec.ValidationError, match=next(iter(bad))):
         msgspec.convert(bad, LearningSettings)
+
+
+def lone_makers_round(server):
+    """Only the phones of `a` reach the lowest block."""
+    delta = np.linspace(-1, 1, 32, dtype=np.float32) / 100
+    reaches = [("a", 0), ("b", 1), ("c", 1)] * 2
+    server.close(
+        [
+            server.count(maker, Profile(6, reach), 10, {layer: delta.copy() for layer in range(reach, 6)})
+            for maker, reach in reaches
+        ]
+    )
+
+
+def test_a_block_that_only_one_maker_reaches_moves_in_every_round():
+    server = Server(LAYOUT, [np.full(32, 0.02, np.float32) for _ in range(6)], RoundSettings(quorum=2))
+    for _ in range(60):
+        before = server.weights[0].copy()
+        lone_makers_round(server)
+        assert 0 < server.rates[0] < server.rates[1] / 500 and (server.weights[0] != before).any()
+
+
+def test_a_block_whose_stored_rate_is_0_begins_its_search_again():
+    server = Server(LAYOUT, [np.full(32, 0.02, np.float32) for _ in range(6)], RoundSettings(quorum=2))
+    server.state = msgspec.structs.replace(server.state, optimiser="muon", paces={0: Pace(0.0, 1.0, 25)})
+    server.close([])
+    lone_makers_round(server)
+    assert server.rates[0] > 10 * MUON.least
+
+
+@pytest.mark.parametrize("steps", [0, 25, 49, 200])
+def test_no_limit_takes_a_rate_to_0(steps):
+    assert Rule(1.0, Pace(0.0, 1.0, steps), most=0.0).after(1.0, 0.0).rate > 0

@@ -111,3 +111,15 @@ def test_the_rate_setting_is_not_undone():
     server = server_with(rate=0.01)
     descend(server, goal(100), 100)
     assert server.rates[0] == pytest.approx(0.01 * range_of("muon", LAYOUT.layers[0]).most)
+
+
+def test_means_whose_squares_vanish_in_float32_are_not_taken_for_a_swing():
+    layer = Layer("wide", (TensorSpec("w", (64, 49152)),))
+    momentum, mean = np.full(layer.size, 1e-19, np.float32), np.full(layer.size, 2.4e-23, np.float32)
+    mean[0] *= 1.25
+    rule, settings = Rule(1, Pace(0.01, 1.0, 2), calm=0.0), LearningSettings(optimiser="momentum")
+    rates = [
+        step(settings, layer, 0 * mean, sign * mean, {"momentum": 10 * momentum}, 2, rule).rate
+        for sign in (1, -1)
+    ]
+    assert rates == pytest.approx([0.01, 0.01 * np.exp(0.2 - 1)], rel=1e-3)

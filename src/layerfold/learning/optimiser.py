@@ -108,7 +108,8 @@ def method(settings: LearningSettings, layer: Layer) -> str:
 
 
 def product(one: Floats, other: Floats) -> float:
-    return sum(float(one[block] @ other[block]) for block in blocks(len(one)))
+    """In float64, in which no product of two float32 values vanishes or overflows."""
+    return sum(float(one[block].astype(np.float64) @ other[block]) for block in blocks(len(one)))
 
 
 def _agreement(mean: Floats, trace: Floats | None, least: float, most: float) -> float:

@@ -142,7 +142,7 @@ class Policy:
                 pace,
                 least=max(within.least, floors[index]),
                 most=min(
-                    pace.rate if taken_over[index] else within.most,
+                    max(pace.rate, within.least) if taken_over[index] else within.most,
                     fastest * rates.held_back(freedom[index], pace) if freedom[index] < 1 else within.most,
                 ),
                 believed=(lowest, highest),

@@ -49,6 +49,8 @@ FLOOR_ROUNDS = 64
 """The floor is full if so many rounds give plenty of text. More would not make any one step less noisy."""
 FLOOR_STEPS = 150
 """The floor rises until then, while Muon's memory lengthens."""
+SMALLEST_RATE = 1e-30
+"""No limit goes lower. Rates change by factors, so one of 0 would stay there."""
 FADE_POWER = 2.0
 """From then on, the limit of a block that few phones reach falls as this power of its steps."""
 
@@ -68,7 +70,12 @@ def trace_decay(pace: Pace) -> float:
 
 
 def anchored(pace: Pace, within: Range) -> Pace:
-    """Release 0.2 kept no anchor, and its rates may have sunk far below what suits the layer."""
+    """Release 0.2 kept no anchor, and its rates may have sunk far below what suits the layer.
+
+    Releases up to 0.3 could store a rate of 0. Such a layer has not moved, so its search begins again.
+    """
+    if not pace.rate:
+        return Pace(within.first)
     if pace.anchor or pace.steps < SEARCH_STEPS:
         return pace
     return replace(pace, anchor=max(pace.rate, within.first))
@@ -134,4 +141,4 @@ class Rule:
         return Pace(rate, square, pace.steps + 1, anchor)
 
     def _bounded(self, rate: float) -> float:
-        return min(max(rate, self.least), self.most)
+        return max(SMALLEST_RATE, min(max(rate, self.least), self.most))

@@ -148,10 +148,14 @@ def credits(makers: Mapping[str, Maker], usual: Sequence[float]) -> dict[str, li
 
 
 def reach(makers: Mapping[str, Maker], layer_count: int) -> Reals:
-    """The share of phones that can reach each layer: the makers' mean, without the highest and lowest."""
+    """The share of phones that can reach each layer: the makers' mean, without the highest and lowest.
+
+    Where the highest is alone, or nearly, that would be nothing. So it keeps its own part of the plain mean.
+    """
     shares = [np.divide(maker.reaching, maker.reaching[-1]) for maker in makers.values()]
     ranked = np.sort(shares or [np.ones(layer_count)], axis=0)
-    return np.asarray((ranked[1:-1] if len(ranked) > 2 else ranked).mean(axis=0))
+    trimmed = (ranked[1:-1] if len(ranked) > 2 else ranked).mean(axis=0)
+    return np.asarray(np.maximum(trimmed, ranked[-1] / len(ranked)))
 
 
 def concerns(makers: Mapping[str, Maker], norms: Sequence[float], examples: float) -> list[Concern]:
