@@ -10,7 +10,7 @@ from layerfold.protocol.records import StorageMap
 from layerfold.storage import connect, gateway
 from layerfold.storage.client import ledger
 from layerfold.storage.client.peer import Peer
-from layerfold.storage.interfaces import Entry, Span, Transaction, under
+from layerfold.storage.interfaces import Entry, Snapshot, Span, Transaction, under
 from tests.storage.rig import Rig, until
 
 
@@ -99,7 +99,7 @@ async def test_a_ledger_that_is_slow_everywhere_gets_no_extra_copies(monkeypatch
     async def answer(url, _):
         asked.append(url)
         await asyncio.sleep(delays_s.get(url, 0.2))
-        return gateway.Reply(gateway.Header(1), succeeded=True)
+        return Snapshot(1, {}, applied=True)
 
     async def copies():
         asked.clear()

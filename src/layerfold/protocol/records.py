@@ -92,16 +92,20 @@ class Round(Struct, frozen=True, kw_only=True):
     unsettled: tuple[str, ...] = ()
     """Those of them that were still saving updates."""
     is_upgraded: bool = False
-    """An older release opened it."""
+    """A release from before format 3 opened it."""
 
     @property
     def number(self) -> int:
         return self.base.version + 1
 
     @property
+    def has_old_claims(self) -> bool:
+        return self.is_upgraded or self.format < 3
+
+    @property
     def claims(self) -> str:
         """The start of its claims' keys."""
-        return CLAIM if self.is_upgraded or self.format < 3 else f"{CLAIMS}{self.number:018d}/"
+        return CLAIM if self.has_old_claims else f"{CLAIMS}{self.number:018d}/"
 
 
 def decode_round(data: bytes) -> Round:

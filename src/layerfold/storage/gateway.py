@@ -1,12 +1,19 @@
 """The part of etcd's JSON gateway that the ledger uses. The SQLite ledger speaks it too."""
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
+from layerfold.errors import Unavailable
+from layerfold.storage import checksums
 from layerfold.storage.interfaces import Entry, Snapshot, Span, Transaction
 
 TXN = "/v3/kv/txn"
 MAX_OPERATIONS = 128
 MAX_WRITE_BYTES = 3 << 19
+
+
+class Damaged(Unavailable):
+    """One member's copy of a record is not what was written."""
 
 
 class Range(Struct, omit_defaults=True):
@@ -39,7 +46,7 @@ class Request(Struct, omit_defaults=True):
     failure: list[Operation] = []
 
 
-class KeyValue(Struct):
+class KeyValue(Struct, frozen=True):
     key: bytes
     mod_revision: int
     value: bytes = b""
@@ -62,16 +69,41 @@ class Reply(Struct):
     succeeded: bool = False
     responses: list[Result] = []
 
+    @property
+    def found(self) -> list[KeyValue]:
+        return [item for result in self.responses for item in result.response_range.kvs]
+
     def snapshot(self) -> Snapshot:
-        found = (item for result in self.responses for item in result.response_range.kvs)
-        entries = {item.key.decode(): Entry(item.value, item.mod_revision) for item in found}
-        return Snapshot(self.header.revision, entries, self.succeeded)
+        return self.opened()[0]
+
+    def opened(self) -> tuple[Snapshot, list[KeyValue]]:
+        """Also return the records that have no checksum."""
+        entries, unchecked = {}, []
+        for item in self.found:
+            verdict, value = checksums.opened(item.key, item.value)
+            key = item.key.decode(errors="replace")
+            if verdict == "damaged":
+                raise Damaged(f"its copy of the record {key} is damaged")
+            if verdict == "unchecked":
+                unchecked.append(item)
+            entries[key] = Entry(value, item.mod_revision)
+        return Snapshot(self.header.revision, entries, self.succeeded), unchecked
 
 
 def _range(key: str | Span) -> Range:
     if isinstance(key, str):
         return Range(key.encode())
     return Range(key.start.encode(), key.end.encode(), key.limit)
+
+
+def _put(key: bytes, value: bytes) -> Operation:
+    return Operation(request_put=Put(key, checksums.added(key, value)))
+
+
+def reads_at(request: Request, revision: int) -> Request:
+    """Only the reads of this request, of the ledger as it was then."""
+    spans = (operation.request_range for operation in request.success)
+    return Request([], [Operation(replace(span, revision=revision)) for span in spans if span])
 
 
 def read_request(*keys: str | Span, after: Transaction | None = None) -> Request:
@@ -86,5 +118,5 @@ def write_request(transaction: Transaction) -> Request:
     return Request(
         [Compare(key.encode(), revision) for key, revision in transaction.guards.items()],
         [Operation(request_delete_range=_range(key)) for key in transaction.deletes]
-        + [Operation(request_put=Put(key.encode(), value)) for key, value in transaction.puts.items()],
+        + [_put(key.encode(), value) for key, value in transaction.puts.items()],
     )

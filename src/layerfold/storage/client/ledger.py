@@ -1,6 +1,7 @@
 """The client of the ledger. It uses the nearest node that answers promptly."""
 
 import asyncio
+import contextlib
 import itertools
 import random
 import re
@@ -8,6 +9,7 @@ import statistics
 import time
 from collections import deque
 from collections.abc import Callable
+from typing import NamedTuple
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
@@ -21,6 +23,9 @@ PATIENCE_S = 0.6
 PAUSE_S = 0.1
 VOUCHED_S = 2.0
 """A node that has not answered for this long may have restarted, and is asked again whether it serves."""
+REVOUCH_S = 10.0
+"""So is any node this often, since it may stop serving while its etcd member runs on."""
+REMEMBERED_RECORDS = 200_000
 SHUNNED_S = 30.0
 """For this long, a node that failed or was overtaken is asked last."""
 ALIKE_S = 0.005
@@ -32,6 +37,12 @@ ETCD_CAUSES = {
     "space exceeded": "space exceeded, so see etcd_quota_mb",
 }
 FAIL_WITHOUT_LEADER = {"Grpc-Metadata-hasleader": "true"}
+
+
+class _Vouched(NamedTuple):
+    endpoint: str = ""
+    until_s: float = 0.0
+    at_most_until_s: float = 0.0
 
 
 class LedgerClient:
@@ -49,7 +60,9 @@ class LedgerClient:
         self._only = only
         self._preferred: str | None = None
         self._shunned_until: dict[str, float] = {}
-        self._vouched: dict[str, tuple[str, float]] = {}
+        self._vouched: dict[str, _Vouched] = {}
+        self._confirmed: set[int] = set()
+        """Hashes of records without a checksum that two members have given alike."""
         self._recent_s: deque[float] = deque([0.0] * 5, maxlen=5)
 
     async def read(self, *keys: str | Span, after: Transaction | None = None) -> Snapshot:
@@ -58,16 +71,16 @@ class LedgerClient:
         # version is the latest, so their read goes through the log, as part of a write that may be empty.
         if under(records.LIVE) in keys and not (after and after.puts):
             request.success.append(gateway.Operation(request_delete_range=gateway.Range(NEVER_WRITTEN)))
-        return (await self._send(request)).snapshot()
+        return await self._send(request)
 
     async def write(self, transaction: Transaction) -> int | None:
         reply = await self._send(gateway.write_request(transaction))
-        return reply.header.revision if reply.succeeded else None
+        return reply.revision if reply.applied else None
 
-    async def _send(self, request: gateway.Request) -> gateway.Reply:
+    async def _send(self, request: gateway.Request) -> Snapshot:
         urls = [self._only] if self._only else self._nearest_first()
         voters, deadline = self._peers.map.voters, time.monotonic() + self._deadline_s
-        asked: dict[asyncio.Task[gateway.Reply], tuple[str, float]] = {}
+        asked: dict[asyncio.Task[Snapshot], tuple[str, float]] = {}
         failures: dict[str, str] = {}
         try:
             for turn in itertools.count(1):
@@ -127,11 +140,42 @@ class LedgerClient:
         """When every node is slow, each copy is one more entry for the log that is already behind."""
         return max(PATIENCE_S, min(3 * statistics.median(self._recent_s), self._deadline_s / 2))
 
-    async def _ask(self, url: str, request: gateway.Request) -> gateway.Reply:
-        endpoint, until = self._vouched.get(url, ("", 0.0))
-        if own := self._own_endpoint():
+    async def _ask(self, url: str, request: gateway.Request) -> Snapshot:
+        reply = await self._call(url, request)
+        snapshot, unchecked = reply.opened()
+        if unconfirmed := {item for item in unchecked if hash(item) not in self._confirmed}:
+            await self._confirm(url, gateway.reads_at(request, snapshot.revision), unconfirmed)
+            if len(self._confirmed) > REMEMBERED_RECORDS:
+                self._confirmed.clear()
+            self._confirmed.update(map(hash, unchecked))
+        return snapshot
+
+    async def _confirm(self, url: str, reads: gateway.Request, items: set[gateway.KeyValue]) -> None:
+        """Return once a second member has given the same, or if the ledger has no second."""
+        info = await self._peers.info(url, DEADLINE_S)
+        voters = info.map.voters
+        if len(voters) == 1:
+            return
+        others = [other for name, other in voters.items() if name != info.name]
+        calls = [asyncio.create_task(self._call(other, reads)) for other in others]
+        failure = Unavailable("no second member confirms its records")
+        try:
+            for call in asyncio.as_completed(calls):
+                with contextlib.suppress(Unavailable):
+                    if items.issubset((await call).found):
+                        return
+                    failure = gateway.Damaged("its records differ from another member's")
+        finally:
+            for task in calls:
+                task.cancel()
+            await asyncio.gather(*calls, return_exceptions=True)
+        raise failure
+
+    async def _call(self, url: str, request: gateway.Request) -> gateway.Reply:
+        endpoint, until_s, at_most_until_s = self._vouched.get(url, _Vouched())
+        if url == self._only and (own := self._own_endpoint()):
             endpoint = own
-        elif time.monotonic() > until:
+        elif time.monotonic() > min(until_s, at_most_until_s):
             info = await self._peers.info(url, DEADLINE_S)
             if info.epoch and not self._peers.nodes:
                 self._peers.use(info.map)  # So that one URL is enough to find them all.
@@ -139,7 +183,7 @@ class LedgerClient:
                 self._peers.use(records.StorageMap(self._peers.nodes, info.ledger_nodes))  # It has moved.
             if not info.serving:
                 raise Unavailable(info.detail)
-            endpoint = info.ledger_url
+            endpoint, at_most_until_s = info.ledger_url, time.monotonic() + REVOUCH_S
         try:
             reply = await self._peers.call(
                 endpoint + gateway.TXN, request, gateway.Reply, DEADLINE_S, FAIL_WITHOUT_LEADER
@@ -149,7 +193,7 @@ class LedgerClient:
             if isinstance(error, Rejected) and _is_malformed(error):
                 raise ValueError(f"the ledger can never accept this request: {error}") from None
             raise
-        self._vouched[url] = (endpoint, time.monotonic() + VOUCHED_S)
+        self._vouched[url] = _Vouched(endpoint, time.monotonic() + VOUCHED_S, at_most_until_s)
         return reply
 
 
