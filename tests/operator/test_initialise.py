@@ -69,7 +69,8 @@ def never_arrived(storage, transaction):
 
 
 @pytest.mark.parametrize("fault", [wiped_meanwhile, reply_lost, resent, never_arrived])
-async def test_init_lands_once_with_all_its_files(fault, tiny_checkpoint, tiny_settings):
+async def test_init_lands_once_with_all_its_files(fault, tiny_checkpoint, tiny_settings, monkeypatch):
+    monkeypatch.setattr("layerfold.operator.initialise.new_salt", lambda: "the same in both")
     clean, storage, config = Storage(), Storage(fault), records.Config(settings=tiny_settings)
     await initialise(clean, clean, tiny_checkpoint, config)
     ref = await initialise(storage, storage, tiny_checkpoint, config)

@@ -1,5 +1,7 @@
 """The bound that the whole claim rests on: no upload, however made, moves a total by more than the norm."""
 
+import sys
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -96,3 +98,30 @@ def test_a_budget_must_suit_the_cohort_and_the_fleet(goal, fleet, cause):
     why = worth.refusal(settings, None, LAYOUT)
     assert cause in why if cause else why is None
     assert worth.refusal(replace(settings, simulated_phones=True), None, LAYOUT) is None
+
+
+def resident_bytes():
+    with open("/proc/self/smaps_rollup") as figures:
+        return next(int(line.split()[1]) << 10 for line in figures if line.startswith("Anonymous:"))
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="it reads /proc")
+@pytest.mark.parametrize(
+    ("wire", "value"),
+    [
+        *((wire, value) for wire in ("float32", "int8", "int4") for value in (0, 1e-40, 1)),
+        ("float32", np.nan),
+    ],
+)
+def test_a_fold_takes_the_same_memory_whatever_the_values(wire, value):
+    size = 1 << 22
+    layout = Layout((Layer("l", (TensorSpec("w", (2048, 2048)),)),))
+    base = replace(BASE, layout=layout, layers=(None,))
+    private = PrivateRound(Budget(epsilon=8), base, initial_state(layout), {})
+    body = encode_update(layout, {0: np.full(size, value, np.float32)}, 1, wire)
+    ticket = Ticket(1, "acme", "p", "", Profile(1), (0,))
+    [scaled] = private.count(ticket, "", UpdateFormat(layout, 1).parse(body))[1]
+    running, before = RunningSum(size), resident_bytes()
+    running.add(scaled)
+    assert resident_bytes() - before == pytest.approx(4 * size, rel=0.2)
+    assert np.frombuffer(running.whole()[0].data, np.int32).any() == (value == 1)

@@ -127,10 +127,12 @@ class History:
         assert shown == {maker: (len(own), pytest.approx(fmean(own))) for maker, own in enough.items()}
 
     def _unblinded(self, number, stored):
-        makers = {receipt.maker for receipt in stored}
-        sent = [(phone, digest) for of, phone, digest in self.sent if of == number]
-        digests = {self._privacy.blinded(number, maker, *one): one[1] for one in sent for maker in makers}
-        return [replace(receipt, digest=digests[receipt.digest]) for receipt in stored]
+        sent = defaultdict(list)
+        for of, phone, digest in self.sent:
+            sent[of, phone].append(digest)
+        found = [replace(one, digest=self._privacy.unblinded(one, sent[number, one.phone])) for one in stored]
+        assert all(one.digest for one in found), "a receipt hides no digest that was sent"
+        return found
 
     def _check_privacy(self, settings, before, after, counted):
         budget, receipts = msgspec.to_builtins(settings.budget), [receipt for receipt, _ in counted]

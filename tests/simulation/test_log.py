@@ -303,6 +303,16 @@ async def test_the_seal_key_is_not_replaced_over_a_commit_that_the_operator_did_
 
 
 @simulated
+async def test_the_seal_key_is_not_replaced_over_an_aggregator_that_came_and_went(world):
+    [server] = await world.start(servers=1)
+    server.crash()
+    seen = world.ledger.read(under(records.LIVE))
+    await counted(brief := world.new_server(1), world.update("a"))
+    brief.crash()
+    assert world.ledger.write(transactions.unseal(seen)) is None
+
+
+@simulated
 async def test_a_late_copy_of_replacing_the_seal_key_does_nothing(world):
     [server] = await world.start(servers=1)
     server.crash()

@@ -11,10 +11,12 @@ import pytest
 from msgspec.structs import replace
 
 from layerfold.aggregator.peers import messages
+from layerfold.learning.state import initial_state
+from layerfold.operator.restore import renumbered
 from layerfold.privacy import noised_scores
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.privacy.turns import Turns
-from layerfold.protocol import names, records
+from layerfold.protocol import names, records, tickets
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.protocol.reasons import Refusal
@@ -205,6 +207,44 @@ async def test_a_new_seal_key_keeps_the_turns_and_contradicts_no_receipt(world):
     with pytest.raises(Refusal, match="no_longer_known"):
         await server.core.uploads.look_up(update.ticket, update.digest)
     assert await server.deliver(world.update("a")) == "forbidden"
+
+
+def what_the_seal_key_gave(seed):
+    """In a new cluster with the same model, whose one phone has no text."""
+
+    async def main(world):
+        world._values = np.random.default_rng(0)
+        [server] = await world.start(servers=1, goal=1, privacy=BUDGET)
+        view, book = server.core.tracker.state
+        update, zeros = world.update("a"), {0: np.zeros(4, np.float32)}
+        body = encode_update(world.layout, zeros, 1)
+        world.history.sent[1, "a", names.digest(body)] = zeros
+        receipt = await counted(server, worlds.Update(update.ticket, body, names.digest(body)))
+        return {
+            "blinded": receipt.blinded[16:64],
+            "proof": tickets.verify_any(server.core.notary.issue(view, update.ticket), view.secrets).proof,
+            "noise": (await world.published(1)).privacy.noise_id,
+            "noise of an empty round": book.private.noise_id([]),
+            "scores": book.private.noised_sums(worlds.SEAL_KEY, np.zeros(5, np.int64), 99, "m")[0].tolist(),
+        }
+
+    return simulate(main, seed)
+
+
+def test_two_clusters_with_one_seal_key_repeat_nothing():
+    first, second = map(what_the_seal_key_gave, (1, 2))
+    assert [name for name in first if first[name] == second[name]] == []
+
+
+def test_two_restores_to_one_number_share_no_noise():
+    async def main(world):
+        [server] = await world.start(servers=1)
+        view, book = server.core.tracker.state
+        bases = [renumbered(view.round.base, book.base, book.base, 1000) for _ in range(2)]
+        rounds = [PrivateRound(BUDGET, base, initial_state(world.layout), {}) for base in bases]
+        assert len({private.noise_id([]) for private in rounds}) == 2
+
+    simulate(main)
 
 
 @pytest.mark.parametrize("is_found", [True, False])

@@ -43,6 +43,15 @@ def unsqueezed(data: memoryview, size_bytes: int) -> memoryview:
     return narrow
 
 
+def _blank(values: list[Values]) -> list[Values]:
+    """Zeros in the same encoding. A private round folds them for a NaN, as a skipped fold could be seen.
+
+    Pages that are only read take no memory.
+    """
+    zeros = huge_buffer(max(len(data) for data, _, _ in values))
+    return [(zeros[: len(data)], size, None if scale is None else 1.0) for data, size, scale in values]
+
+
 class RunningSum:
     """One aggregator's sum of one layer.
 
@@ -75,8 +84,8 @@ class RunningSum:
                 self._fold(group)
                 np.left_shift(self._narrow, self._shift - shift, out=self._narrow)
             self._shift, self._narrow_bound = shift, held + (update.peak << counted.shift - shift)
-            if counted.multiplier:  # A private round counts a NaN as zeros, and still gives it a peak.
-                group.append((update.values, counted.multiplier, counted.shift - shift))
+            values = update.values if counted.multiplier else _blank(update.values)
+            group.append((values, counted.multiplier, counted.shift - shift))
             if len(group) == _UPDATES_A_PASS:
                 self._fold(group)
         self._fold(group)

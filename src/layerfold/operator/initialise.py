@@ -11,6 +11,7 @@ from layerfold.learning.state import initial_state
 from layerfold.models import Checkpoint, tensor_files
 from layerfold.operator.first_round import FirstRound
 from layerfold.privacy import accounting
+from layerfold.privacy.blinding import new_salt
 from layerfold.protocol import names, records, weights
 from layerfold.protocol.layout import Layer
 from layerfold.protocol.maker_keys import with_maker_key
@@ -45,10 +46,11 @@ async def initialise(
 ) -> VersionRef:
     """Publish version 0 and open round 1, or refuse if the cluster has a model. Safe to run again."""
     await asyncio.to_thread(checkpoint.check, config.settings.max_layers)
-    secrets = records.Secrets(os.urandom(32), os.urandom(32))
+    secrets = records.Secrets(os.urandom(32), os.urandom(32), salt=new_salt())
 
     async def write_files(storage: records.StorageMap) -> VersionRef:
-        ref, data = weights.sign_manifest(await write_version_0(blobs, storage, checkpoint), secrets)
+        manifest = await write_version_0(blobs, storage, checkpoint)
+        ref, data = weights.sign_manifest(msgspec.structs.replace(manifest, salt=secrets.salt), secrets)
         await blobs.put({ref.manifest: data}, storage)
         return ref
 

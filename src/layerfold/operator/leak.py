@@ -6,14 +6,12 @@ of notes marks how far it got, so the command can be run again.
 """
 
 import asyncio
-import dataclasses
 import shutil
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from msgspec import json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Unavailable
@@ -108,13 +106,7 @@ async def _reseal(ledger: Ledger, seen: Snapshot, notes: Path) -> None:
         raise Unavailable("the settings changed meanwhile")
     if has_updates:
         raise Unavailable(f"round {number} is not published yet")
-    resealing = transactions.unseal(seen)
-    resealing = dataclasses.replace(
-        resealing,
-        puts={records.SEAL: json.encode(fingerprint)},
-        deletes=[key for key in resealing.deletes if key != records.SEAL],
-    )
-    if not is_done and not await ledger.write(resealing):
+    if not is_done and not await ledger.write(transactions.unseal(seen, fingerprint)):
         raise Unavailable("the round moved on meanwhile")
 
 

@@ -22,7 +22,8 @@ def _public(private: bytes) -> str:
 
 def with_new_keys(secrets: records.Secrets, open_round: int) -> records.Secrets:
     old = records.RetiredKeys(secrets.ticket_key, secrets.manifest_key, open_round)
-    return records.Secrets(os.urandom(32), os.urandom(32), (*secrets.retired, old), secrets.keyring)
+    keys = {"ticket_key": os.urandom(32), "manifest_key": os.urandom(32)}
+    return replace(secrets, **keys, retired=(*secrets.retired, old), may_be_replaced=False)
 
 
 def keyring_of(secrets: records.Secrets, authorities: str, number: int, open_round: int) -> keyring.Keyring:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError
 from layerfold.operator.backup import Backup, Index
 from layerfold.operator.first_round import FirstRound, refuse_if_it_has_a_model
+from layerfold.privacy.blinding import new_salt
 from layerfold.privacy.record import after_restore
 from layerfold.protocol import records, weights
 from layerfold.protocol.messages import Manifest, VersionRef
@@ -43,7 +44,7 @@ def fresh_number(index: Index, now: float, above: int | None = None) -> int:
 
 def renumbered(ref: VersionRef, manifest: Manifest, known: Manifest, number: int) -> Manifest:
     """The same weights, as the version after `ref`. `known` has the privacy account."""
-    spent = after_restore(manifest, known)
+    spent, manifest = after_restore(manifest, known), replace(manifest, salt=new_salt())
     return replace(
         manifest, version=number, previous=ref.manifest, round=None, reverted_to=None, privacy=spent
     )

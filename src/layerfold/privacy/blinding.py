@@ -1,5 +1,7 @@
 """An update's digest would confirm a guess at its text, so a private round stores only a keyed hash of it."""
 
+import os
+
 from msgspec.structs import replace
 
 from layerfold.protocol.messages import Receipt
@@ -9,10 +11,14 @@ from layerfold.trust.seal import SealKey
 _SALT_AT = 64
 
 
+def new_salt() -> str:
+    return os.urandom(8).hex()
+
+
 def _blinded(receipt: Receipt, digest: str, salt: str, key: SealKey) -> str:
     """It differs between phones and rounds, so equal updates do not show.
 
-    It starts by naming the key, and ends in the account's salt.
+    It starts by naming the key, and ends in its round's salt.
     """
     keyed = key.derive(f"digest{salt} {receipt.round} {receipt.maker} {receipt.phone} {digest}")
     return key.fingerprint + keyed[:24].hex() + salt

@@ -5,6 +5,7 @@ whether a guessed update was the one counted. The proof needs the seal key.
 """
 
 import hmac
+from collections.abc import Callable
 
 from layerfold.privacy.record import unprotected
 from layerfold.protocol.messages import Manifest
@@ -13,11 +14,13 @@ from layerfold.protocol.tickets import Ticket
 from layerfold.trust.seal import SealKey
 
 
-def proof(ticket: Ticket, key: SealKey) -> str:
-    return key.derive(f"ticket {ticket.round} {ticket.maker} {ticket.phone}")[:16].hex()
+def proof(ticket: Ticket, key: SealKey, salt: str) -> str:
+    return key.derive(f"ticket{salt} {ticket.round} {ticket.maker} {ticket.phone}")[:16].hex()
 
 
-def check(ticket: Ticket, key: SealKey, base: Manifest, is_private: bool, proofs_from: int | None) -> None:
+def check(
+    ticket: Ticket, expected: Callable[[], str], base: Manifest, is_private: bool, proofs_from: int | None
+) -> None:
     """`base` and `is_private` are of the open round. No refusal here depends on what the phone sent."""
     if ticket.round > base.version + 1:
         raise Refusal(Reason.BEHIND, f"this server has not seen round {ticket.round}")
@@ -28,7 +31,7 @@ def check(ticket: Ticket, key: SealKey, base: Manifest, is_private: bool, proofs
         if is_open and ticket.layers:  # The ledger went back, and this round's number is in use again.
             raise Refusal(Reason.BAD_TICKET, "the ticket is for a private round, and this one is not")
         return
-    if hmac.compare_digest(ticket.proof.encode(), proof(ticket, key).encode()):
+    if hmac.compare_digest(ticket.proof.encode(), expected().encode()):
         return
     # Release 0.2.0 gave no proofs. Its tickets pass until their key is retired, which blanks `key_id`.
     if not ticket.proof and ticket.key_id and ticket.round < (proofs_from or ticket.round + 1):

@@ -34,14 +34,18 @@ CLOSED_PRICE = 10_000.0
 _DEVIATION = math.isqrt(gaussian.VARIANCE)
 _FLOAT32_ROOM = 1 - 2.0**-20
 _LEAST_NORM = 1e-30
-"""A smaller layer counts as zeros, since its multiplier would not fit a float32."""
+"""A smaller layer rounds to zeros, since a multiplier that lifted it would not fit a float32."""
 
 
 def _bounded(layer: int, values: list[Values], norm: float, shift: int) -> Scaled:
-    """Scale a layer so that its integers come just under `norm`. The shift and the peak ignore its values."""
+    """Scale a layer so that its integers come just under `norm`. The shift and the peak ignore its values.
+
+    Zeros are folded like any values, since the memory that a fold touches can be seen.
+    """
     measured = math.sqrt(_kernel.measure(values)[0])
     target = max(0.0, norm * _FLOAT32_ROOM - math.sqrt(sum(size for _, size, _ in values)) / 2)
-    multiplier = float(np.float32(target / measured)) if _LEAST_NORM < measured < math.inf else 0.0
+    scale = target / measured if measured > _LEAST_NORM else 1.0
+    multiplier = float(np.float32(scale)) if math.isfinite(measured) else 0.0
     return Scaled(CountedLayer(layer, 0.0, 1, multiplier, shift), values, math.ceil(norm))
 
 
@@ -52,7 +56,7 @@ class PrivateRound:
         """`turns` has the bytes of the base version's files of turns."""
         self.budget, self._base, self._learning, self.turn_data = budget, base, learning, turns
         self._number, spent = base.version + 1, base.privacy
-        self._salt = spent.salt if spent else ""
+        self._salt = base.salt + (spent.salt if spent else "")
         self.period = period = accounting.plan(budget, spent, base.layout, self._number)
         """None if the budget is spent. The round then takes no update."""
         going_on = spent if spent and period and spent.period == period else None
@@ -88,7 +92,8 @@ class PrivateRound:
 
     def noise_id(self, receipts: Iterable[Receipt]) -> str:
         """Should a ledger ever go back and fill this round with other updates, they get other noise."""
-        lines = [self._base.previous or "", str(self._number), *sorted(each.blinded for each in receipts)]
+        history = (self._base.previous or "") + self._base.salt
+        lines = [history, str(self._number), *sorted(each.blinded for each in receipts)]
         return names.digest("\n".join(lines).encode())
 
     def noise(self, key: SealKey, noise_id: str, layer: int) -> NDArray[np.int64]:

@@ -206,6 +206,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     """Set if an operator had this version take that one's weights. Its round then applied no layer."""
     privacy: Spending | None = None
     """None until the first private round."""
+    salt: str = ""
+    """Drawn whenever weights are loaded or restored, so that no two histories share noise or blinding."""
 
     @property
     def is_private(self) -> bool:

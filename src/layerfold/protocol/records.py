@@ -165,6 +165,8 @@ class Secrets(Struct, frozen=True, omit_defaults=True):
     keyring: SignedKeyring | None = None
     may_be_replaced: bool = False
     """These came back with a backup or an old disk, so the root must not vouch for them unasked."""
+    salt: str = ""
+    """For the cluster's whole life. It keeps its tickets' proofs apart from another's under one seal key."""
 
     @property
     def first_key(self) -> bytes:

@@ -4,7 +4,7 @@
 |---|---|---|
 | upgrade | round; config | both in today's format; fences every member |
 | join | no such member; seal | member, beat, seal; fences its former ids |
-| unseal | round; seal; each member's sequence | deletes the seal's fingerprint; fences every member |
+| unseal | round; seal; roster; each member's sequence | replaces or deletes the seal; fences every member |
 | beat | me | beat, and the leader's clock and digest. It rides on reads, claims and commits. |
 | fence | me; the other's beat | deletes its member and beat; notes its absence |
 | leave | | deletes its own member and beat; notes its absence |
@@ -108,13 +108,14 @@ def join(
     return Transaction("join", guards, puts | _NEW_ROSTER, _keys_of(former_ids))
 
 
-def unseal(live: Snapshot) -> Transaction:
-    """The next aggregator to join sets the fingerprint of its own key."""
-    members = live.decoded_under(records.MEMBER, records.Member)
-    guards = unchanged(live, records.ROUND, records.SEAL, *(records.SEQUENCE + one for one in members))
-    return Transaction(
-        "unseal", guards, _NEW_ROSTER, [records.SEAL, under(records.MEMBER), under(records.BEAT)]
-    )
+def unseal(live: Snapshot, fingerprint: str | None = None) -> Transaction:
+    """With no `fingerprint`, the next aggregator to join sets that of its own key."""
+    sequences = (records.SEQUENCE + one for one in live.decoded_under(records.MEMBER, records.Member))
+    guards = unchanged(live, records.ROUND, records.SEAL, records.ROSTER, *sequences)
+    everyone = [under(records.MEMBER), under(records.BEAT)]
+    if fingerprint:
+        return Transaction("unseal", guards, {records.SEAL: encode(fingerprint)} | _NEW_ROSTER, everyone)
+    return Transaction("unseal", guards, _NEW_ROSTER, [records.SEAL, *everyone])
 
 
 def beat(

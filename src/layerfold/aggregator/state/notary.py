@@ -49,7 +49,7 @@ class Notary:
 
     def issue(self, view: View, ticket: tickets.Ticket) -> str:
         if ticket.layers:
-            ticket = replace(ticket, proof=proofs.proof(ticket, self._seal_key))
+            ticket = replace(ticket, proof=proofs.proof(ticket, self._seal_key, view.secrets.salt))
         return tickets.issue(ticket, view.secrets.ticket_key)
 
     async def ticket(self, text: str) -> tickets.Ticket:
@@ -62,7 +62,8 @@ class Notary:
     def _verified(self, text: str, state: State) -> tickets.Ticket:
         view, book = state
         ticket = tickets.verify_any(text, view.secrets)
-        proofs.check(ticket, self._seal_key, book.base, book.private is not None, view.config.proofs_from)
+        expected = functools.partial(proofs.proof, ticket, self._seal_key, view.secrets.salt)
+        proofs.check(ticket, expected, book.base, book.private is not None, view.config.proofs_from)
         return ticket
 
     async def _sign_manifest(self, wanted: tuple[str, bytes]) -> str:

@@ -43,12 +43,10 @@ class History:
         self.start = start = next(event for event in events if isinstance(event, Start))
         self.end = next((event for event in events if isinstance(event, End)), None)
         self.updates = {event.digest: event for event in events if isinstance(event, Update)}
-        self.privacy = privacy = Privacy(bytes.fromhex(start.seal_key)) if start.seal_key else None
-        self._unblinded = {
-            privacy.blinded(update.round, update.maker, update.phone, digest): digest
-            for digest, update in self.updates.items()
-            if privacy
-        }
+        self.privacy = Privacy(bytes.fromhex(start.seal_key)) if start.seal_key else None
+        self._digests: dict[tuple[int, str, str], list[str]] = defaultdict(list)
+        for digest, update in self.updates.items():
+            self._digests[update.round, update.maker, update.phone].append(digest)
         self.exchanges = [event for event in events if isinstance(event, Exchange)]
         self.reverts = [event for event in events if isinstance(event, Revert)]
         self.endings = {event.round for event in events if isinstance(event, Ending)}
@@ -86,7 +84,8 @@ class History:
             return stored
         if stored.digest != stored.blinded:
             raise ValueError("a private round lists the digest of an update")
-        return msgspec.structs.replace(stored, digest=self._unblinded.get(stored.digest, stored.digest))
+        digest = self.privacy.unblinded(stored, self._digests[stored.round, stored.maker, stored.phone])
+        return msgspec.structs.replace(stored, digest=digest or stored.digest)
 
     def _index(self, exchange: Exchange) -> str:
         def said(kind: type[T]) -> T:

@@ -1,7 +1,7 @@
 """Holds private rounds against `docs/privacy.md`: one noise for each total, the turns, and the account."""
 
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -55,9 +55,14 @@ class Privacy:
     def _derive(self, purpose: str) -> bytes:
         return blake3(purpose.encode(), key=self._key).digest()
 
-    def blinded(self, number: int, maker: str, phone: str, digest: str) -> str:
-        keyed = self._derive(f"digest {number} {maker} {phone} {digest}")
-        return (self._derive("fingerprint")[:8] + keyed[:24]).hex()
+    def unblinded(self, stored: Receipt, digests: Iterable[str]) -> str | None:
+        """Which of these digests the receipt hides. Its salt follows its first 64 digits."""
+        salt = stored.digest[64:]
+        for digest in digests:
+            keyed = self._derive(f"digest{salt} {stored.round} {stored.maker} {stored.phone} {digest}")
+            if stored.digest == (self._derive("fingerprint")[:8] + keyed[:24]).hex() + salt:
+                return digest
+        return None
 
     def totals(self, before: Manifest, after: Manifest, counted: Counted, quorum: int) -> list[Total]:
         """Those of the layers at quorum have their noise."""
