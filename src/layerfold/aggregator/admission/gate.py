@@ -178,7 +178,7 @@ class Admission:
         last = self._round
         if last is None or book.number > last.book.number:
             self._round = _Round(book, self._window_s, last, self._load.has_cdn, now_s)
-            is_late = last is None and book.elapsed_s(now_s) > _CATCHING_UP_WINDOWS * self._window_s
+            is_late = book.elapsed_s(now_s) > _CATCHING_UP_WINDOWS * self._window_s
             self._catches_up_s = now_s + _CATCHING_UP_WINDOWS * self._window_s if is_late else -math.inf
             self._returns.last_round_s = now_s - last.seen_s if last else math.inf
             self._pace.new_round()
@@ -205,7 +205,8 @@ class Admission:
         quota, settings, servers = current.quota, current.book.settings, max(1, len(view.members))
         # The invitations of this process's last life reach it only with a digest, a moment after it joins.
         if is_catching_up := now_s < self._catches_up_s and bool(others.invited):
-            current.invitations.catch_up(others, min(current.book.elapsed_s(now_s), quota.spread_s), now_s)
+            over_s = min(current.book.elapsed_s(now_s), quota.spread_s or settings.phone_s)
+            current.invitations.catch_up(others, over_s, now_s)
         current.invitations.hear(others, servers, now_s)
         trips = current.trips + others.trips
         quota.reckon((current.trips_s + others.trips_s) / trips if trips else None, now_s)

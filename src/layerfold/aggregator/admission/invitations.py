@@ -29,7 +29,7 @@ class Invitations:
         self._rise(maker, 1, now_s)
 
     def catch_up(self, others: Others, over_s: float, now_s: float) -> None:
-        """For a process that has just begun. All so far are taken to have been spread evenly over so long."""
+        """For a process that comes late. All so far are taken to have been spread evenly over so long."""
         counts, self.by_maker, self.first_s = (
             self.by_maker | (self.own + Counter(others.invited)),
             Counter(),

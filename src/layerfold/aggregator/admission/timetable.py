@@ -13,6 +13,10 @@ _STEEPNESS = 5
 """Trips are taken to be log-logistic, so that 3% take over twice the median."""
 _LEAST_SPREAD = 1 / 6
 """Of the deadline. The servers must have time to show what they can carry."""
+_LEAST_CORRECTION, _MOST_CORRECTION = 0.9, 10.0
+"""The mean of all trips is 1.07 medians, so no true correction is below the first."""
+_SHORTEST_TRIP_S = 0.001
+_MOST_PHONES = 10**10
 
 
 def last_call_s(settings: RoundSettings, trip_s: float) -> float:
@@ -34,12 +38,16 @@ _TIME_OF_RETURNED = np.append(0, np.cumsum(-np.diff(_still_out(_IN_MEDIANS)) * _
 
 
 def median_trip_s(ages_s: Times, counts: Times, seen_s: float) -> float:
-    """`seen_s` is the mean trip of the phones that are back. They are the quick ones, so it is corrected."""
-    median_s = seen_s = max(seen_s, 0.001)
-    for _ in range(_STEEPNESS):
+    """`seen_s` is the mean trip of the phones that are back. They are the quick ones, so it is corrected.
+
+    Ages that are all shorter are dated wrongly, by a process that heard of them late, and correct nothing.
+    """
+    median_s = seen_s = max(seen_s, _SHORTEST_TRIP_S)
+    for _ in range(_STEEPNESS if ages_s.max(initial=0) > seen_s else 0):
         ages = ages_s / median_s
         if (time := counts @ np.interp(ages, _IN_MEDIANS, _TIME_OF_RETURNED)) > 0:
-            median_s = seen_s * float(counts @ (1 - _still_out(ages)) / time)
+            correction = float(counts @ (1 - _still_out(ages))) / float(time)
+            median_s = seen_s * min(_MOST_CORRECTION, max(_LEAST_CORRECTION, correction))
     return median_s
 
 
@@ -55,4 +63,4 @@ def still_busy(ages_s: Times, trip_s: float | None, phone_s: float) -> Times:
 def missing(target: float, rate: float, counted: int, invited: float, busy: float) -> int:
     """How many more invitations bring `target` phones. `busy` is the sum of `still_busy` over those made."""
     expected = max(counted, min(rate * invited, counted + math.floor(busy + 0.5) * rate))
-    return max(0, math.ceil((target - expected) / rate - 1e-9))
+    return math.ceil(min(_MOST_PHONES, max(0.0, (target - expected) / rate - 1e-9)))
