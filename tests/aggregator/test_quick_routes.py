@@ -1,15 +1,22 @@
 """The quick path for check-ins answers as aiohttp does, and leaves it whatever is unusual."""
 
 import asyncio
+import base64
 import json
 import socket
+from unittest import mock
 
 import msgspec
 import pytest
 
+from layerfold.aggregator.http import quick_routes
+from layerfold.aggregator.http.door import Door
+from layerfold.aggregator.load import Load
+from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.protocol.messages import CheckIn
+from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.wire.hearing import Hearing
-from tests.aggregator.connection import connect
+from tests.aggregator.connection import Connection, connect
 from tests.simulation.world import PROFILE
 
 BODY = msgspec.json.encode(CheckIn(PROFILE))
@@ -178,3 +185,33 @@ async def test_an_upload_that_aiohttp_has_parsed_is_counted_alike(phones):
     answer = await answer_to(phones, put(upload, more="Via: a\r\nVia: b\r\n"))
     assert not is_quick(answer)
     await phones.check_alone_in_its_round(upload, answer)
+
+
+async def test_a_token_that_holds_half_a_character_is_a_bad_token_on_both_paths(phones):
+    header = base64.urlsafe_b64encode(rb'{"alg":"EdDSA","kid":"k","crit":["\ud800"]}').decode().rstrip("=")
+    for target in ("/v1/versions/latest", "/v1/admin/status"):
+        assert (await answer_to(phones, get(target, f"{header}.e30.AA"))).reason == "bad_token"
+
+
+@pytest.mark.parametrize("fails_in", ["route", "answer"])
+async def test_an_error_in_a_refusal_ends_its_connection(monkeypatch, caplog, fails_in):
+    settings = AggregatorSettings(storage=["unused"])
+    door = Door(settings, Load(settings), 1000)
+    routes = quick_routes.QuickRoutes(mock.Mock(settings=settings), None, None, None)
+    failing = mock.AsyncMock(side_effect=Refusal(Reason.BAD_TOKEN, "no"))
+    routes.route = mock.Mock(
+        return_value=failing, side_effect=(fails_in == "route" and failing.side_effect) or None
+    )
+    monkeypatch.setattr(quick_routes, "note_refusal", mock.Mock(side_effect=ValueError))
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        address = free.getsockname()
+    door.listen(*address, routes)
+    try:
+        reader, writer = await asyncio.open_connection(*address)
+        writer.write(get("/v1/release", "token"))
+        assert await Connection(reader, writer).is_closed_by_the_server(20)
+        writer.close()
+    finally:
+        door.stop_listening()
+        door.close()
+    assert "connection_failed" in caplog.messages

@@ -64,6 +64,7 @@ class Problem(Struct, frozen=True):
 
 class Refusal(LayerfoldError):
     def __init__(self, reason: Reason, message: str, retry_after_s: float = 1.0) -> None:
+        message = message.encode(errors="backslashreplace").decode()  # It may quote half a character.
         super().__init__(f"{reason.value}: {message}")
         self.reason = reason
         retry = not reason.final and reason is not Reason.NO_LONGER_KNOWN

@@ -212,6 +212,10 @@ class _Caller(asyncio.Protocol):
         task.add_done_callback(routes.tasks.discard)
 
     async def _answer(self, work: _Work, keeps_alive: bool) -> None:
+        with self._connection.ending_on_failure():
+            await self._work_and_write(work, keeps_alive)
+
+    async def _work_and_write(self, work: _Work, keeps_alive: bool) -> None:
         try:
             message = await work()
         except Exception as error:

@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import functools
+import logging
 import select
 import socket
 import struct
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, Protocol
 
 from layerfold.support.sharing import spawn
@@ -15,6 +16,8 @@ from layerfold.support.wire import openssl
 from layerfold.support.wire._wire import Link
 from layerfold.support.wire.hearing import Hearing
 from layerfold.support.wire.lanes import Job, Lane, Parts
+
+logger = logging.getLogger(__name__)
 
 _INBOX = memoryview(bytearray(32 << 10))
 """Larger than a TLS record, so that no byte stays in OpenSSL, where the loop would not hear of it."""
@@ -107,12 +110,14 @@ class Connection(asyncio.Transport):
 
     def attach(self, protocol: asyncio.Protocol) -> None:
         self._protocol = protocol
-        protocol.connection_made(self)
+        with self.ending_on_failure():
+            protocol.connection_made(self)
 
     def deliver(self) -> None:
         held, self.held = self.held, b""
         if held and self._protocol and not self._is_closing:
-            self._protocol.data_received(held)
+            with self.ending_on_failure():
+                self._protocol.data_received(held)
         self._watch()
 
     def _on_readable(self) -> None:
@@ -246,6 +251,15 @@ class Connection(asyncio.Transport):
             self._finish_closing()
 
     # Closing
+
+    @contextlib.contextmanager
+    def ending_on_failure(self) -> Iterator[None]:
+        """Around a protocol's work. After an error nothing would close this, or serve those behind it."""
+        try:
+            yield
+        except Exception:
+            logger.exception("connection_failed")
+            self.abort()
 
     def is_closing(self) -> bool:
         return self._is_closing

@@ -1,5 +1,6 @@
 """Native threads that move bytes for an event loop, and wake it only when a job is over."""
 
+import asyncio
 import contextlib
 import os
 from collections.abc import Callable, Sequence
@@ -74,7 +75,11 @@ class Lane:
     def collect(self) -> None:
         with contextlib.suppress(BlockingIOError):
             os.eventfd_read(self.native.fileno())
-        while finished := self.native.take_finished():
-            cast(Callable[[int], None], finished[0])(finished[1])
+        try:
+            while finished := self.native.take_finished():
+                cast(Callable[[int], None], finished[0])(finished[1])
+        except Exception:
+            asyncio.get_running_loop().call_soon(self.collect)  # Only an empty queue brings news.
+            raise
         if self._on_news:
             self._on_news()
