@@ -248,7 +248,7 @@ class Cluster:
             self._try_again(visit, self._download)
         else:
             visit.carrying = ExitStack()
-            visit.carrying.enter_context(visit.server.load.downloads.carrying(10**6))
+            visit.transfer = visit.carrying.enter_context(visit.server.load.downloads.carrying(10**6))
             visit.server.downloads.add(visit, visit.needs_s[0])
 
     def _train(self, visit):
@@ -274,6 +274,7 @@ class Cluster:
         for server in self.servers:
             sent, done = server.downloads.step(share * self.capacity_per_s.get("download", math.inf))
             for visit in done:
+                visit.transfer.has_finished = True
                 visit.carrying.close()
                 self._train(visit)
             received, done = server.uploads.step(share * self.capacity_per_s.get("upload", math.inf))

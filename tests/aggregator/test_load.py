@@ -1,6 +1,7 @@
 """A link's door against a model of a link that phones share."""
 
 import contextlib
+import itertools
 import random
 import statistics
 
@@ -26,7 +27,7 @@ def play(link_bytes_s, phones_per_s, tricklers=0):
                 refused += 1
             else:
                 downloads.append([FILE_BYTES, rng.lognormvariate(16, 0.6), now_s, contextlib.ExitStack()])
-                downloads[-1][-1].enter_context(link.carrying(FILE_BYTES))
+                downloads[-1][-1].enter_context(link.carrying(FILE_BYTES)).has_finished = True
         room = link_bytes_s * STEP_S
         for index, download in enumerate(sorted(downloads, key=lambda one: one[1])):
             count = min(download[0], download[1] * STEP_S, room / (len(downloads) - index))
@@ -56,3 +57,32 @@ def test_nobody_is_refused_while_phones_set_the_pace(phones_per_s):
 
 def test_tricklers_cannot_keep_the_others_out():
     assert play(1e11, 10, tricklers=5000)[2] < 0.3
+
+
+def longest_shut_s(slow_bytes_s, is_slow):
+    """On an idle link a phone comes every second for 32 MB, which takes a quick one a second."""
+    link, downloads, let_in_s = Link(), [], [0]
+    link.plan(45.0)
+    for now_s in range(600):
+        if not link.is_full:
+            carrying = contextlib.ExitStack()
+            carrying.enter_context(link.carrying(32e6)).has_finished = True
+            downloads.append([32e6, slow_bytes_s if is_slow(len(let_in_s)) else 32e6, carrying])
+            let_in_s.append(now_s)
+        link.observe(sum(min(left, speed) for left, speed, _ in downloads), 1.0)
+        for download in downloads:
+            download[0] -= download[1]
+            if download[0] <= 0:
+                download[2].close()
+        downloads = [one for one in downloads if one[0] > 0]
+    return max(later - earlier for earlier, later in itertools.pairwise([*let_in_s, 600]))
+
+
+@pytest.mark.parametrize("slow_bytes_s", [20e3, 60e3, 100e3])
+@pytest.mark.parametrize(
+    "is_slow",
+    [lambda n: n <= 10, lambda n: n <= 20, lambda n: n % 5 == 0, lambda n: n % 3 == 0, lambda n: True],
+    ids=["the first ten", "the first twenty", "every fifth", "every third", "all"],
+)
+def test_slow_phones_do_not_shut_an_idle_link(slow_bytes_s, is_slow):
+    assert longest_shut_s(slow_bytes_s, is_slow) <= 4

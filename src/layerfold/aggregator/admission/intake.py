@@ -28,16 +28,20 @@ class Intake:
         self._tracker, self._uploads, self._load, self._admission = tracker, uploads, load, admission
 
     async def submit(
-        self, ticket: Ticket, digest: str, size_bytes: int, receive: Receive, was_begun: bool = False
+        self, ticket: Ticket, digest: str, size_bytes: int, receive: Receive, offset_bytes: int | None = None
     ) -> Receipt:
-        """As `Uploads.submit`. An update that has an answer already gets it, however full the server is."""
+        """As `Uploads.submit`. An update that has an answer already gets it, however full the server is.
+
+        `offset_bytes` is given if the upload is resumed.
+        """
+        was_begun = offset_bytes is not None
         upload: Upload | None = None
 
         def let_in() -> Body:
             nonlocal upload
             if not self._load.has_room_for_upload(ticket.invited_s or 0.0, was_begun, now_s()):
                 raise Refusal(Reason.OVERLOADED, "this server is saving the updates that it has taken", 1)
-            receiving, upload = receive(), self._load.let_upload_in(size_bytes)
+            receiving, upload = receive(), self._load.let_upload_in(size_bytes - (offset_bytes or 0))
             return _timed(receiving, upload)
 
         receipt = None

@@ -74,9 +74,10 @@ class Downloads:
         """For one that is not small. `begin` writes the answer's head, once nothing can refuse it."""
         self._require_room()
         try:
-            with self._load.downloads.carrying(file.size_bytes):
+            with self._load.downloads.carrying(file.size_bytes) as transfer:
                 await begin()
                 await connection.send(file.parts, functools.partial(self._files.may_stay, file.name))
+                transfer.has_finished = not connection.is_closing()
         except ConnectionError:
             connection.abort()
 

@@ -111,7 +111,7 @@ class UploadRoutes:
 
         receipt = await self._make_way(ticket, digest, key)
         receipt = receipt or await self._aggregator.intake.submit(
-            ticket, digest, total_bytes, receive, was_begun=offset is not None
+            ticket, digest, total_bytes, receive, None if offset is None else offset_bytes
         )
         return self._aggregator.notary.receipt(receipt)
 
