@@ -8,7 +8,8 @@ from msgspec.structs import replace
 
 from layerfold.client import Client
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.operator.backup import Backup, back_up
+from layerfold.operator.backup import back_up
+from layerfold.operator.backup_folder import Backup
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.restore import fresh_number, restore
 from layerfold.protocol import tokens
@@ -83,9 +84,9 @@ async def test_a_damaged_or_interrupted_restore_changes_nothing_and_can_be_repea
     assert await cli.json("restore", "safe", "--check") == whole
     assert Path(whole["index"]).stat().st_mode & 0o077 == 0
     with pytest.raises(LayerfoldError, match="clock"):
-        fresh_number(Backup(Path("safe")).index, time.time() - 3600)
+        fresh_number(Backup(Path("safe")), time.time() - 3600)
 
-    assert fresh_number(Backup(Path("safe")).index, 0, above=10**15) == 10**15 + 1
+    assert fresh_number(Backup(Path("safe")), 0, above=10**15) == 10**15 + 1000
 
     shutil.copytree("safe", "good")
     target = await start_cluster(checkpoint=None)

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from layerfold.errors import Missing
+from layerfold.errors import LayerfoldError, Missing
 from layerfold.operator import forgotten
 from layerfold.operator.restore import renumbered
 from layerfold.protocol import records
@@ -17,9 +17,19 @@ class Disks(dict):
     async def markers(self):
         return {name for name in self if "-published." in name}
 
-    async def found(self, opened, secrets, insists=True):
-        manifests = {name for name in self if "-manifest." in name}
-        return await forgotten.versions(self, manifests, opened, secrets, insists)
+    async def manifests(self):
+        return {name for name in self if "-manifest." in name}
+
+    async def whole(self, blobs):
+        return self.keys() & blobs
+
+    async def found(self, opened, secrets, listed=()):
+        """The versions after the ledger's last, and all that was found."""
+        entries = {
+            ref.version: records.VersionEntry(ref=ref, published_at=0) for ref in (*listed, opened.base)
+        }
+        found = await forgotten.versions(self, entries, opened, secrets)
+        return [one for number, one in found.entries.items() if number > opened.base.version], found
 
     async def get(self, name):
         if name not in self:
@@ -48,9 +58,9 @@ def test_gaps_and_thinned_versions_are_kept_and_another_history_is_not():
         for number in (4, 5):
             ref, data = sign_manifest(replace(manifests[3], version=number, previous=previous), secrets)
             disks.update([garbage.marker(ref), (previous := ref.manifest, data)])
-        found, skip_above = await disks.found(opened, secrets)
-        assert skip_above == 5
-        assert [(one.ref, one.has_weights, one.has_receipts, one.has_state) for one in found] == [
+        later, found = await disks.found(opened, secrets)
+        assert (found.highest, found.base) == (5, world.history.refs[3])
+        assert [(one.ref, one.has_weights, one.has_receipts, one.has_state) for one in later] == [
             (world.history.refs[2], False, True, False),
             (world.history.refs[3], True, True, True),
         ]
@@ -58,20 +68,27 @@ def test_gaps_and_thinned_versions_are_kept_and_another_history_is_not():
     simulate(main)
 
 
-def test_training_goes_on_from_the_newest_that_is_whole_once_waiting_has_not_helped():
+@pytest.mark.parametrize("ledger_has", [0, 3])
+def test_training_goes_on_from_the_newest_that_is_whole_whatever_the_ledger_lists(ledger_has):
     async def main(world):
         disks, opened, secrets, manifests = await three_rounds(world)
-        del disks[manifests[3].layers[0].float32.name]
-        with pytest.raises(Missing):
+        refs = world.history.refs
+        del disks[manifests[3].layers[0].float32.name], disks[manifests[1].learning.name]
+        listed = [refs[number] for number in range(ledger_has)]
+        _, found = await disks.found(replace(opened, base=refs[ledger_has]), secrets, listed)
+        assert (found.base, found.weights, found.known) == (refs[2], manifests[2], manifests[3])
+        assert [one.has_weights for one in found.entries.values()] == [True, False, True, False]
+        assert all(one.has_receipts for one in found.entries.values())
+
+    simulate(main)
+
+
+def test_with_no_whole_version_nothing_is_given_up():
+    async def main(world):
+        disks, opened, secrets, manifests = await three_rounds(world)
+        del disks[manifests[0].layers[2].float32.name]  # which every version shares
+        with pytest.raises(LayerfoldError, match="restore a backup"):
             await disks.found(opened, secrets)
-        found, skip_above = await disks.found(opened, secrets, insists=False)
-        assert skip_above == 3
-        assert [(one.ref.version, one.has_state) for one in found] == [(1, False), (2, True)]
-        # A ledger that has the round sealed can finish it, and loses no receipt.
-        del disks[garbage.marker(world.history.refs[3])[0]]
-        sealed = replace(opened, base=world.history.refs[2], phase="sealed")
-        assert await disks.found(sealed, secrets, insists=False) == ([], None)
-        assert await disks.found(replace(sealed, phase="open"), secrets, insists=False) == ([], 3)
 
     simulate(main)
 
@@ -85,12 +102,13 @@ def test_versions_with_no_marker_yet_keep_their_numbers(closed_twice):
         if closed_twice:
             ref, data = sign_manifest(replace(manifests[closed_twice], reverted_to=0), secrets)
             disks[ref.manifest] = data
-        found, skip_above = await disks.found(opened, secrets)
-        assert [one.ref for one in found[:2]] == [world.history.refs[1], world.history.refs[2]]
+        later, found = await disks.found(opened, secrets)
+        assert [one.ref for one in later[:2]] == [world.history.refs[1], world.history.refs[2]]
+        assert found.highest == found.base.version == 3
         if closed_twice == 3:  # Either may be the one that phones have, so neither is served as 3.
-            assert (skip_above, found[2].has_weights, found[2].has_receipts) == (3, False, True)
+            assert (later[2].has_weights, later[2].has_receipts) == (False, True)
         else:
-            assert (skip_above, found[2].ref, found[2].has_weights) == (None, world.history.refs[3], True)
+            assert (later[2].ref, later[2].has_weights) == (world.history.refs[3], True)
 
     simulate(main)
 
@@ -106,11 +124,11 @@ def test_a_rescue_that_is_tried_again_does_not_take_up_its_own_new_number(closed
         stray = {"reverted_to": 0} if closed_twice else {"version": 5, "previous": "lost"}
         ref, data = sign_manifest(replace(manifests[3], **stray), secrets)
         disks[ref.manifest] = data
-        first, _ = await disks.found(opened, secrets)
+        first, before = await disks.found(opened, secrets)
         ref, data = sign_manifest(renumbered(first[-1].ref, manifests[3], manifests[3], 1000), secrets)
-        disks.update([(ref.manifest, data), *[garbage.marker(ref)] * is_marked])
-        again, skip_above = await disks.found(opened, secrets)
+        disks[ref.manifest] = data
+        again, found = await disks.found(opened, secrets)
         assert [(one.ref, one.has_weights) for one in again] == [(one.ref, one.has_weights) for one in first]
-        assert skip_above == 1000
+        assert (found.highest, found.known) == (1000, before.known)
 
     simulate(main)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from safetensors.numpy import save_file
 
 from layerfold.client import Client, NotPrivate
-from layerfold.operator.backup import Backup
+from layerfold.operator.backup_folder import Backup
 from layerfold.operator.settings import OperatorSettings
 from layerfold.privacy.accounting import epsilon_of
 from layerfold.protocol import tickets, tokens
@@ -19,6 +19,8 @@ from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.protocol.reasons import Refusal
 from layerfold.storage import membership
+from tests.operator.test_backup import manifest_of
+from tests.storage.rig import until
 from tests.trust.callers import call
 
 BUDGET = BudgetSettings(epsilon=8, rounds=10, layers=2)
@@ -122,12 +124,11 @@ async def rescued_after_two_rounds(cli, start_cluster, tiny_settings):
         shutil.rmtree(node.data_dir)
     await asyncio.gather(*(node.start() for node in cluster.storage))
     declare = ("nodes", "declare-lost", *(node.name for node in lost))
-    assert "stop every aggregator" in await cli.error(*declare)
-    await cluster.aggregators[0].kill()
     await cli.text(*declare)
+    await until(lambda: not cluster.aggregators[0].running)  # It remembers what the ledger forgot.
     await cluster.aggregators[0].start()
     await cluster.ready()
-    assert (await cluster.status()).version == 0 and "--last-version" in await cli.error("resume")
+    assert (await cluster.status()).version > 2 and "--last-version" in await cli.error("resume")
     return cluster, spent, digests
 
 
@@ -142,15 +143,12 @@ async def test_declaring_disks_lost_gives_no_budget_back(cli, start_cluster, tin
             await cluster.operator.version(number)
 
 
-async def test_a_round_that_runs_twice_does_not_show_that_its_phones_sent_the_same_bytes(
-    cli, start_cluster, tiny_settings
-):
-    """A number comes twice only if the operator names too low a version."""
+async def test_too_low_a_last_version_repeats_no_number_noise_or_blinding(cli, start_cluster, tiny_settings):
     cluster, spent, digests = await rescued_after_two_rounds(cli, start_cluster, tiny_settings)
     await cli.text("resume", "--last-version", 0)
     again = await private_round(cluster, cluster.maker_keys["maker-0"], "efgh")
-    assert again.version == 2 and again.privacy.noise_id != spent.noise_id
-    assert len(digests | await blinded_digests(cluster, 2)) == 8
+    assert again.version > 2 and again.privacy.noise_id != spent.noise_id
+    assert len(digests | await blinded_digests(cluster, again.version)) == 8
 
 
 async def test_a_ledger_that_went_back_takes_up_the_versions_that_storage_nodes_hold(
@@ -189,10 +187,11 @@ async def test_a_ledger_that_went_back_takes_up_the_versions_that_storage_nodes_
     await cluster.aggregators[0].start()
     await cluster.ready()
     assert [await cluster.operator.version(number) for number in (2, 3, 4)] == refs
-    assert (await cluster.status()).version == 4 and "--last-version" in await cli.error("resume")
+    assert "--last-version" in await cli.error("resume")
     await cli.text("resume", "--last-version", 4)
+    assert (await manifest_of(cluster)).layers == manifests[-1].layers
     after = await private_round(cluster, key, "qrst")
-    assert after.version == 6 and after.privacy.period.rho_before > manifests[-1].privacy.rho
+    assert after.privacy.period.rho_before > manifests[-1].privacy.rho
 
 
 async def test_a_backups_reader_learns_nothing_by_forging_tickets(cli, start_cluster, tiny_settings):

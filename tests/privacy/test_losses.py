@@ -12,7 +12,7 @@ from layerfold.privacy import accounting, blinding, record
 from layerfold.privacy.losses import Word, settle
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol.messages import Profile
-from layerfold.protocol.privacy import BudgetSettings, Loss, Spending
+from layerfold.protocol.privacy import BudgetSettings, Loss, Settlement, Spending
 from layerfold.protocol.tickets import Ticket
 from layerfold.protocol.update import UpdateFormat, encode_update
 from layerfold.trust.seal import SealKey
@@ -52,19 +52,50 @@ def test_lost_rounds_cost_what_they_and_the_open_one_really_did(before, lost):
         assert (after.rho, after.period) == (paid.rho, None)
 
 
-def test_a_stated_epsilon_and_a_round_that_runs_twice_each_add_the_dearest_round():
+def test_a_stated_epsilon_adds_the_dearest_round():
     known, period = run([BUDGET] * 2), accounting.plan(BUDGET, None, LAYOUT, 1)
     spent = [0] + [accounting.spent_rho(period, done) for done in range(1, 13)]
     dearest = accounting.round_rho(period)
     assert max(after - before for before, after in itertools.pairwise(spent)) < dearest < spent[-1] / 3
     loss, truth = loss_at(known, BUDGET, BUDGET), run([BUDGET] * 4)
     for word, expected in ((Word(epsilon=truth.privacy.epsilon), spent[4] + dearest), (Word(4), spent[5])):
-        once, twice = (
-            settle(replace(loss, repeats_numbers=again), known, word, 3, BUDGET, BUDGET).rho
-            for again in (False, True)
-        )
-        assert (once, twice) == pytest.approx((expected, expected + dearest), rel=1e-4)
+        assert settle(loss, known, word, 3, BUDGET, BUDGET).rho == pytest.approx(expected, rel=1e-4)
     assert settle(loss, known, Word(epsilon=0), 3, BUDGET, BUDGET).rho > rho(known)
+
+
+@pytest.mark.parametrize("first", [0, 1_800_000_000_000])
+def test_rounds_are_not_counted_across_a_jump_in_their_numbers(first):
+    """That would spend the whole budget, or else miss the new period that followed the jump."""
+    known = run([BUDGET] * 2, replace(BASE, version=first))
+    loss = loss_at(known, BUDGET, BUDGET)
+    with pytest.raises(LayerfoldError, match="add --spent"):
+        settle(loss, known, Word(1_800_000_005_000), 3, BUDGET, BUDGET)
+    assert settle(loss, known, Word(first + 4), 3, BUDGET, BUDGET).rho == rho(run([BUDGET] * 5))
+
+
+@pytest.mark.parametrize(
+    ("opened", "following", "word", "listed"),
+    [
+        (BUDGET, BUDGET, Word(5), ()),
+        (None, BUDGET, Word(5), ((3, 3),)),
+        (BUDGET, None, Word(5, without_privacy=True), ((4, 5),)),
+        (BUDGET, BUDGET, Word(5, 3.0), ((3, 5),)),
+        (BUDGET, BUDGET, Word(epsilon=3.0), ((3, 999),)),
+        (None, None, Word(without_privacy=True), ((3, 999),)),
+    ],
+)
+def test_lost_rounds_that_may_have_had_no_budget_are_listed(opened, following, word, listed):
+    known = run([BUDGET] * 2)
+    loss, restored = loss_at(known, opened, following), replace(known, version=1000)
+    loss = replace(loss, settlement=settle(loss, restored, word, 1001, following, following))
+    after = run([following], restored, loss).privacy
+    assert after.unprotected == listed
+    assert after.private_since == (None if not following else listed[0][1] + 1 if listed else 1)
+
+
+def test_a_restore_keeps_the_unprotected_rounds_that_a_newer_backup_knows():
+    spent = record.after_restore(run([BUDGET]), run([BUDGET, None, None, BUDGET]))
+    assert (spent.unprotected, spent.private_since) == (((2, 3),), 4)
 
 
 def test_a_smaller_delta_after_the_loss_does_not_make_the_stated_epsilon_cheaper():
@@ -104,8 +135,8 @@ def test_manifests_list_the_rounds_without_privacy():
 def test_a_number_that_is_used_again_does_not_show_that_a_phone_sent_the_same_bytes():
     """Only a phone with no text would."""
     known, key = run([BUDGET]), SealKey(bytes(32))
-    loss = loss_at(known, BUDGET, BUDGET, repeats_numbers=True)
-    loss = replace(loss, settlement=settle(loss, known, Word(4), 2, BUDGET, BUDGET))
+    paid = Settlement(2, rho(known), BUDGET.delta, "0123456789abcdef")  # as release 0.3.0 left it
+    loss = loss_at(known, BUDGET, BUDGET, repeats_numbers=True, settlement=paid)
     body = encode_update(LAYOUT, {2: np.zeros(SIZE, np.float32)}, 1)
 
     def shown(base):

@@ -1,6 +1,7 @@
 """`layerfold backup` and `layerfold restore`."""
 
 import asyncio
+import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -10,7 +11,7 @@ from layerfold.cli._operator import load, show, with_storage
 from layerfold.cli._options import ConfigOption, JsonOption
 
 if TYPE_CHECKING:
-    from layerfold.operator.backup import Index, Summary
+    from layerfold.operator.backup_folder import Index, Summary
 
 
 def register(app: typer.Typer) -> None:
@@ -49,12 +50,14 @@ def restore(
     as_json: JsonOption = False,
 ) -> None:
     """Fill an empty cluster from a backup. Its latest weights return under a new, higher number."""
-    from layerfold.operator.backup import Backup
+    from layerfold.operator.backup_folder import Backup
     from layerfold.operator.restore import restore as restore_into
     from layerfold.protocol import tokens, weights
     from layerfold.trust import keys
 
     found = Backup(source)
+    for error in found.listing.damaged.values():
+        print(f"Warning: {error}", file=sys.stderr)
     if check:
         summary = asyncio.run(found.verify())
         show(as_json, summary, f"The backup is whole: {_describe(summary)}.")
@@ -62,6 +65,10 @@ def restore(
     settings = load(config)
     key = keys.load_key(settings.key_path)
     ref = with_storage(settings, lambda ledger, blobs: restore_into(ledger, blobs, found, key, above=above))
+    try:
+        found.folder.note("restored", ref.version)
+    except OSError as error:
+        print(f"Warning: the new number is not noted beside the backups: {error}", file=sys.stderr)
     index, old = found.index, found.index.versions[-1].ref.version
     came_back = {
         "taken_at": index.taken_at,

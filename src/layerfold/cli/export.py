@@ -58,8 +58,8 @@ def export(
         return await write(decode_manifest(await fetch(ref.manifest)), fetch, directory, precision)
 
     async def save_from(source: salvage.Source) -> Exported:
-        if refs := await salvage.published(source, version):
-            return await save(refs[-1], source.get)
+        if ref := await salvage.published(source, version):
+            return await save(ref, source.get)
         raise LayerfoldError(f"these disks hold no {'version' if version is None else f'version {version}'}")
 
     async def work() -> Exported:

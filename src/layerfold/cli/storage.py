@@ -127,19 +127,19 @@ def declare_lost(
 ) -> None:
     """Let waiting nodes start without these. Anything that only they held is lost.
 
-    If most disks were lost, stop every aggregator first.
+    It waits for the ledger to start, and can be run again.
     """
-    from layerfold.cli._operator import load
     from layerfold.operator import losses
 
     async def declare(cluster: "Cluster") -> None:
-        if await losses.declare_lost(cluster, names, load(config)) and not json:
+        if await losses.declare_lost(cluster, names) and not json:
             print(
-                "The ledger may have gone back, so the cluster is paused. Start the aggregators, and see "
-                "`layerfold status`. Withdraw again any key that was withdrawn lately."
+                "The ledger may have gone back, so the cluster is paused and ships nothing. Start the "
+                "aggregators, withdraw again any key that was withdrawn lately, release a version, and see "
+                "`layerfold status`. Today's versions are kept until `layerfold retention` is set again."
             )
         elif not json:
-            print("The nodes have been told, and take a few seconds to start.")
+            print("The ledger is running, and has not gone back.")
 
     _show_after(declare, config, json)
 

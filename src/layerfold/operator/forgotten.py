@@ -1,4 +1,4 @@
-"""Finds the versions that were published after the last one that a rescued ledger remembers.
+"""Holds a rescued ledger's versions against what the storage nodes really have.
 
 Storage nodes keep a marker for each version that they saw published, and outlive a ledger on other machines.
 A marker takes them a few seconds. But a manifest is stored before it is published, and only a sealed round
@@ -6,146 +6,151 @@ has one, so a manifest with no marker can be taken as published.
 """
 
 import time
-from collections.abc import Collection
-from typing import NamedTuple
+from collections.abc import Collection, Mapping
+from typing import NamedTuple, Protocol
 
 import msgspec
 from msgspec.structs import replace
 
-from layerfold.errors import Missing
+from layerfold.errors import LayerfoldError
+from layerfold.privacy.record import dearest
 from layerfold.protocol import records
-from layerfold.protocol.messages import FileRef, Manifest, VersionRef
+from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.protocol.weights import decode_manifest, signing_key
 from layerfold.storage import garbage, salvage
+from layerfold.storage.garbage import number_in
 from layerfold.support.tasks import each
 
-Version = tuple[records.VersionEntry, Manifest]
+_VERSIONS_A_QUESTION = 100
+
+
+class Holdings(salvage.Source, Protocol):
+    async def manifests(self) -> set[str]:
+        """Published or not, and even if only a piece is left."""
+
+    async def whole(self, blobs: Collection[str]) -> set[str]:
+        """Those with a copy, or enough pieces."""
 
 
 class Found(NamedTuple):
-    entries: list[records.VersionEntry]
-    """Oldest first, up to the newest from which training can go on."""
-    skip_above: int | None
-    """Set if the numbers cannot go on from there, since one up to this may have had another meaning."""
+    entries: dict[int, records.VersionEntry]
+    """Every version of which something is left, with flags that say what."""
+    base: VersionRef
+    weights: Manifest
+    """The newest version that is whole, without its optimiser's state if that is not."""
+    known: Manifest
+    """It has the highest privacy account."""
+    highest: int
+    """Of all the numbers that show anywhere."""
 
 
 async def versions(
-    source: salvage.Source,
-    manifests: Collection[str],
+    source: Holdings,
+    listed: Mapping[int, records.VersionEntry],
     opened: records.Round,
     secrets: records.Secrets,
-    insists: bool,
 ) -> Found:
-    """`manifests` names all that storage holds.
+    """`listed` has the ledger's entries, and `opened` is its open round."""
+    named, markers, last = await source.manifests(), await source.markers(), opened.base
+    readable = await source.whole(named | {name for name in markers if number_in(name) > last.version})
+    data = dict(await each(sorted(readable), lambda name: _read(source, name), at_once=8))
+    manifests = {name: decode_manifest(data[name]) for name in named & readable}
+    said = (msgspec.json.decode(data[name], type=VersionRef) for name in markers & readable)
+    marked = _marked({ref.manifest for ref in said}, manifests, last)
+    unmarked, has_rival = _unmarked(manifests, marked[-1] if marked else last.manifest)
 
-    With `insists`, a missing file of a newer version raises `Missing`, since its nodes may still be starting.
-    """
-    search, markers = _Search(source, opened, secrets, insists), await source.markers()
-    found, newest = await search.marked(markers), list[records.VersionEntry]()
-    unmarked, has_rival = await search.unmarked(manifests, found[-1][0].ref if found else opened.base)
-    found += unmarked
-    while found and not newest:
-        entry, manifest = found.pop()
-        if not manifest.round:  # A rescue's own. Lost rounds would be counted from it, and go unpaid.
-            continue
-        needed = set(garbage.version_files(replace(entry, has_receipts=False), manifest))
-        needed -= {garbage.marker(entry.ref)[0]}
-        try:
-            await each(sorted(needed), lambda name: _read(source, name))
-        except Missing:
-            if insists:
-                raise
-            has_rival = False
-        else:
-            kept = await _as_kept(source, entry, manifest)
-            newest = [replace(kept, has_weights=not has_rival, has_state=not has_rival)]
-    last = newest[0].ref if newest else opened.base
-    used = set(map(garbage.number_in, manifests))
-    if opened.phase == "sealed":  # Its close was cut short, and can be finished with the same receipts.
-        used.discard(opened.number)
-    highest = max([last.version, *used, *map(garbage.number_in, markers)])
-    entries = [await _as_kept(source, *one) for one in found] + newest
-    return Found(entries, highest if has_rival or highest > last.version else None)
-
-
-class _Search(NamedTuple):
-    source: salvage.Source
-    opened: records.Round
-    secrets: records.Secrets
-    insists: bool
-
-    async def marked(self, markers: Collection[str]) -> list[Version]:
-        """Retention leaves gaps. Where there is none, a version must follow from the one before."""
-        last, strays, found = self.opened.base, set[str | None](), []
-        for name in _after(last, markers):
-            marker = await self._get(name)
-            said = msgspec.json.decode(marker, type=VersionRef) if marker else None
-            if not (said and (one := await self._version(said.manifest))):
-                continue
-            ref, previous = one[0].ref, one[1].previous
-            if previous == last.manifest or (ref.version > last.version + 1 and previous not in strays):
-                last = ref
-                found.append(one)
-            elif ref.manifest != last.manifest:
-                strays.add(ref.manifest)
-        return found
-
-    async def unmarked(self, manifests: Collection[str], last: VersionRef) -> tuple[list[Version], bool]:
-        """The line from `last` that goes furthest, and whether another ends at the same number.
-
-        A close that is done twice can store two manifests. Only a later one shows which was published,
-        and not one that an earlier try of this rescue left.
-        """
-        lines: dict[str | None, list[Version]] = {last.manifest: []}
-        ends = [last.manifest]
-        for name in _after(last, manifests):
-            if (one := await self._version(name)) and one[1].previous in lines:
-                lines[name] = [*lines[one[1].previous], one]
-                ends += [name] if one[1].round else []
-        numbers = list(map(garbage.number_in, ends))
-        return lines[ends[-1]], numbers.count(numbers[-1]) > 1
-
-    async def _version(self, name: str) -> Version | None:
-        if (data := await self._get(name)) is None:
-            return None
+    def entry_for(name: str) -> records.VersionEntry:
         # The ledger may also have forgotten a change of keys.
-        ref = VersionRef(garbage.number_in(name), name, signing_key(self.secrets).sign(data).hex())
-        entry = records.VersionEntry(
-            ref=ref, published_at=time.time(), service_age_s=self.opened.service_age_s
-        )
-        return entry, decode_manifest(data)
+        ref = VersionRef(number_in(name), name, signing_key(secrets).sign(data[name]).hex())
+        return records.VersionEntry(ref=ref, published_at=time.time(), service_age_s=opened.service_age_s)
 
-    async def _get(self, name: str) -> bytes | None:
-        try:
-            return bytes(await self.source.get(name))
-        except Missing:
-            if self.insists:
-                raise
-            return None
+    old = [e for e in listed.values() if e.ref.version <= last.version and e.ref.manifest in manifests]
+    kept = await _as_kept(source, [*old, *map(entry_for, marked + unmarked)], manifests)
+    if not (base := next((entry for entry in reversed(kept) if entry.has_weights), None)):
+        raise LayerfoldError("the storage nodes hold no whole version, so restore a backup. Nothing changed")
+    if has_rival:  # Either may be the one that phones have.
+        kept[-1] = replace(kept[-1], has_weights=False, has_state=False)
+    # A manifest with no round and no marker is of an earlier try at this rescue.
+    ours = {entry.ref.manifest for entry in kept}
+    return Found(
+        {entry.ref.version: entry for entry in kept if entry.has_weights or entry.has_receipts},
+        base.ref,
+        await _checked(source, base, manifests[base.ref.manifest]),
+        dearest(manifest for name, manifest in manifests.items() if manifest.round or name in ours),
+        max([opened.number, *map(number_in, named | markers)]),
+    )
 
 
-def _after(last: VersionRef, names: Collection[str]) -> list[str]:
-    later = (name for name in names if garbage.number_in(name) > last.version)
-    return sorted(later, key=lambda name: (garbage.number_in(name), name))
+async def _read(source: Holdings, name: str) -> tuple[str, bytes]:
+    return name, bytes(await source.get(name))
 
 
-async def _read(source: salvage.Source, name: str) -> None:
-    await source.get(name)
+def _after(version: int, names: Collection[str]) -> list[str]:
+    return sorted((name for name in names if number_in(name) > version), key=lambda n: (number_in(n), n))
+
+
+def _marked(published: Collection[str], manifests: Mapping[str, Manifest], base: VersionRef) -> list[str]:
+    """Retention leaves gaps. Where there is none, a version must follow from the one before."""
+    line, strays = [base.manifest], set[str | None]()
+    for name in _after(base.version, manifests.keys() & published):
+        previous = manifests[name].previous
+        if previous == line[-1] or (number_in(name) > number_in(line[-1]) + 1 and previous not in strays):
+            line.append(name)
+        else:
+            strays.add(name)
+    return line[1:]
+
+
+def _unmarked(manifests: Mapping[str, Manifest], last: str) -> tuple[list[str], bool]:
+    """The line from `last` that goes furthest, and whether another ends at the same number.
+
+    A close that is done twice can store two manifests. Only a later one shows which was published,
+    and not one that an earlier try of this rescue left.
+    """
+    lines: dict[str | None, list[str]] = {last: []}
+    ends = [last]
+    for name in _after(number_in(last), manifests):
+        if (manifest := manifests[name]).previous in lines:
+            lines[name] = [*lines[manifest.previous], name]
+            ends += [name] if manifest.round else []
+    numbers = list(map(number_in, ends))
+    return lines[ends[-1]], numbers.count(numbers[-1]) > 1
+
+
+def _files(entry: records.VersionEntry, manifest: Manifest, *flags: str) -> set[str]:
+    """Those that these flags add to what every listed version has."""
+    bare = replace(entry, has_weights=False, has_receipts=False, has_state=False)
+    flagged = replace(bare, **dict.fromkeys(flags, True))
+    return set(garbage.version_files(flagged, manifest)).difference(garbage.version_files(bare, manifest))
 
 
 async def _as_kept(
-    source: salvage.Source, entry: records.VersionEntry, manifest: Manifest
-) -> records.VersionEntry:
-    """Retention takes a version's learning state with its weights, and all of its receipts together."""
+    source: Holdings, entries: list[records.VersionEntry], manifests: Mapping[str, Manifest]
+) -> list[records.VersionEntry]:
+    """The ledger may have forgotten what retention deleted, and the lost disks may have had more."""
+    kept = []
+    for start in range(0, len(entries), _VERSIONS_A_QUESTION):
+        some = [(entry, manifests[entry.ref.manifest]) for entry in entries[start:][:_VERSIONS_A_QUESTION]]
+        whole = await source.whole({name for one in some for name in garbage.version_files(*one)})
+        kept += [
+            replace(
+                entry,
+                has_weights=entry.has_weights and _files(entry, manifest, "has_weights") <= whole,
+                has_state=entry.has_state and _files(entry, manifest, "has_weights", "has_state") <= whole,
+                has_receipts=entry.has_receipts and _files(entry, manifest, "has_receipts") <= whole,
+            )
+            for entry, manifest in some
+        ]
+    return kept
 
-    async def has(file: FileRef) -> bool:
-        try:
-            await source.get(file.name)
-        except Missing:
-            return False
-        return True
 
-    has_receipts = await has(manifest.round.receipts[0]) if manifest.round else False
-    return replace(
-        entry, has_weights=await has(manifest.learning), has_receipts=has_receipts, has_state=False
-    )
+async def _checked(source: Holdings, entry: records.VersionEntry, manifest: Manifest) -> Manifest:
+    """Read it all. A node sets aside what proves damaged, so the next search takes an older version."""
+
+    async def check(name: str) -> None:
+        await source.get(name)
+
+    await each(sorted(_files(entry, manifest, "has_weights", *["has_state"] * entry.has_state)), check)
+    if entry.has_state:
+        return manifest
+    return replace(manifest, layers=tuple(replace(layer, state=None, steps=0) for layer in manifest.layers))

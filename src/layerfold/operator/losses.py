@@ -1,178 +1,179 @@
-"""Notes in the ledger that it may have gone back, and takes the operator's word on what was lost."""
+"""Finishes a rescue, and takes the operator's word on what a rescue or a restore lost.
+
+The nodes mark a ledger that may have gone back before they serve it, and no aggregator uses it until the last
+transaction here has landed. So this can be killed at any point, and run again.
+"""
 
 import asyncio
 import contextlib
-import math
 import time
 from collections.abc import Collection
 
-import aiohttp
-from msgspec.structs import replace
+from msgspec import json
+from msgspec.structs import asdict, replace
 
-from layerfold.errors import LayerfoldError, Missing, Unavailable
+from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator import forgotten
-from layerfold.operator.catalogue import current_round
+from layerfold.operator.catalogue import current_round, shipping
 from layerfold.operator.restore import renumbered
-from layerfold.operator.settings import Servers
 from layerfold.privacy import losses
-from layerfold.protocol import records
-from layerfold.protocol.messages import VersionRef
+from layerfold.protocol import names, numbering, records
+from layerfold.protocol.messages import Manifest, Receipt, Unhonoured, VersionRef
 from layerfold.protocol.privacy import Loss, Settlement
 from layerfold.protocol.weights import decode_manifest, sign_manifest
-from layerfold.storage import Cluster, membership, salvage, transactions
+from layerfold.storage import Cluster, membership, paging, salvage, transactions
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 
 _ATTEMPTS = 10
-_LEDGER_PATIENCE_S = 300.0
-_FILES_PATIENCE_S = 30.0
-_ENTRIES_A_WRITE = 100
+_PATIENCE_S = 120.0
+_KEYS = records.ROUND, records.CONFIG, records.SECRETS, records.STORAGE, records.RELEASE, records.RESCUE
 
 
-async def declare_lost(cluster: Cluster, names: Collection[str], servers: Servers) -> bool:
-    """Says whether the ledger may have gone back, which it can only if a lost node runs again, empty."""
-    if not (await membership.survey(cluster))[1].keys() & set(names):
-        await membership.declare_lost(cluster, names)
-        return False
-    if running := await _running(servers):
-        raise LayerfoldError(
-            f"stop every aggregator first, since the ledger may go back: {', '.join(running)} still answers"
-        )
-    await membership.declare_lost(cluster, names)
-    insists_until_s = math.inf
-    try:
-        async with asyncio.timeout(_LEDGER_PATIENCE_S):
-            while True:
-                try:
-                    if await _note_loss(cluster, insists=time.monotonic() < insists_until_s):
-                        return True
-                except Missing:
-                    insists_until_s = min(insists_until_s, time.monotonic() + _FILES_PATIENCE_S)
-                except Unavailable:
-                    # A node that was still starting has not heard, and the others wait for it.
-                    with contextlib.suppress(LayerfoldError):
-                        await membership.declare_lost(cluster, names)
-                await asyncio.sleep(0.2)
-    except TimeoutError:
-        raise Unavailable(
-            "the ledger has not started: see `layerfold nodes list`. Run this again before any aggregator"
-        ) from None
+async def declare_lost(cluster: Cluster, lost: Collection[str]) -> bool:
+    """Return once the ledger runs. Says whether the cluster now waits for `resume`."""
+    await membership.declare_lost(cluster, lost)
+    deadline_s = time.monotonic() + _PATIENCE_S
+    while True:
+        try:
+            seen = await cluster.ledger.read(*_KEYS)
+            if not records.is_being_rescued(seen.decoded(records.RESCUE, records.Rescue)):
+                config = seen.decoded(records.CONFIG, records.Config)
+                return losses.holds_the_round(config.loss if config else None)
+            cluster.blobs.use(seen.required(records.STORAGE, records.StorageMap))
+            await finish(cluster.ledger, cluster.blobs, await salvage.Witnesses.of(cluster, lost), seen)
+        except Unavailable as error:
+            if time.monotonic() > deadline_s:
+                raise Unavailable(f"{error}. See `layerfold nodes list`, and run this again") from None
+            # A node that was still starting has not heard, and the others wait for it.
+            with contextlib.suppress(LayerfoldError):
+                await membership.declare_lost(cluster, lost)
+            await asyncio.sleep(0.2)
 
 
-async def _running(servers: Servers) -> list[str]:
-    async def answers(url: str) -> bool:
-        with contextlib.suppress(aiohttp.ClientError, TimeoutError):
-            async with session.get(f"{url}/healthz", ssl=servers.ssl_context() or True) as response:
-                return response.ok
-        return False
-
-    async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=3)) as session:
-        found = await asyncio.gather(*map(answers, servers.aggregators))
-    return [url for url, is_up in zip(servers.aggregators, found, strict=True) if is_up]
-
-
-async def _note_loss(cluster: Cluster, insists: bool) -> bool:
-    """Also bring the ledger forward to the newest version that the storage nodes hold."""
-    ledger = cluster.ledger
-    seen = await ledger.read(records.ROUND, records.CONFIG, records.SECRETS, records.STORAGE)
+async def finish(ledger: Ledger, blobs: Blobs, source: forgotten.Holdings, seen: Snapshot) -> None:
+    """List what is left, and go on from the newest whole version under a new number, unless `seen` is old."""
+    rescue = replace(seen.required(records.RESCUE, records.Rescue), is_finished=True)
     if records.ROUND not in seen.entries:
-        return True
-    opened = current_round(seen)
+        await ledger.write(transactions.recall(seen, {records.RESCUE: json.encode(rescue)}))
+        return
+    opened, listed = current_round(seen), await paging.version_entries(ledger)
     config = seen.required(records.CONFIG, records.Config)
     secrets = seen.required(records.SECRETS, records.Secrets)
-    cluster.blobs.use(seen.required(records.STORAGE, records.StorageMap))
-    source = salvage.Servers(cluster)
-    later, skip_above = await forgotten.versions(
-        source, await source.manifests(insists), opened, secrets, insists
-    )
-    if not await ledger.write(transactions.keys(seen, replace(secrets, may_be_replaced=True))):
-        return False
-    base, earlier = later[-1].ref if later else opened.base, config.loss
-    loss = Loss(
-        version=base.version,
-        manifest=base.manifest,
-        open_budget=(config if later else opened).settings.budget,
-        next_budget=config.settings.budget,
-        settings_version=opened.base.version if later else earlier.settings_version if earlier else None,
-        repeats_numbers=skip_above is None,
-    )
-    noted = replace(
+    found = await forgotten.versions(source, listed, opened, secrets)
+    changes = {
+        records.version_key(version): json.encode(entry)
+        for version, entry in found.entries.items()
+        if entry != listed.get(version)
+    }
+    for batch in paging.in_batches(changes):
+        if not await ledger.write(transactions.recall(seen, batch)):
+            return
+    for version in listed.keys() - found.entries.keys():
+        if not await ledger.write(transactions.recall(seen, {}, gone=version)):
+            return
+
+    used = max(found.highest, shipping(seen).number, config.release_floor)
+    number = numbering.after_jump(used, time.time())
+    was_published = opened.number in found.entries
+    entry = await _store(blobs, seen, found.base, found.weights, found.known, number)
+    entry = entry if was_published else await _with_dropped(ledger, blobs, seen, entry)
+    config = replace(
         config,
         paused=True,
-        loss=replace(loss, is_repeated=earlier not in (None, loss)),
-        release_floor=_above(config.release_floor),
+        loss=_loss(opened, config, found.known, entry.ref),
+        release_floor=number,
+        kept_through=number,
     )
-    if skip_above is not None:
-        later = [*later, await _renumber(cluster.blobs, seen, base, _above(skip_above))]
-    if later:
-        return await _roll_forward(ledger, seen, later, noted)
-    return bool(
-        await ledger.write(transactions.configure(seen, noted, transactions.unchanged(seen, records.ROUND)))
+    more = {
+        records.RESCUE: json.encode(rescue),
+        records.RELEASE: json.encode(shipping(seen).withdrawn(number, time.time())),
+        records.SECRETS: json.encode(replace(secrets, may_be_replaced=True)),
+    }
+    await ledger.write(transactions.jump(seen, entry, _round_after(entry, opened, config), config, more))
+
+
+def _loss(opened: records.Round, config: records.Config, known: Manifest, new: VersionRef) -> Loss:
+    is_later, budget = known.version > opened.base.version, config.settings.budget
+    period = known.privacy.period if known.privacy else None
+    has_changed = period and not (budget and asdict(period.budget) == asdict(budget))
+    return Loss(
+        version=known.version,
+        manifest=new.manifest,
+        open_budget=budget if is_later else opened.settings.budget,
+        next_budget=budget,
+        settings_version=opened.base.version,
+        is_rescue=True,
+        is_repeated=config.loss is not None or bool(is_later and (has_changed or not known.round)),
     )
 
 
-def _above(used: int) -> int:
-    """As in a restore, the clock bounds the numbers that nobody knows of."""
-    return max(used + 1, int(time.time() * 1000))
-
-
-async def _renumber(blobs: Blobs, seen: Snapshot, base: VersionRef, number: int) -> records.VersionEntry:
-    manifest = decode_manifest(await blobs.get(base.manifest))
+async def _store(
+    blobs: Blobs, seen: Snapshot, base: VersionRef, weights: Manifest, known: Manifest, number: int
+) -> records.VersionEntry:
     secrets = seen.required(records.SECRETS, records.Secrets)
-    ref, data = sign_manifest(renumbered(base, manifest, manifest, number), secrets)
+    ref, data = sign_manifest(renumbered(base, weights, known, number), secrets)
     await blobs.put({ref.manifest: data}, seen.required(records.STORAGE, records.StorageMap))
     age_s = current_round(seen).service_age_s
-    return records.VersionEntry(ref=ref, published_at=time.time(), service_age_s=age_s, has_receipts=False)
+    return records.VersionEntry(ref=ref, published_at=time.time(), service_age_s=age_s)
 
 
-async def _roll_forward(
-    ledger: Ledger, seen: Snapshot, later: list[records.VersionEntry], config: records.Config
-) -> bool:
-    """Until the newest is listed, the others claim every file, or nodes could sweep one that it shares."""
-    early, last = later[:-_ENTRIES_A_WRITE], later[-_ENTRIES_A_WRITE:]
-    for start in range(0, len(early), _ENTRIES_A_WRITE):
-        whole = [replace(one, has_weights=True, has_state=True) for one in early[start:][:_ENTRIES_A_WRITE]]
-        if not await ledger.write(transactions.recall(seen, whole, None)):
-            return False
-    opened = current_round(seen)
-    next_round = records.Round(
+async def _with_dropped(
+    ledger: Ledger, blobs: Blobs, seen: Snapshot, entry: records.VersionEntry
+) -> records.VersionEntry:
+    """The open round's number may have been published, so the receipts that it holds can only be listed."""
+    dropped = [
+        Unhonoured(receipt.maker, receipt.phone, receipt.digest, [one.layer for one in receipt.layers])
+        for commit in await paging.values_under(ledger, records.COMMIT)
+        for receipt in json.decode(commit, type=list[Receipt])
+    ]
+    if not dropped:
+        return entry
+    file = names.version_file(entry.ref.version, "receipts", data := json.encode(dropped))
+    await blobs.put({file.name: data}, seen.required(records.STORAGE, records.StorageMap))
+    return replace(entry, unhonoured=file)
+
+
+def _round_after(entry: records.VersionEntry, opened: records.Round, config: records.Config) -> records.Round:
+    return records.Round(
         format=opened.format,
-        base=last[-1].ref,
+        base=entry.ref,
         settings=config.settings,
         maker_count=opened.maker_count,
         opened_at=time.time(),
         service_age_s=opened.service_age_s,
     )
-    return bool(await ledger.write(transactions.recall(seen, last, (next_round, config))))
 
 
 async def settle(ledger: Ledger, blobs: Blobs, word: losses.Word) -> Settlement | None:
     """End the open round, so that its version records the cost. None if nothing needs recording.
 
-    If that round's number has been published before, it is dropped, and the numbers skip ahead.
+    The numbers first skip ahead if the operator knows of a higher one, as after a wrong clock.
     """
     for _ in range(_ATTEMPTS):
-        seen = await ledger.read(records.ROUND, records.CONFIG, records.SECRETS, records.STORAGE)
+        seen = await ledger.read(*_KEYS)
+        if records.is_being_rescued(seen.decoded(records.RESCUE, records.Rescue)):
+            raise LayerfoldError(records.UNFINISHED_RESCUE)
         opened = current_round(seen)
         config = seen.required(records.CONFIG, records.Config)
         if config.loss is None or config.loss.settlement:
             raise LayerfoldError("no lost rounds are waiting to be paid for: run `layerfold resume` alone")
-        loss, number, budget = config.loss, opened.number, config.settings.budget
-        if loss.repeats_numbers and word.last_version is None:
-            raise LayerfoldError(losses.advice(loss, budget))
-        if skips := loss.repeats_numbers and (word.last_version or 0) >= number:
-            loss, number = replace(loss, repeats_numbers=False), _above(word.last_version or 0) + 1
+        loss, latest, said = config.loss, opened.base.version, word.last_version or 0
+        if skips := loss.repeats_numbers or said > latest:
+            latest = numbering.after_jump(max(said, opened.number, config.release_floor), time.time())
         known = decode_manifest(await blobs.get(loss.manifest or opened.base.manifest))
-        paid = losses.settle(loss, known, word, number, opened.settings.budget, budget)
+        paid = losses.settle(loss, known, word, latest + 1, opened.settings.budget, config.settings.budget)
         after = replace(config, loss=None)
         if paid:
-            after = replace(config, loss=replace(loss, settlement=paid), ended_round=paid.round)
+            settled = replace(loss, settlement=paid, repeats_numbers=False)
+            after = replace(config, loss=settled, ended_round=paid.round)
         if skips:
-            if await _roll_forward(
-                ledger, seen, [await _renumber(blobs, seen, opened.base, number - 1)], after
-            ):
-                return paid
-        elif await ledger.write(
-            transactions.configure(seen, after, transactions.unchanged(seen, records.ROUND))
-        ):
+            base = decode_manifest(await blobs.get(opened.base.manifest))
+            entry = await _store(blobs, seen, opened.base, base, base, latest)
+            entry = await _with_dropped(ledger, blobs, seen, entry)
+            after = replace(after, release_floor=max(latest, config.release_floor))
+            transaction = transactions.jump(seen, entry, _round_after(entry, opened, after), after, {})
+        else:
+            transaction = transactions.configure(seen, after, transactions.unchanged(seen, records.ROUND))
+        if await ledger.write(transaction):
             return paid
     raise Unavailable("the cluster's settings kept changing: try again")

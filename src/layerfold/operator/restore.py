@@ -1,6 +1,7 @@
 """Fills an empty cluster from a backup, without giving any number a second meaning."""
 
 import asyncio
+import contextlib
 import os
 import time
 
@@ -9,42 +10,62 @@ from msgspec import json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
-from layerfold.operator.backup import Backup, Index
+from layerfold.operator.backup_folder import Backup, Index
 from layerfold.operator.first_round import FirstRound, refuse_if_it_has_a_model
+from layerfold.privacy import record
 from layerfold.privacy.blinding import new_salt
-from layerfold.privacy.record import after_restore
-from layerfold.protocol import records, weights
+from layerfold.protocol import numbering, records, weights
 from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.protocol.privacy import Loss
+from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.shipping import Shipping
-from layerfold.storage import transactions
+from layerfold.storage import paging, transactions
 from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support.tasks import each
 from layerfold.trust.keys import trusted
 
-_BATCH = 100
+_SLACK_MS = 10 * numbering.LEAST_JUMP
+"""Jumps in quick succession get a little ahead of a clock that is right."""
 
 
-def fresh_number(index: Index, now: float, above: int | None = None) -> int:
-    """A version and release number above every one that the cluster, or any restore of it, has used.
-
-    A backup cannot know what came after it, but the clock can bound that. Numbers start at 0 or at the
-    Unix millisecond of a restore, and each further one takes a synced ledger write and more than a
-    millisecond. So none has caught up with the clock. `above` is for when a clock has been wrong.
-    """
-    number = max(int(now * 1000), (above or 0) + 1)
-    used = max(index.versions[-1].ref.version, index.release.number if index.release else 0)
-    if (now < index.taken_at and above is None) or number <= max(used, index.config.release_floor):
+def fresh_number(backup: Backup, date_s: float, above: int | None = None) -> int:
+    """A version and release number above all that were used. `above` is for when a clock has been wrong."""
+    backed_up = max(
+        max(each.versions[-1].ref.version, (each.release or Shipping()).number, each.config.release_floor)
+        for each in backup.of_this_cluster()
+    )
+    used = max([backed_up, *backup.folder.numbers_under("restored")])
+    is_behind = date_s < backup.index.taken_at or date_s * 1000 + _SLACK_MS < used
+    if is_behind and (above is None or above < backed_up):
         raise LayerfoldError(
-            "new numbers come from this machine's clock, which is behind the backup's: set it, "
-            "or give the highest version or release number ever used with --above"
+            "new numbers come from this machine's clock, which is behind the backup's or an earlier "
+            "restore's: set it, or give the highest version or release number ever used with --above. "
+            f"That is at least {used}"
         )
-    return number
+    return numbering.after_jump(max(used, above or 0), date_s)
+
+
+def _lost_rounds(backup: Backup) -> tuple[Manifest, Loss, RoundSettings]:
+    """By every backup in the folder: the highest account, the loss that follows it, and the last settings."""
+    indexes, manifests = backup.of_this_cluster(), [backup.folder.manifest(backup.index)]
+    for index in indexes:
+        with contextlib.suppress(LayerfoldError):  # If it is the newest, the operator is asked.
+            manifests.append(backup.folder.manifest(index))
+    known, newest = record.dearest(manifests), indexes[-1]
+    is_unsure = known.version != newest.versions[-1].ref.version or bool(backup.listing.damaged_newer())
+    loss = Loss(
+        version=newest.versions[-1].ref.version,
+        manifest="",
+        open_budget=(newest.open_settings or newest.config.settings).budget,
+        next_budget=newest.config.settings.budget,
+        is_repeated=is_unsure or newest.config.loss is not None,
+    )
+    return known, loss, newest.config.settings
 
 
 def renumbered(ref: VersionRef, manifest: Manifest, known: Manifest, number: int) -> Manifest:
     """The same weights, as the version after `ref`. `known` has the privacy account."""
-    spent, manifest = after_restore(manifest, known), replace(manifest, salt=new_salt())
+    spent, manifest = record.after_restore(manifest, known), replace(manifest, salt=new_salt())
     return replace(
         manifest, version=number, previous=ref.manifest, round=None, reverted_to=None, privacy=spent
     )
@@ -67,34 +88,28 @@ async def restore(
     index = backup.index
     refuse_if_it_has_a_model(await ledger.read(records.ROUND))
     await backup.verify()
-    number, latest = fresh_number(index, time.time(), above), index.versions[-1].ref
-    newest, known = backup.newest()
-    ref, data = weights.sign_manifest(renumbered(latest, backup.manifest(), known, number), index.secrets)
+    number, latest = fresh_number(backup, time.time(), above), index.versions[-1].ref
+    known, loss, last_settings = _lost_rounds(backup)
+    manifest = renumbered(latest, backup.folder.manifest(index), known, number)
+    ref, data = weights.sign_manifest(manifest, index.secrets)
 
     async def write_files(storage: records.StorageMap) -> VersionRef:
         async def put(batch: list[str]) -> None:
             await blobs.put(
-                await asyncio.to_thread(lambda: {name: backup.read(name) for name in batch}), storage
+                await asyncio.to_thread(lambda: {name: backup.folder.read(name) for name in batch}), storage
             )
 
         await each(backup.batches(), put)
         await blobs.put({ref.manifest: data}, storage)
         return ref
 
-    loss = Loss(
-        version=known.version,
-        manifest=ref.manifest,
-        open_budget=(newest.open_settings or newest.config.settings).budget,
-        next_budget=newest.config.settings.budget,
-        is_repeated=newest.config.loss is not None,
-    )
     shipping = (index.release or Shipping()).withdrawn(number, time.time())
     return await FirstRound(
         replace(
             index.config,
-            settings=replace(index.config.settings, privacy=newest.config.settings.privacy),
+            settings=replace(index.config.settings, privacy=last_settings.privacy),
             paused=True,
-            loss=loss,
+            loss=replace(loss, manifest=ref.manifest),
             proofs_from=index.config.proofs_from or latest.version + 1,
             revert=None,
             comparison=None,
@@ -120,10 +135,7 @@ async def _write_history(ledger: Ledger, index: Index) -> int:
     puts += [
         (records.version_key(old.version, records.EVALUATION), json.encode(old)) for old in index.evaluations
     ]
-    for start in range(0, len(puts), _BATCH):
-        if (
-            await ledger.write(transactions.restore(entry.revision, dict(puts[start : start + _BATCH])))
-            is None
-        ):
+    for batch in paging.in_batches(dict(puts)):
+        if await ledger.write(transactions.restore(entry.revision, batch)) is None:
             raise LayerfoldError("another restore of this cluster took over from this one")
     return entry.revision

@@ -4,15 +4,15 @@ No record can say what came after it. So the cluster trains no more until an ope
 rounds got, and it then pays the most that those can have cost. `journal/privacy-after-a-loss.md` says why.
 """
 
-import secrets
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
 from layerfold.privacy import accounting
+from layerfold.protocol import numbering
 from layerfold.protocol.messages import Manifest
-from layerfold.protocol.privacy import DEFAULT_DELTA, UNCHOSEN, Budget, Loss, Settlement, Spending
+from layerfold.protocol.privacy import DEFAULT_DELTA, UNCHOSEN, Budget, Loss, Runs, Settlement, Spending
 
 
 class Word(NamedTuple):
@@ -41,7 +41,7 @@ def advice(loss: Loss, budget: Budget | None) -> str:
         )
     begun = f"Rounds after version {loss.version} may have been lost, and with them some privacy budget."
     off = "" if budget else " --without-privacy"
-    last = " --last-version N" if loss.repeats_numbers else ""
+    last = " --last-version N" if holds_the_round(loss) else ""
     by_epsilon = f"`layerfold resume{last} --spent EPSILON{off}`, with the most that it can have spent"
     known = loss.version if loss.settings_version is None else loss.settings_version
     if _is_enough_to_count_rounds(loss, budget):
@@ -61,8 +61,8 @@ def advice(loss: Loss, budget: Budget | None) -> str:
 
 
 def holds_the_round(loss: Loss | None) -> bool:
-    """The open round's number may have been published already, and only an operator can say."""
-    return bool(loss and loss.repeats_numbers and not loss.settlement)
+    """A rescued ledger may have forgotten anything, so nothing is counted or published on its word alone."""
+    return bool(loss and (loss.is_rescue or loss.repeats_numbers) and not loss.settlement)
 
 
 def require_that_round_may_end(loss: Loss | None, budget: Budget | None) -> None:
@@ -92,6 +92,25 @@ def _dearest_round(known: Manifest, budgets: list[Budget]) -> float:
     return max((accounting.round_rho(period) for period in periods if period), default=0.0)
 
 
+def _plain_rounds(loss: Loss, last: int) -> Runs:
+    """Those of the lost rounds up to `last` that had no budget, if nobody changed the settings."""
+    first = loss.version + 1
+    runs = [(first, min(first, last))] * (not loss.open_budget) + [(first + 1, last)] * (not loss.next_budget)
+    return tuple(runs)
+
+
+def _last_version(loss: Loss, word: Word, budget: Budget | None) -> int | None:
+    if word.last_version is None:
+        if holds_the_round(loss):
+            raise LayerfoldError(advice(loss, budget))
+        return None
+    # What a rescue found beyond the ledger's own last version may have been stored and never published.
+    surely = loss.version if loss.settings_version is None else loss.settings_version
+    if word.last_version < surely:
+        raise LayerfoldError(f"version {surely} is known to have been published")
+    return max(word.last_version, loss.version)
+
+
 def settle(
     loss: Loss, known: Manifest, word: Word, number: int, opened: Budget | None, budget: Budget | None
 ) -> Settlement | None:
@@ -106,27 +125,36 @@ def settle(
     rho = before = known.privacy.rho if known.privacy else 0.0
     if not (budget or word.without_privacy):
         raise LayerfoldError(advice(loss, budget))
+    last = _last_version(loss, word, budget)
+    in_doubt: Runs = ((loss.version + 1, known.version - 1 if last is None else last),)
     # The round that was open at the end counts too, since its noised layers may have reached a disk.
     if word.epsilon is not None:
         # It may have been shown at any of these deltas, and means the most at the largest.
         said = accounting.rho_of(word.epsilon, max((each.delta for each in budgets), default=delta))
         rho = max(said, before) + _dearest_round(known, budgets)
-    elif word.last_version is not None and _is_enough_to_count_rounds(loss, budget):
-        if word.last_version < loss.version:
-            raise LayerfoldError(f"version {loss.version} is known to have been published")
-        rho = _after_rounds(known, loss, word.last_version - loss.version + 1)
+    elif last is not None and _is_enough_to_count_rounds(loss, budget):
+        if numbering.may_have_jumped(loss.version, last):
+            raise LayerfoldError(
+                f"the numbers from {loss.version} to {last} may have jumped in another restore or rescue, "
+                "so they do not tell what the lost rounds cost: add --spent EPSILON, with the most that the "
+                "cluster can have spent"
+            )
+        rho, in_doubt = _after_rounds(known, loss, last - loss.version + 1), _plain_rounds(loss, last)
     elif budgets:
         raise LayerfoldError(advice(loss, budget))
-    if loss.repeats_numbers:
-        rho += (number - known.version) * _dearest_round(known, budgets)
-    salt = secrets.token_hex(8) if loss.repeats_numbers else ""
-    return Settlement(number, rho, delta, salt) if budgets or rho > before else None
+    in_doubt = tuple((first, end) for first, end in in_doubt if first <= end)
+    if budgets or rho > before or (known.privacy and in_doubt):
+        return Settlement(number, rho, delta, in_doubt=in_doubt)
+    return None
 
 
-def settled(spent: Spending | None, loss: Loss | None, base: Manifest) -> Spending | None:
-    """For the version after `base`. A settlement ends the period, whose turns are no longer all known."""
-    if not (loss and (paid := loss.settlement) and paid.round == base.version + 1):
-        return spent
+def paid_with(loss: Loss | None, base: Manifest) -> Settlement | None:
+    """The settlement that the version after `base` records."""
+    return paid if loss and (paid := loss.settlement) and paid.round == base.version + 1 else None
+
+
+def settled(spent: Spending | None, paid: Settlement, base: Manifest) -> Spending:
+    """A settlement ends the period, whose turns are no longer all known."""
     rho = max(paid.rho, base.privacy.rho if base.privacy else 0.0)
     since = spent.private_since if spent else None
     return replace(accounting.spending(rho, paid.delta, since), salt=paid.salt)

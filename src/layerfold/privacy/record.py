@@ -1,5 +1,8 @@
 """What a new manifest says of privacy, and which rounds had none."""
 
+import itertools
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from layerfold.privacy import accounting, losses
@@ -16,20 +19,40 @@ def unprotected(manifest: Manifest) -> Runs:
     return ((1, last),) if last else ()
 
 
+def dearest(manifests: Iterable[Manifest]) -> Manifest:
+    """The one that has spent most, and of those the latest."""
+    return max(manifests, key=lambda one: (one.privacy.rho if one.privacy else 0.0, one.version))
+
+
+def _listing(spent: Spending, *lists: Runs) -> Spending:
+    """With all these rounds as unprotected."""
+    runs: list[tuple[int, int]] = []
+    for first, last in sorted(itertools.chain(*lists)):
+        if runs and first <= runs[-1][1] + 1:
+            runs[-1] = runs[-1][0], max(last, runs[-1][1])
+        else:
+            runs.append((first, last))
+    since = spent.private_since and max(spent.private_since, runs[-1][1] + 1 if runs else 0)
+    return replace(spent, unprotected=tuple(runs), private_since=since)
+
+
 def after_round(base: Manifest, private: Spending | None, loss: Loss | None) -> Spending | None:
     """`private` is the round's own account, or None if it had no budget."""
-    runs, number = unprotected(base), base.version + 1
+    spent, more, number = private or accounting.after_plain_round(base.privacy), [], base.version + 1
     # A round that has been paused since it opened has invited nobody.
     if private is None and not (loss and not loss.repeats_numbers):
-        goes_on = runs and runs[-1][1] == base.version
-        runs = (*runs[:-1], (runs[-1][0], number)) if goes_on else (*runs, (number, number))
-    spent = losses.settled(private or accounting.after_plain_round(base.privacy), loss, base)
+        more.append((number, number))
+    if paid := losses.paid_with(loss, base):
+        spent = losses.settled(spent, paid, base)
+        more += paid.in_doubt
     salt = base.privacy.salt if base.privacy else ""
-    return spent and replace(spent, unprotected=runs, salt=spent.salt or salt)
+    return spent and _listing(replace(spent, salt=spent.salt or salt), unprotected(base), tuple(more))
 
 
-def after_restore(restored: Manifest, newest: Manifest) -> Spending | None:
-    """The weights are those of one backup, and the account is that of the newest."""
+def after_restore(restored: Manifest, known: Manifest) -> Spending | None:
+    """The weights are those of one version, and the account is that of the `dearest`."""
     since = restored.privacy.private_since if restored.privacy else None
-    spent = newest.privacy or restored.privacy
-    return spent and replace(spent, private_since=since, unprotected=unprotected(restored), turns=())
+    spent = known.privacy or restored.privacy
+    return spent and _listing(
+        replace(spent, private_since=since, turns=()), unprotected(restored), unprotected(known)
+    )

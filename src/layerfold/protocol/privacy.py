@@ -84,9 +84,9 @@ class Spending(Struct, frozen=True, kw_only=True):
     turns: tuple[TurnFile, ...] = ()
     """Never served to phones."""
     unprotected: Runs | None = None
-    """The rounds that had no budget. None if release 0.2.0 wrote this."""
+    """The rounds that had no budget, or were lost and may have had none. None if release 0.2.0 wrote this."""
     salt: str = ""
-    """Set once round numbers have been used twice, so that nothing keyed by them repeats."""
+    """Set by release 0.3.0 once round numbers had been used twice, so that nothing keyed by them repeats."""
 
 
 class Settlement(Struct, frozen=True):
@@ -96,6 +96,8 @@ class Settlement(Struct, frozen=True):
     rho: float
     delta: float
     salt: str = ""
+    in_doubt: Runs = ()
+    """The lost rounds that may have had no budget."""
 
 
 class Loss(Struct, frozen=True, kw_only=True):
@@ -111,7 +113,8 @@ class Loss(Struct, frozen=True, kw_only=True):
     settings_version: int | None = None
     """The version as of which those budgets are known, if that is an earlier one."""
     repeats_numbers: bool = False
-    """The open round may have been published once already, with other updates."""
+    """The open round may have been published once already. Only a rescue by release 0.3.0 left it open."""
+    is_rescue: bool = False
     is_repeated: bool = False
     """An earlier loss was not paid for yet."""
     settlement: Settlement | None = None

@@ -6,7 +6,7 @@ from typing import Literal
 from msgspec import Struct, field, json
 
 from layerfold.protocol import formats
-from layerfold.protocol.messages import LayerFiles, Receipt, SignedKeyring, VersionRef
+from layerfold.protocol.messages import FileRef, LayerFiles, Receipt, SignedKeyring, VersionRef
 from layerfold.protocol.pace import Pace
 from layerfold.protocol.privacy import Loss
 from layerfold.protocol.scores import Comparison
@@ -27,6 +27,7 @@ SEAL = "live/seal"  # the fingerprint of the seal key, as a JSON string
 CLOCK = "live/clock"  # Clock
 DIGEST = "live/digest"  # the aggregator's digest.Digest, with more members than bookkeepers or one gone
 PLAN = "live/plan"  # Plan
+RESCUE = "live/rescue"  # Rescue, the last one
 ROSTER = "live/roster"  # empty. It is rewritten whenever a member comes or goes.
 MEMBER = "live/member/"  # + incarnation: Member. Deleting it fences the incarnation for good.
 BEAT = "live/beat/"  # + incarnation: Beat
@@ -57,6 +58,7 @@ STARTS = "note/starts/"  # + a storage node's name: the dates of its last few st
 BACKUP = "note/backup"  # operator.LastBackup
 
 RESTORE = "restore"  # a mark that is present while a restore fills the ledger, which takes many transactions
+RESCUES = "rescues/"  # + a rescue's id: empty. It keeps a late node from marking that one again.
 EARLY_MAKERS = "makers"  # as Config.makers: those admitted before the first round, which takes them over
 BARRIER = "storage/barrier"  # the name of a starting node, written to learn that its etcd member is current
 RESHAPED = "storage/reshaped"  # empty. It is written whenever a node is added or retired.
@@ -113,6 +115,21 @@ def decode_round(data: bytes) -> Round:
     return formats.decode(data, Round, LEDGER_FORMAT, "the ledger")
 
 
+class Rescue(Struct, frozen=True):
+    """The ledger started without most of its disks, so it may have gone back."""
+
+    id: str
+    is_finished: bool = False
+    """Until then it may lack versions that the storage nodes hold, and its open round may be an old one."""
+
+
+UNFINISHED_RESCUE = "a rescue has begun: `layerfold nodes declare-lost` must run to its end"
+
+
+def is_being_rescued(rescue: Rescue | None) -> bool:
+    return rescue is not None and not rescue.is_finished
+
+
 class Revert(Struct, frozen=True):
     """An operator's word that `round` publishes the weights of `target`. It says nothing to later rounds."""
 
@@ -135,6 +152,8 @@ class Config(Struct, frozen=True, kw_only=True):
     comparison: Comparison | None = None
     release_floor: int = 0
     """Release numbers start above this. A restore raises it past any that the backup missed."""
+    kept_through: int = -1
+    """A rescue may have lost pins and releases, so versions up to this stay until a retention is set anew."""
     makers: dict[str, dict[str, str]] = {}
     """Maker -> key id -> Ed25519 public key in hex."""
     operators: dict[str, str] = {}
@@ -342,6 +361,8 @@ class VersionEntry(Struct, frozen=True, kw_only=True):
     has_receipts: bool = True
     has_state: bool = True
     """The optimiser's state, which goes with the weights or sooner."""
+    unhonoured: FileRef | None = None
+    """Of a version that a rescue published: the receipts that it knew in the round that it dropped."""
 
 
 def decode_entry(data: bytes) -> VersionEntry:

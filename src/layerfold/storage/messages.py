@@ -14,6 +14,7 @@ RESTART = "/v1/restart"  # POST a `life`: stop the etcd member of that life, and
 BLOBS = "/v1/blobs"  # POST: store the blobs that BATCH_HEADER lists. GET BLOBS/NAME: see WANT_HEADER.
 SMALL = "/v1/small"  # POST a list of blob names: name -> bytes, for those up to SMALL_BYTES that it has
 HELD = "/v1/held"  # POST a list of blob names: the copies and pieces of them that it vouches for
+STORED = "/v1/stored"  # POST the same: all that it has of them, checked or not
 DELETE = "/v1/delete"  # POST a list of blob names
 CHECK = "/v1/check"  # POST a list of blob names: hash what it has of them, and set aside what is damaged
 PUBLISHED = "/v1/published"  # GET: the names of the node's "published" blobs
@@ -112,6 +113,8 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     certificate_expires_at: float | None = None
     fault: Fault | None = None
     date: float | None = None
+    rescues: frozenset[str] = frozenset()
+    """Those that it will mark in the ledger before it serves."""
 
     @property
     def map(self) -> StorageMap:

@@ -2,7 +2,8 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import Protocol
 
@@ -12,12 +13,14 @@ from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.names import Bytes
 from layerfold.storage import Cluster, messages
+from layerfold.storage.client.peers import Peers
 from layerfold.storage.coding import pieces
 from layerfold.storage.garbage import number_in
 from layerfold.storage.node.datadir import BLOB_FOLDER, read_memory
 from layerfold.storage.node.disk import BadBlob, Disk
 
 LIST_TIMEOUT_S = 5.0
+_NAMES_A_QUESTION = 1000
 
 
 class Source(Protocol):
@@ -28,29 +31,58 @@ class Source(Protocol):
         """The bytes, checked against the name."""
 
 
+async def _listings(peers: Peers, path: str) -> dict[str, set[str] | Unavailable]:
+    """By each storage node's URL."""
+
+    async def ask(url: str) -> set[str] | Unavailable:
+        try:
+            return await peers.call(url + path, None, set[str], LIST_TIMEOUT_S)
+        except Unavailable as error:
+            return error
+
+    return dict(zip(peers.urls, await asyncio.gather(*map(ask, peers.urls)), strict=True))
+
+
 class Servers:
     def __init__(self, cluster: Cluster) -> None:
         self._peers = cluster.peers
         self.get = cluster.blobs.get
 
     async def markers(self) -> set[str]:
-        listed, failures = await self._listed(messages.PUBLISHED)
-        if not listed:
-            raise Unavailable(f"no storage node answered ({failures[0]})")
+        answers = list((await _listings(self._peers, messages.PUBLISHED)).values())
+        if not (listed := [answer for answer in answers if isinstance(answer, set)]):
+            raise Unavailable(f"no storage node answered ({answers[0]})")
         return set().union(*listed)
 
-    async def manifests(self, insists: bool) -> set[str]:
-        """Published or not. With `insists` a majority must answer, so that no published one is missed."""
-        listed, _ = await self._listed(messages.MANIFESTS)
-        if insists and len(listed) < messages.majority(len(self._peers.urls)):
-            raise Missing("most storage nodes do not answer")
-        return set(map(pieces.blob_of, set().union(*listed)))
 
-    async def _listed(self, path: str) -> tuple[list[set[str]], list[BaseException]]:
-        calls = (self._peers.call(url + path, None, set[str], LIST_TIMEOUT_S) for url in self._peers.urls)
-        answers = await asyncio.gather(*calls, return_exceptions=True)
-        failures = [answer for answer in answers if isinstance(answer, BaseException)]
-        return [answer for answer in answers if isinstance(answer, set)], failures
+class Witnesses(Servers):
+    """Enough storage nodes that what none of them has is gone. Each must answer every question."""
+
+    def __init__(self, cluster: Cluster, manifests: dict[str, set[str]]) -> None:
+        super().__init__(cluster)
+        self._manifests = manifests
+
+    @classmethod
+    async def of(cls, cluster: Cluster, lost: Collection[str]) -> "Witnesses":
+        """All nodes but the `lost`, or else a majority that is not empty."""
+        nodes, answers = cluster.peers.nodes, await _listings(cluster.peers, messages.MANIFESTS)
+        listed = {url: answer for url, answer in answers.items() if isinstance(answer, set)}
+        silent = [name for name, url in nodes.items() if url not in listed and name not in lost]
+        if silent and sum(map(bool, listed.values())) < messages.majority(len(nodes)):
+            raise Unavailable(f"start {', '.join(silent)}, empty if the disk is gone: it may hold versions")
+        return cls(cluster, listed)
+
+    async def manifests(self) -> set[str]:
+        return {pieces.blob_of(name) for listed in self._manifests.values() for name in listed}
+
+    async def whole(self, blobs: Collection[str]) -> set[str]:
+        asked, held = sorted(blobs), defaultdict[str, set[str]](set)
+        for start in range(0, len(asked), _NAMES_A_QUESTION):
+            some = asked[start : start + _NAMES_A_QUESTION]
+            for url in self._manifests:
+                for name in await self._peers.call(url + messages.STORED, some, list[str], LIST_TIMEOUT_S):
+                    held[pieces.blob_of(name)].add(name)
+        return {blob for blob, stored in held.items() if not pieces.lacking(stored)}
 
 
 class Directories:
@@ -91,7 +123,9 @@ class Directories:
         return None
 
 
-async def published(source: Source, version: int | None = None) -> list[VersionRef]:
-    """Oldest first, or only `version`. Retention may have taken the weights of some."""
-    listed = sorted((n for n in await source.markers() if version in (None, number_in(n))), key=number_in)
-    return [msgspec.json.decode(await source.get(name), type=VersionRef) for name in listed]
+async def published(source: Source, version: int | None = None) -> VersionRef | None:
+    """The latest, or `version`. Retention may have taken its weights."""
+    listed = [name for name in await source.markers() if version in (None, number_in(name))]
+    if not listed:
+        return None
+    return msgspec.json.decode(await source.get(max(listed, key=number_in)), type=VersionRef)

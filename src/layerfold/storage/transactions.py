@@ -24,7 +24,9 @@
 | prune | config; release; each entry | versions' entries, or deletes them |
 | keys | round; secrets | secrets |
 | restore | no round; the restore's mark | the mark, and then old versions' records |
-| recall | round; config; storage | forgotten versions; with the last, the next round, as publish |
+| rescue | no such rescue | the mark that the ledger may have gone back; fences every member |
+| recall | round; the rescue's mark | versions' entries, as the storage nodes have them |
+| jump | round; config; storage; the mark | a version under a new number, and its round; deletes the work |
 | admit | no round; the early makers | the early makers |
 | init | no round; storage; the restore's mark; the early makers | the first records; deletes those two |
 | epoch, nodes | storage | the list of storage nodes; notes the node's start |
@@ -294,17 +296,32 @@ def restore(mark_revision: int, old_records: Mapping[str, bytes]) -> Transaction
     return Transaction("restore", {records.ROUND: 0, records.RESTORE: mark_revision}, old_records)
 
 
-def recall(
-    seen: Seen, entries: Iterable[records.VersionEntry], then: tuple[records.Round, records.Config] | None
+def rescue(rescue_id: str) -> Transaction:
+    once = records.RESCUES + rescue_id
+    puts = {once: b"", records.RESCUE: encode(records.Rescue(rescue_id))} | _NEW_ROSTER
+    return Transaction("rescue", {once: 0}, puts, [under(records.MEMBER), under(records.BEAT)])
+
+
+def recall(seen: Seen, puts: Mapping[str, bytes], gone: int | None = None) -> Transaction:
+    """`gone` is a version of which nothing is left."""
+    prefixes = () if gone is None else (records.VERSION, records.EVALUATION)
+    deletes = [records.version_key(gone or 0, prefix) for prefix in prefixes]
+    return Transaction("recall", unchanged(seen, records.ROUND, records.RESCUE), puts, deletes)
+
+
+def jump(
+    seen: Seen,
+    entry: records.VersionEntry,
+    next_round: records.Round,
+    config: records.Config,
+    more: Mapping[str, bytes],
 ) -> Transaction:
-    """`then` follows the last of these versions. It ends the round that was open, and fences its members."""
-    guards = unchanged(seen, records.ROUND, records.CONFIG, records.STORAGE)
-    puts = {records.version_key(entry.ref.version): encode(entry) for entry in entries}
-    if then is None:
-        return Transaction("recall", guards, puts)
-    puts |= {records.ROUND: encode(then[0]), records.CONFIG: encode(then[1])} | _NEW_ROSTER
+    """Drops the round that was open, and fences its members."""
+    guards = unchanged(seen, records.ROUND, records.CONFIG, records.STORAGE, records.RESCUE, *more)
+    puts = {records.version_key(entry.ref.version): encode(entry), records.ROUND: encode(next_round)}
+    puts |= {records.CONFIG: encode(config), records.PRUNED: b"", **more} | _NEW_ROSTER
     deletes = map(under, (records.WORK, records.SEQUENCE, records.MEMBER, records.BEAT))
-    return Transaction("recall", guards, puts, list(deletes))
+    return Transaction("jump", guards, puts, list(deletes))
 
 
 def admit_early(seen: Seen, makers: Mapping[str, Mapping[str, str]]) -> Transaction:

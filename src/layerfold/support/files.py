@@ -1,37 +1,68 @@
 """Writes that a crash or a second run cannot leave half done."""
 
+import errno
+import fcntl
 import os
 import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 
-def sync_directory(path: Path | str) -> None:
+@contextmanager
+def _opened(path: Path | str) -> Iterator[int]:
     descriptor = os.open(path, os.O_RDONLY)
     try:
-        os.fsync(descriptor)
+        yield descriptor
     finally:
         os.close(descriptor)
 
 
+def sync_directory(path: Path | str) -> None:
+    with _opened(path) as descriptor:
+        os.fsync(descriptor)
+
+
+def make_directory(path: Path, mode: int = 0o777) -> None:
+    """With its parents, and so that a power cut leaves them."""
+    if not path.is_dir():
+        make_directory(path.parent)
+        path.mkdir(mode, exist_ok=True)
+        sync_directory(path.parent)
+
+
 def write(
-    path: Path, data: bytes | bytearray | memoryview, *, secret: bool = False, synced: bool = True
+    path: Path,
+    data: bytes | bytearray | memoryview | list[memoryview],
+    *,
+    secret: bool = False,
+    synced: bool = True,
 ) -> None:
     """A secret is for its owner alone, and raises `FileExistsError` rather than replace another.
 
     Unless it is `synced`, a power cut can still leave the file short.
     """
-    path.parent.mkdir(parents=True, exist_ok=True)
+    make_directory(path.parent)
     with tempfile.TemporaryDirectory(dir=path.parent) as scratch:
         draft = Path(scratch, path.name)
         with draft.open("wb") as file:
-            file.write(data)
+            file.writelines(data if isinstance(data, list) else [data])
+            draft.chmod(0o600 if secret else 0o644)
             if synced:
                 file.flush()
                 os.fsync(file.fileno())
-        draft.chmod(0o600 if secret else 0o644)
         if secret:
-            path.hardlink_to(draft)
+            _rename_unless_taken(draft, path)
         else:
             draft.replace(path)
     if synced:
         sync_directory(path.parent)
+
+
+def _rename_unless_taken(draft: Path, path: Path) -> None:
+    """A hard link would need no lock, but exFAT has none, and offline keys are kept on such disks."""
+    with _opened(path.parent) as folder:
+        fcntl.flock(folder, fcntl.LOCK_EX)
+        if os.path.lexists(path):
+            raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), str(path))
+        draft.replace(path)

@@ -18,6 +18,7 @@ from layerfold.aggregator.settings import OWN_FILES, AggregatorSettings
 from layerfold.aggregator.state.notary import Notary
 from layerfold.aggregator.state.tracker import State, Tracker, now_s
 from layerfold.aggregator.state.view import View
+from layerfold.privacy import losses
 from layerfold.protocol import tickets, tokens
 from layerfold.protocol.messages import CheckIn, ComeBack, ComeBackReason, Compare, Invitation
 from layerfold.protocol.privacy import Bound
@@ -40,6 +41,10 @@ class Candidate(NamedTuple):
 def authenticate(state: State, token: str, *roles: tokens.Role) -> tokens.Caller:
     """With no `roles`, any will do."""
     caller = tokens.verify(token, state.view.config.makers, state.view.config.operators)
+    if caller.role in ("phone", "maker") and losses.holds_the_round(state.view.config.loss):
+        raise Refusal(
+            Reason.UNAVAILABLE, "the ledger was rescued, and may not know that a key was revoked", 30
+        )
     if roles and caller.role not in roles:
         raise Refusal(Reason.FORBIDDEN, f"this needs the token of: {' or '.join(roles)}")
     return caller

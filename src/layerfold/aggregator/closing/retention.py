@@ -80,8 +80,11 @@ class Pruner:
 
     async def prune(self, state: State, date_s: float, now_s: float) -> None:
         view = state.view
+        if view.config.loss:  # The retention may be an old one too.
+            return
         await self._read_up_to(view.round.base.version)
         retention, protected = view.config.retention, view.shipping.protected()
+        protected.update(version for version in self._entries if version <= view.config.kept_through)
         changes = iter(due(self._entries, state, retention, protected, date_s, now_s).items())
         while batch := dict(islice(changes, _ENTRIES_A_WRITE)):
             gone = [

@@ -24,7 +24,7 @@ from layerfold.aggregator.state.archive import Archive
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.tracker import State, Tracker, now_s
 from layerfold.learning.fixed_point import Scaled
-from layerfold.privacy import blinding
+from layerfold.privacy import blinding, losses
 from layerfold.protocol import names
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal
@@ -142,7 +142,7 @@ class Uploads:
 
     async def _screen(self, ticket: Ticket, digest: str, size_bytes: int) -> Receipt | None:
         """Return the receipt if there is one already, or None if the body is wanted."""
-        state = await self._tracker.recent()
+        state = await self._tracker.lately()
         most_bytes = state.book.format.max_bytes
         # The usual upload needs no read of the ledger here: its claim checks the round again.
         if (
@@ -163,7 +163,7 @@ class Uploads:
         """Return the receipt, or None if the round is open to this phone."""
         phone, arrived = _phone(ticket), self._arrived_in(ticket.round)
         arrived.heard(phone, now_s())
-        if receipt := await self._decided(await self._tracker.recent(), ticket, digest):
+        if receipt := await self._decided(await self._tracker.lately(), ticket, digest):
             return receipt
         state = await self._tracker.fresh_soon()
         if settled := self._settling(state, ticket):
@@ -320,6 +320,8 @@ class Uploads:
             return Refusal(Reason.BEHIND, f"this server has not seen round {ticket.round}")
         if self._settling(state, ticket):
             return Refusal(Reason.IN_PROGRESS, "an attempt by this phone is being saved")
+        if losses.holds_the_round(view.config.loss):
+            return Refusal(Reason.UNAVAILABLE, "the ledger was rescued, and this round will be dropped", 30)
         if not self._is_in_time(state, ticket):
             return Refusal(Reason.ROUND_CLOSING, f"round {book.number} takes no new updates")
         if ticket.key_id not in view.config.makers.get(ticket.maker, ()):

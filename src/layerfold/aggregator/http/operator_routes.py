@@ -98,7 +98,9 @@ class OperatorRoutes:
         changes = await changes_in(request)
 
         def change(state: State) -> records.Config:
-            return replace(state.view.config, retention=patched(state.view.config.retention, changes))
+            config = state.view.config
+            kept_through = -1 if "versions" in changes else config.kept_through
+            return replace(config, retention=patched(config.retention, changes), kept_through=kept_through)
 
         return json_answer((await self._configure(request, change)).retention)
 

@@ -104,7 +104,9 @@ class Archive:
         return await self._read(round_number, each(await self._load_shard_list(round_number), scan))
 
     async def unhonoured(self, round_number: int) -> list[Unhonoured]:
-        file = (await self._record(round_number)).unhonoured
+        entry, _ = await self._entry(round_number)
+        dropped = entry.unhonoured if entry and entry.has_receipts else None
+        file = dropped or (await self._record(round_number)).unhonoured
         return msgspec.json.decode(await self._blobs.get(file.name), type=list[Unhonoured]) if file else []
 
     async def _read(self, round_number: int, reading: Awaitable[T]) -> T:

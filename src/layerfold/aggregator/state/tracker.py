@@ -28,8 +28,9 @@ from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import commit_key
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import transactions
+from layerfold.storage.client.monotonic import MonotonicLedger
 from layerfold.storage.gateway import MAX_OPERATIONS
-from layerfold.storage.interfaces import Blobs, Entry, Ledger, Snapshot, Span, Transaction, under
+from layerfold.storage.interfaces import Blobs, Entry, Snapshot, Span, Transaction, under
 from layerfold.support.sharing import SharedRead, spawn
 from layerfold.support.tasks import each
 
@@ -71,7 +72,9 @@ def now_s() -> float:
 
 
 class Tracker:
-    def __init__(self, ledger: Ledger, blobs: Blobs, settings: AggregatorSettings, process: str) -> None:
+    def __init__(
+        self, ledger: MonotonicLedger, blobs: Blobs, settings: AggregatorSettings, process: str
+    ) -> None:
         self.ledger, self.blobs, self._settings = ledger, blobs, settings
         self._pooling = Pooling(process)
         self.my_id = ""
@@ -115,6 +118,14 @@ class Tracker:
     async def recent(self) -> State:
         """The last state read. Good for what the ledger will check again, and for what cannot be undone."""
         return self.state or await self.fresh()
+
+    async def lately(self) -> State:
+        """The same for an answer from memory, which a server that is cut off must stop giving.
+
+        The others may have been rescued or restored since, and would contradict it.
+        """
+        is_old = now_s() - self.read_at_s > self._settings.give_up_s
+        return await (self.fresh() if is_old else self.recent())
 
     async def with_every_beat(self, state: State) -> State:
         """For an operator's eyes. Nothing that runs all the time may ask for this."""
@@ -176,7 +187,11 @@ class Tracker:
             if view.round.phase != "open" and not (view.is_booked or book.final):
                 asked.append(records.FINAL)
             asked += extras[: MAX_OPERATIONS - len(asked) - len(transaction.puts) - len(transaction.deletes)]
-        return _Reply(asked, await self.ledger.read(*asked, after=transaction))
+        return await self._read(asked, transaction)
+
+    async def _read(self, asked: Sequence[str | Span], after: Transaction) -> _Reply:
+        self.ledger.follow_rescue(snapshot := await self.ledger.read(*asked, after=after))
+        return _Reply(asked, snapshot)
 
     def _next_commits(self, state: State) -> list[str]:
         """Asking for these before they are known to exist spares most polls a second read."""
@@ -191,7 +206,7 @@ class Tracker:
                 return self.state
             if (view := self._view_of(reply)) is None and self._is_roster_old(reply.snapshot):
                 asked = [*reply.asked[: MAX_OPERATIONS - 3], under(records.MEMBER), under(records.SEQUENCE)]
-                reply = _Reply(asked, await self.ledger.read(*asked, after=transactions.nothing()))
+                reply = await self._read(asked, transactions.nothing())
                 self._keep_roster(View(reply.snapshot), reply.snapshot)
                 view = self._view_of(reply)
             if view is None:

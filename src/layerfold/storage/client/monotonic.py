@@ -3,10 +3,11 @@
 An aggregator's sums and a storage node's catalogue only go forward. Mixed with an older state, they would
 lose updates, count them twice or sweep live files. That state can come in two ways. An etcd member that was
 paused may answer one linearizable read from before the pause. And a ledger that is restored, or has lost a
-majority of its disks, goes back for good.
+majority of its disks, goes back for good. Its revisions then catch up again, so a rescue also has an id.
 """
 
 from layerfold.errors import Unavailable
+from layerfold.protocol import records
 from layerfold.storage.interfaces import Ledger, Snapshot, Span, Transaction
 
 GONE_BACK = "the ledger has gone back to an earlier state"
@@ -19,7 +20,18 @@ class MonotonicLedger:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
         self._revision = 0
+        self._rescue_id: str | None = None
         self.has_gone_back = False
+
+    def follow_rescue(self, snapshot: Snapshot) -> None:
+        """Call this with each read of the live keys, before anything is made of it."""
+        rescue = snapshot.decoded(records.RESCUE, records.Rescue)
+        rescue_id = rescue.id if rescue else ""
+        self.has_gone_back |= self._rescue_id not in (None, rescue_id)
+        self._usable()
+        if records.is_being_rescued(rescue):
+            raise Unavailable(records.UNFINISHED_RESCUE)
+        self._rescue_id = rescue_id
 
     async def read(self, *keys: str | Span, after: Transaction | None = None) -> Snapshot:
         seen = self._revision

@@ -31,6 +31,8 @@ class Memory(Struct, frozen=True, kw_only=True):
     epoch: int = 0
     learner: bool = False
     """Its etcd member may have no vote."""
+    rescues: frozenset[str] = frozenset()
+    """Under each of these ids an empty node may have voted. The ledger must say so before it is served."""
 
 
 class _Envelope(Struct):

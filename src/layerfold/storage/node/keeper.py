@@ -34,7 +34,7 @@ SWEEP_S = 30.0
 """Writers delete what they replace, and a publication ends the rest, so this is for what a crash leaves."""
 SWEPT_KEYS_PER_S = 2000
 """All nodes' sweeps together read about this many at most. With many aggregators they are put off."""
-NEWS = (records.STORAGE, records.RESHAPED, records.ROUND, records.PRUNED)
+NEWS = (records.STORAGE, records.RESHAPED, records.ROUND, records.PRUNED, records.RESCUE)
 CENSUS_S = 2.0
 REREAD_S = 600.0
 REREAD_S_PER_VERSION = 0.02
@@ -71,11 +71,12 @@ class Keeper:
         self._renewal = Renewal(state.settings.name)
         self._epoch = 0
         self._latest_at_epoch = -1
+        self._rescue_revisions: set[int] = set()
 
     async def run(self) -> None:
         """Return if the ledger goes back, since the catalogue would then be ahead of it."""
         state = self._state
-        while self._enrolment.is_current:
+        while self._enrolment.is_current and len(self._rescue_revisions) <= 1:
             pause_s = 0.1
             try:
                 if state.has_ledger and not state.takes_writes:
@@ -116,6 +117,11 @@ class Keeper:
         if (news := max(map(snapshot.revision_of, NEWS))) != self._news:
             self._news, self._busy_until = news, time.monotonic() + BUSY_S
         self._enrolment.follow(snapshot)
+        self._rescue_revisions.add(snapshot.revision_of(records.RESCUE))
+        if records.is_being_rescued(snapshot.decoded(records.RESCUE, records.Rescue)):
+            raise Unavailable(records.UNFINISHED_RESCUE)  # It needs files that the ledger does not list yet.
+        if len(self._rescue_revisions) > 1:
+            return True
         if records.ROUND in snapshot.entries:
             await self._read_entries(
                 snapshot.revision_of(records.ROUND), snapshot.revision_of(records.PRUNED)

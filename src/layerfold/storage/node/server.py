@@ -131,6 +131,8 @@ class _Handler:
             return self._reply_json(self.server.ledger.transact(self._json(gateway.Request)))
         if self.path == messages.HELD:
             return self._reply_json(state.vouched_for(self._json(list[str])))
+        if self.path == messages.STORED:
+            return self._reply_json(set(state.disk.stored(self._json(list[str]))) - state.disk.set_aside)
         if self.path == messages.SMALL:
             return self._send_small(state, self._json(list[str])[: messages.MAX_BATCH_BLOBS])
         if self.path == messages.BLOBS:

@@ -223,4 +223,5 @@ class NodeState:
             free_bytes=self._room_bytes() if self.holds_blobs or not self.is_voter else None,
             fault=self._fault(),
             date=time.time(),
+            rescues=memory.rescues,
         )

@@ -81,6 +81,9 @@ class EtcdAdmin:
         request.success += gateway.read_request(records.STORAGE, records.RESHAPED).success
         return (await self._call(gateway.TXN, request, gateway.Reply)).snapshot()
 
+    async def mark_rescue(self, rescue_id: str) -> None:
+        await self._call(gateway.TXN, gateway.write_request(transactions.rescue(rescue_id)), gateway.Reply)
+
     async def ping(self) -> None:
         """Succeeds only if this member has applied all that was committed."""
         await self._call(gateway.TXN, gateway.read_request(records.BARRIER), gateway.Reply)

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import logging
 import random
+import secrets
 import shutil
 import time
 from collections.abc import Mapping
@@ -59,6 +60,8 @@ async def survey(state: NodeState, peers: Peers) -> Survey:
     for info in found.values():
         state.learn_nodes(info.map, info.epoch)
     state.require_membership()
+    if state.is_voter:
+        state.data.remember(rescues=state.data.memory.rescues.union(*(i.rescues for i in found.values())))
     return {name: info for name, info in found.items() if state.map.voters.get(name) == asked[name]}
 
 
@@ -75,6 +78,7 @@ class Joining:
         self._name, self._peer_url, self._data = state.settings.name, state.settings.etcd_peer_url, state.data
         self._report = Report()
         self._first_barrier_s = 0.0
+        self._rescue_id = secrets.token_hex(8)
 
     async def attempt(self, failures: int) -> Launch:
         """Raise `Unavailable` with what it is waiting for. `failures` counts bad starts in a row."""
@@ -211,9 +215,7 @@ class Joining:
         running = {name: info.launched_in for name, info in others.items() if info.running}
         if stale := startup.to_stop(len(state.map.voters), running, current):
             for name in stale:
-                await self._peers.call(
-                    state.map.voters[name] + messages.RESTART, others[name].life, bool, TIMEOUT_S
-                )
+                await self._restart(others[name])
             raise Unavailable(f"waiting for {', '.join(stale)} to restart etcd")
         state.launched_in = current
         if self._report.position:
@@ -221,10 +223,34 @@ class Joining:
         # Declared lost: it starts empty, under its old identity, beside a member that has a log.
         if not running:
             raise Unavailable("waiting for a node that has a ledger to start")
+        await self._announce_rescue(others)
         url = f"{others[min(running)].peer_url}/members"
         members = await self._peers.call(url, None, list[PeerMember], TIMEOUT_S)
         await self._set_folder_aside()
         return self._launch([EtcdMember(member.id, member.peer_urls) for member in members])
+
+    async def _announce_rescue(self, others: Survey) -> None:
+        """If its vote can take the ledger back, no member may serve again before the ledger says so.
+
+        Each takes the id from its next survey. One that is serving makes none, and shows no log.
+        """
+        if serving := [info for info in others.values() if info.serving]:
+            await asyncio.gather(*map(self._restart, serving))
+            raise Unavailable(f"waiting for {serving[0].name} to restart etcd")
+        reports = [info.report for info in others.values() if info.report]
+        if not startup.may_go_back(len(self._state.map.voters), reports):
+            return
+        if self._rescue_id not in (known := self._data.memory.rescues):
+            self._data.remember(rescues=known | {self._rescue_id})
+            raise Unavailable("telling the others that the ledger may go back")
+        for info in others.values():
+            if (info.running or info.starting) and self._rescue_id not in info.rescues:
+                raise Unavailable(f"waiting for {info.name} to hear that the ledger may go back")
+
+    async def _restart(self, info: NodeInfo) -> None:
+        await self._peers.call(
+            self._state.map.voters[info.name] + messages.RESTART, info.life, bool, TIMEOUT_S
+        )
 
     def _decide(self, others: Survey) -> str:
         reports = {name: info.report for name, info in others.items() if info.report}

@@ -249,7 +249,10 @@ class Member:
 
     async def _serve(self, others: Survey) -> None:
         cluster = next((info.cluster for info in others.values() if info.formed and info.cluster), "")
-        self._data.remember(formed=True, learner=False, cluster=cluster or self._data.memory.cluster)
+        for rescue_id in sorted(self._data.memory.rescues):
+            await self._own.mark_rescue(rescue_id)
+        cluster = cluster or self._data.memory.cluster
+        self._data.remember(formed=True, learner=False, cluster=cluster, rescues=frozenset())
         self._state.report = Report("running", formed=True)
         self._failures, self._last_failure = 0, ""
         self._state.serving = True

@@ -60,6 +60,11 @@ def decide(me: str, nodes: Collection[str], reports: Mapping[str, Report], lost:
     return Decision("wait", f"waiting for {_listed(sorted([*active, *chosen]))} to make a ledger majority")
 
 
+def may_go_back(size: int, reports: Collection[Report]) -> bool:
+    """Whether a write that a majority had can be in none of these nodes' logs."""
+    return sum(report.position is not None for report in reports) + majority(size) <= size
+
+
 def to_stop(size: int, launched_in: Mapping[str, str], generation: str) -> list[str]:
     """Before anyone takes the second way: the running members that must stop, having outlived some other.
 

@@ -1,0 +1,253 @@
+"""A folder of one cluster's backups. Every file in it either has its hash in its name, or is empty.
+
+| Name | What it is |
+|---|---|
+| `files/` | The blobs, which all backups share. |
+| `backup-TIME.HASH` | One backup's index. It is written last, so one that was cut short is no backup. |
+| `expired/N` | Excuses the absence of round N's receipts, which the cluster's retention had ended. |
+| `restored/N` | A restore from here has used the number N. |
+| `lock` | Held by the one writer. |
+"""
+
+import asyncio
+import fcntl
+import os
+import shutil
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import contextmanager
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from msgspec import Struct, json
+from msgspec.structs import replace
+
+from layerfold.errors import LayerfoldError
+from layerfold.protocol import formats, names, numbering, records, weights
+from layerfold.protocol.messages import Manifest
+from layerfold.protocol.operator import Evaluation
+from layerfold.protocol.settings import RoundSettings
+from layerfold.protocol.shipping import Shipping
+from layerfold.storage.garbage import number_in
+from layerfold.support import files
+from layerfold.support.tasks import each
+
+BACKUP_FORMAT = 1
+_BATCH_BYTES = 4 << 20
+_BATCH_FILES = 128
+
+
+class Index(Struct, frozen=True, kw_only=True):
+    """The ledger without the open round's work."""
+
+    format: int = BACKUP_FORMAT
+    taken_at: float
+    sequence: int = 0
+    """Above that of every backup that was in the folder before it. 0 up to release 0.3.0."""
+    service_age_s: float
+    config: records.Config
+    secrets: records.Secrets
+    release: Shipping | None
+    versions: list[records.VersionEntry]
+    """Oldest first."""
+    evaluations: list[Evaluation]
+    files: list[str] = []
+    open_settings: RoundSettings | None = None
+    """Those of the round that was open. None before release 0.3.0."""
+
+
+class Summary(Struct, frozen=True):
+    index: str
+    version: int
+    versions_with_weights: int
+    files: int
+    size_bytes: int
+
+
+def summary(path: Path, index: Index, size_bytes: int) -> Summary:
+    with_weights = sum(entry.has_weights for entry in index.versions)
+    return Summary(str(path), index.versions[-1].ref.version, with_weights, len(index.files), size_bytes)
+
+
+class Listing(NamedTuple):
+    indexes: dict[Path, Index]
+    """Oldest first, by what they hold and not by their dates. Each has only its latest version."""
+    damaged: dict[Path, LayerfoldError]
+
+    def damaged_newer(self) -> list[Path]:
+        """Only its name says how new an unreadable one is."""
+        newest = next(reversed(self.indexes), None)
+        return [path for path in self.damaged if newest is None or path.name > newest.name]
+
+
+class Folder:
+    def __init__(self, path: Path) -> None:
+        self.path, self.files = path, path / "files"
+
+    def listing(self) -> Listing:
+        found, damaged = {}, {}
+        for path in sorted(self.path.glob("backup-*Z.*")):
+            try:
+                index = _read_index(path)
+            except LayerfoldError as error:
+                damaged[path] = error
+            else:
+                found[path] = replace(index, versions=index.versions[-1:], evaluations=[], files=[])
+        ordered = sorted(found.items(), key=lambda one: (one[1].versions[-1].ref.version, one[1].sequence))
+        return Listing(dict(ordered), damaged)
+
+    def read(self, name: str) -> bytes:
+        return _read_checked(self.files / name)
+
+    def manifest(self, index: Index) -> Manifest:
+        return weights.decode_manifest(self.read(index.versions[-1].ref.manifest))
+
+    @contextmanager
+    def writing(self) -> Iterator[None]:
+        for folder in (self.path, self.files):
+            files.make_directory(folder, 0o700)
+        with (self.path / "lock").open("ab") as lock:
+            try:
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise LayerfoldError(f"another backup is being written to {self.path}") from None
+            for draft in self.files.glob("tmp*"):  # of one that was killed
+                shutil.rmtree(draft)
+            yield
+
+    def write_index(self, index: Index) -> Path:
+        data = json.encode(index)
+        stamp = datetime.fromtimestamp(index.taken_at, UTC).strftime("%Y%m%dT%H%M%S.%fZ")
+        files.write(path := self.path / f"backup-{stamp}.{names.digest(data)}", data, secret=True)
+        return path
+
+    def numbers_under(self, kind: str) -> set[int]:
+        return {int(path.name) for path in self.path.glob(f"{kind}/*") if path.name.isdecimal()}
+
+    def note(self, kind: str, number: int) -> None:
+        files.write(self.path / kind / str(number), b"")
+
+    def expire_receipts(self, index: Index) -> None:
+        """Receipts name phones, so earlier backups lose those that the cluster of `index` has let go."""
+        held = os.listdir(self.files)
+        manifests, receipts = _by_version(held, "manifest"), _by_version(held, "receipts")
+        listed = {entry.ref.version for entry in index.versions}
+        first = min((e.ref.version for e in index.versions if e.has_receipts), default=max(listed) + 1)
+
+        def parent(version: int) -> int | None:
+            previous = weights.decode_manifest(self.read(manifests[version][0])).previous
+            return number_in(previous) if previous else None
+
+        for version in _line_of(listed, manifests.keys(), parent) & receipts.keys():
+            if version < first:
+                self.note("expired", version)
+                for name in receipts[version]:
+                    (self.files / name).unlink()
+
+    def without_expired(self, index: Index) -> Index:
+        """An excuse counts only for files that are gone, so a false one hides nothing."""
+        receipts, held = _by_version(index.files, "receipts"), set(os.listdir(self.files))
+        gone = {version for version, own in receipts.items() if not held.issuperset(own)}
+        if unexcused := gone - self.numbers_under("expired"):
+            first = self._receipts_from()
+            gone -= {version for version in unexcused if version >= first}
+        versions = (replace(e, has_receipts=False) if e.ref.version in gone else e for e in index.versions)
+        dropped = {name for version in gone for name in receipts[version]}
+        return replace(
+            index,
+            versions=[entry for entry in versions if entry.has_weights or entry.has_receipts],
+            files=[name for name in index.files if name not in dropped],
+        )
+
+    def _receipts_from(self) -> int:
+        """Release 0.3.0 excused all receipts below one number."""
+        try:
+            return int((path := self.path / "receipts-from").read_text())
+        except FileNotFoundError:
+            return 0
+        except (OSError, ValueError) as error:
+            raise LayerfoldError(f"cannot read {path}: {error}") from None
+
+
+class Backup:
+    def __init__(self, path: Path) -> None:
+        """Open the index at `path`, or the newest one in that folder."""
+        self.folder = Folder(path if path.is_dir() else path.parent)
+        self.listing = listing = self.folder.listing()
+        if path.is_dir():
+            if damaged := listing.damaged_newer():
+                raise LayerfoldError(f"{listing.damaged[damaged[-1]]}. To take an older backup, name it")
+            if not listing.indexes:
+                raise LayerfoldError(f"{path} holds no finished backup")
+            if len({index.secrets.first_key for index in listing.indexes.values()}) > 1:
+                raise LayerfoldError(f"{path} holds the backups of more than one cluster: name one")
+            path = next(reversed(listing.indexes))
+        self.path, index = path, _read_index(path)
+        try:
+            self.index = self.folder.without_expired(index)
+        except OSError as error:
+            raise LayerfoldError(f"cannot read {self.folder.files}: {error.strerror}") from None
+
+    def of_this_cluster(self) -> list[Index]:
+        """All in the folder, oldest first."""
+        key, listed = self.index.secrets.first_key, self.listing.indexes.values()
+        return [index for index in listed if index.secrets.first_key == key] or [self.index]
+
+    def batches(self) -> list[list[str]]:
+        """The files, with small ones grouped, so that each does not cost a request and a sync."""
+        batches: list[list[str]] = [[]]
+        size_bytes = 0
+        for name in self.index.files:
+            if size_bytes >= _BATCH_BYTES or len(batches[-1]) == _BATCH_FILES:
+                batches.append([])
+                size_bytes = 0
+            batches[-1].append(name)
+            size_bytes += (self.folder.files / name).stat().st_size
+        return batches
+
+    async def verify(self) -> Summary:
+        """Read every file and check it against its hash."""
+        read = self.folder.read
+        sizes = await each(self.index.files, lambda name: asyncio.to_thread(lambda: len(read(name))))
+        return summary(self.path, self.index, sum(sizes))
+
+
+def _line_of(listed: Collection[int], held: Collection[int], parent: Callable[[int], int | None]) -> set[int]:
+    """The `listed` versions, and those `held` that they descend from. A restore leaves other lines behind."""
+    line, above = set(listed), None
+    for version in sorted({*listed, *held}, reverse=True):
+        if version in line or (above is not None and not numbering.may_have_jumped(version, above)):
+            line.add(above := version)
+            if version in held and version - 1 not in held and (before := parent(version)) is not None:
+                line.add(before)
+    return line
+
+
+def _by_version(listed: Iterable[str], kind: str) -> dict[int, list[str]]:
+    found = defaultdict(list)
+    for name in listed:
+        if isinstance(file := names.parse(name), names.VersionFileName) and file.kind == kind:
+            found[file.version].append(name)
+    return dict(found)
+
+
+def _read_index(path: Path) -> Index:
+    try:
+        return formats.decode(_read_checked(path), Index, BACKUP_FORMAT, str(path))
+    except msgspec.DecodeError as error:
+        raise LayerfoldError(f"{path} is not a backup's index: {error}") from None
+
+
+def _read_checked(path: Path) -> bytes:
+    try:
+        with path.open("rb") as file:
+            # After a failed write, the cache shows bytes that the disk lacks.
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            data = file.read()
+    except OSError as error:
+        raise LayerfoldError(f"cannot read {path}: {error.strerror}") from None
+    if not names.matches(path.name, data):
+        raise LayerfoldError(f"{path} is damaged: its bytes do not have the hash in its name")
+    return data

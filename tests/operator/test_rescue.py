@@ -1,0 +1,169 @@
+"""A ledger that may have gone back, on real servers. `test_private.py` has what that does to a budget."""
+
+import asyncio
+import shutil
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from layerfold.client import Client
+from layerfold.operator.catalogue import find_version
+from layerfold.protocol import names, records, tokens
+from layerfold.protocol.privacy import Loss
+from layerfold.protocol.reasons import Refusal
+from layerfold.protocol.weights import decode_manifest
+from layerfold.storage import connect, membership, transactions
+from tests.operator.test_backup import manifest_of
+from tests.operator.test_stuck import status_says, upload
+from tests.storage.rig import until
+from tests.trust.callers import call
+
+
+def maker_token(cluster, role="maker"):
+    return tokens.sign(cluster.maker_keys["maker-0"], role, maker="maker-0", subject="reader")
+
+
+async def get(cluster, path, role="maker"):
+    return await call(cluster.urls[0] + path, "GET", maker_token(cluster, role))
+
+
+async def rescue(cli, cluster):
+    """As if the one node had started on an operator's word."""
+    await cluster.aggregators[0].kill()
+    async with connect(cluster.storage_urls) as storage:
+        assert await storage.ledger.write(transactions.rescue("an id"))
+    await cli.text("nodes", "declare-lost", "storage-0")
+    await cluster.aggregators[0].start()
+    await cluster.ready()
+
+
+async def lose(cluster, lost):
+    await asyncio.gather(*(node.kill() for node in lost))
+    for node in lost:
+        shutil.rmtree(node.data_dir)
+    await asyncio.gather(*(node.start() for node in lost))
+
+
+async def test_a_rescue_that_is_cut_short_serves_nothing_until_it_is_finished(cli, cluster, train_round):
+    """The survivor and both aggregators run throughout, and the command dies once it has told the nodes."""
+    cli.use(cluster)
+    await train_round(cluster)
+    survivor, *lost = cluster.storage
+    await until(lambda: any(survivor.data_dir.glob("blobs/v1/*-published.*")))
+    await asyncio.sleep(3)  # for the rest of version 1
+    unlucky, trained = await upload(cluster, "unlucky", 0), await manifest_of(cluster)
+    await asyncio.sleep(1)  # for the survivor's ledger
+    await lose(cluster, lost)
+
+    async with connect(cluster.storage_urls) as storage:
+
+        async def told_and_marked():
+            await membership.declare_lost(storage, [node.name for node in lost])
+            return (await storage.ledger.read(records.RESCUE)).required(records.RESCUE, records.Rescue)
+
+        assert not (await until(told_and_marked)).is_finished
+    await until(lambda: not any(node.running for node in cluster.aggregators))
+    await asyncio.gather(*(node.start() for node in cluster.aggregators))
+    await status_says(cli, "`layerfold nodes declare-lost` must run to its end")
+    assert (await get(cluster, "/v1/versions/latest"))[0] == 503
+
+    assert "paused" in await cli.text("nodes", "declare-lost", *(node.name for node in lost))
+    await cluster.ready()
+    rescued = await manifest_of(cluster)
+    assert rescued.version > 2 and rescued.layers == trained.layers
+    assert "--last-version N --without-privacy" in await cli.error("resume", "--without-privacy")
+    await cli.text("resume", "--last-version", 1, "--without-privacy")
+    listed = {"maker": "maker-0", "phone": "unlucky", "digest": unlucky.digest, "layers": [0]}
+    assert await get(cluster, f"/v1/receipts/{rescued.version}/unhonoured") == (200, [listed])
+    assert {receipt.round for _, receipt in await train_round(cluster)} == {rescued.version + 1}
+    assert "has not gone back" in await cli.text("nodes", "declare-lost", *(node.name for node in lost))
+
+
+async def test_half_of_the_disks_hold_every_write_so_their_loss_is_no_rescue(cli, start_cluster):
+    cli.use(cluster := await start_cluster(storage_nodes=2))
+    early = await upload(cluster, "early", 0)
+    await lose(cluster, cluster.storage[1:])
+    assert "has not gone back" in await cli.text("nodes", "declare-lost", "storage-1")
+    await cluster.ready()
+    assert await cli.json("end-round") == {
+        "version": early.round,
+        "phones": 1,
+        "layers_changed": 0,
+        "unhonoured": [],
+    }
+
+
+@pytest.mark.parametrize("who_knows", ["the disks", "the operator"])
+async def test_a_rescue_skips_the_numbers_of_lost_versions_whatever_the_clock(
+    cli, start_cluster, train_round, who_knows
+):
+    cli.use(cluster := await start_cluster())
+    [(ticket, receipt), *_], highest = await train_round(cluster), 10**15
+    async with connect(cluster.storage_urls) as storage:
+        if who_knows == "the disks":
+            first = decode_manifest(await storage.blobs.get((await find_version(storage.ledger, 1)).manifest))
+            data = msgspec.json.encode(replace(first, version=highest, previous="v2-manifest.lost"))
+            nodes = (await storage.ledger.read(records.STORAGE)).required(records.STORAGE, records.StorageMap)
+            await storage.blobs.put({names.version_file(highest, "manifest", data).name: data}, nodes)
+    await rescue(cli, cluster)
+    assert "version 1 is known" in await cli.error("resume", "--without-privacy", "--last-version", 0)
+    said = highest if who_knows == "the operator" else 1
+    await cli.text("resume", "--without-privacy", "--last-version", said)
+    await cluster.ready()
+    skipped = await manifest_of(cluster)
+    assert skipped.version > highest and skipped.layers == (await manifest_of(cluster, 1)).layers
+    assert {receipt.round for _, receipt in await train_round(cluster)} == {skipped.version + 1}
+    assert (await cli.json("release", 1))["number"] > highest
+    async with Client(cluster.urls, maker_token(cluster)) as client:
+        assert await client.receipt(ticket, receipt.digest) == receipt
+    _, figures = await get(cluster, "/v1/maker")
+    assert [one["version"] for one in figures["history"] if one["phones"]] == [1, skipped.version + 1]
+
+
+@pytest.mark.parametrize("phase", ["open", "closing", "sealed"])
+@pytest.mark.parametrize("by", ["this release", "0.3.0"])
+async def test_a_rescue_publishes_nothing_before_the_operators_word(
+    cli, start_cluster, train_round, phase, by
+):
+    """The ledger went back to the middle of round 2, and no disk knows whether that was published."""
+    cli.use(cluster := await start_cluster())
+    await train_round(cluster)
+    await upload(cluster, "early", 0)
+    await cluster.aggregators[0].kill()
+    async with connect(cluster.storage_urls) as storage:
+        seen = await storage.ledger.read(records.ROUND, records.CONFIG)
+        stale = replace(seen.required(records.ROUND, records.Round), phase=phase, reducers=("0",))
+        assert await storage.ledger.write(transactions.move(seen, "close", stale))
+        if by == "0.3.0":
+            budgets = {"open_budget": None, "next_budget": None}
+            loss = Loss(version=1, manifest=stale.base.manifest, repeats_numbers=True, **budgets)
+            config = replace(seen.required(records.CONFIG, records.Config), paused=True, loss=loss)
+            assert await storage.ledger.write(transactions.configure(seen, config))
+    await (cluster.aggregators[0].start() if by == "0.3.0" else rescue(cli, cluster))
+    await cluster.ready()
+    before = (await cluster.status()).version
+    await status_says(cli, "--last-version N")
+    for command in (["end-round"], ["revert", 0, "--yes"]):
+        assert "--last-version N" in await cli.error(*command)
+    await asyncio.sleep(2)  # Long enough for a close.
+    assert (await cluster.status()).version == before
+    await cli.text("resume", "--without-privacy", "--last-version", 1)
+    with pytest.raises(Refusal, match="not published"):
+        await cluster.operator.version(2)
+    latest = (await cluster.operator.version()).version
+    assert [one["phone"] for one in (await get(cluster, f"/v1/receipts/{latest}/unhonoured"))[1]] == ["early"]
+    assert min(receipt.round for _, receipt in await train_round(cluster)) == latest + 1 > 3
+
+
+async def test_a_rescue_ships_nothing_and_believes_no_maker_until_told(cli, start_cluster, train_round):
+    cli.use(cluster := await start_cluster())
+    await train_round(cluster)
+    number = (await cli.json("release", 1))["number"]
+    await rescue(cli, cluster)
+    for role in ("maker", "phone"):
+        status, problem = await get(cluster, "/v1/versions/latest", role)
+        assert (status, problem["reason"]) == (503, "unavailable")
+    await cli.text("resume", "--without-privacy", "--last-version", 1)
+    assert (await get(cluster, "/v1/release", "phone"))[0] == 404
+    assert (await cli.json("release", 1))["number"] > number + 1000
