@@ -16,7 +16,6 @@ from layerfold.protocol.operator import Evaluation
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.receipts import Proof, statement
 from layerfold.protocol.weights import decode_manifest
-from layerfold.storage.interfaces import Span
 
 _ROUNDS_SHOWN = 10
 
@@ -70,18 +69,18 @@ class MakerRoutes:
     async def figures(self, request: web.Request) -> web.Response:
         state, who = await caller(request, "maker")
         view, book = state
-        maker, first = who.maker, max(0, book.number - _ROUNDS_SHOWN)
+        maker, entries = who.maker, await self._archive.last_entries(book.number, _ROUNDS_SHOWN)
+        numbers = [entry.ref.version for entry in entries]
         snapshot = await self._tracker.ledger.read(
-            *(
-                Span(records.version_key(first, prefix), records.version_key(book.number, prefix))
-                for prefix in (records.VERSION, records.EVALUATION)
-            )
+            *(records.version_key(n, records.EVALUATION) for n in numbers)
         )
-        scores = snapshot.decoded_under(records.EVALUATION, Evaluation)
-        curves = await self._scores.curves(range(first, book.number))
+        curves = await self._scores.curves(numbers)
         on_phones, history = {each.version: each.makers.get(maker) for each in curves}, []
-        for key, entry in sorted(snapshot.decoded_under(records.VERSION, records.VersionEntry).items()):
-            score = scores[key].makers.get(maker) if key in scores else None
+        for entry in entries:
+            evaluation = snapshot.decoded(
+                records.version_key(entry.ref.version, records.EVALUATION), Evaluation
+            )
+            score = evaluation.makers.get(maker) if evaluation else None
             try:
                 phones, by_layer = await self._archive.counts_of(entry.ref.version, maker, len(book.by_layer))
             except Refusal:  # It was not trained, or its receipts are past retention.

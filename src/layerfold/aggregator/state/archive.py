@@ -14,7 +14,8 @@ from layerfold.protocol.messages import FileRef, Receipt, RoundRecord, Unhonoure
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.tickets import phone_key
 from layerfold.protocol.weights import decode_manifest
-from layerfold.storage.interfaces import Blobs, Ledger
+from layerfold.storage.garbage import number_in
+from layerfold.storage.interfaces import Blobs, Ledger, Span
 from layerfold.support.sharing import Memo
 from layerfold.support.tasks import each
 
@@ -68,6 +69,20 @@ class Archive:
         if entry is None:
             raise Refusal(Reason.NOT_FOUND, f"version {version} is not published, or is past retention")
         return guard
+
+    async def last_entries(self, end: int, count: int) -> list[records.VersionEntry]:
+        """Those still listed of the last `count` versions below `end`, across any jump in their numbers."""
+        found: list[records.VersionEntry] = []
+        while True:
+            span = Span(records.version_key(first := max(0, end - count)), records.version_key(end))
+            run = (await self._ledger.read(span)).decoded_under(records.VERSION, records.VersionEntry)
+            found[:0] = (run[key] for key in sorted(run))
+            if not run or (oldest := found[0].ref).version == first:
+                return found
+            previous = decode_manifest(await self._blobs.get(oldest.manifest)).previous
+            if previous is None or number_in(previous) == oldest.version - 1:
+                return found
+            end, count = number_in(previous) + 1, count - (end - oldest.version)
 
     async def receipt(self, view: View, round_number: int, phone: str) -> Receipt | None:
         """None is certain: the round was published without this phone."""
