@@ -118,7 +118,8 @@ class Keeper:
             self._news, self._busy_until = news, time.monotonic() + BUSY_S
         self._enrolment.follow(snapshot)
         self._rescue_revisions.add(snapshot.revision_of(records.RESCUE))
-        if records.is_being_rescued(snapshot.decoded(records.RESCUE, records.Rescue)):
+        rescue = snapshot.decoded(records.RESCUE, records.Rescue)
+        if records.ROUND in snapshot.entries and records.is_being_rescued(rescue):
             raise Unavailable(records.UNFINISHED_RESCUE)  # It needs files that the ledger does not list yet.
         if len(self._rescue_revisions) > 1:
             return True
