@@ -5,7 +5,7 @@ import numpy as np
 from layerfold.learning.steering import Controller
 
 
-def steer(controller, counts, target, gain, shared):
+def steer(controller, counts, target, gain, *unused):
     errors = np.clip(np.log((counts + 1) / (target + 1)), -2.5, 2.5)
     if errors @ np.array(controller.errors) < 0:
         damping = max(0.1, controller.damping / 2)

@@ -203,9 +203,12 @@ class Policy:
             targets = self._targets(cohort)
             counts = cohort.by_maker_and_layer()
             shared = steering.signal(counts.sum(axis=0), targets.sum(axis=0))
+            short = steering.shortfall(counts.sum(axis=0), targets.sum(axis=0), self._quorum)
             for index, maker in enumerate(cohort.makers):
                 controller = controllers.get(maker, self._newcomer)
-                controllers[maker] = steering.steer(controller, counts[index], targets[index], gain, shared)
+                controllers[maker] = steering.steer(
+                    controller, counts[index], targets[index], gain, shared, short
+                )
         seen = votes.observe(state.makers, cohort, self._pushes(cohort), state.rounds + 1)
         found = self._paces | {layer: pace for layer, pace in paces.items() if pace}
         return LearningState(

@@ -1,10 +1,12 @@
 """Target coverage, and the prices that bring it about."""
 
+import bisect
 import math
 from collections.abc import Sequence
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from layerfold.learning.cohort import Cohort, Reals
 
@@ -12,8 +14,9 @@ MAX_PRICE = 5.0
 MAX_ERROR = 3.0
 MIN_SIGNAL = 0.15
 MIN_DAMPING = 0.125
-MAX_BOOST = 50.0
-"""How far a layer's odds may be raised to lift it above the quorum, beyond the top layer's if need be."""
+UNSERVED_ODDS = 0.02
+"""What the odds of a layer that the round cannot fill are multiplied by."""
+MOST_ODDS = 1e100
 LEAST_SHARE = 0.05
 """Of the phones, for each layer. With fewer, chance alone would often put a layer far from its target."""
 EVEN_EXAMPLES = 4
@@ -65,22 +68,39 @@ def targets(cohort: Cohort, quorum: int, slope: float, heads: Sequence[int] = ()
     """
     phones, slots = cohort.by_maker_and_reach(), cohort.by_maker_and_reach(cohort.slots)
     all_phones, all_slots = phones.sum(axis=0), slots.sum(axis=0)
-    reaching = all_phones.cumsum()
     wanted = np.exp(np.linspace(-slope, 0, cohort.layer_count))
     wanted[list(heads)] = np.maximum(wanted[list(heads)], HEAD_ODDS * wanted.mean())
-    # A small cohort spread over every layer would bring none to the quorum, so it keeps to the top.
-    affordable = max(1, int(all_slots.sum() / (quorum + math.sqrt(quorum))))
-    served = (reaching >= quorum) & (np.arange(cohort.layer_count)[::-1] < affordable)
-    wanted[~served] /= MAX_BOOST
-    least = max(quorum + 4 * math.sqrt(quorum), LEAST_SHARE * all_phones.sum())
-    floor = min(least, all_slots.sum() / max(1, served.sum()))
-    floors = np.where(served, np.minimum(floor, reaching), 0)
-    odds, most = wanted, np.maximum(wanted * MAX_BOOST, served)
+    served = _served(all_phones, all_slots, quorum)
+    wanted[~served] *= UNSERVED_ODDS
+    least = max(_safe(quorum), LEAST_SHARE * all_phones.sum())
+    floors = served * min(least, all_slots.sum() / max(1, served.sum()))
+    odds = wanted
+    # Where not all floors can be met, the odds of the layers with the fewest phones outgrow the others'.
     for _ in range(30):
         counts = _spread(all_phones, all_slots, odds)
-        odds = np.clip(odds * floors / np.maximum(counts, 1e-9), wanted, most)
+        odds = np.clip(odds * floors / np.maximum(counts, 1e-9), wanted, MOST_ODDS)
     by_maker = [_spread(*maker, odds) for maker in zip(phones, slots, strict=True)]
     return np.array(by_maker).reshape(phones.shape)
+
+
+def _safe(quorum: int) -> float:
+    """Chance hardly ever takes a layer that expects so many phones below the quorum."""
+    return quorum + 4 * math.sqrt(quorum)
+
+
+def _served(phones: Reals, slots: Reals, quorum: int) -> NDArray[np.bool_]:
+    """As many top layers as the phones can fill. Spread over more, they would bring none to the quorum."""
+    layers, reaches = np.arange(len(phones)), np.flatnonzero(phones)
+
+    def can_fill(lowest: int) -> bool:
+        """Each run of layers from `lowest` up has only the slots of the phones that reach into it."""
+        ends = layers[lowest:, None] + 1
+        within = np.maximum(0, ends - np.maximum(reaches, lowest))
+        supply = np.minimum(slots[reaches], phones[reaches] * within).sum(axis=1)
+        return bool((supply >= quorum * (ends[:, 0] - lowest)).all())
+
+    affordable = max(1, int(slots.sum() / (quorum + math.sqrt(quorum))))
+    return layers >= bisect.bisect_left(layers, True, max(0, len(layers) - affordable), key=can_fill)
 
 
 def _spread(phones: Reals, slots: Reals, odds: Reals) -> Reals:
@@ -100,7 +120,18 @@ def signal(counts: Reals, target: Reals) -> float:
     return max(MIN_SIGNAL, 1 - 1 / max(1.0, chi_square))
 
 
-def steer(controller: Controller, counts: Reals, target: Reals, gain: float, shared: float) -> Controller:
+def shortfall(counts: Reals, target: Reals, quorum: int) -> Reals:
+    """The joint error of the layers that have no phone to spare, for each of them.
+
+    Each one's own error looks like luck, while together they lose slots in every round.
+    """
+    tight = (target.round() >= quorum) & (np.ceil(target) < _safe(quorum))
+    return np.asarray(tight * math.log((counts[tight].sum() + 1) / (target[tight].sum() + 1)))
+
+
+def steer(
+    controller: Controller, counts: Reals, target: Reals, gain: float, shared: float, short: Reals
+) -> Controller:
     """Move one maker's prices after a round. `shared` is the `signal` of all makers together.
 
     A phone's odds are proportional to exp(-price), so the log of count over target is the whole
@@ -112,7 +143,9 @@ def steer(controller: Controller, counts: Reals, target: Reals, gain: float, sha
     agreement = errors @ last
     if strength > 0.5 and abs(agreement) > 0.25 * max(errors @ errors, last @ last):
         damping = min(1.0, damping * 2) if agreement > 0 else max(MIN_DAMPING, damping / 2)
-    prices = np.array(controller.prices) + gain * damping * errors
+    prices = np.array(controller.prices) + gain * (damping * errors + short)
+    # Only differences matter, so prices that pass one bound first use up the room at the other.
+    middle = np.clip(prices.mean(), *sorted([prices.max() - MAX_PRICE, prices.min() + MAX_PRICE]))
     # The bound is what keeps phones that ignore prices from winding the controller up.
-    prices = np.clip(prices - prices.mean(), -MAX_PRICE, MAX_PRICE)
+    prices = np.clip(prices - middle, -MAX_PRICE, MAX_PRICE)
     return Controller(prices.tolist(), errors.tolist(), damping)
