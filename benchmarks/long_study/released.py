@@ -36,6 +36,7 @@ class Released(Server):
         with mock.patch.multiple(
             optimiser,
             MUON_MOMENTUM=(0.8, 0.8),
+            _borne_out=lambda layer, mean, state: state,
             averaged=lambda *_: None,
             _orthogonalise_evenly=optimiser._orthogonalise,
         ):

@@ -189,8 +189,21 @@ def orthogonalise(strip, evens_out):
     return strip / q * (np.linalg.norm(strip) / np.linalg.norm(strip / q))
 
 
-def direction(optimiser, layer, mean, state, steps):
+def cut_momentum(layer, momentum, mean):
+    def cut(places):
+        m, g = momentum[places].astype(np.float64), mean[places].astype(np.float64)
+        m[(g == 0).all(axis=1), :] = m[:, (g == 0).all(axis=0)] = 0
+        most, length = 4 * np.linalg.norm(g), np.linalg.norm(m)
+        return (m * most / length if length > most else m).astype(F32)
+
+    return by_strips(layer, np.arange(1, len(mean) + 1), lambda numbers: cut(numbers - 1))
+
+
+def direction(optimiser, layer, mean, state, steps, damping=1):
     """The optimiser's D, and its next state."""
+    if (optimiser, layer["kind"]) == ("muon", "block") and "m" in state:
+        state = {"m": cut_momentum(layer, state["m"], mean)}
+    mean = mean * F32(damping)
     if optimiser == "mean":
         return mean, {}
     new = min(0.2, max(0.05, 10 / steps)) if (optimiser, layer["kind"]) == ("muon", "block") else 0.1

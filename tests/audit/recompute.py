@@ -175,8 +175,9 @@ def check_step(where, layer, summary, stated, before, after, mean, state, files,
         report.require(after["float32"] != before["float32"], "quorum", where, "did not change")
         return None
     old, new = (formats.flat(arrays_of(layer, files[of["float32"]["name"]])) for of in (before, after))
-    damped = mean * F32(stated.get("damping", 1))
-    step, state = formats.direction(optimiser, layer, damped, state, before["steps"] + 1)
+    step, state = formats.direction(
+        optimiser, layer, mean, state, before["steps"] + 1, stated.get("damping", 1)
+    )
     step = F32(stated["rate"]) * step
     is_right = np.array_equal(new, old + step) if optimiser == "mean" else is_near_step(old, new, step)
     report.require(is_right, "weights", where, optimiser, "is off by", abs(new - (old + step)).max())

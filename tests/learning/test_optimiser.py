@@ -1,10 +1,13 @@
 import numpy as np
 import pytest
+from msgspec import to_builtins
 
 from layerfold.learning import optimiser
 from layerfold.learning.rates import Rule
 from layerfold.protocol.layout import Layer, TensorSpec
 from layerfold.protocol.learning_settings import LearningSettings
+from layerfold.sim.chaos.checker.optimisers import Optimiser
+from tests.audit import formats
 
 OPTIMISERS = ["mean", "momentum", "adam", "muon"]
 
@@ -149,3 +152,47 @@ def test_switching_to_adam_with_inherited_momentum_takes_a_bounded_step():
     zeros, state = np.zeros(60, np.float32), {"momentum": normal(60)}
     moved, _ = step(LearningSettings(optimiser="adam"), layer_of((60,)), zeros, zeros, state, 500, 0.01)
     assert 0 < np.abs(moved).max() <= 0.0301
+
+
+def test_the_average_of_a_constant_is_that_constant():
+    average = constant = np.append(normal(1000), np.finfo(np.float32).min)
+    for steps in range(50, 100):
+        average = optimiser.averaged(LearningSettings(), average, constant, steps)
+    assert average.tobytes() == constant.tobytes()
+
+
+def second_move(layer, first, second, steps):
+    zeros = np.zeros(layer.size, np.float32)
+    state = step(LearningSettings(), layer, zeros, first.ravel(), {}, steps, 1.0)[1]
+    return step(LearningSettings(), layer, zeros, second.ravel(), state, steps + 1, 1.0)[0]
+
+
+@pytest.mark.parametrize("steps", [5, 500])
+@pytest.mark.parametrize("shapes", [[(8, 16)] * 4, [(4, 8, 16)], [(32, 16)], [(8, 64)], [(512,)]])
+def test_an_expert_that_gets_no_more_tokens_rests_however_the_experts_are_stored(shapes, steps):
+    first, second = normal((2, 4, 128))
+    second[1] = 0
+    moved = second_move(layer_of(*shapes), first, second, steps).reshape(4, 128)
+    assert np.abs(moved[1]).max() < 1e-7 and np.linalg.norm(moved[[0, 2, 3]], axis=1).min() > 0.05
+
+
+def test_the_memory_of_far_larger_deltas_does_not_steer_for_long():
+    layer, zeros = layer_of((16, 64)), np.zeros(1024, np.float32)
+    state = {"momentum": 1000 * normal(1024, 1)}
+    for steps in range(500, 540):
+        moved, state = step(LearningSettings(), layer, zeros, normal(1024), state, steps, 1.0)
+    assert moved @ normal(1024) > 0.7 * np.linalg.norm(moved) * np.linalg.norm(normal(1024))
+
+
+def test_both_checkers_follow_the_step_through_zeros_and_sudden_falls():
+    layer, state, audited = layer_of((6, 10), (10, 6), (7,), (2, 3, 4)), {}, {}
+    checker, zeros = Optimiser({"optimiser": "muon"}, layer), np.zeros(layer.size, np.float32)
+    for steps in range(70):
+        mean = normal(layer.size, steps) * np.float32(0.01 if steps % 5 == 4 else 1)
+        mean[: steps % 7 * 22], damping = 0, 0.1 if steps % 3 else 1
+        moved, state = optimiser.step(
+            LearningSettings(), layer, zeros, mean, state, steps, Rule(1.0, damping=damping)
+        )[:2]
+        assert checker.explains(zeros, moved, mean, 1.0, damping)
+        due, audited = formats.direction("muon", to_builtins(layer), mean, audited, steps + 1, damping)
+        assert np.linalg.norm(moved - due) < 1e-3 * np.linalg.norm(due)

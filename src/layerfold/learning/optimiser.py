@@ -22,6 +22,8 @@ from layerfold.support.pages import recycled_array
 MOMENTUM = 0.9
 MUON_MOMENTUM = (0.8, 0.95)
 """In the search a short memory lets feedback see an overshoot sooner. Later a long one evens out noise."""
+LONGEST_MEMORY = 4.0
+"""Of Muon's momentum, in the round's means. A mean of means is usually shorter than one."""
 AVERAGE_FROM_LAST = 8
 """The average is mostly of the last eighth of the steps."""
 LONGEST_AVERAGE = 256
@@ -67,8 +69,9 @@ def step(
     finite keeps the weights and drops the state.
     """
     with np.errstate(all="ignore"), contextlib.suppress(np.linalg.LinAlgError):
+        remembered = _borne_out(layer, mean, state) if method(settings, layer) == "muon" else state
         mean = mean if rule.damping == 1 else mean * np.float32(rule.damping)
-        moved, kept = _direction(settings, layer, mean, state, steps)
+        moved, kept = _direction(settings, layer, mean, remembered, steps)
         rate, pace = rule.factor, None
         if rule.pace:
             trace = state.get("trace") if rule.pace.steps else None
@@ -90,9 +93,10 @@ def averaged(settings: LearningSettings, average: Floats, weights: Floats, steps
     """
     if settings.optimiser == "mean" or steps < SEARCH_STEPS:
         return None
-    return _blend(
-        average, weights, 1 - 1 / min(LONGEST_AVERAGE, 1 + (steps + 1 - SEARCH_STEPS) / AVERAGE_FROM_LAST)
-    )
+    length = min(LONGEST_AVERAGE, 1 + (steps + 1 - SEARCH_STEPS) / AVERAGE_FROM_LAST)
+    blended = _blend(average, weights, 1 - 1 / length)
+    np.copyto(blended, weights, where=average == weights)  # Rounding must not move a constant.
+    return blended
 
 
 def stored(state: Mapping[str, Floats]) -> dict[str, NDArray[np.generic]]:
@@ -124,6 +128,24 @@ def _swing(mean: Floats, momentum: Floats | None) -> float:
         return 0.0
     lengths = math.sqrt(product(mean, mean)) * math.sqrt(product(momentum, momentum))
     return -product(mean, momentum) / lengths if 0 < lengths < math.inf else 0.0
+
+
+def _borne_out(layer: Layer, mean: Floats, state: Mapping[str, Floats]) -> Mapping[str, Floats]:
+    """The state without the momentum that phones no longer ask for.
+
+    Orthogonalising undoes a momentum's decay, so an expert that gets no more tokens would move for ever.
+    """
+    if "momentum" not in state:
+        return state
+    momentum = np.positive(state["momentum"], out=recycled_array(len(mean), np.float32))
+    for old, new in zip(strips(layer, momentum), strips(layer, mean), strict=True):
+        is_asked = new != 0
+        old[~is_asked.any(axis=1)] = 0
+        old[:, ~is_asked.any(axis=0)] = 0
+        length, asked = (math.sqrt(np.einsum("ij,ij", each, each, dtype=np.float64)) for each in (old, new))
+        if length > LONGEST_MEMORY * asked:
+            old *= np.float64(LONGEST_MEMORY * asked / length)
+    return {"momentum": momentum}
 
 
 def _direction(

@@ -205,6 +205,8 @@ class Rule:
         )
         report.seen["rates"] += 1
         self.rates.append(stated["rate"])
-        direction, self.state = formats.direction("muon", self.layer, g, self.state, len(self.rates))
+        direction, self.state = formats.direction(
+            "muon", self.layer, mean, self.state, len(self.rates), stated["damping"]
+        )
         new = 0.02 if len(self.rates) > 100 else 0.01
         self.trace = formats.widen(formats.bfloat16_bits((1 - new) * self.trace + new * direction))

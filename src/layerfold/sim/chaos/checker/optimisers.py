@@ -32,6 +32,11 @@ class Optimiser:
         """Take the step, and say whether it leads from `old` to `new`."""
         if self._kind == "mean":
             return (old + np.float32(rate) * mean).tobytes() == new.tobytes()
+        if self._kind == "muon":
+            pairs = matrices(self._layer, self._momentum), matrices(self._layer, mean.astype(np.float64))
+            self._momentum = np.concatenate(
+                [by_strip(_limited, *pair).ravel() for pair in zip(*pairs, strict=True)]
+            )
         return is_step(old, new, rate * self._direction(damping * mean.astype(np.float64)))
 
     def _direction(self, mean: Doubles) -> Doubles:
@@ -77,10 +82,16 @@ def matrices(layer: Layer, values: Doubles) -> list[Doubles]:
     ]
 
 
-def by_strip(change: Callable[[Doubles], Doubles], matrix: Doubles) -> Doubles:
-    if len(matrix) > matrix.shape[1]:
-        return by_strip(change, matrix.T).T
-    return np.concatenate([change(strip) for strip in np.array_split(matrix, -(-len(matrix) // 512))])
+def by_strip(change: Callable[..., Doubles], *alike: Doubles) -> Doubles:
+    rows, columns = alike[0].shape
+    if rows > columns:
+        return by_strip(change, *(matrix.T for matrix in alike)).T
+    return np.concatenate(list(map(change, *(np.array_split(matrix, -(-rows // 512)) for matrix in alike))))
+
+
+def _limited(momentum: Doubles, mean: Doubles) -> Doubles:
+    kept = momentum * np.outer(mean.any(axis=1), mean.any(axis=0))
+    return np.asarray(kept * min(1.0, 4 * float(np.linalg.norm(mean)) / (float(np.linalg.norm(kept)) or 1)))
 
 
 def _even(strip: Doubles) -> Doubles:
