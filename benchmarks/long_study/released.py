@@ -25,7 +25,7 @@ class ReleasedPolicy(Policy):
             rules = super().rules(receipts)
         return [replace(rule, least=each, calm=math.inf) for rule, each in zip(rules, least, strict=True)]
 
-    def _targets(self, cohort: Cohort) -> Reals:
+    def _targets(self, cohort: Cohort, unused: Sequence[int] = ()) -> Reals:
         return steering.targets(cohort, self._quorum, self._learning.coverage_slope)
 
 

@@ -90,6 +90,9 @@ async def test_the_example_lowers_the_loss_that_evaluate_reports(start_cluster, 
     assert (command.returncode, after["version"], list(after["makers"])) == (0, 2, ["acme", "zenith"])
     assert all(after["makers"][maker]["loss"] < score.loss for maker, score in before.makers.items())
     assert (await cluster.status()).history[-1].evaluation.overall.loss == after["overall"]["loss"]
-    first, second = (await cluster.status()).scores
-    assert first.median.loss == pytest.approx(before.overall.loss, abs=0.05) and first.median.top3 > 0
-    assert second.median.loss < first.median.loss
+    first, second = (
+        [(figures.loss.mean, figures.top3.mean) for figures in each.makers.values()]
+        for each in (await cluster.status()).scores
+    )
+    (loss, top3), (later_loss, _) = np.mean([first, second], axis=1)
+    assert later_loss < loss == pytest.approx(before.overall.loss, abs=0.05) and top3 > 0

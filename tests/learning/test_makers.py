@@ -7,6 +7,7 @@ from benchmarks.server import Server
 from layerfold.aggregator.http.learning_warnings import warnings
 from layerfold.learning.votes import Concern
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
+from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.messages import CountedLayer, Profile, Receipt
 from layerfold.protocol.settings import RoundSettings
 
@@ -92,17 +93,20 @@ def test_inflated_examples_in_an_unused_device_class_do_not_reverse_a_step(hones
 class Crowd:
     """Nine makers of 20 phones learn a quadratic loss on one layer, through much noise."""
 
-    def __init__(self):
+    def __init__(self, **learning):
+        settings = RoundSettings(quorum=4, learning=LearningSettings(**learning))
         layout = Layout((Layer("only", (TensorSpec("w", (16, 64)),)),))
-        self.server = Server(layout, [np.zeros(1024, np.float32)], RoundSettings(quorum=4))
+        self.server = Server(layout, [np.zeros(1024, np.float32)], settings)
         self._rng = np.random.default_rng(0)
         self._best = 0.1 * self._rng.standard_normal(1024, np.float32)
 
-    def play(self, rounds, push=0.0):
-        """The first maker adds `push` times the clip along the trace. Returns the share gained."""
+    def play(self, rounds, push=0.0, noise=0):
+        """The first maker adds `push` times the clip along the trace, or sends `noise`. Returns the gain."""
         server = self.server
         for _ in range(rounds):
             deltas = (self._best - server.weights[0]) + self._rng.standard_normal((180, 1024), np.float32)
+            if noise:
+                deltas[:20] = noise * self._rng.standard_normal((20, 1024), np.float32)
             if (trace := server.optimiser_states[0].get("trace")) is not None:
                 deltas[:20] += push * server.policy.clip(0) * trace / np.linalg.norm(trace)
             server.close([server.count(f"m{i // 20}", ANY, 1, {0: each}) for i, each in enumerate(deltas)])
@@ -142,3 +146,14 @@ def test_feedback_believes_no_more_than_two_makers_bear_out_and_a_sudden_push_is
     assert rule(9000).believed == rule(80).believed > rule(10).believed == rule(-9000).believed > (0, 0)
     assert rule(-9000).believed[0] == 0
     assert rule(80).damping == 1 and rule(9000).damping < 0.2 > rule(-9000).damping
+
+
+@pytest.mark.parametrize(("times", "kept"), [(500, 0.9), (1500, 0.9)])
+def test_a_maker_whose_app_sends_huge_noise_costs_the_others_little(times, kept):
+    assert Crowd().play(30, noise=times) > kept * Crowd().play(30)
+
+
+def test_outsized_norms_hold_no_rate_for_good_where_no_weight_is_cut():
+    crowd = Crowd(weights="examples")
+    crowd.play(10, noise=1500)
+    assert crowd.server.rates[0] > 1.5 * Crowd().server.policy.rules([])[0].pace.rate

@@ -154,12 +154,12 @@ def test_makers_that_are_enrolled_but_silent_do_not_shrink_the_step(live):
     assert policy().rules(receipts)[0].most == MUON.most
 
 
-def test_the_clip_falls_at_once_rises_slowly_and_ignores_zeros():
+def test_the_clip_falls_steeply_only_in_two_rounds_rises_slowly_and_ignores_zeros():
     state, clips = None, []
-    for norms in ([0, 0, 0], [2, 2, 1e9], [0, 0, 0], [1e6] * 3, [0, 0, 1e-6], [7], [1e-30] * 3):
+    for norms in ([0, 0, 0], [2, 2, 1e9], [0, 0, 0], [1e6] * 3, [0, 0, 1e-6], [7], [1e-30] * 3, [1e-30]):
         state = policy(state).advance([receipt([0], norm=norm) for norm in norms], {})
         clips.append(policy(state).clip(0))
-    assert clips == pytest.approx([3e-5, 6, 6, 9, 3e-6, 4.5e-6, 1e-12], rel=1e-9, abs=0)
+    assert clips == pytest.approx([3e-5, 6, 6, 9, 3, 4.5, 1.5, 1e-12], rel=1e-9, abs=0)
 
 
 def test_a_phone_cannot_buy_weight_with_its_example_count():
@@ -331,3 +331,35 @@ def test_a_block_whose_stored_rate_is_0_begins_its_search_again():
 @pytest.mark.parametrize("steps", [0, 25, 49, 200])
 def test_no_limit_takes_a_rate_to_0(steps):
     assert Rule(1.0, Pace(0.0, 1.0, steps), most=0.0).after(1.0, 0.0).rate > 0
+
+
+def sound(layers, makers="abc", norm=1e-4):
+    return [receipt(layers, maker, norm=norm) for maker in makers for _ in range(3)]
+
+
+@pytest.mark.parametrize(
+    "first_round",
+    [
+        [*sound([1, 2]), receipt([0], "c", norm=1e-30)],
+        [*sound([1, 2]), *sound([0], "a"), receipt([0], "c", norm=1e-30)],
+        [*sound([1, 2]), *sound([0], "c", 1e-30)],
+        [*sound([0, 1], "a"), receipt([0, 1], "c", norm=1e-30)],
+        [*sound([0, 1], "a"), receipt([0, 1], "c", norm=1e30)],
+    ],
+)
+def test_one_makers_absurd_norm_does_not_set_a_layers_first_clip(first_round):
+    state = policy().advance(first_round, {})
+    assert policy(state).clip(0) == pytest.approx(3e-4)
+    after = policy(policy(state).advance(sound([0, 1, 2]), {}))
+    assert after.clip(0) == pytest.approx(3e-4) and after.concerns() == []
+
+
+def test_a_faint_layer_is_believed_once_two_makers_report_it():
+    assert policy(policy().advance(sound([1]) + sound([0], "ab", 1e-9), {})).clip(0) == pytest.approx(3e-9)
+
+
+def test_makers_that_stopped_training_a_layer_lose_their_say_on_its_clip():
+    state = policy().advance(sound([0, 1]), {})
+    for _ in range(90):
+        state = policy(state).advance(sound([1], norm=1) + sound([0], "a", 1), {})
+    assert policy(state).clip(0) == pytest.approx(3) and policy(state).concerns() == []

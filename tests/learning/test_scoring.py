@@ -88,3 +88,15 @@ def test_only_a_sustained_rise_is_an_alarm():
     assert not alarms([4, 4, 4, 9, 9, 4, 9, 4], 0.1)
     assert alarms([4, 4, 4, 5, 5, 5, 5, 4], 0.1) == [5, 6]
     assert alarms(4 + 0.001 * np.arange(300), 0.05)[0] < 150
+
+
+@pytest.mark.parametrize("rise_at", [990, 1003, 1060])
+def test_a_rise_is_an_alarm_when_the_best_level_has_just_been_forgotten(rise_at):
+    raised = alarms([2.99] * 4 + [3] * (rise_at - 4) + [4] * 1100, 0.001)
+    assert raised == list(range(rise_at + 2, raised[-1] + 1)) and 950 <= raised[-1] - rise_at <= 1003
+
+
+def test_a_liar_moves_the_median_only_within_the_others_range():
+    makers = {"honest": with_loss(3), "liar": with_loss(30)}
+    assert scoring.version_scores(1, makers).median is None
+    assert scoring.version_scores(1, makers | {"third": with_loss(4)}).median.loss == 4

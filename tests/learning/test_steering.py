@@ -1,5 +1,7 @@
 """Phones choose by the prices, round after round, and every layer that they could fill has its quorum."""
 
+import itertools
+
 import numpy as np
 import pytest
 
@@ -42,3 +44,28 @@ def test_the_few_phones_that_reach_the_low_layers_are_sent_there(fleet, layers, 
 def test_phones_too_few_for_all_the_low_layers_fill_as_many_as_they_can():
     at_quorum = (counts_by_round({0: 15, 6: 135}, 12, 12) >= 12).mean(axis=0)
     assert at_quorum[3:].min() >= 0.95
+
+
+@pytest.mark.parametrize("share_with_images", [0, 0.03])
+def test_layers_on_which_phones_have_no_gradient_take_nothing_from_the_others(share_with_images):
+    def norms(rng):
+        return np.repeat([rng.random() < share_with_images, 1.0], 12)
+
+    counts = counts_by_round({0: 33, 16: 67}, 24, 10, norms=norms)
+    assert (counts[:, 12:] >= 10).mean(axis=0).min() >= 0.95
+
+
+def test_layers_that_phones_begin_to_use_are_filled_too():
+    calls = itertools.count()
+
+    def norms(rng):
+        return np.repeat([next(calls) >= 20 * 200, 1.0], 6)
+
+    assert (counts_by_round({0: 200}, 12, 10, norms=norms)[5:] >= 10).all()
+
+
+def test_gradients_that_differ_a_thousand_times_between_layers_starve_none():
+    def norms(rng):
+        return np.geomspace(1e-3, 1, 12) * rng.lognormal(0, 0.5, 12)
+
+    assert (counts_by_round({0: 24, 3: 76}, 12, 12, norms=norms) >= 12).mean(axis=0).min() >= 0.95

@@ -104,6 +104,13 @@ class Policy:
         clips, is_probed = np.array([self.clip(i) for i in layers]), np.isin(layers, list(self._meters))
         return Pushes.of(cohort, np.array(self._state.median_norms), clips, is_probed)
 
+    def _observe(self, cohort: Cohort, pushes: Pushes) -> tuple[dict[str, votes.Maker], list[float]]:
+        """The makers and the usual norms, with this round added."""
+        state = self._state
+        known = votes.without_stale_norms(state.makers, state.coverage)
+        seen = votes.observe(known, cohort, pushes, state.rounds + 1)
+        return seen, votes.usual_norms(state.median_norms, known, seen, self._phone_rate)
+
     def concerns(self) -> list[votes.Concern]:
         """For `status`. A maker that has fallen silent is soon left out."""
         state = self._state
@@ -123,9 +130,9 @@ class Policy:
             return [rates.Rule(factor) for factor in factors]
 
         pushes = self._pushes(cohort)
-        seen = votes.observe(self._state.makers, cohort, pushes, self._state.rounds + 1)
-        usual = votes.usual_norms(self._state.median_norms, seen)
+        seen, usual = self._observe(cohort, pushes)
         faulty = np.array([votes.outsized(each, usual) for each in cohort.median_norms()], bool)
+        faulty &= self._learning.weights != "examples"  # No cut would ever end the wait.
         allowed = np.where(
             faulty.reshape(shares.shape), phones / 10, np.maximum(self._max_share, TAKEN_OVER * phones)
         )
@@ -142,7 +149,7 @@ class Policy:
                 pace,
                 least=max(within.least, floors[index]),
                 most=min(
-                    max(pace.rate, within.least) if taken_over[index] else within.most,
+                    max(pace.rate, within.least, floors[index]) if taken_over[index] else within.most,
                     fastest * rates.held_back(freedom[index], pace) if freedom[index] < 1 else within.most,
                 ),
                 believed=(lowest, highest),
@@ -181,16 +188,24 @@ class Policy:
         weights = sum(layer.size for layer in self._layers)
         return steering.plenty(cohort, examples, rounds, weights)
 
-    def _targets(self, cohort: Cohort) -> Reals:
+    def _targets(self, cohort: Cohort, unused: Sequence[int] = ()) -> Reals:
         freedom = self._freedom(self._state.makers)
         plenty = self._plenty(cohort, min(self._state.rounds, steering.REMEMBERED_ROUNDS))
         slope = steering.loosened(self._learning.coverage_slope, freedom, plenty)
         heads = [index for index, layer in enumerate(self._layers) if layer.kind == "head"]
-        return steering.targets(cohort, self._quorum, slope, heads if self._learning.coverage_slope else ())
+        heads = heads if self._learning.coverage_slope else []
+        return steering.targets(cohort, self._quorum, slope, heads, unused)
+
+    def _aims(self, cohort: Cohort) -> tuple[Reals, list[int]]:
+        """The targets, and the layers that they leave out because phones pass them over at any price."""
+        targets = self._targets(cohort)
+        prices = [self._controllers.get(maker, self._newcomer).prices for maker in cohort.makers]
+        unused = steering.passed_over(np.reshape(prices, targets.shape), cohort.by_maker_and_layer(), targets)
+        return self._targets(cohort, unused) if unused else targets, unused
 
     def targets(self, receipts: Sequence[Receipt]) -> list[float]:
         """How many of these phones the prices aim to have on each layer."""
-        by_maker = self._targets(Cohort.of(receipts, len(self._layers)))
+        by_maker, _ = self._aims(Cohort.of(receipts, len(self._layers)))
         return [float(count) for count in by_maker.sum(axis=0)]
 
     def advance(self, receipts: Sequence[Receipt], paces: Mapping[int, Pace | None]) -> LearningState:
@@ -200,20 +215,20 @@ class Policy:
         coverage = weighting.observe(state.coverage, cohort)
         controllers = {maker: each for maker, each in self._controllers.items() if maker in coverage}
         if gain := self._learning.steering_gain:
-            targets = self._targets(cohort)
+            targets, unused = self._aims(cohort)
             counts = cohort.by_maker_and_layer()
             shared = steering.signal(counts.sum(axis=0), targets.sum(axis=0))
             short = steering.shortfall(counts.sum(axis=0), targets.sum(axis=0), self._quorum)
             for index, maker in enumerate(cohort.makers):
                 controller = controllers.get(maker, self._newcomer)
                 controllers[maker] = steering.steer(
-                    controller, counts[index], targets[index], gain, shared, short
+                    controller, counts[index], targets[index], gain, shared, short, unused
                 )
-        seen = votes.observe(state.makers, cohort, self._pushes(cohort), state.rounds + 1)
+        seen, usual = self._observe(cohort, self._pushes(cohort))
         found = self._paces | {layer: pace for layer, pace in paces.items() if pace}
         return LearningState(
             rounds=state.rounds + 1,
-            median_norms=votes.usual_norms(state.median_norms, seen),
+            median_norms=usual,
             median_examples=votes.usual_examples(state.median_examples, seen),
             controllers=dict(sorted(controllers.items())),
             coverage=coverage,

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from layerfold.learning.cohort import Cohort, Reals
 
 MAX_PRICE = 5.0
+CHEAP_PRICE = -4.0
 MAX_ERROR = 3.0
 MIN_SIGNAL = 0.15
 MIN_DAMPING = 0.125
@@ -60,7 +61,9 @@ def supply(phones: Reals) -> Reals:
     return np.minimum(1, phones / ample) if ample else np.ones_like(phones)
 
 
-def targets(cohort: Cohort, quorum: int, slope: float, heads: Sequence[int] = ()) -> Reals:
+def targets(
+    cohort: Cohort, quorum: int, slope: float, heads: Sequence[int] = (), unused: Sequence[int] = ()
+) -> Reals:
     """How many of each maker's phones should have trained each layer.
 
     Every phone spreads its own budget over its own reach with the same odds. The targets can therefore
@@ -70,8 +73,10 @@ def targets(cohort: Cohort, quorum: int, slope: float, heads: Sequence[int] = ()
     all_phones, all_slots = phones.sum(axis=0), slots.sum(axis=0)
     wanted = np.exp(np.linspace(-slope, 0, cohort.layer_count))
     wanted[list(heads)] = np.maximum(wanted[list(heads)], HEAD_ODDS * wanted.mean())
-    served = _served(all_phones, all_slots, quorum)
+    is_used = ~np.isin(np.arange(cohort.layer_count), unused)
+    served = _served(all_phones, all_slots, quorum, is_used)
     wanted[~served] *= UNSERVED_ODDS
+    wanted[~is_used] /= MOST_ODDS
     least = max(_safe(quorum), LEAST_SHARE * all_phones.sum())
     floors = served * min(least, all_slots.sum() / max(1, served.sum()))
     odds = wanted
@@ -88,19 +93,28 @@ def _safe(quorum: int) -> float:
     return quorum + 4 * math.sqrt(quorum)
 
 
-def _served(phones: Reals, slots: Reals, quorum: int) -> NDArray[np.bool_]:
+def _served(phones: Reals, slots: Reals, quorum: int, is_used: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """As many top layers as the phones can fill. Spread over more, they would bring none to the quorum."""
-    layers, reaches = np.arange(len(phones)), np.flatnonzero(phones)
+    used, reaches = np.flatnonzero(is_used), np.flatnonzero(phones)
 
-    def can_fill(lowest: int) -> bool:
-        """Each run of layers from `lowest` up has only the slots of the phones that reach into it."""
-        ends = layers[lowest:, None] + 1
-        within = np.maximum(0, ends - np.maximum(reaches, lowest))
+    def can_fill(first: int) -> bool:
+        """Each run of layers from `used[first]` up has only the slots of the phones that reach into it."""
+        within = (used[first:, None] >= reaches).cumsum(axis=0)
         supply = np.minimum(slots[reaches], phones[reaches] * within).sum(axis=1)
-        return bool((supply >= quorum * (ends[:, 0] - lowest)).all())
+        return bool((supply >= quorum * np.arange(1, len(supply) + 1)).all())
 
     affordable = max(1, int(slots.sum() / (quorum + math.sqrt(quorum))))
-    return layers >= bisect.bisect_left(layers, True, max(0, len(layers) - affordable), key=can_fill)
+    first = bisect.bisect_left(range(len(used)), True, max(0, len(used) - affordable), key=can_fill)
+    return np.isin(np.arange(len(is_used)), used[first:])
+
+
+def passed_over(prices: Reals, counts: Reals, targets: Reals) -> list[int]:
+    """The layers that get under half their target though they are about as cheap as can be.
+
+    Phones have no gradient there, as in a vision tower under text. All three are by maker and layer.
+    """
+    is_cheap = (targets * (prices - CHEAP_PRICE)).sum(axis=0) < 0
+    return np.flatnonzero(is_cheap & (2 * counts.sum(axis=0) < targets.sum(axis=0))).tolist()
 
 
 def _spread(phones: Reals, slots: Reals, odds: Reals) -> Reals:
@@ -130,22 +144,32 @@ def shortfall(counts: Reals, target: Reals, quorum: int) -> Reals:
 
 
 def steer(
-    controller: Controller, counts: Reals, target: Reals, gain: float, shared: float, short: Reals
+    controller: Controller,
+    counts: Reals,
+    target: Reals,
+    gain: float,
+    shared: float,
+    short: Reals,
+    unused: list[int],
 ) -> Controller:
     """Move one maker's prices after a round. `shared` is the `signal` of all makers together.
 
     A phone's odds are proportional to exp(-price), so the log of count over target is the whole
     correction. Only its signal is applied. Damping is for phones that react more strongly than that.
+    `unused` layers stay at the lowest price, so that any phone with a gradient there takes them.
     """
     strength = max(signal(counts, target), shared)
     errors = strength * np.clip(np.log((counts + 1) / (target + 1)), -MAX_ERROR, MAX_ERROR)
+    errors[unused] = 0
     last, damping = np.array(controller.errors), controller.damping
     agreement = errors @ last
     if strength > 0.5 and abs(agreement) > 0.25 * max(errors @ errors, last @ last):
         damping = min(1.0, damping * 2) if agreement > 0 else max(MIN_DAMPING, damping / 2)
     prices = np.array(controller.prices) + gain * (damping * errors + short)
     # Only differences matter, so prices that pass one bound first use up the room at the other.
-    middle = np.clip(prices.mean(), *sorted([prices.max() - MAX_PRICE, prices.min() + MAX_PRICE]))
+    free = np.delete(prices, unused) if len(unused) < len(prices) else prices
+    middle = np.clip(free.mean(), *sorted([free.max() - MAX_PRICE, free.min() + MAX_PRICE]))
     # The bound is what keeps phones that ignore prices from winding the controller up.
     prices = np.clip(prices - middle, -MAX_PRICE, MAX_PRICE)
+    prices[unused] = -MAX_PRICE
     return Controller(prices.tolist(), errors.tolist(), damping)

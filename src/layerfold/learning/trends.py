@@ -18,6 +18,8 @@ _MARGIN_A_BEND = 1.96 / (0.6745 * math.sqrt(6))
 """For independent normal noise."""
 _BEST_ROUNDS = 1000
 """A best level is forgotten after a week of rounds, because what people write changes too."""
+_SPAN_ROUNDS = 50
+"""Of later levels, only the best of each such span is kept to take its place."""
 _SILENT_ROUNDS = 20
 
 
@@ -34,12 +36,26 @@ def _extended(old: Trend | None, version: int, loss: Estimate) -> Trend:
         bends = (*bends, round(bend, 4))[-_BENDS:]
     jitter = _MARGIN_A_BEND * statistics.median(bends) if len(bends) >= _LEAST_BENDS else 0.0
     recent = (*before, Point(version, Estimate(loss.mean, max(loss.margin, jitter))))[-SUSTAINED:]
-    levels = [_level(recent), *([old.best] if old else [])]
-    return Trend(recent, min(levels, key=lambda level: level.loss.mean + level.loss.margin), bends)
+    earlier = [old.best, *old.next_best] if old else []
+    best, *next_best = _ranked(
+        [each for each in earlier if version - each.version < _BEST_ROUNDS], _level(recent)
+    )
+    return Trend(recent, best, bends, tuple(next_best))
+
+
+def _ranked(earlier: Sequence[Point], level: Point) -> list[Point]:
+    """The levels that are the best, or will be once older ones are forgotten. The oldest is the best."""
+    kept = [
+        each for each in earlier if each.loss.mean + each.loss.margin < level.loss.mean + level.loss.margin
+    ]
+    has_span = kept and kept[-1].version // _SPAN_ROUNDS == level.version // _SPAN_ROUNDS
+    return kept if has_span else [*kept, level]
 
 
 def advance(trends: Mapping[str, Trend], version: int, makers: Mapping[str, Figures]) -> dict[str, Trend]:
-    kept = {maker: trend for maker, trend in trends.items() if version - trend.best.version < _BEST_ROUNDS}
+    kept = {
+        maker: trend for maker, trend in trends.items() if version - trend.recent[-1].version < _BEST_ROUNDS
+    }
     return kept | {maker: _extended(kept.get(maker), version, each.loss) for maker, each in makers.items()}
 
 

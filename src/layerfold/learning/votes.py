@@ -4,6 +4,7 @@ One app release reaches all of a maker's phones at once. Their faults therefore 
 over phones gives way on any layer where that maker is in the majority.
 """
 
+import math
 from collections.abc import Mapping, Sequence
 from typing import Literal
 
@@ -13,11 +14,20 @@ from msgspec.structs import replace
 
 from layerfold.learning import leans
 from layerfold.learning.cohort import Cohort, Reals
+from layerfold.learning.weighting import Coverage
 
 MEMORY = 0.9
 FORGOTTEN_PHONES = 0.01
 MAX_RISE = 1.5
 """The most that the usual norm, the usual examples or a maker's credit grows in a round."""
+MAX_FALL = 3.0
+"""The most that the usual norm falls on one round's word. The clip then still lets a usual update through."""
+FAINT = 100.0
+"""A norm so many times below the usual maker's largest is believed only if two makers report it."""
+FAR = 10.0
+"""A maker with norms so many times the usual has all its phones at the clip."""
+FAR_CREDIT = 1 / 3
+"""They then count as much as usual phones do."""
 OUTSIZED = 1000.0
 """Norms or examples this many times the usual are a fault, and not just an app with a recipe of its own."""
 MAX_EXCESS = 3.0
@@ -36,7 +46,7 @@ class Maker(Struct, frozen=True):
     examples: float
     """Its phones' median, when it was last counted."""
     norms: list[float]
-    """Its phones' median, when it last sent the layer anything but zeros. 0 until then."""
+    """Its phones' median, when it last sent the layer anything but zeros. 0 until then, or long after."""
     reaching: list[float]
     """Its recent phones that can reach the layer, each round counting MEMORY times as much as the next."""
     credits: list[float]
@@ -115,11 +125,40 @@ def _slowly(old: float, new: float) -> float:
     return min(new, old * MAX_RISE) if old and new else new or old
 
 
-def usual_norms(old: Sequence[float], makers: Mapping[str, Maker]) -> list[float]:
-    """A layer that only one maker trains has no second opinion, so all makers' other layers bound it."""
-    bound = _lower_median([max(maker.norms) for maker in makers.values()])
-    votes = [_lower_median([maker.norms[layer] for maker in makers.values()]) for layer in range(len(old))]
-    return [_slowly(before, min(vote, bound)) for before, vote in zip(old, votes, strict=True)]
+def _voted_norms(makers: Mapping[str, Maker], layer_count: int, expected: float) -> Reals:
+    """A layer that few makers train has no second opinion, so all makers' other layers bound it.
+
+    `expected` decides between two makers that are alone, if one of them must be at fault.
+    """
+    largest = sorted(filter(None, (max(maker.norms) for maker in makers.values())))
+    bound = _lower_median(largest)
+    if len(largest) == 2 and largest[1] > FAINT * bound:
+        bound = min(largest, key=lambda norm: abs(math.log(norm) - math.log(expected)))
+    voted = np.zeros(layer_count)
+    for layer in range(layer_count):
+        votes = [norm for maker in makers.values() if (norm := maker.norms[layer])]
+        believed = [norm for norm in votes if FAINT * norm >= bound]
+        is_borne_out = len(votes) > 2 or len(votes) - len(believed) > 1
+        voted[layer] = min(bound, _lower_median(votes if is_borne_out else believed))
+    return voted
+
+
+def usual_norms(
+    old: Sequence[float], before: Mapping[str, Maker], now: Mapping[str, Maker], guess: float
+) -> list[float]:
+    """A rise is slow, so a steep fall needs two rounds' word. `guess` is for when no norm is known."""
+    earlier, voted = (_voted_norms(makers, len(old), max(old) or guess) for makers in (before, now))
+    least = np.minimum(earlier, np.divide(old, MAX_FALL)) * (voted > 0)
+    return list(map(_slowly, old, np.maximum(voted, least).tolist()))
+
+
+def without_stale_norms(makers: Mapping[str, Maker], coverage: Mapping[str, Coverage]) -> dict[str, Maker]:
+    """A maker has no say on a layer that its phones have long stopped training."""
+    recent = {name: np.sum(each.trainers, axis=0) > FORGOTTEN_PHONES for name, each in coverage.items()}
+    return {
+        name: replace(maker, norms=np.multiply(maker.norms, recent.get(name, 1)).tolist())
+        for name, maker in makers.items()
+    }
 
 
 def usual_examples(old: float, makers: Mapping[str, Maker]) -> float:
@@ -130,19 +169,19 @@ def outsized(norms: Sequence[float] | Reals, usual: Sequence[float]) -> list[boo
     return [0 < OUTSIZED * normal < norm for norm, normal in zip(norms, usual, strict=True)]
 
 
+def _norm_credit(norm: float, usual: float) -> float:
+    if 0 < OUTSIZED * usual < norm:
+        return usual / norm
+    return FAR_CREDIT if 0 < FAR * usual < norm else 1.0
+
+
 def credits(makers: Mapping[str, Maker], usual: Sequence[float]) -> dict[str, list[float]]:
-    """What each maker's weights are multiplied by. The further its norms are outsized, the less."""
+    """What each maker's weights are multiplied by.
+
+    Outsized norms must leave a maker next to nothing, since no rate rises while they carry weight.
+    """
     return {
-        name: [
-            credit * (OUTSIZED * normal / norm if faulty else 1)
-            for credit, norm, normal, faulty in zip(
-                np.multiply(trusted, maker.credits).tolist(),
-                maker.norms,
-                usual,
-                outsized(maker.norms, usual),
-                strict=True,
-            )
-        ]
+        name: (trusted * np.multiply(maker.credits, list(map(_norm_credit, maker.norms, usual)))).tolist()
         for (name, maker), trusted in zip(makers.items(), _steering_credits(makers), strict=True)
     }
 

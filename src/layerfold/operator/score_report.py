@@ -37,7 +37,7 @@ def curve_lines(
     rows = [
         [
             str(each.version),
-            f"{each.median.loss:.4f}",
+            f"{each.median.loss:.4f}" if each.median else "",
             *(loss_text(each.makers[name].loss) if name in each.makers else "" for name in makers),
         ]
         for each in curves

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from typing import Literal
 
 from msgspec import Struct
-from msgspec.structs import astuple
+from msgspec.structs import astuple, force_setattr
 
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.names import Bytes
@@ -92,8 +92,12 @@ class Figures(Struct, frozen=True):
 class VersionScores(Struct, frozen=True):
     version: int
     makers: dict[str, Figures]
-    median: Score
-    """Of the makers' means. One maker cannot take it outside the range of two or more others."""
+    median: Score | None
+    """Of the makers' means. Two makers have none, since either could take it anywhere."""
+
+    def __post_init__(self) -> None:
+        if len(self.makers) == 2:  # Here, because releases up to 0.3.0 stored one.
+            force_setattr(self, "median", None)
 
 
 class Rise(Struct, frozen=True):
@@ -148,6 +152,8 @@ class Trend(Struct, frozen=True):
     best: Point
     bends: tuple[float, ...] = ()
     """How far each of the last points lay from the line through the two before it."""
+    next_best: tuple[Point, ...] = ()
+    """Later and worse levels, oldest first, which take the place of `best` as it is forgotten."""
 
 
 class RoundScores(Struct, frozen=True, kw_only=True):
