@@ -24,9 +24,8 @@ async def test_a_command_goes_to_a_ready_aggregator_first(states, asked):
                 paused.append(index)
             if states[index] == "silent":
                 await thawed.wait()
-            return web.Response(
-                status=503 if (request.path, states[index]) == ("/readyz", "cut off") else 200
-            )
+            status = 503 if (request.path, states[index]) == ("/readyz", "cut off") else 200
+            return web.json_response({"changes": 1, "scores": 1}, status=status)
 
         app = web.Application()
         app.router.add_route("*", "/{path:.*}", answer)

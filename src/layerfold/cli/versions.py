@@ -111,6 +111,16 @@ def unpin(
     _show_shipping(as_json, with_aggregators(config, lambda client: client.unpin(version)))
 
 
+async def _reverted_to(client: "OperatorClient", number: int) -> int | None:
+    from layerfold.protocol.reasons import Refusal
+    from layerfold.protocol.weights import decode_manifest
+
+    try:
+        return decode_manifest(await client.file((await client.version(number)).manifest)).reverted_to
+    except Refusal as refusal:
+        raise LayerfoldError(f"cannot tell whether the revert took effect: {refusal}") from None
+
+
 def revert(
     version: Version,
     yes: YesOption = False,
@@ -134,6 +144,8 @@ def revert(
             raise LayerfoldError(
                 f"the revert is stored, and happens when round {number} closes. `layerfold status` says more"
             ) from None
+        if await _reverted_to(client, number) != version:
+            raise LayerfoldError(f"round {number} was dropped, and the revert with it: give it again")
         return number
 
     number = with_aggregators(config, work)

@@ -13,10 +13,12 @@ import msgspec
 
 from layerfold.client.retry import judge
 from layerfold.client.servers import Failover, ProxiedRequest, read_problem
-from layerfold.errors import LayerfoldError
+from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.protocol import commands
 from layerfold.protocol.makers import MakerFigures
 from layerfold.protocol.messages import Receipt, Release, ServerInfo, Unhonoured, VersionRef
 from layerfold.protocol.operator import Deletions, Evaluation, Status
+from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.receipts import Proof
 from layerfold.protocol.recipe import Precision
 from layerfold.protocol.scores import Comparison
@@ -26,6 +28,7 @@ T = TypeVar("T")
 
 _HEAD_START_S = 0.5
 _CHOICE_S = 3.0
+_ATTEMPTS = 50
 
 
 class Pins(TypedDict, total=False):
@@ -57,44 +60,45 @@ class OperatorClient:
         return await self._get(f"/v1/admin/status?history={history}", Status)
 
     async def pause(self) -> None:
-        await self._call("POST", "/v1/admin/pause")
+        await self._command("POST", "/v1/admin/pause")
 
     async def resume(self) -> None:
-        await self._call("POST", "/v1/admin/resume")
+        await self._command("POST", "/v1/admin/resume")
 
     async def end_round(self, number: int) -> None:
         """Have that round close with what it has. Nothing happens if it is published already."""
-        await self._call("POST", f"/v1/admin/rounds/{number}/end")
+        await self._command("POST", f"/v1/admin/rounds/{number}/end")
 
     async def unhonoured(self, round_number: int) -> list[Unhonoured]:
         return await self._get(f"/v1/receipts/{round_number}/unhonoured", list[Unhonoured])
 
     async def change_settings(self, changes: Mapping[str, Any]) -> None:
         """Merge `changes` into the settings of the next round."""
-        await self._call("PATCH", "/v1/admin/settings", changes)
+        await self._command("PATCH", "/v1/admin/settings", changes)
 
     async def change_retention(self, changes: Mapping[str, Any]) -> None:
-        await self._call("PATCH", "/v1/admin/retention", changes)
+        await self._command("PATCH", "/v1/admin/retention", changes)
 
     async def makers(self) -> dict[str, list[str]]:
         """Each with the ids of its keys."""
         return (await self.status(history=0)).makers
 
     async def add_key(self, maker: str, public_hex: str) -> None:
-        await self._call("PUT", _key_path(maker, public_hex))
+        await self._command("PUT", _key_path(maker, public_hex))
 
     async def revoke_key(self, maker: str, key_id: str) -> None:
-        await self._call("DELETE", _key_path(maker, key_id))
+        await self._command("DELETE", _key_path(maker, key_id))
 
     async def deletions(self, changes: Mapping[str, Any], unpin: int | None = None) -> Deletions:
         """What `change_retention(changes)` or `unpin` would delete."""
         query = "" if unpin is None else f"?unpin={unpin}"
-        return await self._ask("POST", f"/v1/admin/retention/deletions{query}", Deletions, changes)
+        path = f"/v1/admin/retention/deletions{query}"
+        return _decoded(await self._call("POST", path, changes), Deletions, path)
 
     async def release(self, version: int, makers: Sequence[str] = (), share: float = 1.0) -> Release:
         """To every phone, or as a trial to a share of the phones of some makers."""
         message = {"version": version, "makers": makers, "share": share}
-        return await self._ask("POST", "/v1/admin/release", Release, message)
+        return await self._order("POST", "/v1/admin/release", Release, message)
 
     async def shipping(self) -> Shipping:
         return await self._get("/v1/admin/release", Shipping)
@@ -108,31 +112,31 @@ class OperatorClient:
 
     async def _follow_release(self, action: str, number: int | None = None) -> Shipping:
         message = {"number": (await self.shipping()).number if number is None else number}
-        return await self._ask("POST", f"/v1/admin/release/{action}", Shipping, message)
+        return await self._order("POST", f"/v1/admin/release/{action}", Shipping, message)
 
     async def pin(self, version: int) -> Shipping:
-        return await self._ask("PUT", f"/v1/admin/pins/{version}", Shipping)
+        return await self._order("PUT", f"/v1/admin/pins/{version}", Shipping)
 
     async def unpin(self, version: int) -> Shipping:
-        return await self._ask("DELETE", f"/v1/admin/pins/{version}", Shipping)
+        return await self._order("DELETE", f"/v1/admin/pins/{version}", Shipping)
 
     async def revert(self, version: int) -> int:
         """Return the number under which that version's weights are about to be published again."""
         message = {"version": version, "id": secrets.token_hex(8)}
-        return (await self._ask("POST", "/v1/admin/revert", dict[str, int], message))["version"]
+        return (await self._order("POST", "/v1/admin/revert", dict[str, int], message))["version"]
 
     async def compare(
         self, candidate: int, against: int, phones: int | None = None, precision: Precision = "average"
     ) -> Comparison:
         """Have some phones of the next round score both versions. `status` has the result."""
         message = {"candidate": candidate, "against": against, "phones": phones, "precision": precision}
-        return await self._ask("POST", "/v1/admin/comparison", Comparison, message)
+        return await self._order("POST", "/v1/admin/comparison", Comparison, message)
 
     async def current_release(self) -> Release:
         return await self._get("/v1/release", Release)
 
     async def record_evaluation(self, evaluation: Evaluation) -> None:
-        await self._call("POST", "/v1/admin/evaluations", evaluation)
+        await self._command("POST", "/v1/admin/evaluations", evaluation)
 
     async def version(self, version: int | None = None) -> VersionRef:
         """None is the latest."""
@@ -158,16 +162,38 @@ class OperatorClient:
         return await self._call("GET", f"/v1/files/{quote(name, safe='')}")
 
     async def _get(self, path: str, kind: type[T]) -> T:
-        return await self._ask("GET", path, kind)
+        return _decoded(await self._call("GET", path), kind, path)
 
-    async def _ask(self, method: str, path: str, kind: type[T], message: object = None) -> T:
+    async def _order(self, method: str, path: str, kind: type[T], message: object = None) -> T:
+        return _decoded(await self._command(method, path, message), kind, path)
+
+    async def _command(self, method: str, path: str, message: object = None) -> bytes:
+        """Every copy that is sent names the same id and mark, so at most one acts, and none acts late."""
+        for _ in range(_ATTEMPTS):
+            named = await self._new_command(is_score=isinstance(message, Evaluation))
+            try:
+                return await self._call(method, path, message, named)
+            except Unavailable as error:
+                raise Unavailable(f"{error}. The change may have been made all the same") from None
+            except Refusal as refusal:
+                if refusal.reason is not Reason.STALE:
+                    raise
+        raise Unavailable("other commands keep getting in first, so this one changed nothing")
+
+    async def _new_command(self, is_score: bool) -> dict[str, str]:
         try:
-            return msgspec.json.decode(await self._call(method, path, message), type=kind)
-        except msgspec.DecodeError as error:
-            raise LayerfoldError(f"cannot understand the answer to {path}: {error}") from None
+            marks = await self._get("/v1/admin/marks", commands.Marks)
+        except Refusal as refusal:
+            if refusal.reason is Reason.NOT_FOUND:  # During an upgrade, from an aggregator of 0.3.0.
+                return {}
+            raise
+        mark = marks.scores if is_score else marks.changes
+        return {commands.HEADER: str(commands.Command(secrets.token_hex(8), mark))}
 
-    async def _call(self, method: str, path: str, message: object = None) -> bytes:
-        headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
+    async def _call(
+        self, method: str, path: str, message: object = None, more: Mapping[str, str] = {}
+    ) -> bytes:
+        headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json", **more}
         body = None if message is None else msgspec.json.encode(message)
         timeout = aiohttp.ClientTimeout(total=3600, connect=self._timeout_s, sock_read=self._timeout_s)
         async with aiohttp.ClientSession(
@@ -206,6 +232,13 @@ class OperatorClient:
             for task in asked:
                 task.cancel()
             await asyncio.gather(*asked, return_exceptions=True)
+
+
+def _decoded(answer: bytes, kind: type[T], path: str) -> T:
+    try:
+        return msgspec.json.decode(answer, type=kind)
+    except msgspec.DecodeError as error:
+        raise LayerfoldError(f"cannot understand the answer to {path}: {error}") from None
 
 
 def _key_path(maker: str, key: str) -> str:

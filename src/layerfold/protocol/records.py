@@ -50,6 +50,8 @@ REDUCED = "work/reduced/"  # + layer: Reduced
 CLAIMS = "claim/"  # + round/maker/phone: [the incarnation that holds it, its first commit that may list it]
 
 VERSION = "version/"  # VersionEntry
+COMMANDS = "commands/changes"  # list[commands.Done], the last few
+SCORINGS = "commands/scores"  # the same, of those that record a version's scores
 EVALUATION = "evaluation/"  # operator.Evaluation
 
 # What only `status` reads. No decision rests on these.

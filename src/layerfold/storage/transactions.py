@@ -21,6 +21,7 @@
 | publish | round; storage; config | the next round, the version; deletes the work |
 | revert | round; config; the older version | config, so that the round ends with that version's weights |
 | operate | the record; each version that it names | config, the release, or a version's scores |
+| command | what its mark covers; those of its change | the last few commands, with the change |
 | prune | config; release; each entry | versions' entries, or deletes them |
 | keys | round; secrets | secrets |
 | restore | no round; the restore's mark | the mark, and then old versions' records |
@@ -46,6 +47,7 @@ from msgspec.json import encode
 from msgspec.structs import replace
 
 from layerfold.protocol import names, records
+from layerfold.protocol.commands import REMEMBERED, Done
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.operator import Absence, Evaluation, LastBackup
 from layerfold.protocol.shipping import Shipping
@@ -262,6 +264,11 @@ def score(listed: Guards, evaluation: Evaluation) -> Transaction:
     return Transaction(
         "operate", listed, {records.version_key(evaluation.version, records.EVALUATION): encode(evaluation)}
     )
+
+
+def command(marked: Guards, key: str, done: Sequence[Done], change: Transaction | None) -> Transaction:
+    noted = Transaction("operate", marked, {key: encode(done[-REMEMBERED:])})
+    return together(change, noted) if change else noted
 
 
 def prune(

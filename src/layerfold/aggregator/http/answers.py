@@ -123,7 +123,7 @@ def promptly(
 
     async def handle(request: web.Request) -> T:
         if not request.content.is_eof():
-            await _read_body(request)  # the phone's own time does not count
+            await read_body(request)  # the phone's own time does not count
         return await patience.run(request.app[AGGREGATOR], lambda: handler(request))
 
     return handle
@@ -154,7 +154,7 @@ def whole_number(text: str, what: str) -> int:
     return int(text)
 
 
-async def _read_body(request: web.Request) -> bytes:
+async def read_body(request: web.Request) -> bytes:
     try:
         if (request.content_length or 0) > MAX_JSON_BYTES:
             raise web.HTTPRequestEntityTooLarge(MAX_JSON_BYTES)
@@ -172,6 +172,6 @@ async def _read_body(request: web.Request) -> bytes:
 
 async def json_body(request: web.Request, kind: type[T]) -> T:
     try:
-        return msgspec.json.decode(await _read_body(request), type=kind)
+        return msgspec.json.decode(await read_body(request), type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise Refusal(Reason.BAD_REQUEST, f"the JSON body is not valid: {error}") from None

@@ -15,6 +15,7 @@ from layerfold.aggregator.http.answers import (
     promptly,
     with_certificate,
 )
+from layerfold.aggregator.http.changes import marks
 from layerfold.aggregator.http.download import Downloads
 from layerfold.aggregator.http.maker_routes import MakerRoutes
 from layerfold.aggregator.http.operator_routes import OperatorRoutes
@@ -85,6 +86,7 @@ def make_app(aggregator: Aggregator, uploads: UploadRoutes, downloads: Downloads
         ("GET", "/v1/maker", makers.figures),
         ("GET", "/v1/updates/{digest}", uploads.get),
         ("GET", "/v1/admin/status", watch.status),
+        ("GET", "/v1/admin/marks", marks),
         ("POST", "/v1/admin/pause", operators.pause),
         ("POST", "/v1/admin/resume", operators.pause),
         ("POST", "/v1/admin/rounds/{number}/end", operators.end_round),

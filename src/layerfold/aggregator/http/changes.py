@@ -1,26 +1,34 @@
 """How every change by an operator is read, stored and logged."""
 
+import asyncio
 import logging
+import secrets
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 from aiohttp import web
+from msgspec import Raw
 
-from layerfold.aggregator.http.answers import AGGREGATOR, caller, json_body
-from layerfold.aggregator.state.tracker import State
+from layerfold.aggregator.http.answers import AGGREGATOR, caller, json_answer, json_body, read_body
+from layerfold.aggregator.state.tracker import State, now_s
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.protocol import records, tokens
+from layerfold.protocol import commands, names, records, tokens
+from layerfold.protocol.commands import Done
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.storage import transactions
 from layerfold.storage.interfaces import Transaction
 from layerfold.support import config, logs, numbers
 
 logger = logging.getLogger(__name__)
 
-T = TypeVar("T")
+Make = Callable[[State], Awaitable[tuple[Transaction | None, object]]]
 S = TypeVar("S", bound=msgspec.Struct)
 _ATTEMPTS = 20
+_PATIENCE_S = 12.0
+"""An `OperatorClient` waits 15 s for a server."""
+_SCORER: tuple[tokens.Role, ...] = ("scorer",)
 _CHANGES = msgspec.json.Decoder(dict[str, Any], float_hook=numbers.from_file)
 
 
@@ -65,31 +73,85 @@ def _values(state: State, transaction: Transaction) -> dict[str, dict[str, Any]]
     return {path: change for path, change in found.items() if not path.endswith((".history", ".signature"))}
 
 
-async def make_change(
-    request: web.Request, make: Callable[[State], Awaitable[tuple[Transaction | None, T]]], *also: tokens.Role
-) -> T:
-    """Write the transaction that `make` gives, if any, and return its result. It may be asked again."""
-    tracker = request.app[AGGREGATOR].tracker
+class _Recent(NamedTuple):
+    """The last few commands of one kind, and the guards that say that nothing has come since."""
+
+    done: list[Done]
+    guards: transactions.Guards
+
+    @property
+    def mark(self) -> int:
+        return max(self.guards.values())
+
+
+async def _commands(request: web.Request, key: str) -> _Recent:
+    """Some commands write the config straight to the ledger, and must move the mark too."""
+    keys = (key, records.CONFIG, records.RELEASE) if key == records.COMMANDS else (key,)
+    seen = await request.app[AGGREGATOR].tracker.ledger.read(*keys)
+    return _Recent(seen.decoded(key, list[Done]) or [], transactions.unchanged(seen, *keys))
+
+
+async def marks(request: web.Request) -> web.Response:
+    await caller(request, "operator", "scorer")
+    found = await asyncio.gather(*(_commands(request, key) for key in (records.COMMANDS, records.SCORINGS)))
+    return json_answer(commands.Marks(*(one.mark for one in found)))
+
+
+def _require_caller(request: web.Request, began_s: float) -> None:
+    """One that has given up may have done something else since, and not every request names a mark."""
+    if request.transport is None or request.transport.is_closing() or now_s() - began_s > _PATIENCE_S:
+        raise Unavailable("the command has waited too long to be carried out")
+
+
+async def make_change(request: web.Request, make: Make, *subjects: str, is_score: bool = False) -> Raw:
+    """Write the transaction that `make` gives, if any, and return its answer. It may be asked again.
+
+    Commands that share one of their `subjects` cannot change places.
+    """
+    tracker, began_s = request.app[AGGREGATOR].tracker, now_s()
+    key, also = (records.SCORINGS, _SCORER) if is_score else (records.COMMANDS, ())
+    given = commands.parse(request.headers[commands.HEADER]) if commands.HEADER in request.headers else None
+    own_id, own = given.id if given else secrets.token_hex(8), None
+    asked = names.digest(f"{request.method} {request.path} ".encode() + await read_body(request))
     for _ in range(_ATTEMPTS):
         state, operator = await caller(request, "operator", *also)
-        with _as_bad_request():
-            transaction, result = await make(state)
-        if transaction is None:
-            return result
-        fields = {
-            "method": request.method,
-            "path": request.path,
-            "key_id": operator.key_id,
-            "role": operator.role,
-        }
-        fields_and_values: dict[str, Any] = fields | {"changes": _values(state, transaction)}
+        last = await _commands(request, key)
+        if done := next((one for one in last.done if one.id == own_id), None):
+            # The server that stored it may not have lived to log it.
+            logs.event(logger, "operator" if own else "operator_repeated", **done.logged)
+            await tracker.fresh()
+            return done.answer
+        if given and given.follows != last.mark:
+            raise commands.overtaken(given, subjects, asked, last.done)
         try:
-            landed = await tracker.ledger.write(transaction)
+            with _as_bad_request():
+                change, answer = await make(state)
+        except Refusal as refusal:
+            # Another copy of the command must not succeed later, once the cause has passed.
+            ending = transactions.command(last.guards, key, [*last.done, Done(follows=last.mark)], None)
+            if not (given and refusal.reason.final) or await tracker.ledger.write(ending):
+                raise
+            continue
+        logged = {"method": request.method, "path": request.path, "key_id": operator.key_id}
+        logged |= {"role": operator.role, "command": own_id}
+        own = Done(
+            follows=last.mark,
+            id=own_id,
+            subjects=subjects,
+            request=asked,
+            answer=Raw(msgspec.json.encode(answer)),
+            logged={**logged, "changes": _values(state, change) if change else {}},
+        )
+        _require_caller(request, began_s)
+        try:
+            landed = await tracker.ledger.write(
+                transactions.command(last.guards, key, [*last.done, own], change)
+            )
         except Unavailable:
-            logs.event(logger, "operator_unconfirmed", logging.WARNING, **fields_and_values)
+            logs.event(logger, "operator_unconfirmed", logging.WARNING, **own.logged)
             raise
         if landed:
-            logs.event(logger, "operator", **fields_and_values)
+            logs.event(logger, "operator", **own.logged)
             await tracker.fresh()
-            return result
+            return own.answer
     raise Unavailable("other changes keep getting in first")

@@ -6,7 +6,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.http.answers import caller, json_answer, json_body, whole_number
+from layerfold.aggregator.http.answers import json_answer, json_body, whole_number
 from layerfold.aggregator.http.changes import changes_in, make_change, patched
 from layerfold.aggregator.http.trust_warnings import is_public
 from layerfold.aggregator.state.tracker import State
@@ -33,13 +33,19 @@ class OperatorRoutes:
         self._aggregator = aggregator
 
     async def _configure(
-        self, request: web.Request, change: Callable[[State], records.Config]
-    ) -> records.Config:
-        async def make(state: State) -> tuple[Transaction, records.Config]:
-            config = change(state)
-            return transactions.configure(state.view, config), config
+        self,
+        request: web.Request,
+        change: Callable[[State], records.Config],
+        answer: Callable[[records.Config], object],
+        *subjects: str,
+    ) -> web.Response:
+        async def make(state: State) -> tuple[Transaction, object]:
+            view, config = state.view, change(state)
+            names_the_round = config.ended_round != view.config.ended_round or view.config.loss
+            opened = transactions.unchanged(view, records.ROUND) if names_the_round else None
+            return transactions.configure(view, config, opened), answer(config)
 
-        return await make_change(request, make)
+        return json_answer(await make_change(request, make, *subjects))
 
     async def pause(self, request: web.Request) -> web.Response:
         paused = request.path.endswith("/pause")
@@ -53,8 +59,7 @@ class OperatorRoutes:
                 raise Unavailable(why) if loss.settlement else LayerfoldError(why)
             return replace(config, paused=False, loss=None)
 
-        await self._configure(request, change)
-        return json_answer({"paused": paused})
+        return await self._configure(request, change, lambda _: {"paused": paused}, "pause")
 
     async def end_round(self, request: web.Request) -> web.Response:
         """The round is named, so a request that is sent again cannot end the next one."""
@@ -69,8 +74,7 @@ class OperatorRoutes:
             losses.require_that_round_may_end(config.loss, config.settings.budget)
             return replace(config, ended_round=number)
 
-        await self._configure(request, change)
-        return json_answer({"round": number})
+        return await self._configure(request, change, lambda _: {"round": number})
 
     async def settings(self, request: web.Request) -> web.Response:
         changes = await changes_in(request)
@@ -92,7 +96,7 @@ class OperatorRoutes:
                 )
             return config
 
-        return json_answer((await self._configure(request, change)).settings)
+        return await self._configure(request, change, lambda config: config.settings, *changes)
 
     async def retention(self, request: web.Request) -> web.Response:
         changes = await changes_in(request)
@@ -102,7 +106,7 @@ class OperatorRoutes:
             kept_through = -1 if "versions" in changes else config.kept_through
             return replace(config, retention=patched(config.retention, changes), kept_through=kept_through)
 
-        return json_answer((await self._configure(request, change)).retention)
+        return await self._configure(request, change, lambda config: config.retention, "retention")
 
     async def add_key(self, request: web.Request) -> web.Response:
         maker, public = request.match_info["maker"], request.match_info["key"]
@@ -110,27 +114,29 @@ class OperatorRoutes:
         def change(state: State) -> records.Config:
             return with_maker_key(state.view.config, maker, public)
 
-        await self._configure(request, change)
-        return json_answer({"maker": maker, "key_id": tokens.key_id(public)})
+        def answer(_: records.Config) -> object:
+            return {"maker": maker, "key_id": tokens.key_id(public)}
+
+        return await self._configure(request, change, answer, f"maker {maker}")
 
     async def revoke_key(self, request: web.Request) -> web.Response:
         maker, key_id = request.match_info["maker"], request.match_info["key"]
-        state, _ = await caller(request, "operator")
-        # A mistyped id must not look like a revocation, so this one route is refused when sent twice.
-        if key_id not in state.view.config.makers.get(maker, ()):
-            raise Refusal(Reason.NOT_FOUND, f"{maker!r:.80} has no key {key_id!r:.80}")
 
         def change(state: State) -> records.Config:
+            # A mistyped id must not look like a revocation.
+            if key_id not in state.view.config.makers.get(maker, ()):
+                raise Refusal(Reason.NOT_FOUND, f"{maker!r:.80} has no key {key_id!r:.80}")
             return without_maker_key(state.view.config, maker, key_id)
 
-        await self._configure(request, change)
-        return json_answer({"maker": maker, "key_id": key_id})
+        answer = {"maker": maker, "key_id": key_id}
+        return await self._configure(request, change, lambda _: answer, f"maker {maker}")
 
     async def evaluation(self, request: web.Request) -> web.Response:
         evaluation = await json_body(request, Evaluation)
 
-        async def make(state: State) -> tuple[Transaction, Evaluation]:
+        async def make(state: State) -> tuple[Transaction, None]:
             listed = await self._aggregator.archive.listed(evaluation.version)
-            return transactions.score(listed, evaluation), evaluation
+            return transactions.score(listed, evaluation), None
 
-        return json_answer(await make_change(request, make, "scorer"))
+        await make_change(request, make, str(evaluation.version), is_score=True)
+        return json_answer(evaluation)

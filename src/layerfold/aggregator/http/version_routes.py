@@ -78,11 +78,15 @@ class VersionRoutes:
         self._admission = aggregator.admission
 
     async def _ship(
-        self, request: web.Request, change: Callable[[State, Shipping, Keep], Awaitable[Shipping]]
-    ) -> Shipping:
+        self,
+        request: web.Request,
+        change: Callable[[State, Shipping, Keep], Awaitable[Shipping]],
+        *subjects: str,
+        answer: Callable[[Shipping], object] = lambda after: after,
+    ) -> web.Response:
         """A version that `change` asks for must still have its weights when the change lands."""
 
-        async def make(state: State) -> tuple[Transaction, Shipping]:
+        async def make(state: State) -> tuple[Transaction, object]:
             view, guards = state.view, transactions.Guards()
 
             async def keep(version: int) -> VersionRef:
@@ -92,9 +96,9 @@ class VersionRoutes:
 
             before = replace(view.shipping, number=max(view.shipping.number, view.config.release_floor))
             after = await change(state, before, keep)
-            return transactions.release(view, guards, after), after
+            return transactions.release(view, guards, after), answer(after)
 
-        return await make_change(request, make)
+        return json_answer(await make_change(request, make, *subjects))
 
     async def shipping(self, request: web.Request) -> web.Response:
         state, _ = await caller(request, "operator", "scorer", "viewer")
@@ -110,8 +114,9 @@ class VersionRoutes:
                 raise LayerfoldError(f"there is no maker {unknown[0]!r:.80}. There are: {', '.join(known)}")
             return shipping.release(await keep(asked.version), audience, time.time())
 
-        after = await self._ship(request, change)
-        return json_answer(Release(after.number, after.shipped()[-1]))
+        return await self._ship(
+            request, change, "release", answer=lambda after: Release(after.number, after.shipped()[-1])
+        )
 
     async def promote(self, request: web.Request) -> web.Response:
         number = (await json_body(request, _Follows)).number
@@ -120,7 +125,7 @@ class VersionRoutes:
             is_done = _is_done(state.view.shipping, "promote", number)
             return shipping if is_done else shipping.promote(time.time())
 
-        return json_answer(await self._ship(request, change))
+        return await self._ship(request, change, "release")
 
     async def roll_back(self, request: web.Request) -> web.Response:
         number = (await json_body(request, _Follows)).number
@@ -131,7 +136,7 @@ class VersionRoutes:
             version = shipping.rollback_version()
             return shipping.roll_back(None if version is None else await keep(version), time.time())
 
-        return json_answer(await self._ship(request, change))
+        return await self._ship(request, change, "release")
 
     async def pin(self, request: web.Request) -> web.Response:
         version, is_pin = whole_number(request.match_info["version"], "a version"), request.method == "PUT"
@@ -141,21 +146,28 @@ class VersionRoutes:
                 await keep(version)
             return shipping.pinned(version, is_pin)
 
-        return json_answer(await self._ship(request, change))
+        return await self._ship(request, change, f"pin {version}", *(() if is_pin else ["retention"]))
 
     async def revert(self, request: web.Request) -> web.Response:
         asked = await json_body(request, _Revert)
 
-        async def make(state: State) -> tuple[Transaction | None, int]:
-            view = state.view
-            if view.config.revert and view.config.revert.id == asked.id:
-                return None, view.config.revert.round
+        async def make(state: State) -> tuple[Transaction | None, object]:
+            view, last = state.view, state.view.config.revert
+            if last and (last.id == asked.id or last.round == view.round.number):
+                if last.target.version != asked.version:
+                    raise Refusal(
+                        Reason.CONFLICT,
+                        f"round {last.round} already reverts to version {last.target.version}, "
+                        "so this changed nothing: wait for its end",
+                    )
+                return None, {"version": last.round, "reverted_to": asked.version}
             losses.require_that_round_may_end(view.config.loss, view.config.settings.budget)
             entry, kept = await self._archive.kept(asked.version)
             wanted = records.Revert(asked.id, view.round.number, entry.ref)
-            return transactions.revert(view, kept, view.config, wanted), wanted.round
+            answer = {"version": wanted.round, "reverted_to": asked.version}
+            return transactions.revert(view, kept, view.config, wanted), answer
 
-        return json_answer({"version": await make_change(request, make), "reverted_to": asked.version})
+        return json_answer(await make_change(request, make, "revert"))
 
     async def compare(self, request: web.Request) -> web.Response:
         """In the open round if it has invited nobody yet, or else in the next."""
@@ -179,7 +191,7 @@ class VersionRoutes:
             guards = transactions.unchanged(view, records.ROUND) | kept[0][1] | kept[1][1]
             return transactions.configure(view, replace(view.config, comparison=wanted), guards), wanted
 
-        return json_answer(await make_change(request, make))
+        return json_answer(await make_change(request, make, "comparison"))
 
     async def deletions(self, request: web.Request) -> web.Response:
         """What would go under a change to the retention, or without the pin in `?unpin=`. Changes nothing."""
