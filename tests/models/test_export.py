@@ -1,17 +1,22 @@
 """Models that transformers built go through version 0's files, and come back the same."""
 
+import json
+import os
+
 import pytest
 import torch
 import transformers
 from msgspec.structs import replace
 
+from layerfold.aggregator.closing.revert import reverted
 from layerfold.errors import LayerfoldError, Missing
 from layerfold.models.layers import Patterns
 from layerfold.models.sources import open_checkpoint
 from layerfold.operator.export import export
 from layerfold.operator.initialise import write_version_0
 from layerfold.protocol import weights
-from tests.models.tiny import Files
+from layerfold.protocol.messages import RoundRecord
+from tests.models.tiny import Files, opened
 
 TOKENS = torch.tensor([[3, 1, 4, 1, 5]])
 SIZES = dict(vocab_size=32, hidden_size=8, intermediate_size=16, num_attention_heads=2, num_hidden_layers=11)
@@ -49,6 +54,11 @@ def reopen(kind, folder):
     return model
 
 
+def assert_loads_with(trained, folder):
+    loaded = reopen("llama", folder).state_dict()
+    assert all(torch.equal(loaded[name].float(), torch.tensor(array)) for name, array in trained.items())
+
+
 def train_first_layer(manifest, files, change):
     layer = manifest.layout.layers[0]
     flat = weights.decode_layer(layer, files[manifest.layers[0].float32.name]) + change
@@ -77,8 +87,7 @@ async def test_a_change_too_small_for_bfloat16_survives_export_and_loading(tmp_p
     manifest, files = await load("llama", tmp_path / "in")
     manifest, trained = train_first_layer(manifest, files, 1e-6)
     assert (await export(manifest, files.fetch, tmp_path / "exact")).widened
-    loaded = reopen("llama", tmp_path / "exact").state_dict()
-    assert all(torch.equal(loaded[name], torch.tensor(array)) for name, array in trained.items())
+    assert_loads_with(trained, tmp_path / "exact")
 
     assert (await export(manifest, files.fetch, tmp_path / "small", "original")).rounded
     assert reopen("llama", tmp_path / "small").dtype == torch.bfloat16
@@ -103,3 +112,67 @@ async def test_a_failed_export_leaves_nothing(tmp_path):
     with pytest.raises(Missing):
         await export(manifest, files.fetch, tmp_path / "out")
     assert [path.name for path in tmp_path.iterdir()] == ["in"]
+
+
+async def test_a_reverted_version_is_exported_as_exactly_as_the_one_it_went_back_to(tmp_path):
+    first, files = await load("llama", tmp_path / "in")
+    older, trained = train_first_layer(first, files, 1e-6)
+    latest = replace(older, version=2, round=RoundRecord(0, 1, "muon", (), ()))
+    assert (await export(reverted(latest, older), files.fetch, tmp_path / "trained")).widened
+    assert_loads_with(trained, tmp_path / "trained")
+    assert (await export(reverted(latest, older), files.fetch, tmp_path / "small", "original")).rounded
+    assert not (await export(reverted(latest, first), files.fetch, tmp_path / "untrained")).widened
+
+
+@pytest.mark.parametrize("stated", [{"dtype": "bfloat16"}, {"torch_dtype": "float16"}, {}])
+async def test_float32_layers_load_unrounded_whatever_type_the_config_or_the_embedding_has(tmp_path, stated):
+    config = transformers.AutoConfig.for_model("llama", **SIZES, tie_word_embeddings=True)
+    module = transformers.AutoModelForCausalLM.from_config(config)
+    module.model.embed_tokens.to(torch.float32 if stated else torch.bfloat16)
+    module.save_pretrained(tmp_path / "in")
+    path = tmp_path / "in/config.json"
+    path.write_text(
+        json.dumps({k: v for k, v in json.loads(path.read_text()).items() if k != "dtype"} | stated)
+    )
+    first = await write_version_0(files := Files(), None, opened(tmp_path / "in"))
+    await export(first, files.fetch, tmp_path / "untrained")
+    assert (tmp_path / "untrained/config.json").read_bytes() == path.read_bytes()
+
+    manifest, trained = train_first_layer(first, files, 1e-6)
+    assert (await export(manifest, files.fetch, tmp_path / "out")).widened
+    assert_loads_with(trained, tmp_path / "out")
+
+
+@pytest.mark.parametrize("shard_bytes", [3000, 1 << 29])
+async def test_untrained_weights_that_travel_as_other_files_are_left_out(tmp_path, monkeypatch, shard_bytes):
+    monkeypatch.setattr("layerfold.operator.export.SHARD_BYTES", shard_bytes)
+    manifest, files = await load("llama", tmp_path / "in")
+    (tmp_path / "in/notes.md").touch()
+    (tmp_path / "in/pytorch_model.bin").touch()
+    assert list(opened(tmp_path / "in", ["*"]).assets) == [
+        "config.json",
+        "generation_config.json",
+        "notes.md",
+    ]
+    with pytest.raises(LayerfoldError, match="matches only weights"):
+        opened(tmp_path / "in", ["*.safetensors"])
+
+    stale = dict.fromkeys(["model.safetensors", "model.safetensors.index.json"], manifest.frozen)
+    manifest, trained = train_first_layer(replace(manifest, assets=manifest.assets | stale), files, 1e-6)
+    await export(manifest, files.fetch, tmp_path / "out")
+    assert_loads_with(trained, tmp_path / "out")
+
+
+async def test_an_export_is_on_the_disk_before_it_has_its_name_and_its_name_before_it_ends(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr("layerfold.operator.export.SHARD_BYTES", 3000)
+    manifest, files = await load("llama", tmp_path / "in")
+    manifest = replace(manifest, assets=manifest.assets | {"deep/er/notes": manifest.learning})
+    out, synced = tmp_path / "new/out", set()
+    monkeypatch.setattr(
+        os, "fsync", lambda descriptor: synced.add((os.fstat(descriptor).st_ino, out.exists()))
+    )
+    await export(manifest, files.fetch, out)
+    assert {(path.stat().st_ino, False) for path in (tmp_path, out, *out.rglob("*"))} <= synced
+    assert (out.parent.stat().st_ino, True) in synced

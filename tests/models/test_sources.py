@@ -161,3 +161,33 @@ def test_a_tie_that_only_the_metadata_records_is_kept(tmp_path):
     layout = open_checkpoint(str(tmp_path / "m.safetensors"), Patterns(), {}).layout
     assert layout.tied == {"wte.weight": "lm_head.weight"}
     assert [spec.name for spec in layout.frozen] == ["lm_head.weight"]
+
+
+TRIL = np.tri(32, dtype=np.float32)
+
+
+@pytest.mark.parametrize(
+    ("tensor", "is_frozen"),
+    [
+        (TRIL, True),
+        (TRIL.T[None].astype(ml_dtypes.bfloat16), True),
+        (TRIL - np.tri(32, k=-8, dtype=np.float32), True),
+        (np.where(TRIL, 0, -np.inf).astype(np.float16), True),
+        (np.where(TRIL, np.arange(32) * np.reshape([0.5, 0.25], (2, 1, 1)), -1e4).astype(np.float32), True),
+        (np.eye(32, dtype=np.float32), False),
+        (0 * TRIL, False),
+        (TRIL * np.random.default_rng(0).random((32, 32), np.float32), False),
+    ],
+)
+def test_a_causal_mask_is_frozen_whatever_its_name(opened, tensor, is_frozen):
+    layout = opened({"h.0.w": ONES, "h.0.odd": np.ascontiguousarray(tensor)}).layout
+    assert bool(layout.frozen) == is_frozen
+
+
+def test_freeze_lets_in_a_buffer_with_an_infinity_but_no_such_weight(opened):
+    tensors = {"h.0.w": ONES, "h.0.limits": np.array([-np.inf, np.inf], np.float32)}
+    with pytest.raises(LayerfoldError, match=r"h\.0\.limits holds .*--freeze"):
+        opened(tensors)
+    assert [spec.name for spec in opened(tensors, freeze=["*.limits"]).layout.frozen] == ["h.0.limits"]
+    with pytest.raises(LayerfoldError, match=r"h\.1\.weight holds"):
+        opened({"h.0.w": ONES, "h.1.weight": ONES * np.inf}, freeze=["h.1"])

@@ -216,7 +216,11 @@ class Client:
         if precision == "average" and not any(layer.average for layer in manifest.layers):
             precision = "float32"  # The same files, under a bundle's name that every server knows.
         layers = manifest.layer_files(precision)
-        model, slots = Model(manifest, {}, {}), asyncio.Semaphore(_FILES_AT_ONCE)
+        tensors, pairs = weights.Downloaded(), zip(manifest.layout.layers, manifest.layers, strict=True)
+        tensors.rounded = frozenset(
+            name for pair in pairs for name in weights.rounded_names(*pair, precision)
+        )
+        model, slots = Model(manifest, tensors, {}), asyncio.Semaphore(_FILES_AT_ONCE)
         if self._cache:
             wanted = {file.name for file in (*layers, manifest.frozen, *manifest.assets.values()) if file}
             await asyncio.to_thread(self._cache.make_room, wanted, ref.version)

@@ -129,6 +129,11 @@ class Trainer(Generic[Batch]):
 
     def _train_privately(self, batches: Sequence[Batch], layers: Collection[int]) -> Deltas:
         """No text, or text that makes the loss diverge, gives zeros. Staying away would tell of it."""
+        if buffers := self._binding.buffers:
+            raise LayerfoldError(
+                f"{buffers[0]!r} is a buffer in the module, and private rounds would add noise to it as part "
+                "of a layer: give it to --freeze at `init`"
+            )
         deltas: Deltas = {}
         if batches:
             with suppress(_Diverged), self.training(layers):

@@ -18,9 +18,11 @@ from torch import Tensor, nn
 from layerfold.errors import LayerfoldError
 from layerfold.models.checkpoint import all_specs
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
+from layerfold.protocol.weights import Downloaded
 
 _WRAPPERS = re.compile(r"^module\.|\b(_orig_mod|_checkpoint_wrapped_module)\.")
 """What `DataParallel`, `torch.compile` and `checkpoint_wrapper` put into names."""
+_STEPS_FROM_ZERO = 30
 
 
 def as_tensor(array: NDArray[Any]) -> Tensor:
@@ -76,10 +78,21 @@ class Binding:
         adapter = _adapter_tensors(inner)
         self._required = adapter or dict(module.named_parameters())
         self._links = list(_links(inner, list(specs.values()), own | adapter))
+        in_layers = {spec.name for layer in layout.layers for spec in layer.tensors}
+        self.buffers = [
+            link.sources[0].name
+            for link in self._links
+            if self._stored(link.sources[0]) in in_layers
+            and not any(isinstance(target, nn.Parameter) for target in link.targets.values())
+        ]
+        """Those of the module's buffers that `init` took for weights."""
         self._dropped = [*(getattr(inner, "_keys_to_ignore_on_load_unexpected", None) or ())]
 
     def load(self, tensors: Mapping[str, NDArray[Any]]) -> None:
-        """Copy a downloaded model into the module, in the module's own types. A mismatch changes nothing."""
+        """Copy a downloaded model into the module, in the module's own types. A mismatch changes nothing.
+
+        A buffer that came rounded keeps the module's own values: a mask's zeros must stay zeros.
+        """
         links = [link for link in self._links if all(self._stored(spec) in tensors for spec in link.sources)]
         filled = {target for link in links for target in link.targets.values()}
         for name, parameter in self._required.items():
@@ -90,10 +103,25 @@ class Binding:
         for spec in (spec for link in links for spec in link.sources):
             if (shape := tensors[self._stored(spec)].shape) != spec.shape:
                 raise LayerfoldError(f"{spec.name!r} is {spec.shape} in the manifest, and came as {shape}")
+
+        def values_of(link: _Link) -> dict[str, Tensor]:
+            return link.to_module([as_tensor(tensors[self._stored(spec)]) for spec in link.sources])
+
+        rounded = tensors.rounded if isinstance(tensors, Downloaded) else ()
+        spoiled = {
+            link.sources[0].name: link
+            for link in links
+            if link.sources[0].name in self.buffers and self._stored(link.sources[0]) in rounded
+        }
+        for source, link in spoiled.items():
+            if not all(_rounds_to(link.targets[name], value) for name, value in values_of(link).items()):
+                raise LayerfoldError(
+                    f"{source!r} is a buffer that the module does not hold yet, and it came rounded, as part "
+                    "of a layer: load the float32 files once first, or give it to --freeze at `init`"
+                )
         with torch.no_grad():
             for link in links:
-                values = link.to_module([as_tensor(tensors[self._stored(spec)]) for spec in link.sources])
-                for name, value in values.items():
+                for name, value in {} if link.sources[0].name in spoiled else values_of(link).items():
                     link.targets[name].copy_(value)
 
     def parameters(self) -> list[list[nn.Parameter]]:
@@ -144,6 +172,13 @@ class Binding:
 
     def _stored(self, spec: TensorSpec) -> str:
         return self._layout.tied.get(spec.name, spec.name)
+
+
+def _rounds_to(exact: Tensor, rounded: Tensor) -> bool:
+    """Within a step of the 6-bit code, which is coarser than bfloat16."""
+    exact = exact.to(rounded)
+    is_near = (exact - rounded).abs() <= exact.abs().max() / _STEPS_FROM_ZERO
+    return bool((is_near | (exact.bfloat16() == rounded)).all())
 
 
 def _unwrapped(module: nn.Module) -> nn.Module:

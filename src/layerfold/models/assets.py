@@ -4,10 +4,11 @@ Anyone with the manifest can download them, so only files known to belong to a m
 """
 
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 
 from layerfold.errors import LayerfoldError
+from layerfold.support import files
 
 CONFIG = "config.json"
 ADAPTER_CONFIG = "adapter_config.json"
@@ -40,18 +41,25 @@ KNOWN = (
     *("modules.json", "sentence_*_config.json", "config_sentence_transformers.json"),
     *("[0-9]_[A-Z]*/config.json", "[0-9]_Dense/model.safetensors"),
 )
+_WEIGHTS = re.compile(
+    r"(?!model.*\.bin)(adapter_|pytorch_)?model(\.\w+)?(-\d+-of-\d+)?(\.\w+)?\.(safetensors|bin)"
+    r"(\.index(\.\w+)?\.json)?"
+)
 _OWN_CODE = re.compile(rb'"(\w+)\.[A-Z]\w*"')
 """A value of `auto_map`, such as "modeling_x.XModel"."""
 _SIBLING = re.compile(rb"^\s*from \.(?: import )?(\w+)", re.MULTILINE)
 
 
-def gather(folder: Path, more: Sequence[str], known: bool = True) -> dict[str, bytes]:
-    """The `known` files, the code that they name, and the files that match the globs in `more`."""
+def gather(folder: Path, more: Sequence[str], weights: Collection[Path], known: bool) -> dict[str, bytes]:
+    """The `known` files, the code that they name, and what the globs in `more` match besides `weights`."""
     paths = [path for pattern in (KNOWN if known else ()) for path in _matching(folder, pattern)]
     for pattern in more:
         if not (found := _matching(folder, pattern)):
             raise LayerfoldError(f"--file {pattern!r} matches no file inside {folder}")
-        paths += found
+        others = [p for p in found if not (p in weights or is_weights(p.relative_to(folder).as_posix()))]
+        if not others:
+            raise LayerfoldError(f"--file {pattern!r} matches only weights, such as {found[0].name}: omit it")
+        paths += others
     assets: dict[str, bytes] = {}
     while paths:
         path = paths.pop()
@@ -59,6 +67,11 @@ def gather(folder: Path, more: Sequence[str], known: bool = True) -> dict[str, b
             assets[name] = path.read_bytes()
             paths += _code_named(path, assets[name])
     return dict(sorted(assets.items()))
+
+
+def is_weights(name: str) -> bool:
+    """A loader would take it for the folder's weights, or for a part or a list of them."""
+    return bool(_WEIGHTS.fullmatch(name))
 
 
 def is_usable_name(name: str) -> bool:
@@ -69,8 +82,7 @@ def is_usable_name(name: str) -> bool:
 def write(folder: Path, name: str, data: bytes) -> None:
     if not is_usable_name(name) or (folder / name).exists():
         raise LayerfoldError(f"the manifest has an asset with the unusable name {name!r}")
-    (folder / name).parent.mkdir(parents=True, exist_ok=True)
-    (folder / name).write_bytes(data)
+    files.write(folder / name, data)
 
 
 def _matching(folder: Path, pattern: str) -> list[Path]:

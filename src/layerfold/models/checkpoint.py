@@ -16,8 +16,13 @@ from layerfold.protocol.tensors import MAX_HEADER_BYTES, MAX_TENSORS
 MAX_LAYERS = 1024
 
 _BUFFER = re.compile(
-    r"(^|[./])(masked_bias|\w*mask|\w*inv_freq|(cos|sin)_cached|running_(mean|var)|position_ids)$"
+    r"(^|[./])(masked_bias|\w*mask|\w*inv_freq|(cos|sin)_cached|running_(mean|var)|position_ids"
+    r"|e_score_correction_bias|expert_bias|layer_scalar|(in|out)put_(min|max)|slope_rate"
+    r"|(query|key|diagonal)_decay)$"
 )
+_FEWEST_MASKED = 4
+_MINUS_INFINITY = -1e3
+"""As good as that, to a softmax."""
 
 
 @dataclass(frozen=True)
@@ -31,6 +36,8 @@ class Checkpoint:
     """What else its folder holds."""
     spent_rho: float = 0.0
     """The privacy that it had spent, if a cluster exported it."""
+    constants: frozenset[str] = frozenset()
+    """Frozen tensors that are buffers by their values, or by the operator's word."""
 
     def check(self, max_layers: int) -> None:
         """Raise unless a cluster can train this model with updates of `max_layers` layers."""
@@ -43,9 +50,10 @@ class Checkpoint:
             if tensor.shape != spec.shape:
                 raise LayerfoldError(f"{spec.name} has the shape {tensor.shape}, not {spec.shape}")
             # An attention mask may hold minus infinity.
-            is_weight = spec.dtype in FLOATS and not (is_buffer(spec) and spec in self.layout.frozen)
-            if is_weight and not np.isfinite(tensor).all():
-                raise LayerfoldError(f"{spec.name} holds NaN or an infinity")
+            is_constant = (is_buffer(spec) or spec.name in self.constants) and spec in self.layout.frozen
+            if spec.dtype in FLOATS and not is_constant and not np.isfinite(tensor).all():
+                remedy = "" if is_weight(spec) else ": if it is a buffer, give it to --freeze"
+                raise LayerfoldError(f"{spec.name} holds NaN or an infinity{remedy}")
 
 
 def all_specs(layout: Layout) -> list[TensorSpec]:
@@ -56,6 +64,27 @@ def is_buffer(spec: TensorSpec) -> bool:
     """A checkpoint does not say which tensors are parameters, so go by type, name and shape."""
     causal_mask = spec.name.endswith(".bias") and len(spec.shape) == 4 and spec.shape[2] == spec.shape[3] > 1
     return spec.dtype not in FLOATS or causal_mask or bool(_BUFFER.search(spec.name))
+
+
+def is_weight(spec: TensorSpec) -> bool:
+    return spec.name.rpartition(".")[2] == "weight"
+
+
+def is_causal_mask(tensor: Tensor) -> bool:
+    """Square, with one value on all of one side of the diagonal that shuts attention out.
+
+    That is a huge negative one, or one of only two. An identity, which a weight may start as, is no mask.
+    """
+    side = tensor.shape[-1] if tensor.ndim >= 2 and tensor.size else 0
+    if side < _FEWEST_MASKED or tensor.shape[-2] != side:
+        return False
+    for matrix in tensor, tensor.swapaxes(-1, -2):
+        shut, let_in = matrix.flat[side - 1], matrix.flat[0]
+        if matrix.flat[1] == shut != matrix.flat[side] and shut != let_in:
+            closed = matrix == shut
+            if closed[..., ~np.tri(side, dtype=bool)].all():
+                return bool(float(shut) <= _MINUS_INFINITY or (closed | (matrix == let_in)).all())
+    return False
 
 
 def check_update_limits(layout: Layout, max_layers: int) -> None:

@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
@@ -44,15 +44,20 @@ class Patterns:
 
 
 def find_layout(
-    specs: Iterable[TensorSpec], tied: Mapping[str, str], patterns: Patterns, origin: Origin = "transformers"
+    specs: Iterable[TensorSpec],
+    tied: Mapping[str, str],
+    patterns: Patterns,
+    origin: Origin = "transformers",
+    masks: Collection[str] = (),
 ) -> Layout:
+    """`masks` are buffers, whatever their names."""
     given = {spec.name: spec for spec in sorted(specs, key=lambda spec: order.natural(spec.name))}
     stored = [spec for name, spec in given.items() if name not in tied]
-    frozen = _matching(patterns.freeze, stored, tied)
+    frozen = matching(patterns.freeze, stored, tied) | {spec for spec in stored if spec.name in masks}
     free = [spec for spec in stored if spec not in frozen and spec.size and not is_buffer(spec)]
     if origin == "adapter":  # PEFT saves a copy of the base's embeddings beside an adapter that changes them.
         free = [spec for spec in free if ".base_layer." not in spec.name]
-    head = _matching(patterns.head, free, tied)
+    head = matching(patterns.head, free, tied)
     free = [spec for spec in free if spec not in head]
     blocks = _blocks_by_pattern(patterns.layers, free) if patterns.layers else _find_blocks(free, origin)
     in_blocks = {spec for block in blocks for spec in block.tensors}
@@ -179,7 +184,7 @@ def _blocks_by_pattern(patterns: Sequence[str], specs: Sequence[TensorSpec]) -> 
     return layers
 
 
-def _matching(
+def matching(
     patterns: Sequence[str], specs: Sequence[TensorSpec], tied: Mapping[str, str]
 ) -> set[TensorSpec]:
     """A tied tensor answers to both of its names."""

@@ -11,8 +11,8 @@ import msgspec
 
 from layerfold.errors import LayerfoldError
 from layerfold.models import assets
-from layerfold.models.checkpoint import Checkpoint
-from layerfold.models.layers import Origin, Patterns, find_layout
+from layerfold.models.checkpoint import Checkpoint, is_causal_mask, is_weight
+from layerfold.models.layers import Origin, Patterns, find_layout, matching
 from layerfold.models.tensor_files import Stored, open_file, spec_of
 from layerfold.models.ties import find_ties
 
@@ -55,7 +55,10 @@ def open_checkpoint(
     tensors, aliases, spent_rho = _open_index(file) if file.suffix == ".json" else _open_single(file)
     if not tensors:
         raise LayerfoldError(f"{path} holds no tensors")
-    files = assets.gather(file.parent, more_files, path.is_dir() or bool(_FOLDERS_OWN.fullmatch(file.name)))
+    own = [file, *(file.parent / name for name in _listed(file).values())]
+    files = assets.gather(
+        file.parent, more_files, own, path.is_dir() or bool(_FOLDERS_OWN.fullmatch(file.name))
+    )
     if file.name.startswith("model."):
         files.pop(assets.ADAPTER_CONFIG, None)
     elif file.name == ADAPTER and assets.ADAPTER_CONFIG not in files:
@@ -66,11 +69,14 @@ def open_checkpoint(
         _decode(assets.ADAPTER_CONFIG, files[assets.ADAPTER_CONFIG], _Adapter)
         origin = "adapter"
     tied = find_ties(tensors, {**aliases, **ties}, config.tie_word_embeddings is not False)
-    layout = find_layout(starmap(spec_of, tensors.items()), tied, patterns, origin)
+    specs = list(starmap(spec_of, tensors.items()))
+    masks = {spec.name for spec in specs if not is_weight(spec) and is_causal_mask(tensors[spec.name])}
+    layout = find_layout(specs, tied, patterns, origin, masks)
+    by_word = {spec.name for spec in matching(patterns.freeze, layout.frozen, tied) if not is_weight(spec)}
     others = (each.name for each in sorted(path.iterdir())) if path.is_dir() else ()
     taken = {name.partition("/")[0] for name in files} | {file.name}
     left = (name for name in others if not (name in taken or name.startswith(".") or _SHARD.search(name)))
-    return Checkpoint(layout, tensors, files, tuple(left), spent_rho)
+    return Checkpoint(layout, tensors, files, tuple(left), spent_rho, frozenset(masks | by_word))
 
 
 def _weights_in(folder: Path) -> Path:
@@ -93,8 +99,13 @@ def _open_single(file: Path) -> Stored:
     return open_file(file)
 
 
+def _listed(file: Path) -> dict[str, str]:
+    """Each tensor's shard, if `file` is an index."""
+    return _decode(file, file.read_bytes(), _Index).weight_map if file.suffix == ".json" else {}
+
+
 def _open_index(index: Path) -> Stored:
-    wanted = _decode(index, index.read_bytes(), _Index).weight_map
+    wanted = _listed(index)
     whole = _open_shards([index.parent / name for name in sorted(set(wanted.values()))])
     if missing := wanted.keys() - whole.tensors.keys():
         raise LayerfoldError(f"{index.name} lists {min(missing)}, which is in none of its shards")

@@ -12,6 +12,7 @@ from layerfold.errors import LayerfoldError
 from layerfold.protocol.layout import TensorSpec
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.tensors import Limits, pieces, view
+from layerfold.support import files
 
 Tensor = NDArray[Any]
 
@@ -52,17 +53,19 @@ class Stored(NamedTuple):
 
 
 def encode(tensors: Mapping[str, Tensor]) -> bytes:
-    return b"".join(_pieces(tensors))
+    return b"".join(parts(tensors))
 
 
 def save(path: Path, tensors: Mapping[str, Tensor], metadata: Mapping[str, str]) -> None:
-    """The library would write the metadata in a different order each time."""
-    with path.open("wb") as file:
-        file.writelines(_pieces(tensors, metadata))
+    """For scratch files: it is not synced."""
+    files.write(path, parts(tensors, metadata), synced=False)
 
 
-def _pieces(tensors: Mapping[str, Tensor], metadata: Mapping[str, str] | None = None) -> list[memoryview]:
-    """The widest types go first, so that every tensor is aligned."""
+def parts(tensors: Mapping[str, Tensor], metadata: Mapping[str, str] | None = None) -> list[memoryview]:
+    """The widest types go first, so that every tensor is aligned.
+
+    The library would write the metadata in a different order each time.
+    """
     return pieces(
         dict(sorted(tensors.items(), key=lambda item: (-item[1].itemsize, item[0]))), metadata, DTYPES
     )

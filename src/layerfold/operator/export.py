@@ -13,11 +13,14 @@ import numpy as np
 
 from layerfold.errors import LayerfoldError
 from layerfold.models import assets, tensor_files
+from layerfold.models.checkpoint import all_specs
 from layerfold.models.sources import ADAPTER, INDEX, WEIGHTS, config_of
 from layerfold.models.tensor_files import Tensor
-from layerfold.protocol.layout import Layer
+from layerfold.protocol import names
+from layerfold.protocol.layout import Layer, Layout
 from layerfold.protocol.messages import FileRef, Manifest
 from layerfold.protocol.names import Bytes
+from layerfold.support import files
 from layerfold.support.tasks import each
 
 Fetch = Callable[[str], Awaitable[Bytes]]
@@ -25,6 +28,7 @@ Fetch = Callable[[str], Awaitable[Bytes]]
 Precision = Literal["exact", "original"]
 
 SHARD_BYTES = 1 << 29
+_TYPE_KEYS = ("dtype", "torch_dtype")
 
 
 class _Piece(NamedTuple):
@@ -38,9 +42,9 @@ class Exported(msgspec.Struct):
     directory: str
     size_bytes: int
     widened: bool
-    """The model came in 16 bits, and leaves in float32 because training gave it more precision."""
+    """The model came, or loaded, in 16 bits. It leaves in float32 because training gave it more precision."""
     rounded: bool
-    """Trained weights were rounded to 16 bits, as asked."""
+    """Trained weights were rounded to 16 bits, as asked, or will be as they load."""
     released_version: int | None = None
     """The version that phones use. None if there is no release, or if the ledger was not read."""
 
@@ -48,38 +52,65 @@ class Exported(msgspec.Struct):
 async def export(
     manifest: Manifest, fetch: Fetch, directory: Path, precision: Precision = "exact"
 ) -> Exported:
-    """The folder appears whole or not at all."""
+    """The folder appears whole or not at all, and is on the disk once this returns."""
     if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
         raise LayerfoldError(f"{directory} exists and is not an empty folder")
-    outgrown = any(
-        files.steps and spec.dtype != "F32"
-        for layer, files in zip(manifest.layout.layers, manifest.layers, strict=True)
-        for spec in layer.tensors
-    )
+    # Releases up to 0.3.0 let `--file` take the untrained weights along, and a loader would prefer those.
+    travelling = {name: file for name, file in manifest.assets.items() if not assets.is_weights(name)}
+    others = {name: bytes(await fetch(file.name)) for name, file in travelling.items()}
+    is_transformers, trained = bool(config_of(others).model_type), _trained_layers(manifest)
+    types = {spec.dtype for layer in trained for spec in layer.tensors}
+    if trained and is_transformers:
+        types |= _loaded_types(manifest.layout, others[assets.CONFIG])
+    outgrown = bool(types - {"F32"})
     widen = outgrown and precision == "exact"
+    if widen and assets.CONFIG in others:
+        others[assets.CONFIG] = _as_float32(others[assets.CONFIG], is_transformers)
     try:
-        directory.resolve().parent.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryDirectory(prefix=".export-", dir=directory.resolve().parent) as scratch:
+        place = directory.resolve()
+        files.make_directory(place.parent)
+        with tempfile.TemporaryDirectory(prefix=".export-", dir=place.parent) as scratch:
             draft = Path(scratch, "model")
-            draft.mkdir()
-            files = {name: bytes(await fetch(file.name)) for name, file in manifest.assets.items()}
-            await _write_weights(manifest, fetch, draft, widen, files)
-            for name, data in files.items():
-                assets.write(draft, name, _as_float32(data) if widen and name == assets.CONFIG else data)
+            await _write_weights(manifest, fetch, draft, widen, others)
+            for name, data in others.items():
+                assets.write(draft, name, data)
             size_bytes = sum(path.stat().st_size for path in draft.rglob("*") if path.is_file())
-            draft.replace(directory.resolve())
+            draft.replace(place)
+        files.sync_directory(place.parent)
     except OSError as error:
         raise LayerfoldError(f"cannot write {directory}: {error}") from None
     return Exported(manifest.version, str(directory), size_bytes, widen, outgrown and not widen)
 
 
+def _trained_layers(manifest: Manifest) -> list[Layer]:
+    """A file's name says which version made it. `steps` would not do, as a revert sets it to 0."""
+    first = names.VersionFileName(0, "weights")
+    shipped = zip(manifest.layout.layers, manifest.layer_files("average"), strict=True)
+    return [layer for layer, file in shipped if names.parse(file.name) != first]
+
+
+def _loaded_types(layout: Layout, config: bytes) -> set[str]:
+    """What transformers may load every weight as: a type that the config names, or else any tensor's."""
+    named: list[object] = []
+
+    def noted(table: dict[str, Any]) -> dict[str, Any]:
+        named.extend(table[key] for key in _TYPE_KEYS if table.get(key))
+        return table
+
+    whole = json.loads(config, object_hook=noted)
+    types = {"F32" if each == "float32" else str(each) for each in named}
+    if not any(map(whole.get, _TYPE_KEYS)):
+        types |= {spec.dtype for spec in all_specs(layout) if spec.dtype in tensor_files.TRAINABLE}
+    return types
+
+
 async def _write_weights(
-    manifest: Manifest, fetch: Fetch, folder: Path, widen: bool, files: Mapping[str, bytes]
+    manifest: Manifest, fetch: Fetch, folder: Path, widen: bool, others: Mapping[str, bytes]
 ) -> None:
-    layout, is_adapter = manifest.layout, assets.ADAPTER_CONFIG in files
+    layout, is_adapter = manifest.layout, assets.ADAPTER_CONFIG in others
     # Only transformers reads shards.
     shards = _plan_shards(
-        manifest, SHARD_BYTES if config_of(files).model_type and not is_adapter else math.inf
+        manifest, SHARD_BYTES if config_of(others).model_type and not is_adapter else math.inf
     )
     # `safetensors.torch.save_model` notes the names that it leaves out in this way.
     metadata = {alias: layout.tied[alias] for alias in layout.unwritten}
@@ -88,6 +119,7 @@ async def _write_weights(
         metadata[tensor_files.RHO_NOTE] = repr(manifest.privacy.rho)
     copies = {alias: name for alias, name in layout.tied.items() if alias not in layout.unwritten}
     weight_map: dict[str, str] = {}
+    files.make_directory(folder)
 
     async def read(piece: _Piece) -> dict[str, Tensor]:
         arrays = tensor_files.decode(await fetch(piece.file.name))
@@ -99,14 +131,14 @@ async def _write_weights(
         single = ADAPTER if is_adapter else WEIGHTS
         file = f"model-{index + 1:05}-of-{len(shards):05}.safetensors" if shards[1:] else single
         arrays = {name: array for group in await each(shards[index], read) for name, array in group.items()}
-        await asyncio.to_thread(tensor_files.save, folder / file, arrays, metadata)
+        await asyncio.to_thread(files.write, folder / file, tensor_files.parts(arrays, metadata))
         weight_map.update(dict.fromkeys(arrays, file))
         return sum(array.nbytes for array in arrays.values())
 
     sizes = await each(range(len(shards)), write, at_once=2)
     if shards[1:]:
         listing = {"metadata": {"total_size": sum(sizes)}, "weight_map": weight_map}
-        (folder / INDEX).write_text(json.dumps(listing, indent=2, sort_keys=True))
+        files.write(folder / INDEX, json.dumps(listing, indent=2, sort_keys=True).encode())
 
 
 def _plan_shards(manifest: Manifest, shard_bytes: float) -> list[list[_Piece]]:
@@ -131,10 +163,11 @@ def _narrowed(layer: Layer, arrays: Mapping[str, Tensor]) -> dict[str, Tensor]:
     return result
 
 
-def _as_float32(config: bytes) -> bytes:
+def _as_float32(config: bytes, is_transformers: bool) -> bytes:
     """transformers loads weights in the type that the config names, and would round them again."""
 
     def widened(table: dict[str, Any]) -> dict[str, Any]:
-        return table | {key: "float32" for key in ("dtype", "torch_dtype") if key in table}
+        return table | {key: "float32" for key in _TYPE_KEYS if key in table}
 
-    return json.dumps(json.loads(config, object_hook=widened) | {"dtype": "float32"}, indent=2).encode()
+    stated = {"dtype": "float32"} if is_transformers else {}
+    return json.dumps(json.loads(config, object_hook=widened) | stated, indent=2).encode()

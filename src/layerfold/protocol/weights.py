@@ -1,6 +1,7 @@
 """A version's files: its layers and its signed manifest."""
 
 from collections.abc import Mapping
+from typing import Any
 
 import ml_dtypes
 import msgspec
@@ -11,10 +12,17 @@ from numpy.typing import NDArray
 from layerfold.protocol import codes, formats, names, tensors
 from layerfold.protocol.layout import Layer
 from layerfold.protocol.messages import MANIFEST_FORMAT, LayerFiles, Manifest, VersionRef
+from layerfold.protocol.recipe import Precision
 from layerfold.protocol.records import Secrets
 from layerfold.support.pages import recycled_array
 
 Floats = NDArray[np.float32]
+
+
+class Downloaded(dict[str, NDArray[Any]]):
+    """A version's tensors. A constant must not be taken from those in `rounded`."""
+
+    rounded: frozenset[str] = frozenset()
 
 
 def split(layer: Layer, flat: Floats) -> dict[str, Floats]:
@@ -52,6 +60,19 @@ def encode_layer(
     return LayerFiles(full, half, int6=lean), {
         file.name: each for file, each in zip(files, data, strict=True)
     }
+
+
+def rounded_names(layer: Layer, files: LayerFiles, precision: Precision) -> list[str]:
+    """The tensors that may not come out of that file as they were imported, even if they never move."""
+    if (file := files.file(precision)) in (files.float32, files.average):
+        return []
+    is_six_bit = file == files.int6 and layer.kind == "block"
+    return [
+        spec.name
+        for spec in layer.tensors
+        if (file == files.bfloat16 or codes.is_worth_packing(spec.shape))
+        and (spec.dtype != "BF16" or (is_six_bit and spec.name not in layer.fragile))
+    ]
 
 
 def decode_tensors(layer: Layer, data: names.Bytes) -> dict[str, Floats]:
