@@ -19,7 +19,7 @@ from layerfold.support import config
 
 
 async def test_the_client_follows_the_recipe_in_its_invitation(start_cluster, tiny_settings, tiny_checkpoint):
-    recipe = RecipeSettings(rate=0.02, steps=7, window=64, wire="int8", precision="bfloat16")
+    recipe = RecipeSettings(rate=0.02, steps=7, window=64, wire="bfloat16", precision="bfloat16")
     cluster = await start_cluster(replace(tiny_settings, recipe=recipe))
     token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject="p")
     deltas = {1: np.linspace(-1, 1, 72, dtype=np.float32)}
@@ -33,7 +33,7 @@ async def test_the_client_follows_the_recipe_in_its_invitation(start_cluster, ti
     weight = tiny_checkpoint.tensors["blocks.0.weight"]
     np.testing.assert_equal(real.tensors["blocks.0.weight"], weight)
     np.testing.assert_equal(trained_from.tensors["blocks.0.weight"], weight.astype(ml_dtypes.bfloat16))
-    body = encode_update(tiny_checkpoint.layout, deltas, 3, "int8")
+    body = encode_update(tiny_checkpoint.layout, deltas, 3, "bfloat16")
     assert receipt.digest == Body([Piece(memoryview(body))]).digest
 
 
@@ -53,3 +53,9 @@ def test_int8_keeps_values_far_below_its_step_on_average():
     delta[0] = 127
     sent = tensors.view(encode_update(layout, {0: delta}, 1, "int8")).tensors["w"].array().ravel()
     assert sent[1:].mean() == pytest.approx(0.1, abs=0.005)
+
+
+def test_a_new_recipe_asks_for_importance_and_a_stored_one_no_longer_for_int8():
+    assert RoundSettings().recipe.importance
+    stored = msgspec.convert({"wire": "int8", "importance": False}, RecipeSettings)
+    assert (stored.wire, stored.importance) == ("int4", False)

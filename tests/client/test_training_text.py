@@ -79,3 +79,15 @@ def test_held_out_text_is_never_trained_on_as_text_grows_and_the_window_changes(
             seen.update(token for batch in cut(recipe, module, rng) for token in batch[0].tolist())
     assert trained & scored <= {Letters.eos_token_id}
     assert 0.05 < len(scored) / 20_000 < 0.15 and len(trained | scored) > 19_990
+
+
+def test_linked_folders_are_read_and_a_broken_link_is_named(tmp_path):
+    for name in "text", "delivered":
+        (tmp_path / name).mkdir()
+    (tmp_path / "delivered/notes.txt").touch()
+    (tmp_path / "delivered/back").symlink_to(tmp_path / "text")
+    (tmp_path / "text/bolt").symlink_to(tmp_path / "delivered")
+    assert text_files(tmp_path / "text") == [tmp_path / "text/bolt/notes.txt"]
+    (tmp_path / "text/acme").symlink_to(tmp_path / "gone")
+    with pytest.raises(LayerfoldError, match="text/acme"):
+        text_files(tmp_path / "text")

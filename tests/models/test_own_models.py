@@ -1,6 +1,7 @@
 """Plain PyTorch models: what trains, in which order, and whether the export loads as the original did."""
 
 import json
+from pathlib import Path
 
 import pytest
 import torch
@@ -120,3 +121,47 @@ def test_the_named_file_is_the_one_that_is_read(tmp_path):
     (tmp_path / "adapter_config.json").write_text("{}")
     with pytest.raises(LayerfoldError, match=r"adapter_config\.json.*peft_type"):
         opened(tmp_path / "adapter_model.safetensors")
+
+
+def test_all_the_code_that_a_config_needs_travels(tmp_path):
+    classes = {"AutoModel": "modeling_x.iModel", "AutoTokenizer": [None, "words.Fast"]}
+    needed = {
+        "config.json": json.dumps({"auto_map": classes, "trained_on": "private.Text"}),
+        "modeling_x.py": "from . import (first,  # private\n second as other)\nfrom .ops.fast import run\n",
+        "ops/fast.py": "def run():\n    from ..third import x\n    from ...outside import y\n",
+    } | dict.fromkeys(["first.py", "second.py", "third.py", "words.py", "ops/__init__.py"], "")
+    (tmp_path / "in/ops").mkdir(parents=True)
+    for name, text in (needed | {"private.py": "", "../outside.py": ""}).items():
+        (tmp_path / "in" / name).write_text(text)
+    save_file({"h.0.w": torch.ones(2)}, tmp_path / "in/model.safetensors")
+    assert opened(tmp_path / "in").assets.keys() == needed.keys()
+
+
+@pytest.mark.parametrize("source", ["", "tuned.safetensors"])
+async def test_the_weights_that_a_config_names_are_read_and_their_export_loads(tmp_path, source):
+    module = saved(folder := tmp_path / "in", "llama")
+    (folder / "model.safetensors").rename(folder / "tuned.safetensors")
+    save_file({"h.0.other": torch.ones(2)}, folder / "model.safetensors")
+    config = json.loads((folder / "config.json").read_text()) | {"transformers_weights": "tuned.safetensors"}
+    (folder / "config.json").write_text(json.dumps(config))
+    out = await exported(opened(folder / source), tmp_path / "out")
+    torch.testing.assert_close(type(module).from_pretrained(out).state_dict(), module.state_dict())
+    (folder / "tuned.safetensors").unlink()
+    with pytest.raises(LayerfoldError, match=r"lacks tuned\.safetensors"):
+        opened(folder)
+
+
+@pytest.mark.parametrize("case", ["plain", "current", "new file system", "killed before"])
+async def test_an_empty_folder_is_filled_and_keeps_its_mode(tmp_path, monkeypatch, case):
+    (out := tmp_path / "out").mkdir(mode=0o700)
+    if case == "current":
+        monkeypatch.chdir(out)
+        out = Path()
+    if left := {"new file system": "lost+found", "killed before": ".export-abc"}.get(case):
+        (out / left).mkdir()
+    checkpoint = opened(write(tmp_path, gru=nn.GRU(4, 4)))
+    await exported(checkpoint, out)
+    assert {path.name for path in out.iterdir()} - {left} == {"model.safetensors"}
+    assert out.stat().st_mode & 0o777 == 0o700
+    with pytest.raises(LayerfoldError, match="not an empty folder"):
+        await exported(checkpoint, out)

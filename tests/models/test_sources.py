@@ -1,6 +1,8 @@
 import json
 import random
+import shutil
 
+import huggingface_hub
 import ml_dtypes
 import numpy as np
 import pytest
@@ -191,3 +193,49 @@ def test_freeze_lets_in_a_buffer_with_an_infinity_but_no_such_weight(opened):
     assert [spec.name for spec in opened(tensors, freeze=["*.limits"]).layout.frozen] == ["h.0.limits"]
     with pytest.raises(LayerfoldError, match=r"h\.1\.weight holds"):
         opened({"h.0.w": ONES, "h.1.weight": ONES * np.inf}, freeze=["h.1"])
+
+
+@pytest.mark.parametrize("stored", [3, 1])
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_chain_of_ties_is_one_tensor(opened, order, stored):
+    ties = dict([("h.1.w", "h.0.w"), ("h.2.w", "h.1.w")][::order])
+    layout = opened({f"h.{i}.w": ONES for i in range(stored)}, ties=ties).layout
+    assert layout.tied == {"h.1.w": "h.0.w", "h.2.w": "h.0.w"}
+
+
+def test_a_declared_tie_joins_or_turns_round_one_that_was_found(opened):
+    tensors = dict.fromkeys(["wte.weight", "lm_head.weight", "h.0.w", "h.1.w"], ONES)
+    tied = opened(tensors, ties={"h.1.w": "lm_head.weight"}).layout.tied
+    assert tied == {"lm_head.weight": "wte.weight", "h.1.w": "wte.weight"}
+    turned = {"wte.weight": "lm_head.weight"}
+    assert opened(tensors, ties=turned).layout.tied == turned
+
+
+def test_an_adapters_biases_train_and_its_copy_of_the_base_does_not():
+    names = [f"m.h.0.q.{end}" for end in ("base_layer.bias", "lora_A.weight")] + [
+        "m.lm_head.base_layer.weight"
+    ]
+    layout = find_layout([TensorSpec(name, (2, 2)) for name in names], {}, Patterns(), "adapter")
+    assert [spec.name for spec in layout.frozen] == names[2:]
+
+
+@pytest.mark.parametrize("index", ["model.safetensors.index.json", "tuned.safetensors.index.json"])
+def test_a_hub_model_comes_with_the_shards_that_its_index_lists(tmp_path, monkeypatch, index):
+    hub, cache = tmp_path / "hub", tmp_path / "cache/commit"
+    shards = {"h.0.w": "model.safetensors-00001-of-00002.safetensors", "h.1.w": "parts/[b].safetensors"}
+    for folder in hub, cache:
+        (folder / "parts").mkdir(parents=True)
+    for name, shard in shards.items():
+        save_file({name: ONES}, hub / shard)
+    (hub / index).write_text(json.dumps({"weight_map": shards}))
+    (hub / "config.json").write_text(json.dumps({"transformers_weights": index} if "tuned" in index else {}))
+
+    def download(repository, revision, allow_patterns):
+        assert revision == ("commit" if (cache / "config.json").exists() else None)
+        names = [*shards.values(), index, "config.json"]
+        for name in huggingface_hub.utils.filter_repo_objects(names, allow_patterns=allow_patterns):
+            shutil.copy(hub / name, cache / name)
+        return cache
+
+    monkeypatch.setattr(huggingface_hub, "snapshot_download", download)
+    assert open_checkpoint("acme/tiny", Patterns(), {}).tensors.keys() == shards.keys()

@@ -2,6 +2,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from layerfold.cli.init import init
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator import catalogue
 from layerfold.operator.initialise import initialise
@@ -112,3 +113,8 @@ async def test_the_history_is_read_across_pages_and_gaps():
     assert [int(entry.value) for entry in (await paging.by_version(storage, first=3)).values()] == versions[
         3:
     ]
+
+
+def test_an_alias_cannot_be_tied_twice():
+    with pytest.raises(LayerfoldError, match="--tie gives b twice"):
+        init("unread", tie=["b=a", "b=c"], dry_run=True)

@@ -89,9 +89,7 @@ def init(
     is_public = operator is not None and not operator.is_on_loopback
     if model not in _BUILT_IN:
         patterns = Patterns(layers or (), head or (), freeze or ())
-        checkpoint = open_checkpoint(
-            model, patterns, dict(_pair(each, "--tie", "ALIAS=NAME") for each in tie or ()), file or ()
-        )
+        checkpoint = open_checkpoint(model, patterns, _ties(tie or []), file or ())
     elif layers or head or freeze or tie or file:
         raise LayerfoldError(f"the layers of the built-in {model} are fixed. For a folder, write ./{model}")
     else:
@@ -142,6 +140,14 @@ def _pair(text: str, option: str, form: str) -> tuple[str, str]:
     if not (left and right):
         raise LayerfoldError(f"{option} expects {form}, got {text!r}")
     return left, right
+
+
+def _ties(options: list[str]) -> dict[str, str]:
+    ties: dict[str, str] = {}
+    for alias, name in (_pair(each, "--tie", "ALIAS=NAME") for each in options):
+        if ties.setdefault(alias, name) != name:
+            raise LayerfoldError(f"--tie gives {alias} twice: write {name}={ties[alias]} for the second")
+    return ties
 
 
 def _built_in(name: str) -> "Checkpoint":

@@ -2,8 +2,9 @@
 
 import copy
 import re
+import stat
 import unicodedata
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -98,16 +99,27 @@ def text_files(folder: Path, required: bool = True) -> list[Path]:
     """Every .txt file in or below `folder`, leaving out hidden ones, READMEs and licences."""
     if not folder.is_dir():
         raise LayerfoldError(f"{folder} is not a folder")
-    found = [
-        path
-        for path in sorted(folder.rglob("*.[tT][xX][tT]"))
-        if path.is_file()
-        and not _ABOUT_THE_FOLDER.fullmatch(path.stem)
-        and not any(part.startswith(".") for part in path.relative_to(folder).parts)
-    ]
+    try:
+        found = list(_walk(folder, ()))
+    except OSError as error:
+        raise LayerfoldError(f"cannot read the text in {folder}: {error}") from None
     if required and not found:
         raise LayerfoldError(f"{folder} has no .txt file")
     return found
+
+
+def _walk(folder: Path, above: tuple[Path, ...]) -> Iterator[Path]:
+    """Follows links, but not round in a circle. What cannot be read raises, since it may hold text."""
+    if (real := folder.resolve()) in above:
+        return
+    for path in sorted(
+        each for each in folder.iterdir() if each.name[0] != "." and each.name != "lost+found"
+    ):
+        is_text = path.suffix.lower() == ".txt" and not _ABOUT_THE_FOLDER.fullmatch(path.stem)
+        if stat.S_ISDIR(mode := path.stat().st_mode):
+            yield from _walk(path, (*above, real))
+        elif is_text and stat.S_ISREG(mode):
+            yield path
 
 
 def read_tokens(paths: Iterable[Path], tokenizer: Any) -> Tensor:

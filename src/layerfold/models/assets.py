@@ -3,9 +3,12 @@
 Anyone with the manifest can download them, so only files known to belong to a model are taken.
 """
 
+import ast
+import json
 import re
 from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
+from typing import Any
 
 from layerfold.errors import LayerfoldError
 from layerfold.support import files
@@ -45,9 +48,6 @@ _WEIGHTS = re.compile(
     r"(?!model.*\.bin)(adapter_|pytorch_)?model(\.\w+)?(-\d+-of-\d+)?(\.\w+)?\.(safetensors|bin)"
     r"(\.index(\.\w+)?\.json)?"
 )
-_OWN_CODE = re.compile(rb'"(\w+)\.[A-Z]\w*"')
-"""A value of `auto_map`, such as "modeling_x.XModel"."""
-_SIBLING = re.compile(rb"^\s*from \.(?: import )?(\w+)", re.MULTILINE)
 
 
 def gather(folder: Path, more: Sequence[str], weights: Collection[Path], known: bool) -> dict[str, bytes]:
@@ -65,7 +65,7 @@ def gather(folder: Path, more: Sequence[str], weights: Collection[Path], known: 
         path = paths.pop()
         if (name := path.relative_to(folder).as_posix()) not in assets:
             assets[name] = path.read_bytes()
-            paths += _code_named(path, assets[name])
+            paths += _code_named(folder, path, assets[name])
     return dict(sorted(assets.items()))
 
 
@@ -91,10 +91,42 @@ def _matching(folder: Path, pattern: str) -> list[Path]:
     return [path for path in found if path.is_file() and not path.name.startswith("._")]
 
 
-def _code_named(path: Path, data: bytes) -> Iterator[Path]:
-    is_map = path.name.endswith(CONFIG) and b'"auto_map"' in data
-    for module in (
-        _OWN_CODE.findall(data) if is_map else _SIBLING.findall(data) if path.suffix == ".py" else ()
-    ):
-        if (code := path.with_name(f"{module.decode()}.py")).is_file():
-            yield code
+def _code_named(folder: Path, path: Path, data: bytes) -> list[Path]:
+    """The files inside `folder` that a config's `auto_map` names, or that a module imports."""
+    try:
+        if path.suffix == ".py":
+            modules = list(_imported(path, data))
+        elif path.name.endswith(CONFIG) and b'"auto_map"' in data:
+            modules = [path.parent.joinpath(*name.split(".")[:-1]) for name in _mapped(data) if "." in name]
+        else:
+            return []
+    except (SyntaxError, ValueError, RecursionError) as error:
+        raise LayerfoldError(f"cannot read {path}: {error}") from None
+    inside = {each for module in modules for each in (module, *module.parents) if each.is_relative_to(folder)}
+    wanted = [each / "__init__.py" for each in inside if each != folder]
+    return [
+        code
+        for code in (*wanted, *(Path(f"{each}.py") for each in modules if each in inside - {folder}))
+        if code.is_file()
+    ]
+
+
+def _mapped(config: bytes) -> list[str]:
+    """Such as "modeling_x.XModel". A tokenizer has a list of two, and a part of a model may have its own."""
+    found: list[object] = []
+
+    def noted(table: dict[str, Any]) -> dict[str, Any]:
+        classes = table.get("auto_map")
+        for each in classes.values() if isinstance(classes, dict) else [classes]:
+            found.extend(each if isinstance(each, list) else [each])
+        return table
+
+    json.loads(config, object_hook=noted)
+    return [name for name in found if isinstance(name, str) and re.fullmatch(r"[\w.-]+", name)]
+
+
+def _imported(path: Path, code: bytes) -> Iterator[Path]:
+    for node in ast.walk(ast.parse(code)):
+        if isinstance(node, ast.ImportFrom) and 0 < node.level <= len(path.parents):
+            package = path.parents[node.level - 1].joinpath(*(node.module or "").split("."))
+            yield from (package, *(package / each.name for each in node.names))

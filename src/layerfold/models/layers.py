@@ -56,7 +56,7 @@ def find_layout(
     frozen = matching(patterns.freeze, stored, tied) | {spec for spec in stored if spec.name in masks}
     free = [spec for spec in stored if spec not in frozen and spec.size and not is_buffer(spec)]
     if origin == "adapter":  # PEFT saves a copy of the base's embeddings beside an adapter that changes them.
-        free = [spec for spec in free if ".base_layer." not in spec.name]
+        free = [spec for spec in free if not spec.name.endswith(".base_layer.weight")]
     head = matching(patterns.head, free, tied)
     free = [spec for spec in free if spec not in head]
     blocks = _blocks_by_pattern(patterns.layers, free) if patterns.layers else _find_blocks(free, origin)

@@ -1,8 +1,10 @@
 """Opens a safetensors file, a Hugging Face folder, a PEFT adapter or a model on the hub."""
 
+import glob
 import json
+import os
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import starmap
 from pathlib import Path
 from typing import TypeVar
@@ -38,6 +40,8 @@ class _Adapter(msgspec.Struct):
 class Config(msgspec.Struct):
     model_type: str | None = None
     tie_word_embeddings: bool | None = None
+    transformers_weights: str | None = None
+    """The file of weights, or their index, if it has another name than the usual."""
 
 
 def config_of(files: Mapping[str, bytes]) -> Config:
@@ -51,15 +55,15 @@ def open_checkpoint(
     path = Path(source).expanduser()
     if not path.exists():
         path = _download(source, more_files)
-    file = _weights_in(path) if path.is_dir() else path
-    tensors, aliases, spent_rho = _open_index(file) if file.suffix == ".json" else _open_single(file)
+    folder, file = (path, _weights_in(path)) if path.is_dir() else (path.parent, path)
+    tensors, aliases, spent_rho = _open_index(folder, file) if file.suffix == ".json" else _open_single(file)
     if not tensors:
         raise LayerfoldError(f"{path} holds no tensors")
-    own = [file, *(file.parent / name for name in _listed(file).values())]
-    files = assets.gather(
-        file.parent, more_files, own, path.is_dir() or bool(_FOLDERS_OWN.fullmatch(file.name))
-    )
-    if file.name.startswith("model."):
+    is_usual = bool(_FOLDERS_OWN.fullmatch(file.name))
+    is_named = not is_usual and file == _named_weights(folder)
+    own = [file, *(folder / name for name in _listed(file).values())]
+    files = assets.gather(folder, more_files, own, path.is_dir() or is_usual or is_named)
+    if is_named or file.name.startswith("model."):
         files.pop(assets.ADAPTER_CONFIG, None)
     elif file.name == ADAPTER and assets.ADAPTER_CONFIG not in files:
         raise LayerfoldError(f"{file} has no {assets.ADAPTER_CONFIG} beside it, so PEFT could not load it")
@@ -74,14 +78,30 @@ def open_checkpoint(
     layout = find_layout(specs, tied, patterns, origin, masks)
     by_word = {spec.name for spec in matching(patterns.freeze, layout.frozen, tied) if not is_weight(spec)}
     others = (each.name for each in sorted(path.iterdir())) if path.is_dir() else ()
-    taken = {name.partition("/")[0] for name in files} | {file.name}
+    taken = {name.partition("/")[0] for name in files} | {
+        Path(os.path.relpath(each, folder)).parts[0] for each in own
+    }
     left = (name for name in others if not (name in taken or name.startswith(".") or _SHARD.search(name)))
     return Checkpoint(layout, tensors, files, tuple(left), spent_rho, frozenset(masks | by_word))
 
 
+def _named_weights(folder: Path) -> Path | None:
+    config = folder / assets.CONFIG
+    data = config.read_bytes() if config.is_file() else b""
+    name = _decode(config, data, Config).transformers_weights if b'"transformers_weights"' in data else None
+    if name and not assets.is_usable_name(name.removeprefix("./")):
+        raise LayerfoldError(
+            f"{config} has {name!r} as its transformers_weights, which is outside its folder"
+        )
+    return folder / name if name else None
+
+
 def _weights_in(folder: Path) -> Path:
     """Prefers the same files as transformers does."""
-    whole = [folder / name for name in (WEIGHTS, INDEX) if (folder / name).exists()]
+    named = _named_weights(folder)
+    if named and not named.is_file():
+        raise LayerfoldError(f"{folder} lacks {named.name}, which its config names in transformers_weights")
+    whole = [named] if named else [folder / name for name in (WEIGHTS, INDEX) if (folder / name).exists()]
     if whole and (folder / ADAPTER).exists():
         raise LayerfoldError(f"{folder} holds a model and an adapter: name {whole[0]} or {folder / ADAPTER}")
     found = whole[:1] or [path for path in folder.glob("*.safetensors") if not path.name.startswith(".")]
@@ -104,9 +124,9 @@ def _listed(file: Path) -> dict[str, str]:
     return _decode(file, file.read_bytes(), _Index).weight_map if file.suffix == ".json" else {}
 
 
-def _open_index(index: Path) -> Stored:
+def _open_index(folder: Path, index: Path) -> Stored:
     wanted = _listed(index)
-    whole = _open_shards([index.parent / name for name in sorted(set(wanted.values()))])
+    whole = _open_shards([folder / name for name in sorted(set(wanted.values()))])
     if missing := wanted.keys() - whole.tensors.keys():
         raise LayerfoldError(f"{index.name} lists {min(missing)}, which is in none of its shards")
     return whole
@@ -134,11 +154,18 @@ def _download(name: str, more_files: Sequence[str]) -> Path:
             f"there is no file or folder {name}, and a hub name needs `pip install 'layerfold[hub]'`"
         ) from None
     repository, _, revision = name.partition("@")
-    wanted = [WEIGHTS, INDEX, ADAPTER, "model-*.safetensors", "*.py", *assets.KNOWN, *more_files]
+
+    def fetch(patterns: Iterable[str], at: str | None) -> Path:
+        return Path(huggingface_hub.snapshot_download(repository, revision=at, allow_patterns=list(patterns)))
+
+    usual = [WEIGHTS, INDEX, ADAPTER, "model-*.safetensors", "*.py", *assets.KNOWN]
     try:
-        return Path(
-            huggingface_hub.snapshot_download(repository, revision=revision or None, allow_patterns=wanted)
-        )
+        folder = fetch([*usual, *more_files], revision or None)  # Its name is the commit's.
+        if named := _named_weights(folder):
+            fetch([glob.escape(named.relative_to(folder).as_posix())], folder.name)
+        if shards := set(_listed(_weights_in(folder)).values()):
+            fetch(map(glob.escape, shards), folder.name)
+        return folder
     except (OSError, ValueError) as error:
         cause = " ".join(str(error).split())
         raise LayerfoldError(f"{name} is no file or folder, and the hub did not give it: {cause}") from None

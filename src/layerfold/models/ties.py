@@ -17,11 +17,15 @@ def find_ties(
     """Second name -> stored name, for the `declared` ties and for copies of an embedding."""
     tied = _copies(tensors, head_may_be_tied)
     for alias, name in declared.items():
+        for _ in declared:  # It may be tied to a name that the file leaves out too.
+            name = name if name in tensors else declared.get(name, name)
         if name not in tensors or alias == name:
             raise LayerfoldError(f"cannot tie {alias} to {name}: the checkpoint has no such other tensor")
         if alias in tensors and not _same(tensors[alias], tensors[name]):
             raise LayerfoldError(f"cannot tie {alias} to {name}: they differ")
-        tied.pop(name, None)
+        if tied.get(name) == alias:  # The same tie, stored under the other name.
+            del tied[name]
+        name = tied.get(name, name)
         tied = {second: name if first == alias else first for second, first in tied.items()} | {alias: name}
     return tied
 

@@ -3,8 +3,11 @@
 import asyncio
 import json
 import math
+import os
+import shutil
 import tempfile
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
@@ -28,6 +31,7 @@ Fetch = Callable[[str], Awaitable[Bytes]]
 Precision = Literal["exact", "original"]
 
 SHARD_BYTES = 1 << 29
+_DRAFT = ".export-"
 _TYPE_KEYS = ("dtype", "torch_dtype")
 
 
@@ -53,8 +57,6 @@ async def export(
     manifest: Manifest, fetch: Fetch, directory: Path, precision: Precision = "exact"
 ) -> Exported:
     """The folder appears whole or not at all, and is on the disk once this returns."""
-    if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
-        raise LayerfoldError(f"{directory} exists and is not an empty folder")
     # Releases up to 0.3.0 let `--file` take the untrained weights along, and a loader would prefer those.
     travelling = {name: file for name, file in manifest.assets.items() if not assets.is_weights(name)}
     others = {name: bytes(await fetch(file.name)) for name, file in travelling.items()}
@@ -66,20 +68,54 @@ async def export(
     widen = outgrown and precision == "exact"
     if widen and assets.CONFIG in others:
         others[assets.CONFIG] = _as_float32(others[assets.CONFIG], is_transformers)
+    if config_of(others).transformers_weights:  # An export's weights have the usual names.
+        config = json.loads(others[assets.CONFIG])
+        del config["transformers_weights"]
+        others[assets.CONFIG] = json.dumps(config, indent=2).encode()
     try:
-        place = directory.resolve()
-        files.make_directory(place.parent)
-        with tempfile.TemporaryDirectory(prefix=".export-", dir=place.parent) as scratch:
-            draft = Path(scratch, "model")
+        with _draft_of(directory) as draft:
             await _write_weights(manifest, fetch, draft, widen, others)
             for name, data in others.items():
                 assets.write(draft, name, data)
             size_bytes = sum(path.stat().st_size for path in draft.rglob("*") if path.is_file())
-            draft.replace(place)
-        files.sync_directory(place.parent)
     except OSError as error:
         raise LayerfoldError(f"cannot write {directory}: {error}") from None
     return Exported(manifest.version, str(directory), size_bytes, widen, outgrown and not widen)
+
+
+def _check_empty(directory: Path) -> None:
+    """A new file system has a `lost+found`, and an export that was killed may have left its draft."""
+    inside = [path.name for path in directory.iterdir()] if directory.is_dir() else None
+    if inside is None or any(name != "lost+found" and not name.startswith(_DRAFT) for name in inside):
+        raise LayerfoldError(f"{directory} exists and is not an empty folder")
+
+
+@contextmanager
+def _draft_of(directory: Path) -> Iterator[Path]:
+    """A folder to write in, which then takes the place of `directory` in one step.
+
+    One that cannot be replaced, or not unnoticed, is filled instead. The file that a loader opens comes last.
+    """
+    place, is_filled = directory.resolve(), False
+    if exists := place.exists():
+        _check_empty(directory)
+        owners = place.stat().st_uid, place.stat().st_gid
+        is_ours = owners == (os.geteuid(), os.getegid()) and os.access(place.parent, os.W_OK)
+        is_filled = not is_ours or place.is_mount() or place.samefile(".") or any(place.iterdir())
+    files.make_directory(home := place if is_filled else place.parent)
+    with tempfile.TemporaryDirectory(prefix=_DRAFT, dir=home) as scratch:
+        files.make_directory(draft := Path(scratch, "model"))
+        if exists and not is_filled:
+            shutil.copystat(place, draft)
+        yield draft
+        if is_filled:
+            _check_empty(directory)
+            for path in sorted(draft.iterdir(), key=lambda path: path.name in (WEIGHTS, INDEX, ADAPTER)):
+                files.sync_directory(place)
+                path.rename(place / path.name)
+        else:
+            draft.replace(place)
+    files.sync_directory(home)
 
 
 def _trained_layers(manifest: Manifest) -> list[Layer]:
@@ -119,7 +155,6 @@ async def _write_weights(
         metadata[tensor_files.RHO_NOTE] = repr(manifest.privacy.rho)
     copies = {alias: name for alias, name in layout.tied.items() if alias not in layout.unwritten}
     weight_map: dict[str, str] = {}
-    files.make_directory(folder)
 
     async def read(piece: _Piece) -> dict[str, Tensor]:
         arrays = tensor_files.decode(await fetch(piece.file.name))

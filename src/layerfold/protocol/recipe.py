@@ -3,6 +3,7 @@
 from typing import Annotated, Literal, cast, get_args
 
 from msgspec import Meta, Struct
+from msgspec.structs import force_setattr
 
 NamedWire = Literal["float32", "bfloat16", "int8", "int4"]
 Wire = Literal[NamedWire, "factored"]
@@ -52,6 +53,8 @@ class RecipeSettings(Recipe, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     wire: NamedWire = "int4"
     factors: bool = True
     precision: TrainingPrecision = "int6"
-    importance: bool = False
-    """It has gained nothing in any run, and at 5,000 phones it cost 2% of the gain (`journal/long-runs.md`).
-    Try it where most phones have hardly any gradient on most layers."""
+
+    def __post_init__(self) -> None:
+        """Earlier releases stored and offered `int8`, which has twice the bytes of `int4` and more error."""
+        if self.wire == "int8":
+            force_setattr(self, "wire", "int4")
