@@ -1,11 +1,14 @@
+import huggingface_hub
 import peft
 import pytest
 import torch
 import transformers
+from aiohttp import web
+from aiohttp.test_utils import TestServer as Server
 
 from layerfold.errors import LayerfoldError
 from layerfold.operator.evaluator_text import TextScorer, files_by_maker
-from tests.models.tiny import downloaded, saved
+from tests.models.tiny import downloaded, opened, saved
 
 WORDS = [3 + n * n % 21 for n in range(40)]
 
@@ -78,3 +81,41 @@ def test_files_go_to_the_makers_that_they_name(tmp_path):
     assert counts("maker-0") == {"Acme Phones": 1, "Bolt": 2}
     with pytest.raises(LayerfoldError, match=r"Acme Phones\.txt belongs to no maker.*acme, bolt"):
         counts("acme", "bolt")
+
+
+async def test_a_model_with_its_own_code_is_not_scored_as_the_stock_one(tmp_path):
+    saved(tmp_path / "model", "llama", auto_map={"AutoModelForCausalLM": "modeling_x.Gated"})
+    with pytest.raises(LayerfoldError, match=r"its own code, modeling_x\.Gated"):
+        await evaluated(tmp_path / "model")
+
+
+async def test_an_adapter_is_scored_on_the_revision_of_the_base_that_it_names(tmp_path, monkeypatch):
+    monkeypatch.setattr(huggingface_hub.constants, "HF_HUB_CACHE", str(tmp_path))
+    monkeypatch.setattr(huggingface_hub.constants, "HF_HUB_OFFLINE", True)
+    (repository := tmp_path / "models--acme--base/refs").mkdir(parents=True)
+    for revision, commit, width in ("main", "a" * 40, 24), ("v1", "b" * 40, 20):
+        (repository / revision).write_text(commit)
+        base = saved(repository.parent / "snapshots" / commit, "llama", intermediate_size=width)
+    base.name_or_path = "acme/base"
+    module = peft.get_peft_model(base, peft.LoraConfig(r=2, target_modules=["v_proj"]), revision="v1")
+    module.save_pretrained(tmp_path / "lora", save_embedding_layers=False)
+    assert (await evaluated(tmp_path / "lora")).overall.loss == mean_loss(module, [WORDS])
+
+
+async def test_a_model_that_rescales_its_weights_to_run_is_scored_as_it_runs(tmp_path):
+    module = saved(tmp_path / "model", "rwkv", rescale_every=1, attention_hidden_size=16)
+    with torch.no_grad():
+        for parameter in module.parameters():
+            parameter.normal_(0, 0.3)
+    module.save_pretrained(tmp_path / "model")
+    assert (await evaluated(tmp_path / "model")).overall.loss == mean_loss(module, [WORDS])
+
+
+async def test_evaluate_needs_no_cdn(cli, start_cluster, tmp_path):
+    saved(tmp_path / "model", "llama")
+    (tmp_path / "text").mkdir()
+    (tmp_path / "text/acme.txt").write_text(" ".join(map(str, WORDS)))
+    async with Server(web.Application()) as useless:
+        cdn = {"files_url": str(useless.make_url("/"))}
+        cli.use(await start_cluster(checkpoint=opened(tmp_path / "model"), aggregator_settings=cdn))
+        assert list((await cli.json("evaluate", "--once", "--text", tmp_path / "text"))["makers"]) == ["acme"]

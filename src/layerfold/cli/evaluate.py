@@ -59,7 +59,10 @@ def evaluate(
         # The token must last as long as the process, and never leaves it except to the aggregators.
         token, trust = cluster.operator_token(valid_s=365 * 86_400), cluster.ssl_context()
         operator = OperatorClient(cluster.aggregators, token, trust)
-        async with Client(cluster.aggregators, token, ca=trust, **await operator.pins()) as client:
+        # The cluster's authority, which is all that it trusts, does not vouch for a CDN.
+        async with Client(
+            cluster.aggregators, token, ca=trust, use_cdn=False, **await operator.pins()
+        ) as client:
             evaluator = kind(operator, client, sequences=sequences, text=text)
             if once or version is not None:
                 evaluation = await evaluator.evaluate(version)

@@ -34,10 +34,13 @@ class Source(NamedTuple):
 
     @classmethod
     def of(cls, answer: Invitation | Release | ServerInfo) -> "Source":
-        return cls((answer.files_url or "v1/files").rstrip("/") + "/", answer.files_suffix)
+        return cls((answer.files_url or SERVERS_OWN.url).rstrip("/") + "/", answer.files_suffix)
 
     def address(self, name: str) -> str:
         return self.url + name + self.suffix
+
+
+SERVERS_OWN = Source("v1/files/", "")
 
 
 @contextlib.contextmanager

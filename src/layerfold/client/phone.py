@@ -88,6 +88,7 @@ class Client:
         next_check_in_at: float = 0.0,
         max_epsilon: float | None = None,
         max_delta: float = DEFAULT_DELTA,
+        use_cdn: bool = True,
     ) -> None:
         self._urls = [urls] if isinstance(urls, str) else list(urls)
         if not self._urls or not all(url.startswith(("http://", "https://")) for url in self._urls):
@@ -99,6 +100,7 @@ class Client:
         self._cache = fetching.Cache(Path(cache_dir)) if cache_dir is not None else None
         self._ca, self._shared_session, self._timeouts = ca, session, timeouts or Timeouts()
         self._required = None if max_epsilon is None else Bound(max_epsilon, max_delta)
+        self._use_cdn = use_cdn
         self._files_source: fetching.Source | None = None
         self.next_check_in_at = next_check_in_at
         """The Unix time at which the phone is wanted next, often hours away. Save it too."""
@@ -311,6 +313,8 @@ class Client:
         return known if isinstance(known, Receipt) else None
 
     async def _locate(self, source: Invitation | VersionRef) -> tuple[VersionRef, fetching.Source]:
+        if not self._use_cdn:
+            return source.base if isinstance(source, Invitation) else source, fetching.SERVERS_OWN
         if isinstance(source, Invitation):
             return source.base, fetching.Source.of(source)
         if self._files_source is None:

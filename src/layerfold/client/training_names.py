@@ -67,6 +67,9 @@ class Binding:
 
     def __init__(self, module: nn.Module, layout: Layout) -> None:
         self._layout = layout
+        self._rescaling: list[Any] = [
+            part for part in module.modules() if hasattr(part, "layers_are_rescaled")
+        ]
         own = module.state_dict(keep_vars=True)
         own = {name: tensor for name, tensor in own.items() if torch.is_tensor(tensor)}
         specs = {spec.name: spec for spec in all_specs(layout)}
@@ -119,6 +122,10 @@ class Binding:
                     f"{source!r} is a buffer that the module does not hold yet, and it came rounded, as part "
                     "of a layer: load the float32 files once first, or give it to --freeze at `init`"
                 )
+        for part in self._rescaling:  # RWKV divides weights in place to run in `eval`, and only once.
+            was_training, part.training = part.training, True
+            part._rescale_layers()
+            part.training = was_training
         with torch.no_grad():
             for link in links:
                 for name, value in {} if link.sources[0].name in spoiled else values_of(link).items():

@@ -98,8 +98,10 @@ def _build(model: Model) -> tuple[Any, Any]:
             for name, data in model.assets.items():
                 assets.write(Path(scratch), name, data)
             build = _adapted if assets.ADAPTER_CONFIG in model.assets else _whole
-            module, source = build(model, scratch)
-            tokenizer = transformers.AutoTokenizer.from_pretrained(source, trust_remote_code=False)
+            module, source, revision = build(model, scratch)
+            tokenizer = transformers.AutoTokenizer.from_pretrained(
+                source, revision=revision, trust_remote_code=False
+            )
     except ModuleNotFoundError as error:
         raise LayerfoldError(f"scoring this model needs `pip install {error.name}`") from None
     except (OSError, ValueError) as error:
@@ -109,8 +111,17 @@ def _build(model: Model) -> tuple[Any, Any]:
     return module.eval(), tokenizer
 
 
-def _whole(model: Model, folder: str) -> tuple[nn.Module, str]:
-    return whole_model(model.tensors, folder), folder
+def _whole(model: Model, folder: str) -> tuple[nn.Module, str, str | None]:
+    """The module, and where its tokenizer is, in which revision."""
+    _refuse_own_code(_causal_class(folder)[0])
+    return whole_model(model.tensors, folder), folder, None
+
+
+def _refuse_own_code(config: Any) -> None:
+    """With a `model_type` that it knows, transformers would build its own class in silence."""
+    for kind, name in (getattr(config, "auto_map", None) or {}).items():
+        if kind.startswith(("AutoModel", "AutoConfig")):
+            raise LayerfoldError(f"the model has its own code, {name}, which `evaluate` does not run")
 
 
 def whole_model(tensors: Mapping[str, Any], folder: str) -> Any:
@@ -125,7 +136,7 @@ def whole_model(tensors: Mapping[str, Any], folder: str) -> Any:
     return module
 
 
-def _adapted(model: Model, folder: str) -> tuple[nn.Module, str]:
+def _adapted(model: Model, folder: str) -> tuple[nn.Module, str, str | None]:
     import peft
 
     adapter: Any = peft.PeftConfig.from_pretrained(folder)
@@ -133,16 +144,20 @@ def _adapted(model: Model, folder: str) -> tuple[nn.Module, str]:
         raise LayerfoldError(f"{assets.ADAPTER_CONFIG} does not name the base model")
     if adapter.task_type not in (None, "CAUSAL_LM"):
         raise LayerfoldError(f"the adapter is for {adapter.task_type}, not for a causal language model")
-    config, kind = _causal_class(source)
-    base = kind.from_pretrained(source, config=config, dtype=torch.float32, use_safetensors=True)
-    return peft.get_peft_model(base, adapter), folder if "tokenizer_config.json" in model.assets else source
+    config, kind = _causal_class(source, revision := adapter.revision)
+    _refuse_own_code(config)
+    base = kind.from_pretrained(
+        source, revision=revision, config=config, dtype=torch.float32, use_safetensors=True
+    )
+    has_tokenizer = "tokenizer_config.json" in model.assets
+    return peft.get_peft_model(base, adapter), *((folder, None) if has_tokenizer else (source, revision))
 
 
-def _causal_class(source: str) -> tuple[Any, Any]:
+def _causal_class(source: str, revision: str | None = None) -> tuple[Any, Any]:
     import transformers
     from transformers.models.auto.modeling_auto import MODEL_FOR_CAUSAL_LM_MAPPING_NAMES
 
-    config = transformers.AutoConfig.from_pretrained(source, trust_remote_code=False)
+    config = transformers.AutoConfig.from_pretrained(source, revision=revision, trust_remote_code=False)
     saved_as = (config.architectures or [config.model_type])[0]
     if saved_as in MODEL_FOR_CAUSAL_LM_MAPPING_NAMES.values():
         return config, getattr(transformers, saved_as)
