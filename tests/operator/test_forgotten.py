@@ -7,6 +7,7 @@ from layerfold.errors import LayerfoldError, Missing
 from layerfold.operator import forgotten
 from layerfold.operator.restore import renumbered
 from layerfold.protocol import records
+from layerfold.protocol.scores import Comparison
 from layerfold.protocol.weights import sign_manifest
 from layerfold.storage import garbage
 from layerfold.storage.interfaces import under
@@ -130,5 +131,21 @@ def test_a_rescue_that_is_tried_again_does_not_take_up_its_own_new_number(closed
         again, found = await disks.found(opened, secrets)
         assert [(one.ref, one.has_weights) for one in again] == [(one.ref, one.has_weights) for one in first]
         assert (found.highest, found.known) == (1000, before.known)
+
+    simulate(main)
+
+
+def test_a_rescue_recalls_the_comparisons_that_the_ledger_forgot():
+    async def main(world):
+        [server] = await world.start(servers=1, goal=1)
+        opened, refs = world.history.round, world.history.refs
+        await counted(server, world.update("a"))
+        await world.published(1)
+        world.configure(comparison=(asked := Comparison(2, refs[1], refs[0], 60, "average")))
+        await counted(server, world.update("a"))
+        await world.published(2)
+        disks = Disks(item for node in world.storage.nodes for item in node.disk.items())
+        _, found = await disks.found(opened, world.ledger.get(records.SECRETS, records.Secrets))
+        assert found.entries[1].comparisons == (asked,)
 
     simulate(main)

@@ -80,3 +80,72 @@ async def test_phones_compare_a_trial_with_the_release(cli, start_cluster, tiny_
     with pytest.raises(Refusal, match="look again"):
         await cluster.operator.promote(judged.number)
     assert "is version 1" in await cli.text("promote", "--yes")
+
+
+@pytest.fixture
+async def worse_trial(cli, start_cluster, tiny_settings):
+    """Round 2 has found version 1, which is on trial, worse than the release."""
+    cli.use(cluster := await start_cluster(replace(tiny_settings, goal=9)))
+    await play(cluster)
+    for command in (["release", 0], ["release", 1, "--share", "5%"], ["compare", "trial"]):
+        await cli.text(*command)
+    await play(cluster)
+    return cluster
+
+
+async def test_a_verdict_and_a_point_outlast_other_comparisons_retention_and_a_restore(
+    cli, worse_trial, start_cluster
+):
+    cluster = worse_trial
+    await play(cluster)
+    for command in (
+        ["compare", 3],
+        ["end-round"],
+        ["compare", 1],
+        ["end-round"],
+        ["end-round"],
+        ["end-round"],
+    ):
+        await cli.text(*command)
+    await cli.text("pin", 2)
+    await cli.text("retention", "--versions", 1, "--receipt-days", 0, "--yes")
+
+    async def is_pruned():
+        return 4 not in [each.version for each in (await cluster.status()).history]
+
+    await until(is_pruned)
+    assert [each["version"] for each in await cli.json("scores")] == [0, 1, 2]
+    await cli.text("unpin", 2, "--yes")
+    assert "worse for 2" in await cli.error("release", 1, "--share", "99%")
+
+    await cli.text("backup", "kept", "--versions", 1)
+    cli.use(restored := await start_cluster(checkpoint=None))
+    await cli.text("restore", "kept")
+    await restored.ready()
+    assert "worse for 2" in await cli.error("release", 1)
+    await cli.text("release", 0)
+    assert (await restored.status()).baseline.scores.version == 0
+
+
+async def test_the_last_verdict_outlasts_retention_and_a_restore(cli, worse_trial, start_cluster):
+    for command in (["end-round"], ["end-round"], ["retention", "--versions=1", "--receipt-days=0", "--yes"]):
+        await cli.text(*command)
+
+    async def is_pruned():
+        return 3 not in [each.version for each in (await worse_trial.status()).history]
+
+    await until(is_pruned)
+    assert "worse for 2" in await cli.error("promote")
+    await cli.text("backup", "kept")
+    cli.use(restored := await start_cluster(checkpoint=None))
+    await cli.text("restore", "kept")
+    await restored.ready()
+    await cli.text("release", 0)
+    assert "worse for 2" in await cli.error("release", 1)
+
+
+async def test_a_verdict_that_cannot_be_read_is_not_taken_for_none(cli, worse_trial):
+    [file] = worse_trial.storage[0].data_dir.rglob("v2-scores.*")
+    file.unlink()
+    assert "the result cannot be read. To go ahead" in await cli.error("promote")
+    assert "a rise in their loss would not show" in await cli.text("status")

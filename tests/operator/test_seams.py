@@ -62,6 +62,6 @@ def test_promote_heeds_a_comparison_made_either_way_round(trial_first, trial_win
     figures = Figures(60, *[Estimate(-0.5 if trial_first == trial_wins else 0.5, 0.1)] * 3)
     result = ComparisonResult(asked, verdict_of(figures), {"acme": figures})
     for to_everyone in (True, False):
-        assert (doubt(result, shipping, 2, to_everyone) is None) == trial_wins
+        assert (doubt([result], shipping, 2, to_everyone) is None) == trial_wins
     unfinished = ComparisonResult(asked)
-    assert doubt(unfinished, shipping, 2, True) and not doubt(unfinished, shipping, 2, False)
+    assert doubt([unfinished], shipping, 2, True) and not doubt([unfinished], shipping, 2, False)

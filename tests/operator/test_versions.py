@@ -3,6 +3,7 @@
 import asyncio
 import io
 import json
+import time
 
 import aiohttp
 import pytest
@@ -177,3 +178,16 @@ async def test_a_restore_says_what_came_back_and_keeps_pins(cli, start_cluster, 
     assert f"Keys of maker-3: {key_id}" in said and "Version 1 is on trial" in said
     shipping = await cli.json("release")
     assert (shipping["target"], shipping["trial"], shipping["pins"]) == (None, None, [2])
+
+
+async def test_retention_asks_through_a_server_that_has_just_started(cli, start_cluster, train_round):
+    """It cannot know for how long the leader has served the open round."""
+    cli.use(cluster := await start_cluster(aggregators=2))
+    await train_round(cluster)
+    [entry] = (await cluster.operator.status(1)).history
+    await asyncio.sleep(3)
+    await cluster.aggregators[0].stop()
+    await cluster.aggregators[0].start()
+    await cluster.ready()
+    days = (time.time() - entry.published_at - 0.5) / 86_400
+    assert "receipts of 2 rounds" in await cli.error("retention", "--receipt-days", days)

@@ -89,5 +89,9 @@ def compare(
         raise LayerfoldError("there is no comparison to show: name a version to start one")
 
     result = with_aggregators(config, work)
-    later = [] if result.verdict else ["`layerfold compare` shows the result once that round is published."]
+    later = (
+        []
+        if result.verdict or result.unreadable
+        else ["`layerfold compare` shows the result once that round is published."]
+    )
     show(as_json, result, *score_report.comparison_lines(result), *later)

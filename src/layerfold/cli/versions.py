@@ -1,6 +1,7 @@
 """The commands that ship, keep and revert versions."""
 
 import asyncio
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
@@ -31,6 +32,16 @@ def _confirm_deletions(found: "Deletions", yes: bool) -> None:
         )
 
 
+def _confirm_shipping(
+    config: Path | None, shipping: "Shipping", version: int, to_everyone: bool, yes: bool
+) -> None:
+    from layerfold.operator import score_report
+
+    results = with_aggregators(config, lambda client: client.comparisons(version))
+    if doubt := score_report.doubt(results, shipping, version, to_everyone):
+        confirm(doubt, yes)
+
+
 def _show_shipping(as_json: bool, shipping: "Shipping", with_history: bool = False) -> None:
     from layerfold.operator import shipping_report
 
@@ -49,16 +60,12 @@ def release(
     as_json: JsonOption = False,
 ) -> None:
     """Show or set the version that phones should use. Training carries on from the latest."""
-    from layerfold.operator import score_report
-
     if version is None and (makers or share):
         raise LayerfoldError("--maker and --share need a version to release")
     fraction = 1.0 if share is None else _fraction(share)
     if version is not None:
-        status = with_aggregators(config, lambda client: client.status(history=0))
-        to_everyone = not makers and fraction == 1
-        if doubt := score_report.doubt(status.comparison, status.shipping, version, to_everyone):
-            confirm(doubt, yes)
+        shipping = with_aggregators(config, lambda client: client.shipping())
+        _confirm_shipping(config, shipping, version, not makers and fraction == 1, yes)
 
     async def work(client: "OperatorClient") -> "Shipping":
         if version is not None:
@@ -82,12 +89,9 @@ def _fraction(share: str) -> float:
 
 def promote(yes: YesOption = False, config: ConfigOption = None, as_json: JsonOption = False) -> None:
     """Release the version that is on trial to every phone."""
-    from layerfold.operator import score_report
-
-    status = with_aggregators(config, lambda client: client.status(history=0))
-    shipping, trial = status.shipping, status.shipping.trial
-    if trial and (doubt := score_report.doubt(status.comparison, shipping, trial.target.version, True)):
-        confirm(doubt, yes)
+    shipping = with_aggregators(config, lambda client: client.shipping())
+    if shipping.trial:
+        _confirm_shipping(config, shipping, shipping.trial.target.version, True, yes)
     _show_shipping(as_json, with_aggregators(config, lambda client: client.promote(shipping.number)))
 
 

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.operator import catalogue
 from layerfold.operator.backup_folder import Folder, Index, Summary, summary
-from layerfold.protocol import names, records, weights
+from layerfold.protocol import names, records, scored, weights
 from layerfold.protocol.operator import Evaluation, LastBackup
 from layerfold.storage import garbage, paging, transactions
 from layerfold.storage.interfaces import Blobs, Ledger
@@ -68,14 +68,15 @@ async def _read_ledger(ledger: Ledger, newest: int | None) -> Index:
     needed = {current.base, *release.shipped()}
     if not needed <= {entry.ref for entry in versions if entry.has_weights}:
         raise Missing("retention dropped a version while the ledger was read: try again")
+    config = snapshot.required(records.CONFIG, records.Config)
     return Index(
         taken_at=time.time(),
         service_age_s=current.service_age_s,
-        config=snapshot.required(records.CONFIG, records.Config),
+        config=config,
         secrets=snapshot.required(records.SECRETS, records.Secrets),
         release=release,
         open_settings=current.settings,
-        versions=[entry for entry in versions if entry.has_weights or entry.has_receipts],
+        versions=list(scored.listed({e.ref.version: e for e in versions}, config.comparison).values()),
         evaluations=[
             json.decode(s.value, type=Evaluation) for version, s in scores.items() if version <= latest
         ],

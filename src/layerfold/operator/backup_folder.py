@@ -25,7 +25,7 @@ from msgspec import Struct, json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
-from layerfold.protocol import formats, names, numbering, records, weights
+from layerfold.protocol import formats, names, numbering, records, scored, weights
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.operator import Evaluation
 from layerfold.protocol.settings import RoundSettings
@@ -157,7 +157,9 @@ class Folder:
         dropped = {name for version in gone for name in receipts[version]}
         return replace(
             index,
-            versions=[entry for entry in versions if entry.has_weights or entry.has_receipts],
+            versions=list(
+                scored.listed({e.ref.version: e for e in versions}, index.config.comparison).values()
+            ),
             files=[name for name in index.files if name not in dropped],
         )
 

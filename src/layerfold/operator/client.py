@@ -21,7 +21,7 @@ from layerfold.protocol.operator import Deletions, Evaluation, Status
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.receipts import Proof
 from layerfold.protocol.recipe import Precision
-from layerfold.protocol.scores import Comparison
+from layerfold.protocol.scores import Comparison, ComparisonResult
 from layerfold.protocol.shipping import Shipping
 
 T = TypeVar("T")
@@ -131,6 +131,16 @@ class OperatorClient:
         """Have some phones of the next round score both versions. `status` has the result."""
         message = {"candidate": candidate, "against": against, "phones": phones, "precision": precision}
         return await self._order("POST", "/v1/admin/comparison", Comparison, message)
+
+    async def comparisons(self, version: int) -> list[ComparisonResult]:
+        """Those in which it was the candidate, or the release was and it the other. The newest first."""
+        try:
+            return await self._get(f"/v1/admin/comparisons/{version}", list[ComparisonResult])
+        except Refusal as refusal:
+            if refusal.reason is not Reason.NOT_FOUND:
+                raise
+        last = (await self.status(history=0)).comparison  # During an upgrade, from an aggregator of 0.3.0.
+        return [last] if last else []
 
     async def current_release(self) -> Release:
         return await self._get("/v1/release", Release)

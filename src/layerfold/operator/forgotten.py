@@ -14,8 +14,9 @@ from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
 from layerfold.privacy.record import dearest
-from layerfold.protocol import records
+from layerfold.protocol import records, scored
 from layerfold.protocol.messages import Manifest, VersionRef
+from layerfold.protocol.scores import RoundScores
 from layerfold.protocol.weights import decode_manifest, signing_key
 from layerfold.storage import garbage, salvage
 from layerfold.storage.garbage import number_in
@@ -73,7 +74,7 @@ async def versions(
     # A manifest with no round and no marker is of an earlier try at this rescue.
     ours = {entry.ref.manifest for entry in kept}
     return Found(
-        {entry.ref.version: entry for entry in kept if entry.has_weights or entry.has_receipts},
+        scored.listed(await _with_comparisons(source, kept, manifests, last.version), None),
         base.ref,
         await _checked(source, base, manifests[base.ref.manifest]),
         dearest(manifest for name, manifest in manifests.items() if manifest.round or name in ours),
@@ -142,6 +143,21 @@ async def _as_kept(
             for entry, manifest in some
         ]
     return kept
+
+
+async def _with_comparisons(
+    source: Holdings, kept: list[records.VersionEntry], manifests: Mapping[str, Manifest], known: int
+) -> dict[int, records.VersionEntry]:
+    """The ledger has forgotten those after version `known`, and its config alone may name an earlier one."""
+    entries = {entry.ref.version: entry for entry in kept}
+    unsure = (e for e in kept if e.ref.version > known or not (e.has_weights or e.has_receipts))
+    rounds = (manifests[entry.ref.manifest].round for entry in unsure)
+    files = await source.whole({record.scores.name for record in rounds if record and record.scores})
+    for _, data in await each(sorted(files), lambda name: _read(source, name), at_once=8):
+        result = msgspec.json.decode(data, type=RoundScores).compared
+        if result and (candidate := result.comparison.candidate.version) in entries:
+            entries[candidate] = scored.filed(entries[candidate], result.comparison)
+    return entries
 
 
 async def _checked(source: Holdings, entry: records.VersionEntry, manifest: Manifest) -> Manifest:

@@ -112,7 +112,6 @@ async def restore(
             loss=replace(loss, manifest=ref.manifest),
             proofs_from=index.config.proofs_from or latest.version + 1,
             revert=None,
-            comparison=None,
             operators=trusted(operator_key),
             release_floor=number,
         ),

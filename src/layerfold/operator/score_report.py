@@ -56,6 +56,8 @@ def headline(result: ComparisonResult, maker: str | None = None) -> str:
     """With a `maker`, the result is only its own part."""
     asked = result.comparison
     new, old = asked.candidate.version, asked.against.version
+    if result.unreadable:
+        return f"Round {asked.round} compared version {new} with {old}, and the result cannot be read."
     if result.verdict is None:
         return f"Phones compare version {new} with version {old} in round {asked.round}."
     if not result.makers:
@@ -70,21 +72,31 @@ def headline(result: ComparisonResult, maker: str | None = None) -> str:
     )
 
 
-def doubt(result: ComparisonResult | None, shipping: Shipping, version: int, to_everyone: bool) -> str | None:
-    """What speaks against shipping `version`, if phones compared it with the release, either way round.
+def doubt(
+    results: Sequence[ComparisonResult], shipping: Shipping, version: int, to_everyone: bool
+) -> str | None:
+    """What speaks against shipping `version`. `results` are its comparisons, the newest first.
 
-    Harm to any maker always does. Before a trial goes to everyone, so does any result but "better".
+    Harm to a maker does, until that maker judges the same pair again. So does a result that cannot be read.
+    Before a trial goes to everyone, its last comparison with the release must have found it better.
     """
-    if not (result and shipping.target):
-        return None
-    release = shipping.target.version
-    outcomes = {(version, release): ("better", "worse"), (release, version): ("worse", "better")}
-    if (pair := (result.comparison.candidate.version, result.comparison.against.version)) not in outcomes:
-        return None
-    good, bad = outcomes[pair]
-    harms = any(verdict_of(each) == bad for each in result.makers.values())
+    release = shipping.target.version if shipping.target else None
     promotes = to_everyone and shipping.trial and shipping.trial.target.version == version
-    return headline(result) if harms or (promotes and result.verdict != good) else None
+    judged: dict[int, set[str]] = {}
+    for result in results if version != release else ():
+        candidate, against = result.comparison.candidate.version, result.comparison.against.version
+        if candidate != version and (candidate, against) != (release, version):
+            continue
+        other, good, bad = (
+            (against, "better", "worse") if candidate == version else (candidate, "worse", "better")
+        )
+        is_unproven = promotes and other == release and other not in judged and result.verdict != good
+        since = judged.setdefault(other, set())
+        harms = any(verdict_of(each) == bad for maker, each in result.makers.items() if maker not in since)
+        if harms or is_unproven or (result.unreadable and not since):
+            return headline(result)
+        since.update(result.makers)
+    return None
 
 
 def comparison_lines(result: ComparisonResult, maker: str | None = None) -> list[str]:

@@ -352,7 +352,7 @@ class Reduced(Struct, frozen=True):
 
 
 class VersionEntry(Struct, frozen=True, kw_only=True):
-    """A published version. Retention only ever clears the flags, and deletes an entry that keeps nothing."""
+    """A published version. Retention only ever clears the flags, and deletes what `scored` does not list."""
 
     ref: VersionRef
     published_at: float
@@ -363,6 +363,8 @@ class VersionEntry(Struct, frozen=True, kw_only=True):
     has_receipts: bool = True
     has_state: bool = True
     """The optimiser's state, which goes with the weights or sooner."""
+    comparisons: tuple[Comparison, ...] = ()
+    """Those in which it was the candidate, oldest first. The last of all is in the config instead."""
     unhonoured: FileRef | None = None
     """Of a version that a rescue published: the receipts that it knew in the round that it dropped."""
 

@@ -129,12 +129,14 @@ class ComparisonResult(Struct, frozen=True):
     """None until its round is published."""
     makers: dict[str, Figures] = {}
     """The candidate's scores less the other version's, on the same text."""
+    unreadable: bool = False
+    """Its round is over, and what it found is lost or out of reach."""
 
     def of(self, maker: str) -> "ComparisonResult":
         """What one maker may see."""
         if own := self.makers.get(maker):
             return ComparisonResult(self.comparison, verdict_of(own), {maker: own})
-        return ComparisonResult(self.comparison, self.verdict and "unclear")
+        return ComparisonResult(self.comparison, self.verdict and "unclear", {}, self.unreadable)
 
 
 def verdict_of(difference: Figures) -> Verdict:

@@ -254,6 +254,16 @@ def configure(seen: Seen, config: records.Config, kept: Guards | None = None) ->
     )
 
 
+def compare(
+    seen: Seen, kept: Guards, config: records.Config, last: records.VersionEntry | None
+) -> Transaction:
+    """`last` is the candidate of the comparison that this one replaces, which now notes it."""
+    filing = {records.version_key(last.ref.version): encode(last)} if last else {}
+    return together(
+        configure(seen, config, kept), Transaction("operate", unchanged(seen, records.ROUND), filing)
+    )
+
+
 def release(seen: Seen, kept: Guards, shipping: Shipping) -> Transaction:
     return Transaction(
         "operate", unchanged(seen, records.RELEASE) | kept, {records.RELEASE: encode(shipping)}

@@ -7,7 +7,7 @@ import msgspec
 
 from layerfold.aggregator.closing import revert
 from layerfold.aggregator.state.tracker import State
-from layerfold.protocol import records
+from layerfold.protocol import records, scored
 from layerfold.protocol.settings import Retention
 from layerfold.storage import paging, transactions
 from layerfold.storage.interfaces import Ledger
@@ -53,23 +53,30 @@ def expired(
             yield version, msgspec.structs.replace(entry, **flags)
 
 
+def given(config: records.Config, retention: Retention, named: Collection[str]) -> records.Config:
+    """Naming `versions` lets go of what a rescue kept."""
+    kept_through = -1 if "versions" in named else config.kept_through
+    return msgspec.structs.replace(config, retention=retention, kept_through=kept_through)
+
+
 def due(
     entries: Mapping[int, records.VersionEntry],
     state: State,
-    retention: Retention,
+    config: records.Config,
     protected: set[int],
     date_s: float,
     now_s: float,
 ) -> dict[int, records.VersionEntry]:
     """What `expired` gives in this state of the cluster."""
     view, book = state
+    protected = protected | {version for version in entries if version <= config.kept_through}
     if target := revert.pending(view):
         protected = protected | {target.version}
     if (asked := view.config.comparison) and asked.round >= view.round.number:
         protected = protected | {asked.candidate.version, asked.against.version}
     age_s = view.round.service_age_s + now_s - book.first_seen_s
     known = {version: entry for version, entry in entries.items() if version < view.round.number}
-    return dict(expired(known, retention, protected, date_s, age_s))
+    return dict(expired(known, config.retention, protected, date_s, age_s))
 
 
 class Pruner:
@@ -77,29 +84,30 @@ class Pruner:
         self._ledger = ledger
         self._entries: dict[int, records.VersionEntry] = {}
         self._revisions: dict[int, int] = {}
+        self._config_revision = 0
 
     async def prune(self, state: State, date_s: float, now_s: float) -> None:
         view = state.view
         if view.config.loss:  # The retention may be an old one too.
             return
+        if view.revision_of(records.CONFIG) != self._config_revision:  # `compare` writes to an entry.
+            self._entries, self._revisions, self._config_revision = {}, {}, view.revision_of(records.CONFIG)
         await self._read_up_to(view.round.base.version)
-        retention, protected = view.config.retention, view.shipping.protected()
-        protected.update(version for version in self._entries if version <= view.config.kept_through)
-        changes = iter(due(self._entries, state, retention, protected, date_s, now_s).items())
-        while batch := dict(islice(changes, _ENTRIES_A_WRITE)):
-            gone = [
-                version for version, entry in batch.items() if not (entry.has_weights or entry.has_receipts)
-            ]
-            revision = await self._ledger.write(
-                transactions.prune(view, self._revisions, batch | dict.fromkeys(gone))
-            )
+        changed = due(self._entries, state, view.config, view.shipping.protected(), date_s, now_s)
+        gone = self._entries.keys() - scored.listed(self._entries | changed, view.config.comparison).keys()
+        # In rising order, so that a version has gone before those that hold its scores.
+        changes = iter(sorted(changed.keys() | gone))
+        while versions := list(islice(changes, _ENTRIES_A_WRITE)):
+            batch = {version: None if version in gone else changed[version] for version in versions}
+            revision = await self._ledger.write(transactions.prune(view, self._revisions, batch))
             if revision is None:
                 self._entries, self._revisions = {}, {}
                 return
-            self._entries |= batch
-            self._revisions |= dict.fromkeys(batch, revision)
-            for version in gone:
-                del self._entries[version], self._revisions[version]
+            for version, entry in batch.items():
+                if entry:
+                    self._entries[version], self._revisions[version] = entry, revision
+                else:
+                    del self._entries[version], self._revisions[version]
 
     async def _read_up_to(self, latest: int) -> None:
         if (first := next(reversed(self._entries), -1) + 1) <= latest:

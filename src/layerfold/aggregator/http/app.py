@@ -102,6 +102,7 @@ def make_app(aggregator: Aggregator, uploads: UploadRoutes, downloads: Downloads
         ("PUT", "/v1/admin/pins/{version}", versions.pin),
         ("DELETE", "/v1/admin/pins/{version}", versions.pin),
         ("POST", "/v1/admin/comparison", versions.compare),
+        ("GET", "/v1/admin/comparisons/{version}", versions.comparisons),
         ("POST", "/v1/admin/revert", versions.revert),
         ("POST", "/v1/admin/evaluations", operators.evaluation),
         ("GET", "/metrics", watch.metrics),

@@ -30,7 +30,7 @@ def _published_round(request: web.Request, state: State) -> int:
 class MakerRoutes:
     def __init__(self, aggregator: Aggregator) -> None:
         self._aggregator, self._archive, self._tracker = aggregator, aggregator.archive, aggregator.tracker
-        self._scores = ScoreReports(self._tracker)
+        self._scores = ScoreReports(self._tracker, insists=True)
 
     async def _own(self, request: web.Request) -> tuple[State, str, int, list[Receipt]]:
         state, who = await caller(request, "maker")

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from aiohttp import web
 from msgspec.structs import replace
 
+from layerfold.aggregator.closing import retention
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import json_answer, json_body, whole_number
 from layerfold.aggregator.http.changes import changes_in, make_change, patched
@@ -103,8 +104,7 @@ class OperatorRoutes:
 
         def change(state: State) -> records.Config:
             config = state.view.config
-            kept_through = -1 if "versions" in changes else config.kept_through
-            return replace(config, retention=patched(config.retention, changes), kept_through=kept_through)
+            return retention.given(config, patched(config.retention, changes), changes)
 
         return await self._configure(request, change, lambda config: config.retention, "retention")
 

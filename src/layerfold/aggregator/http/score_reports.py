@@ -1,17 +1,17 @@
 """Reads the phones' scores back, for operators and makers."""
 
 import asyncio
-import contextlib
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from layerfold.aggregator.closing import summarise
+import msgspec
+
 from layerfold.aggregator.state.tracker import State, Tracker
-from layerfold.errors import Unavailable
+from layerfold.errors import Missing, Unavailable
 from layerfold.learning import scoring, trends
 from layerfold.protocol import records
 from layerfold.protocol.operator import Baseline, Evaluation
-from layerfold.protocol.scores import ComparisonResult, Rise, RoundScores, VersionScores
+from layerfold.protocol.scores import Comparison, ComparisonResult, Rise, RoundScores, VersionScores
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import paging
 from layerfold.storage.interfaces import Span
@@ -19,6 +19,7 @@ from layerfold.support.sharing import Memo
 
 _KEPT = 512
 _READS_AT_ONCE = 16
+_PATIENCE_S = 5.0
 
 
 class Alerts(NamedTuple):
@@ -27,10 +28,9 @@ class Alerts(NamedTuple):
 
 
 class ScoreReports:
-    """What cannot be read now is left out: the rest of a status matters most when that is so."""
-
-    def __init__(self, tracker: Tracker) -> None:
-        self._tracker, self._turns = tracker, asyncio.Semaphore(_READS_AT_ONCE)
+    def __init__(self, tracker: Tracker, insists: bool = False) -> None:
+        """Unless it `insists`, it does without what storage cannot give now, as the rest of a status must."""
+        self._tracker, self._insists, self._turns = tracker, insists, asyncio.Semaphore(_READS_AT_ONCE)
         self._file, self._kept = Memo(self._load, _KEPT), Memo(self._load_kept, 1)
 
     async def curves(self, versions: Sequence[int]) -> list[VersionScores]:
@@ -40,7 +40,7 @@ class ScoreReports:
         span = Span(records.version_key(versions[0]), records.version_key(versions[-1] + 1))
         entries = (await self._tracker.ledger.read(span)).decoded_under(records.VERSION, records.VersionEntry)
         found = await asyncio.gather(*(self._of(entries[key].ref.manifest) for key in sorted(entries)))
-        return [each.base for each in found if each.base]
+        return [each.base for each in found if each and each.base]
 
     async def baseline(self, state: State) -> Baseline:
         version = target.version if (target := state.view.shipping.target) else 0
@@ -50,7 +50,11 @@ class ScoreReports:
 
     async def alerts(self, state: State) -> Alerts:
         view, book = state
-        known = trends.reporting((await self._of(view.round.base.manifest)).trends, book.base.version)
+        if (last := await self._of(view.round.base.manifest)) is None:
+            return Alerts(
+                [], ["The phones' last scores cannot be read, so a rise in their loss would not show."]
+            )
+        known = trends.reporting(last.trends, book.base.version)
         rises = trends.rises({maker: trend for maker, trend in known.items() if maker in view.config.makers})
         kept = await self._kept((book.number, view.revision_of(records.PRUNED))) if rises else []
         if scoring.is_majority(len(rises), len(known), len(view.config.makers)):
@@ -58,20 +62,29 @@ class ScoreReports:
         return Alerts(rises, [_own_rise(rise, kept) for rise in rises])
 
     async def comparison(self, state: State) -> ComparisonResult | None:
-        """The last one that was asked for. None too once retention has taken its round."""
-        view, book = state
-        if (asked := view.config.comparison) is None:
-            return None
-        if asked.round >= book.number:
+        """The last one that was asked for."""
+        asked = state.view.config.comparison
+        return await self.result(state, asked) if asked else None
+
+    async def result(self, state: State, asked: Comparison) -> ComparisonResult:
+        if asked.round >= state.book.number:
             return ComparisonResult(asked)
         key = records.version_key(asked.round)
         entry = (await self._tracker.ledger.read(key)).decoded(key, records.VersionEntry)
-        return (await self._of(entry.ref.manifest)).compared if entry else None
+        found = await self._of(entry.ref.manifest) if entry else None
+        return found.compared if found and found.compared else ComparisonResult(asked, unreadable=True)
 
-    async def _of(self, manifest: str) -> RoundScores:
-        with contextlib.suppress(Unavailable):
-            return await self._file(manifest)
-        return RoundScores()
+    async def _of(self, manifest: str) -> RoundScores | None:
+        """None if it cannot be read."""
+        try:
+            async with asyncio.timeout(_PATIENCE_S):
+                return await self._file(manifest)
+        except Missing:
+            return None
+        except (Unavailable, TimeoutError):
+            if self._insists:
+                raise Unavailable("the phones' scores cannot be read just now") from None
+            return None
 
     async def _load_kept(self, _: tuple[int, int]) -> list[int]:
         """The versions that have their weights. The key changes whenever those may."""
@@ -81,7 +94,9 @@ class ScoreReports:
     async def _load(self, manifest: str) -> RoundScores:
         async with self._turns:
             blobs = self._tracker.blobs
-            return await summarise.stored(blobs, decode_manifest(await blobs.get(manifest)).round)
+            if (record := decode_manifest(await blobs.get(manifest)).round) and record.scores:
+                return msgspec.json.decode(await blobs.get(record.scores.name), type=RoundScores)
+            return RoundScores()
 
 
 def _advice(words: str, best: int, kept: list[int]) -> str:

@@ -1,5 +1,7 @@
 """The operators' routes that ship, keep and revert versions. Sending one twice changes nothing more."""
 
+import asyncio
+import math
 import time
 from collections.abc import Awaitable, Callable
 from typing import Annotated, Any
@@ -12,10 +14,11 @@ from layerfold.aggregator.closing import retention
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import caller, json_answer, json_body, whole_number
 from layerfold.aggregator.http.changes import changes_in, make_change, patched
+from layerfold.aggregator.http.score_reports import ScoreReports
 from layerfold.aggregator.state.tracker import State, now_s
 from layerfold.errors import LayerfoldError
 from layerfold.privacy import losses
-from layerfold.protocol import records
+from layerfold.protocol import records, scored
 from layerfold.protocol.messages import Release, VersionRef
 from layerfold.protocol.operator import Deletions
 from layerfold.protocol.reasons import Reason, Refusal
@@ -75,7 +78,7 @@ def _is_done(shipping: Shipping, action: Action, after: int) -> bool:
 class VersionRoutes:
     def __init__(self, aggregator: Aggregator) -> None:
         self._archive, self._ledger = aggregator.archive, aggregator.tracker.ledger
-        self._admission = aggregator.admission
+        self._admission, self._scores = aggregator.admission, ScoreReports(aggregator.tracker)
 
     async def _ship(
         self,
@@ -188,10 +191,30 @@ class VersionRoutes:
                 if replace(wanted, round=running.round) == running:
                     return None, running
                 raise Refusal(Reason.CONFLICT, f"round {running.round} has a comparison: wait for its end")
-            guards = transactions.unchanged(view, records.ROUND) | kept[0][1] | kept[1][1]
-            return transactions.configure(view, replace(view.config, comparison=wanted), guards), wanted
+            guards, last, entry = kept[0][1] | kept[1][1], view.config.comparison, None
+            if last and last.round < book.number + is_late:
+                entry, guard = await self._archive.entry(last.candidate.version)
+                entry, guards = entry and scored.filed(entry, last), guard | guards
+            return transactions.compare(view, guards, replace(view.config, comparison=wanted), entry), wanted
 
         return json_answer(await make_change(request, make, "comparison"))
+
+    async def comparisons(self, request: web.Request) -> web.Response:
+        state, _ = await caller(request, "operator", "scorer", "viewer")
+        version = whole_number(request.match_info["version"], "a version")
+        target = state.view.shipping.target
+        entries = [
+            (await self._archive.entry(one))[0] for one in {version, target.version if target else version}
+        ]
+        asked = (
+            one
+            for entry in entries
+            if entry
+            for one in scored.filed(entry, state.view.config.comparison).comparisons
+        )
+        own = [one for one in asked if version in (one.candidate.version, one.against.version)]
+        own.sort(key=lambda one: -one.round)
+        return json_answer(await asyncio.gather(*(self._scores.result(state, one) for one in own)))
 
     async def deletions(self, request: web.Request) -> web.Response:
         """What would go under a change to the retention, or without the pin in `?unpin=`. Changes nothing."""
@@ -201,8 +224,11 @@ class VersionRoutes:
         if "unpin" in request.query:
             shipping = shipping.pinned(whole_number(request.query["unpin"], "unpin"), False)
         entries = await paging.version_entries(self._ledger)
-        rule = patched(state.view.config.retention, changes)
-        after = retention.due(entries, state, rule, shipping.protected(), time.time(), now_s())
+        old = state.view.config
+        config = retention.given(old, patched(old.retention, changes), changes)
+        # The leader may have served this round for longer than this server knows. The date bounds that.
+        at_s = math.inf if config.retention.receipt_days < old.retention.receipt_days else now_s()
+        after = retention.due(entries, state, config, shipping.protected(), time.time(), at_s)
         versions = sum(entries[version].has_weights > entry.has_weights for version, entry in after.items())
         rounds = sum(entries[version].has_receipts > entry.has_receipts for version, entry in after.items())
         kept = sum(entry.has_weights for entry in entries.values()) - versions

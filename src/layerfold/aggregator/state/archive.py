@@ -51,21 +51,21 @@ class Archive:
         self._shard = Memo(self._load_shard, 128)
         self._tallies = Memo(self._tally, 64)
 
-    async def _entry(self, version: int) -> tuple[records.VersionEntry | None, dict[str, int]]:
+    async def entry(self, version: int) -> tuple[records.VersionEntry | None, dict[str, int]]:
         key = records.version_key(version)
         snapshot = await self._ledger.read(key)
         return snapshot.decoded(key, records.VersionEntry), {key: snapshot.revision_of(key)}
 
     async def kept(self, version: int) -> tuple[records.VersionEntry, dict[str, int]]:
         """A version that still has its weights, and the guard that says so."""
-        entry, guard = await self._entry(version)
+        entry, guard = await self.entry(version)
         if entry is None or not entry.has_weights:
             raise Refusal(Reason.NOT_FOUND, f"version {version} is not published, or is past retention")
         return entry, guard
 
     async def listed(self, version: int) -> dict[str, int]:
         """The guard that says that a version is in the ledger, with or without its weights."""
-        entry, guard = await self._entry(version)
+        entry, guard = await self.entry(version)
         if entry is None:
             raise Refusal(Reason.NOT_FOUND, f"version {version} is not published, or is past retention")
         return guard
@@ -119,7 +119,7 @@ class Archive:
         return await self._read(round_number, each(await self._load_shard_list(round_number), scan))
 
     async def unhonoured(self, round_number: int) -> list[Unhonoured]:
-        entry, _ = await self._entry(round_number)
+        entry, _ = await self.entry(round_number)
         dropped = entry.unhonoured if entry and entry.has_receipts else None
         file = dropped or (await self._record(round_number)).unhonoured
         return msgspec.json.decode(await self._blobs.get(file.name), type=list[Unhonoured]) if file else []
@@ -135,7 +135,7 @@ class Archive:
         return (await self._record(round_number)).receipts
 
     async def _record(self, round_number: int) -> RoundRecord:
-        entry, _ = await self._entry(round_number)
+        entry, _ = await self.entry(round_number)
         if entry and entry.has_receipts:
             record = decode_manifest(await self._blobs.get(entry.ref.manifest)).round
             if record:
