@@ -22,7 +22,7 @@ from layerfold.storage.node.etcd.child import find_etcd
 from layerfold.support.tls import client_context
 from tests.aggregator import twin
 
-RELEASES = {"0.1.0": "467a776", "0.2.0": "1ad06cc"}
+RELEASES = {"0.1.0": "467a776", "0.2.0": "1ad06cc", "0.3.0": "b52f5b1"}
 ROOT = Path(__file__).parents[1]
 LAY_OUT = """
 import asyncio, sys

@@ -7,6 +7,8 @@ import pytest
 from layerfold.errors import Unavailable
 from layerfold.storage import checksums, gateway
 from layerfold.storage.client.ledger import LedgerClient
+from layerfold.storage.interfaces import Transaction
+from layerfold.storage.node.etcd.comparison import Copy, Witness, judge
 from tests.storage.rig import Rig, until
 
 KEPT = b'"a value to keep"'
@@ -49,6 +51,10 @@ async def test_a_damaged_record_is_never_served(tmp_path, has_checksum):
         clients = [LedgerClient(rig.peers) for _ in range(12)]
         snapshots = await asyncio.gather(*(until(lambda one=one: one.read("x")) for one in clients))
         assert {snapshot.entries["x"].value for snapshot in snapshots} == {KEPT}
+        # The reader's word has the member replaced, with no restart of its node.
+        own = LedgerClient(rig.peers, only=rotten.url)
+        assert (await until(lambda: own.read("x"))).entries["x"].value == KEPT
+        await rig.ready()
 
 
 async def test_a_single_node_names_a_damaged_record(tmp_path):
@@ -61,3 +67,52 @@ async def test_a_single_node_names_a_damaged_record(tmp_path):
         await rig.start(node)
         with pytest.raises(Unavailable, match="its copy of the record x is damaged"):
             await LedgerClient(rig.peers, deadline_s=2).read("x")
+
+
+async def miss_a_snapshot(rig, away):
+    """Return the leader, whose database `away` will be sent."""
+
+    async def write():
+        for _ in range(210):
+            await until(lambda: rig.ledger.write(Transaction("test", {}, {}, ["nothing"])))
+
+    away.kill()
+    await asyncio.gather(*(write() for _ in range(50)))
+    return await rig.etcd_leader()
+
+
+async def test_a_damaged_database_that_was_copied_is_replaced_on_both_nodes(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        await rig.set({"x": KEPT})
+        await flip_a_bit(await miss_a_snapshot(rig, away := rig.nodes[2]), KEPT)
+        await rig.start(away)
+        for node in rig.nodes:
+            own = LedgerClient(rig.peers, only=node.url)
+            assert (await until(lambda own=own: own.read("x"))).entries["x"].value == KEPT
+        assert sum("ledger_set_aside" in node.log.read_text() for node in rig.nodes) == 2
+
+
+async def test_a_copy_of_a_database_without_checksums_does_not_outvote_the_original(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        await write_as_an_older_release(rig, "x", KEPT)
+        await flip_a_bit(await miss_a_snapshot(rig, away := rig.nodes[2]), KEPT)
+        away.start()
+        for node in rig.nodes:
+            await node.says("no other node's can decide")
+        assert not any("ledger_set_aside" in node.log.read_text() for node in rig.nodes)
+
+
+def test_only_databases_of_their_own_origin_vote():
+    right, wrong = Copy(7, frozenset([1, 2])), Copy(7, frozenset([1, 3]))
+    marked = Copy(7, frozenset([1]), damaged=1)
+
+    def verdict(mine, *others, copied=()):
+        me, *rest = (Witness(copy, index not in copied) for index, copy in enumerate([mine, *others]))
+        return judge(me, rest, is_alone=False)
+
+    assert verdict(right) == "unconfirmed"
+    assert verdict(right, right) == verdict(right, wrong, right) == verdict(right, marked, marked) == "sound"
+    assert verdict(marked, marked, marked) == verdict(wrong, right, right) == "damaged"
+    assert verdict(right, wrong) == verdict(right, right, wrong, wrong) == "disputed"
+    assert verdict(right, wrong, wrong, copied=[2]) == verdict(wrong, wrong, right, copied=[0]) == "disputed"
+    assert verdict(right, Copy(7, frozenset([1]))) == "disputed", "a record has vanished"

@@ -1,12 +1,17 @@
 """What a node assumes of etcd: its version, its environment and its space."""
 
+import asyncio
 import os
+from pathlib import Path
 
 import pytest
 
 from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.storage import connect
 from layerfold.storage.interfaces import Transaction
 from layerfold.storage.node.etcd import child
+from layerfold.support import tls
+from layerfold.trust.authority import Authority
 from tests.storage.rig import Rig, until
 
 needs_etcd = pytest.mark.skipif(not child.find_etcd(), reason="needs etcd")
@@ -71,3 +76,30 @@ async def test_a_full_ledger_is_not_ready_and_recovers_by_itself_once_there_is_g
         await rig.start(*rig.nodes)
         await until(lambda: rig.ledger.write(Transaction("test", {}, {"after": b"1"})))
         assert len(await rig.get("big/0")) == 1 << 20
+
+
+@needs_etcd
+async def test_the_quota_of_a_full_ledger_is_raised_one_node_at_a_time(tmp_path):
+    async with Rig(tmp_path, 3, etcd_quota_mb=16) as rig:
+        await fill(rig, lambda number: f"big/{number}")
+        for node in rig.nodes:
+            await node.says("the ledger is full")
+        rig.settings["etcd_quota_mb"] = 256
+        for node in rig.nodes:
+            node.kill()
+            await rig.start(node)
+        await rig.set({"after": b"1"})
+
+
+@needs_etcd
+@pytest.mark.parametrize("file", ["cert", "key", "ca"])
+async def test_half_of_a_file_stops_no_member(tmp_path, file):
+    theirs = Authority.open_or_create(tmp_path / "tls").issue("node", ["127.0.0.1"], folder=tmp_path / "node")
+    ours = Authority.open_or_create(tmp_path / "tls").issue("caller", ["127.0.0.1"])
+    async with Rig(tmp_path, 1, theirs) as rig:
+        (node,), path = rig.nodes, Path(getattr(theirs, file))
+        path.write_bytes(path.read_bytes()[:100])
+        await asyncio.sleep(3 * tls.LOOK_EVERY_S)
+        async with connect([node.url], ours) as cluster:
+            await until(lambda: cluster.ledger.read("x"), 20)
+        assert "etcd_stopped" not in node.log.read_text()

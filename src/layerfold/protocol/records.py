@@ -12,7 +12,7 @@ from layerfold.protocol.privacy import Loss
 from layerfold.protocol.scores import Comparison
 from layerfold.protocol.settings import Retention, RoundSettings
 
-LEDGER_FORMAT = 3
+LEDGER_FORMAT = 4
 
 # Small keys that a bookkeeper polls with one read. Other aggregators skip most of those of each incarnation.
 LIVE = "live/"

@@ -90,7 +90,7 @@ class Reply(Struct):
         return Snapshot(self.header.revision, entries, self.succeeded), unchecked
 
 
-def _range(key: str | Span) -> Range:
+def range_of(key: str | Span) -> Range:
     if isinstance(key, str):
         return Range(key.encode())
     return Range(key.start.encode(), key.end.encode(), key.limit)
@@ -107,7 +107,7 @@ def reads_at(request: Request, revision: int) -> Request:
 
 
 def read_request(*keys: str | Span, after: Transaction | None = None) -> Request:
-    reads = [Operation(request_range=_range(key)) for key in keys]
+    reads = [Operation(request_range=range_of(key)) for key in keys]
     if after is None:
         return Request([], reads)
     write = write_request(after)
@@ -117,6 +117,6 @@ def read_request(*keys: str | Span, after: Transaction | None = None) -> Request
 def write_request(transaction: Transaction) -> Request:
     return Request(
         [Compare(key.encode(), revision) for key, revision in transaction.guards.items()],
-        [Operation(request_delete_range=_range(key)) for key in transaction.deletes]
+        [Operation(request_delete_range=range_of(key)) for key in transaction.deletes]
         + [_put(key.encode(), value) for key, value in transaction.puts.items()],
     )

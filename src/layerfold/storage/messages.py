@@ -11,6 +11,8 @@ from layerfold.protocol.records import StorageMap
 NODE = "/v1/node"  # GET: NodeInfo
 LOST = "/v1/lost"  # POST a Word
 RESTART = "/v1/restart"  # POST a `life`: stop the etcd member of that life, and start it by the rule
+DOUBT = "/v1/doubt"  # POST: its copy of the ledger seems damaged, so compare it now
+LIFE_OF = "/v1/life-of"  # POST a node's name: the `life` that answers at that node's URL, or ""
 BLOBS = "/v1/blobs"  # POST: store the blobs that BATCH_HEADER lists. GET BLOBS/NAME: see WANT_HEADER.
 SMALL = "/v1/small"  # POST a list of blob names: name -> bytes, for those up to SMALL_BYTES that it has
 HELD = "/v1/held"  # POST a list of blob names: the copies and pieces of them that it vouches for
@@ -71,6 +73,12 @@ class Report(Struct, frozen=True):
     """It has been part of a working cluster."""
     position: Position | None = None
     """Of a waiting node's log. None if it has no usable one."""
+    learner: bool = False
+    """Its member has no vote yet."""
+    original: bool = True
+    """Its database has not come from another member's since all agreed."""
+    damaged: bool = False
+    """Its member votes and does not serve, until the others can spare it."""
 
 
 class Word(Struct, frozen=True):
@@ -123,6 +131,14 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     @property
     def starting(self) -> bool:
         return self.report is not None and self.report.phase == "starting"
+
+    @property
+    def learner(self) -> bool:
+        return self.report is not None and self.report.learner
+
+    @property
+    def damaged(self) -> bool:
+        return self.report is not None and self.report.damaged
 
     @property
     def running(self) -> bool:

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
-from layerfold.storage import gateway
+from layerfold.storage import gateway, messages
 from layerfold.storage.client.peers import Down, Peers, Rejected
 from layerfold.storage.interfaces import Snapshot, Span, Transaction, under
 
@@ -142,6 +142,14 @@ class LedgerClient:
 
     async def _ask(self, url: str, request: gateway.Request) -> Snapshot:
         reply = await self._call(url, request)
+        try:
+            return await self._checked(url, request, reply)
+        except gateway.Damaged:
+            with contextlib.suppress(Unavailable):
+                await self._peers.call(url + messages.DOUBT, True, bool, PATIENCE_S)
+            raise
+
+    async def _checked(self, url: str, request: gateway.Request, reply: gateway.Reply) -> Snapshot:
         snapshot, unchecked = reply.opened()
         if unconfirmed := {item for item in unchecked if hash(item) not in self._confirmed}:
             await self._confirm(url, gateway.reads_at(request, snapshot.revision), unconfirmed)

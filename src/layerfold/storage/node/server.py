@@ -133,6 +133,8 @@ class _Handler:
             return self._reply_json(state.vouched_for(self._json(list[str])))
         if self.path == messages.STORED:
             return self._reply_json(set(state.disk.stored(self._json(list[str]))) - state.disk.set_aside)
+        if self.path == messages.LIFE_OF:
+            return self._reply_json(state.life_of(self._json(str)))
         if self.path == messages.SMALL:
             return self._send_small(state, self._json(list[str])[: messages.MAX_BATCH_BLOBS])
         if self.path == messages.BLOBS:
@@ -144,6 +146,8 @@ class _Handler:
                 state.check(name)
         elif self.path == messages.RESTART:
             state.life_to_end = self._json(str)
+        elif self.path == messages.DOUBT:
+            state.is_doubted = self._json(bool) or state.is_doubted
         elif self.path == messages.LOST:
             state.word = self._json(messages.Word)
         else:

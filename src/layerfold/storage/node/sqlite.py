@@ -6,12 +6,14 @@ from pathlib import Path
 
 from layerfold.errors import LayerfoldError
 from layerfold.storage import gateway
+from layerfold.storage.node import page_cache
 
 
 class SqliteLedger:
     def __init__(self, path: Path) -> None:
         self._lock = threading.Lock()
         try:
+            page_cache.drop(path.parent.glob(f"{path.name}*"))
             self._database = sqlite3.connect(path, check_same_thread=False)
             self._database.executescript("""
                 PRAGMA journal_mode = WAL;
@@ -19,7 +21,7 @@ class SqliteLedger:
                 CREATE TABLE IF NOT EXISTS entries (key BLOB PRIMARY KEY, revision INTEGER, value BLOB);
                 CREATE TABLE IF NOT EXISTS clock AS SELECT 1 AS revision;
             """)
-        except sqlite3.Error as error:
+        except (OSError, sqlite3.Error) as error:
             raise LayerfoldError(f"cannot open {path}: {error}") from None
 
     def transact(self, request: gateway.Request) -> gateway.Reply:

@@ -6,8 +6,9 @@ import secrets
 import threading
 import time
 from collections import deque
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 
+from msgspec.structs import replace
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
 
 from layerfold.errors import Unavailable
@@ -62,6 +63,10 @@ class NodeState:
         self.life = secrets.token_hex(8)
         self.launched_in = ""
         self.life_to_end = ""
+        self.is_doubted = False
+        """Someone has had a damaged record from its member."""
+        self.life_of: Callable[[str], str] = lambda _: ""
+        """For HTTP threads. It calls the node of this name."""
         self.serving = False
         """Clients may use its own share of the ledger."""
         self.is_attached = False
@@ -114,6 +119,9 @@ class NodeState:
     @property
     def is_settled(self) -> bool:
         return not (self._touched or self.disk.set_aside or any(self._obstacles.values()))
+
+    def amend_report(self, **changes: bool) -> None:
+        self.report = self.report and replace(self.report, **changes)
 
     def learn_nodes(self, storage: records.StorageMap, epoch: int) -> None:
         if epoch > self.epoch:

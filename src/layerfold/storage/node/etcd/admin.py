@@ -4,24 +4,26 @@ import asyncio
 import contextlib
 from typing import Any, TypeVar
 
-import msgspec
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
-from layerfold.protocol.names import digest
 from layerfold.storage import gateway, transactions
-from layerfold.storage.client.ledger import FAIL_WITHOUT_LEADER
+from layerfold.storage.client.ledger import FAIL_WITHOUT_LEADER, NEVER_WRITTEN
 from layerfold.storage.client.peers import Down, Peers, Rejected
-from layerfold.storage.interfaces import Snapshot
+from layerfold.storage.interfaces import Snapshot, Span
+from layerfold.storage.node.etcd.comparison import Copy
 from layerfold.storage.settings import address
 
 T = TypeVar("T")
 
 
 TIMEOUT_S = 3.0
-FINGERPRINT_TIMEOUT_S = 20.0
+COPY_TIMEOUT_S = 20.0
 SHRINK_TIMEOUT_S = 120.0
+EVERYTHING = Span("\0", "\0")
+_RANGE = "/v3/kv/range"
 
 
 class EtcdMember(Struct):
@@ -38,6 +40,10 @@ class PeerMember(Struct):
 
     id: int
     peer_urls: list[str] = field(name="peerURLs")
+
+
+class _Found(gateway.Found, kw_only=True):
+    header: gateway.Header
 
 
 class _Members(Struct):
@@ -75,32 +81,40 @@ class EtcdAdmin:
         self._peers = peers
         self.url = client_url
 
-    async def barrier(self, name: str) -> Snapshot:
-        """Commit a write, and return the list of nodes as of that write."""
-        request = gateway.write_request(transactions.barrier(name))
-        request.success += gateway.read_request(records.STORAGE, records.RESHAPED).success
-        return (await self._call(gateway.TXN, request, gateway.Reply)).snapshot()
-
     async def mark_rescue(self, rescue_id: str) -> None:
         await self._call(gateway.TXN, gateway.write_request(transactions.rescue(rescue_id)), gateway.Reply)
 
-    async def ping(self) -> None:
+    # A member whose file is over its quota refuses every transaction, so the other calls use none.
+
+    async def barrier(self) -> Snapshot:
+        """Commit an entry, and return the list of nodes as it was then or later."""
+        await self._call("/v3/kv/deleterange", gateway.Range(NEVER_WRITTEN), dict)
+        # In this order, a change between the two reads seems to have been missed, which is safe.
+        storage, reshaped = await self._read(records.STORAGE), await self._read(records.RESHAPED)
+        return storage._replace(entries=storage.entries | reshaped.entries)
+
+    async def ping(self, timeout_s: float = TIMEOUT_S) -> None:
         """Succeeds only if this member has applied all that was committed."""
-        await self._call(gateway.TXN, gateway.read_request(records.BARRIER), gateway.Reply)
+        await self._call(_RANGE, gateway.Range(NEVER_WRITTEN), dict, timeout_s)
 
     async def voters(self) -> dict[str, str]:
-        reply = await self._call(gateway.TXN, gateway.read_request(records.STORAGE), gateway.Reply)
-        return msgspec.json.decode(
-            reply.snapshot().entries[records.STORAGE].value, type=records.StorageMap
-        ).voters
+        return (await self._read(records.STORAGE)).required(records.STORAGE, records.StorageMap).voters
 
-    async def fingerprint(self, revision: int = 0) -> tuple[int, str]:
-        """A revision, by default the newest, and a hash of the whole ledger as it was then."""
+    async def copy(self, span: Span, revision: int = 0) -> Copy:
+        """At a revision, by default the newest."""
         await self.ping()  # A member that is still starting accepts calls, and holds them.
-        everything = gateway.Operation(request_range=gateway.Range(b"\0", b"\0", revision=revision))
-        request = gateway.Request([], [everything])
-        reply = await self._call(gateway.TXN, request, gateway.Reply, FINGERPRINT_TIMEOUT_S)
-        return revision or reply.header.revision, digest(msgspec.msgpack.encode(reply.responses))
+        asked = replace(gateway.range_of(span), revision=revision)
+        try:
+            found = await self._call(_RANGE, asked, _Found, COPY_TIMEOUT_S)
+        except Rejected as error:
+            if "future revision" in str(error):
+                return Copy(0, frozenset())
+            raise
+        return Copy.of(revision or found.header.revision, found.kvs)
+
+    async def _read(self, key: str) -> Snapshot:
+        found = await self._call(_RANGE, gateway.range_of(key), _Found)
+        return gateway.Reply(found.header, responses=[gateway.Result(found)]).snapshot()
 
     async def members(self) -> list[EtcdMember]:
         return (await self._call("/v3/cluster/member/list", {}, _Members)).members
@@ -131,14 +145,26 @@ class EtcdAdmin:
                 request = {"action": "DEACTIVATE", "memberID": str(raised.member), "alarm": "NOSPACE"}
                 await self._call("/v3/maintenance/alarm", request, dict)
 
-    async def move_leader(self, members: list[EtcdMember], sound: list[str]) -> None:
-        """A leader never forgets how much of the log a member had, and crashes one that has less."""
+    async def move_leader(self, members: list[EtcdMember], sound: list[str], running: list[str]) -> None:
+        """A leader never forgets how much of the log a member had, and crashes one that has less.
+
+        The lead ends with a sound member, since an empty one may be sent the leader's database.
+        """
         leader = (await self.status()).leader
         present = next((member for member in members if member.id == leader), None)
-        heir = next((member for member in members if member.id != leader and member.name in sound), None)
-        if not (present and present.client_urls and heir):
+        heirs = [m for m in members if m.id != leader and m.name in running and not m.is_learner]
+        heir = max(heirs, key=lambda member: member.name in sound, default=None)
+        if not (
+            present
+            and heir
+            and present.client_urls
+            and heir.client_urls
+            and {present.name, heir.name} & set(sound)
+        ):
             raise Unavailable("the ledger's leader cannot hand over")
         await EtcdAdmin(self._peers, present.client_urls[0]).hand_lead_to(heir)
+        if heir.name not in sound:
+            await EtcdAdmin(self._peers, heir.client_urls[0]).hand_lead_to(present)
 
     async def hand_lead_to(self, heir: EtcdMember) -> None:
         """Only the leader can."""

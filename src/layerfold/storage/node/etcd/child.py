@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ctypes
+import errno
 import logging
 import os
 import platform
@@ -13,13 +14,13 @@ import socket
 import subprocess
 import sys
 from collections import deque
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Mapping, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from layerfold.errors import LayerfoldError
 from layerfold.storage.settings import StorageSettings, address, origin
-from layerfold.support import logs
+from layerfold.support import logs, tls
 
 log = logging.getLogger(__name__)
 
@@ -102,9 +103,16 @@ def listen_urls(settings: StorageSettings) -> list[str]:
 
 
 def command(
-    settings: StorageSettings, folder: Path, peer_urls: Mapping[str, str], token: str | None
+    settings: StorageSettings,
+    folder: Path,
+    peer_urls: Mapping[str, str],
+    token: str | None,
+    identity: tls.Identity | None = None,
 ) -> list[str]:
-    """`peer_urls` and `token` matter only to an empty folder. With a token it founds a cluster."""
+    """`peer_urls` and `token` matter only to an empty folder. With a token it founds a cluster.
+
+    `identity` takes the place of the files in the settings.
+    """
     clients, peers = listen_urls(settings)
     flags: dict[str, object] = {
         "name": settings.name,
@@ -130,7 +138,7 @@ def command(
         "logger": "zap",
         "log-level": "error",
     }
-    if identity := settings.cluster_tls:
+    if identity := identity or settings.cluster_tls:
         for side in ("", "peer-"):
             flags[f"{side}cert-file"] = identity.cert
             flags[f"{side}key-file"] = identity.key
@@ -139,6 +147,34 @@ def command(
         # The cluster's authority vouches for a peer. Behind NAT its calls come from an address that it lacks.
         flags["experimental-peer-skip-client-san-verification"] = "true"
     return [find_etcd() or "etcd", *(f"--{flag}={value}" for flag, value in flags.items())]
+
+
+Blame = Literal["machine", "folder", "unknown"]
+
+
+def _words_for(*numbers: int) -> list[str]:
+    return [os.strerror(number).lower() for number in numbers]
+
+
+_OF_THE_MACHINE = [
+    *_words_for(errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EMFILE, errno.ENFILE, errno.ENOMEM),
+    *_words_for(errno.EAGAIN, errno.EADDRINUSE),
+    *("disk quota", "out of memory", "os thread", "pthread_create"),
+]
+_OF_NO_ACCESS = _words_for(errno.EIO, errno.EACCES, errno.EPERM)
+_OF_THE_FOLDER = re.compile(
+    r"panic|\bfault|\bwal|snap|crc|proto:|unmarshal|database|backend|corrupt|bootstrapped"
+)
+
+
+def blame(status: int, last_words: str) -> Blame:
+    """Only the folder's own fault makes it count as empty. A member that was removed exits with 0."""
+    words = last_words.lower()
+    if status < 0 or any(cause in words for cause in _OF_THE_MACHINE):
+        return "machine"
+    if any(cause in words for cause in _OF_NO_ACCESS):
+        return "unknown"
+    return "folder" if status == 0 or _OF_THE_FOLDER.search(words) else "unknown"
 
 
 class Etcd:
@@ -171,7 +207,9 @@ class Etcd:
 
 
 @contextlib.asynccontextmanager
-async def running(arguments: list[str], tuning: Tuning) -> AsyncIterator[Etcd]:
+async def running(
+    arguments: list[str], tuning: Tuning, descriptors: Sequence[int] = ()
+) -> AsyncIterator[Etcd]:
     prctl = ctypes.CDLL(None).prctl if sys.platform == "linux" else None
     parent = os.getpid()
 
@@ -189,6 +227,7 @@ async def running(arguments: list[str], tuning: Tuning) -> AsyncIterator[Etcd]:
         stderr=asyncio.subprocess.STDOUT,
         env=_environment(tuning.threads),
         preexec_fn=prepare,
+        pass_fds=descriptors,
         limit=16 << 20,
     )
     logs.event(log, "etcd_started", pid=process.pid)

@@ -5,7 +5,6 @@ import itertools
 import logging
 import random
 import secrets
-import shutil
 import time
 from collections.abc import Mapping
 from typing import NamedTuple
@@ -16,9 +15,9 @@ from layerfold.errors import Unavailable
 from layerfold.protocol import names, records
 from layerfold.storage import messages
 from layerfold.storage.client.identity import chosen_cluster, is_stranger
-from layerfold.storage.client.peers import Down, Peers
+from layerfold.storage.client.peers import Down, Peers, Rejected
 from layerfold.storage.messages import NodeInfo, Position, Report, majority
-from layerfold.storage.node.etcd import startup
+from layerfold.storage.node.etcd import folder, startup
 from layerfold.storage.node.etcd.admin import (
     TIMEOUT_S,
     EtcdAdmin,
@@ -34,6 +33,8 @@ log = logging.getLogger(__name__)
 STRAGGLERS_S = 3.0
 """How long to wait for every member to see the barrier, before paying for a new identity."""
 TURN_S = 10.0
+GLANCE_S = 1.0
+"""For a quorum that is unlikely."""
 
 Survey = Mapping[str, NodeInfo]
 
@@ -65,6 +66,28 @@ async def survey(state: NodeState, peers: Peers) -> Survey:
     return {name: info for name, info in found.items() if state.map.voters.get(name) == asked[name]}
 
 
+async def who_answers(state: NodeState, peers: Peers, others: Survey) -> str:
+    """The `life` that another node finds at this one's URL, or "" if none finds any.
+
+    Raft's streams are opened by their receiver, so a second host with this node's settings could vote for
+    it though nobody can call that host. Its own call would prove nothing: behind NAT it may fail.
+    """
+    name, voters = state.settings.name, state.map.voters
+    knowing = [info for info in others.values() if info.map.everyone.get(name) == state.settings.url]
+    for info in sorted(knowing, key=lambda info: (not info.serving, random.random())):
+        try:
+            if life := await peers.call(voters[info.name] + messages.LIFE_OF, name, str, TIMEOUT_S):
+                return life
+        except Unavailable as error:
+            if isinstance(error, Rejected) and "no such route" in str(error):
+                return state.life  # It is upgraded after this node.
+    return ""
+
+
+def twin_words(state: NodeState) -> str:
+    return f"another node answers at {state.settings.url}: stop it, or use this host's settings"
+
+
 def generation(state: NodeState, others: Survey) -> str:
     """Changes whenever any member stops. It also names a new cluster, since a founder can forget a vote."""
     return names.digest(" ".join(sorted([state.life, *(info.life for info in others.values())])).encode())[
@@ -72,46 +95,67 @@ def generation(state: NodeState, others: Survey) -> str:
     ]
 
 
+class Log(NamedTuple):
+    """What a node knows of its stopped member's folder."""
+
+    position: Position | None
+    is_trusted: bool = True
+    """If not, it is replaced as soon as the others have a quorum."""
+    is_broken: bool = False
+    """etcd cannot run on it, so it counts as empty."""
+    unreadable: str = ""
+    """Why. It may hold the best log, so the node counts as down."""
+
+
 class Joining:
-    def __init__(self, state: NodeState, peers: Peers, position: Position | None) -> None:
-        self._state, self._peers, self._position = state, peers, position
+    def __init__(self, state: NodeState, peers: Peers) -> None:
+        self._state, self._peers = state, peers
         self._name, self._peer_url, self._data = state.settings.name, state.settings.etcd_peer_url, state.data
-        self._report = Report()
+        self._log = Log(None)
+        self._is_set_aside = False
         self._first_barrier_s = 0.0
         self._rescue_id = secrets.token_hex(8)
 
-    async def attempt(self, failures: int) -> Launch:
-        """Raise `Unavailable` with what it is waiting for. `failures` counts bad starts in a row."""
-        memory = self._data.memory
-        # Without the others, a log is given up only when it has failed twice.
-        self._report = Report(
-            "waiting", memory.formed, None if failures > 1 or memory.learner else self._position
-        )
-        self._state.report, self._state.launched_in = self._report, ""
+    @property
+    def is_outdated(self) -> bool:
+        """The folder has changed, and must be read again."""
+        return self._is_set_aside
+
+    async def attempt(self, found: Log) -> Launch:
+        """Raise `Unavailable` with what it is waiting for."""
+        self._log, self._is_set_aside, self._state.launched_in = found, False, ""
+        self._say("waiting")
         try:
             others = await survey(self._state, self._peers)
             self._require_vote()
-            launch = await self._by_barrier(others, trusted=not failures) or await self._by_best_logs(others)
+            launch = await self._by_barrier(others) or await self._by_best_logs(others)
         except BaseException:
             self._say("waiting")
             raise
         self._say("running")
         return launch
 
-    async def _by_barrier(self, others: Survey, trusted: bool) -> Launch | None:
+    async def _by_barrier(self, others: Survey) -> Launch | None:
         """The first way in. None if the others have no quorum."""
-        state = self._state
-        running = [info for info in others.values() if info.running]
+        state, size = self._state, len(self._state.map.voters)
+        running = [info for info in others.values() if info.running and not info.learner]
         formed = [info for info in running if info.formed]
-        if not formed or len(running) < majority(len(state.map.voters) - 1):
+        # etcd may not list this node, or may list a learner.
+        if not formed or len(running) < majority(size - 1):
             return None
-        self._give_way(others)
-        # Said first, or nodes that take the second way in would leave this one out of their count.
-        self._say("starting")
         guide = random.choice([info for info in formed if info.serving] or formed)
         admin = EtcdAdmin(self._peers, guide.ledger_url)
         try:
-            snapshot = await admin.barrier(self._name)
+            # A node that says "starting" holds a place in the second way, so first see a quorum.
+            await admin.ping(TIMEOUT_S if guide.serving or len(running) >= majority(size) else GLANCE_S)
+        except Unavailable:
+            return None
+        await self._require_own_url(others)
+        self._give_way(others)
+        # Said first, or nodes that take the second way in would leave this one out of their count.
+        self._say("starting")
+        try:
+            snapshot = await admin.barrier()
         except Unavailable:
             self._say("waiting")
             return None
@@ -124,7 +168,7 @@ class Joining:
         me, memory = own_member(members, self._peer_url), self._data.memory
         reshaped = snapshot.revision_of(records.RESHAPED)
         belongs = memory.cluster in (guide.cluster, "") and memory.epoch >= reshaped
-        position = self._position if trusted and belongs else None
+        position = self._log.position if self._log.is_trusted and belongs else None
         if not memory.formed and not position:
             await self._set_folder_aside()
             self._data.remember(cluster=guide.cluster)
@@ -135,8 +179,21 @@ class Joining:
             others = await self._take_turn(members)
             await self._set_folder_aside()
             if me.name:
-                await admin.move_leader(members, [name for name, info in others.items() if info.serving])
+                sound = [name for name, info in others.items() if info.serving]
+                await admin.move_leader(members, sound, [n for n, info in others.items() if info.running])
+        self._data.remember(learner=me.is_learner)
         return self._launch(members)
+
+    async def _require_own_url(self, others: Survey) -> None:
+        state = self._state
+        if (
+            len(state.map.voters) > 1
+            and (life := await who_answers(state, self._peers, others)) != state.life
+        ):
+            unheard = (
+                f"the other nodes cannot call {state.settings.url}: open it, or use this host's settings"
+            )
+            raise Unavailable(twin_words(state) if life else unheard)
 
     def _require_vote(self) -> None:
         self._state.require_membership()
@@ -197,28 +254,36 @@ class Joining:
         if me in voters and len(voters) < len(self._state.map.voters):
             awaited = sorted(self._state.map.voters.keys() - {member.name for member in voters})
             raise Unavailable(f"waiting for {', '.join(awaited)} to join first, or to be retired")
-        self._data.remember(learner=True)
         await self._set_folder_aside()
         for member in members:
             if member is me or member.is_learner or member.name == self._name:
                 await admin.remove(member)
-        return self._launch(await admin.add_learner(self._peer_url))
+        members = await admin.add_learner(self._peer_url)
+        self._data.remember(learner=True)
+        return self._launch(members)
 
     async def _by_best_logs(self, others: Survey) -> Launch:
         """The second way in, and the founding of a new cluster."""
+        if self._is_down:
+            raise Unavailable(
+                f"cannot read the ledger, and the others have no majority: {self._log.unreadable}"
+            )
         if self._decide(others) == "found":
             return await self._found(others)
+        await self._require_own_url(others)
         self._say("starting")
         others = await survey(self._state, self._peers)
         self._decide(others)
         state, current = self._state, generation(self._state, others)
         running = {name: info.launched_in for name, info in others.items() if info.running}
-        if stale := startup.to_stop(len(state.map.voters), running, current):
+        stale = startup.to_stop(len(state.map.voters), running, current)
+        # One that is declared lost may be unable to stop.
+        if stale := [name for name in stale if not (name in state.lost and others[name].serving)]:
             for name in stale:
                 await self._restart(others[name])
             raise Unavailable(f"waiting for {', '.join(stale)} to restart etcd")
         state.launched_in = current
-        if self._report.position:
+        if self._report("starting").position:
             return Launch({self._name: self._peer_url})
         # Declared lost: it starts empty, under its old identity, beside a member that has a log.
         if not running:
@@ -256,7 +321,7 @@ class Joining:
         reports = {name: info.report for name, info in others.items() if info.report}
         state = self._state
         decision = startup.decide(
-            self._name, state.map.voters, reports | {self._name: self._report}, state.lost
+            self._name, state.map.voters, reports | {self._name: self._report("waiting")}, state.lost
         )
         if decision.action == "wait":
             raise Unavailable(decision.reason)
@@ -280,15 +345,24 @@ class Joining:
         )
 
     async def _set_folder_aside(self) -> None:
-        self._position = None
+        self._log, self._is_set_aside = Log(None), True
         if self._data.etcd.exists():
             logs.event(log, "ledger_set_aside", logging.WARNING, node=self._name)
-            await asyncio.to_thread(shutil.rmtree, self._data.etcd_set_aside, ignore_errors=True)
-            self._data.etcd.rename(self._data.etcd_set_aside)
+            await asyncio.to_thread(folder.set_aside, self._data)
+
+    @property
+    def _is_down(self) -> bool:
+        return bool(self._log.unreadable) and self._name not in self._state.lost
+
+    def _report(self, phase: messages.Phase) -> Report:
+        memory, position = self._data.memory, None if self._log.is_broken else self._log.position
+        is_learner = memory.learner and (phase == "running" or bool(position))
+        return Report(phase, memory.formed, position, is_learner, original=False)
 
     def _say(self, phase: messages.Phase) -> None:
-        position = self._report.position and self._position
-        self._state.report = Report(phase, self._report.formed, position)
+        # Until it is read again, the folder that was set aside may come back.
+        is_silent = phase == "waiting" and (self._is_down or self._is_set_aside)
+        self._state.report = None if is_silent else self._report(phase)
 
     def _launch(self, members: list[EtcdMember]) -> Launch:
         me = own_member(members, self._peer_url)

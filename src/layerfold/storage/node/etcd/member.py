@@ -4,22 +4,33 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
 import random
 import secrets
 import shutil
 import time
 from collections import Counter
-from pathlib import Path
 from typing import NamedTuple
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.storage.client.peers import Peers
-from layerfold.storage.messages import Report, majority
-from layerfold.storage.node.etcd import child, space, wal
-from layerfold.storage.node.etcd.admin import EtcdAdmin, is_frozen
-from layerfold.storage.node.etcd.joining import Joining, Launch, Survey, generation, own_member, survey
+from layerfold.storage.messages import majority
+from layerfold.storage.node.etcd import certificates, child, folder, space
+from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, is_frozen
+from layerfold.storage.node.etcd.inspection import Inspection
+from layerfold.storage.node.etcd.joining import (
+    Joining,
+    Launch,
+    Log,
+    Survey,
+    generation,
+    own_member,
+    survey,
+    twin_words,
+    who_answers,
+)
 from layerfold.storage.node.state import NodeState
-from layerfold.support import logs
+from layerfold.support import logs, tls
 
 log = logging.getLogger(__name__)
 
@@ -30,16 +41,33 @@ WATCH_S, SETTLED_WATCH_S = 0.5, 2.0
 REACH_S, REACHED_ALL_S = 60.0, 600.0
 """Between looks at the others' peer ports. Each look costs two handshakes for every member."""
 CATCH_UP_S = 60.0
-"""A member that has not joined a working cluster after this long is taken to be damaged."""
-RETRY_DAMAGED_S = 30.0
+"""A member that can call a working cluster, and takes in nothing for this long, is replaced."""
+RETRY_BROKEN_S = 30.0
+GLANCE_EVERY_S = 10.0
+"""Between comparisons of the live keys with one other member's."""
+RECOMPARE_S = 3.0
+"""The least time between comparisons of the whole ledger that end badly or that others ask for."""
 ROOM_BYTES = 140 << 20
 """etcd sets aside two log files of 64 MB."""
 
 
 class _Stop(NamedTuple):
     cause: str
-    damaged: bool = False
+    replaces: bool = False
+    """The folder is given up once the others have a quorum."""
     same_life: bool = False
+
+
+class _Patience:
+    """With a member that has not yet joined."""
+
+    def __init__(self) -> None:
+        self._progress, self._until_s = 0, time.monotonic() + CATCH_UP_S
+
+    def has_run_out(self, is_excused: bool, progress: int) -> bool:
+        if is_excused or progress != self._progress:
+            self._progress, self._until_s = progress, time.monotonic() + CATCH_UP_S
+        return time.monotonic() > self._until_s
 
 
 class Member:
@@ -47,11 +75,20 @@ class Member:
         self._state, self._peers = state, peers
         self._settings, self._data = state.settings, state.data
         self._own = EtcdAdmin(peers, state.settings.etcd_client_url)
-        self._failures = 0
-        """Starts in a row that went wrong."""
+        self._inspection = Inspection(state, peers)
+        self._tls = certificates.follow(state.settings.cluster_tls)
+        self._bad_starts: Counter[child.Blame] = Counter()
+        """Since it last served."""
+        self._replaces = False
         self._last_failure = ""
+        self._has_joined = self._was_judged = False
+        """Of the running member."""
 
     async def run(self) -> None:
+        loop = asyncio.get_running_loop()
+        self._state.life_of = lambda name: asyncio.run_coroutine_threadsafe(self._life_of(name), loop).result(
+            TIMEOUT_S
+        )
         while True:
             try:
                 await self._require_own_url()
@@ -59,8 +96,7 @@ class Member:
                     await self._attach()
                     continue
                 child.listen_urls(self._settings)
-                if not self._has_room():
-                    raise LayerfoldError(f"the disk is full: etcd needs {ROOM_BYTES >> 20} MiB to start")
+                await asyncio.to_thread(self._require_usable_disk)
                 if launch := await self._wait_for_turn():
                     await self._live(launch)
             except (LayerfoldError, OSError) as error:
@@ -68,15 +104,17 @@ class Member:
                 self._state.say("member", str(error))
                 await asyncio.sleep(1.0)
 
-    async def _require_own_url(self) -> None:
-        """A second node of one name would answer etcd's leader for the first, and ruin the first's ledger.
+    async def _life_of(self, name: str) -> str:
+        listed = {one: url for one, url in self._state.map.everyone.items() if one == name}
+        found = await self._peers.survey(listed, strangers=True)
+        return found[name].life if found else ""
 
-        Silence proves nothing, since a host behind NAT may be unable to call its own address.
-        """
+    async def _require_own_url(self) -> None:
+        """A second host with a node's settings, which may be the only voter or none. See `who_answers`."""
         url = self._settings.url
         with contextlib.suppress(Unavailable):
             if (await self._peers.info(url, strangers=True)).life != self._state.life:
-                raise LayerfoldError(f"another node answers at {url}: stop it, or use this host's settings")
+                raise LayerfoldError(twin_words(self._state))
 
     @property
     def _only_stores(self) -> bool:
@@ -93,94 +131,130 @@ class Member:
             state.say("member", f"no ledger majority: waiting for {', '.join(awaited)}")
             return await asyncio.sleep(ATTACH_S)
         self._data.remember(formed=True, learner=False, cluster=serving[0].cluster)
-        for folder in (self._data.etcd, self._data.etcd_set_aside):  # from before the ledger moved
-            await asyncio.to_thread(shutil.rmtree, folder, ignore_errors=True)
+        for path in (self._data.etcd, self._data.etcd_set_aside):  # from before the ledger moved
+            await asyncio.to_thread(shutil.rmtree, path, ignore_errors=True)
         state.report, state.is_attached = None, True
         state.say("member", "")
         while self._only_stores:
             await asyncio.sleep(RETIRED_S)
         state.is_attached = False
 
-    def _authority(self) -> bytes:
-        """Empty without TLS, and while the file is being replaced."""
-        identity = self._settings.cluster_tls
-        with contextlib.suppress(OSError):
-            return Path(identity.ca).read_bytes() if identity and identity.ca else b""
-        return b""
-
-    def _has_room(self) -> bool:
-        return self._state.disk.free_bytes() >= ROOM_BYTES
+    def _require_usable_disk(self) -> None:
+        if self._state.disk.free_bytes() < ROOM_BYTES:
+            raise LayerfoldError(f"the disk is full: etcd needs {ROOM_BYTES >> 20} MiB to start")
+        try:
+            folder.require_writable(self._data)
+        except OSError as error:
+            raise LayerfoldError(f"cannot write in {self._data.path}: {error.strerror}") from None
 
     async def _wait_for_turn(self) -> Launch | None:
-        position = await asyncio.to_thread(wal.last_position, self._data.etcd)
-        joining = Joining(self._state, self._peers, position)
-        began = time.monotonic()
+        joining, found, began_s = Joining(self._state, self._peers), await self._read_log(), time.monotonic()
         while not self._only_stores:
-            if time.monotonic() - began > RETRY_DAMAGED_S:
-                self._failures = min(self._failures, 1)
+            faults = self._bad_starts["folder"]
+            is_trusted = not (self._replaces or faults or self._bad_starts["unknown"] > 1)
+            # Without the others, a log is given up only when it has failed twice, and then only for a while.
+            is_broken = faults > 1 and time.monotonic() - began_s < RETRY_BROKEN_S
             try:
-                return await joining.attempt(self._failures)
+                return await joining.attempt(found._replace(is_trusted=is_trusted, is_broken=is_broken))
             except Unavailable as error:
                 self._state.say("member", f"{error}{self._last_failure}")
+            if joining.is_outdated or found.unreadable:
+                found = await self._read_log()
             await asyncio.sleep(POLL_S * random.uniform(0.5, 1.5))
         return None
 
+    async def _read_log(self) -> Log:
+        try:
+            return Log(await asyncio.to_thread(folder.read, self._data))
+        except OSError as error:
+            return Log(None, unreadable=str(error))
+
     async def _live(self, launch: Launch) -> None:
         """Run etcd until it exits or must not go on."""
-        state = self._state
+        state, self._has_joined, self._was_judged = self._state, False, False
         state.metrics.etcd_starts.inc()
         state.say("member", "catching up with the ledger")
-        authority = self._authority()
-        command = child.command(self._settings, self._data.etcd, *launch)
-        tuning = child.BESIDE_BLOBS if state.holds_blobs else child.ON_ITS_OWN_MACHINE
-        async with child.running(command, tuning) as process:
-            watching = asyncio.create_task(self._watch(authority))
-            try:
-                await asyncio.wait([process.exited, watching], return_when=asyncio.FIRST_COMPLETED)
-            finally:
-                watching.cancel()
-                served, state.serving = state.serving, False
-            if process.exited.done():
-                stop = _Stop(f"etcd exited with {process.exited.result()}: {process.last_words}")
-                # Neither a signal nor a full disk says anything against the folder.
-                self._failures += not served and process.exited.result() >= 0 and self._has_room()
-            else:
-                stop = watching.result()
-                self._failures = 2 if stop.damaged else self._failures
-            state.say("member", stop.cause)
-        state.report = None
+        self._inspection.before_start()
+        try:
+            stop = await self._run_etcd(launch)
+        except BaseException:
+            state.life = secrets.token_hex(8)
+            raise
+        finally:
+            state.report = None
         if not stop.same_life:
             state.life = secrets.token_hex(8)
         logs.event(log, "etcd_stopped", logging.WARNING, node=self._settings.name, cause=stop.cause)
-        self._last_failure = f" ({stop.cause})" if self._failures else ""
-        await asyncio.sleep(POLL_S * min(self._failures, 10))
+        self._replaces |= stop.replaces
+        self._last_failure = f" ({stop.cause})" if self._replaces or self._bad_starts else ""
+        await asyncio.sleep(POLL_S * min(self._bad_starts.total(), 10))
 
-    async def _watch(self, authority: bytes) -> _Stop:
-        state, checked_at, tidied_epoch, space_due_at = self._state, 0.0, 0, 0.0
-        deadline, reach_due_at = time.monotonic() + CATCH_UP_S, 0.0
+    async def _run_etcd(self, launch: Launch) -> _Stop:
+        state = self._state
+        tuning = child.BESIDE_BLOBS if state.holds_blobs else child.ON_ITS_OWN_MACHINE
+        async with contextlib.AsyncExitStack() as stack:
+            copies = stack.enter_context(certificates.copies_of(self._tls.current())) if self._tls else None
+            command = child.command(
+                self._settings, self._data.etcd, *launch, copies.identity if copies else None
+            )
+            descriptors = copies.descriptors if copies else ()
+            process = await stack.enter_async_context(child.running(command, tuning, descriptors))
+            watches = [asyncio.create_task(one) for one in (self._watch(), self._follow_tls(copies))]
+            try:
+                await asyncio.wait([process.exited, *watches], return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                ended, state.serving = [watch for watch in watches if not watch.cancel()], False
+            if process.exited.done():
+                stop = _Stop(f"etcd exited with {process.exited.result()}: {process.last_words}")
+                state.report = None
+                if not self._was_judged:
+                    self._bad_starts[await self._blame(process)] += 1
+            else:
+                stop = ended[0].result()
+            state.say("member", stop.cause)
+        return stop
+
+    async def _blame(self, process: child.Etcd) -> child.Blame:
+        try:
+            await asyncio.to_thread(self._require_usable_disk)
+        except (LayerfoldError, OSError):
+            return "machine"
+        return child.blame(process.exited.result(), process.last_words)
+
+    async def _follow_tls(self, copies: certificates.Copies | None) -> _Stop:
+        """etcd reads its certificate and key for each connection, and the authority only when it starts."""
+        if not (self._tls and copies):
+            return await asyncio.Future()
+        while (contents := self._tls.current()).ca == copies.contents.ca:
+            copies.fill(contents)
+            await asyncio.sleep(tls.LOOK_EVERY_S)
+        return _Stop("the cluster has a new certificate authority")
+
+    async def _watch(self) -> _Stop:
+        state, tidied_epoch, space_due_at, reach_due_at = self._state, 0, 0.0, 0.0
+        compared_at, glanced_at, patience = -math.inf, time.monotonic(), _Patience()
         while state.life_to_end != state.life:
             # A retired voter runs on until etcd drops it, since that may need its vote.
             if not state.is_voter and not state.serving:
                 return _Stop("this node was retired")
-            # etcd reads its certificate and key for each connection, and the authority only when it starts.
-            if self._authority() not in (authority, b""):
-                return _Stop("the cluster has a new certificate authority")
             with contextlib.suppress(Unavailable, OSError):
-                if not state.serving or time.monotonic() - checked_at > self._settings.scrub_interval_s:
+                is_wanted = not state.serving or state.is_doubted or self._inspection.has_new_database
+                rest_s = RECOMPARE_S if is_wanted else self._settings.scrub_interval_s
+                if time.monotonic() - compared_at > rest_s:
                     others = await survey(state, self._peers)
-                    if self._founding_failed(others):
-                        return _Stop("another founder restarted", same_life=True)
-                    if state.serving or await self._is_only_waiting(others):
-                        deadline = time.monotonic() + CATCH_UP_S
-                    if time.monotonic() > deadline:
-                        return _Stop("its etcd member did not join the others", damaged=True)
-                    if not await self._is_sound(others):
-                        return _Stop("its copy of the ledger differs from the other nodes'", damaged=True)
-                    checked_at = time.monotonic()
-                    await self._serve(others)
-                if tidied_epoch != (epoch := state.epoch):
+                    if not self._has_joined and (stop := await self._join(others, patience)):
+                        return stop
+                    if stop := await self._compare(others):
+                        return stop
+                    compared_at = time.monotonic()
+                if tidied_epoch != (epoch := state.epoch) and state.serving:
                     await self._remove_retired()
                     tidied_epoch = epoch
+            if time.monotonic() - glanced_at > GLANCE_EVERY_S:
+                glanced_at = time.monotonic()
+                with contextlib.suppress(Unavailable):
+                    if stop := await self._glance():
+                        return stop
             if state.serving and time.monotonic() >= space_due_at:
                 with contextlib.suppress(Unavailable):
                     space_due_at = await space.make_room(state, self._own) + time.monotonic()
@@ -191,23 +265,101 @@ class Member:
             )
         return _Stop("the ledger lost its majority, and every member starts again")
 
+    async def _join(self, others: Survey, patience: _Patience) -> _Stop | None:
+        """Raise `Unavailable` until the member has a vote and can read the ledger."""
+        state, voters = self._state, self._state.map.voters
+        if self._founding_failed(others):
+            return _Stop("another founder restarted", same_life=True)
+        voting = [info for info in others.values() if info.running and not info.learner]
+        closed = await self._closed_peer_ports(others)
+        if len(voting) + 1 < majority(len(voters)):
+            awaited = sorted(voters.keys() - {self._settings.name, *(info.name for info in voting)})
+            state.say("member", f"no ledger majority: waiting for {', '.join(awaited)}")
+        elif closed:
+            state.say("member", f"it cannot call the etcd peer port of {', '.join(closed)}")
+        is_excused = bool(closed) or await self._is_only_waiting(others)
+        if patience.has_run_out(is_excused, folder.last_change_ns(self._data)):
+            return _Stop("its etcd member did not join the others", replaces=True)
+        if self._data.memory.learner and voting:
+            guide = max(voting, key=lambda info: (info.serving, random.random()))
+            admin = EtcdAdmin(self._peers, guide.ledger_url)
+            if me := own_member(await admin.members(), self._settings.etcd_peer_url):
+                if me.is_learner:
+                    await admin.promote(me)
+                self._data.remember(learner=False)
+                state.amend_report(learner=False)
+        await self._own.ping()
+        self._has_joined = True
+        return None
+
+    async def _compare(self, others: Survey) -> _Stop | None:
+        """Serve if this member's copy is sound. If not it votes on, since its log has checksums."""
+        state, was_doubted, self._state.is_doubted = self._state, self._state.is_doubted, False
+        try:
+            verdict, differing = await self._inspection.of_everything(others)
+            if verdict == "unconfirmed":
+                raise Unavailable("no other member confirms this one's ledger")
+        except BaseException:
+            state.is_doubted |= was_doubted
+            raise
+        self._was_judged = True
+        state.amend_report(damaged=verdict == "damaged")
+        if verdict == "sound":
+            await self._serve(others)
+            return None
+        state.serving = False
+        if verdict == "disputed":
+            names = ", ".join(differing)
+            state.say("member", f"its ledger differs from that of {names}, and no other node's can decide")
+            return None
+        damage = "its copy of the ledger is damaged, or differs from the other nodes'"
+        state.say("member", f"{damage}: it is replaced once they have a majority without it")
+        return _Stop(damage, replaces=True) if await self._steps_back() else None
+
+    async def _steps_back(self) -> bool:
+        """Hand on the lead, which spreads damage. Return whether the others can spare this member."""
+        others, status = await survey(self._state, self._peers), await self._own.status()
+        heirs = [one for one in await self._own.members() if one.name in others and others[one.name].serving]
+        if heirs and status.leader == status.header.member_id:
+            await self._own.hand_lead_to(random.choice(heirs))
+        voting = [info for info in others.values() if info.running and not info.learner]
+        is_first = not any(info.damaged and info.name < self._settings.name for info in voting)
+        return bool(heirs) and is_first and len(voting) >= majority(len(self._state.map.voters))
+
+    async def _glance(self) -> _Stop | None:
+        """Ask one other member whether it holds the same live keys, and finds this node at its URL."""
+        state = self._state
+        others = [(name, url) for name, url in state.map.voters.items() if name != self._settings.name]
+        found = await self._peers.survey(dict(random.sample(others, min(1, len(others)))))
+        if await who_answers(state, self._peers, found) not in (state.life, ""):
+            return _Stop(twin_words(state))
+        for witness in found.values():
+            if state.serving and witness.serving and not await self._inspection.agrees_on_live_keys(witness):
+                state.is_doubted = True
+        return None
+
     async def _look_at_peer_ports(self) -> float:
         """Return how long to wait before the next look.
 
         Raft works while all reach the leader, so a closed port would show only when the leader is lost.
         """
+        others = {name: url for name, url in self._state.map.voters.items() if name != self._settings.name}
+        found = await self._peers.survey(others, 1.0)
+        self._state.cut_off_from = await self._closed_peer_ports(found)
+        if self._state.cut_off_from:
+            return space.CHECK_S
+        return REACH_S if sum(info.serving for info in found.values()) < len(others) else REACHED_ALL_S
 
+    async def _closed_peer_ports(self, others: Survey) -> list[str]:
         async def is_closed(peer_url: str) -> bool:
             with contextlib.suppress(Unavailable):
                 await self._peers.call(f"{peer_url}/version", None, dict, 1.0)
                 return False
             return True
 
-        others = {name: url for name, url in self._state.map.voters.items() if name != self._settings.name}
-        serving = [info for info in (await self._peers.survey(others, 1.0)).values() if info.serving]
+        serving = [info for info in others.values() if info.serving]
         closed = await asyncio.gather(*(is_closed(info.peer_url) for info in serving))
-        self._state.cut_off_from = [info.name for info in itertools.compress(serving, closed)]
-        return space.CHECK_S if any(closed) else REACH_S if len(serving) < len(others) else REACHED_ALL_S
+        return [info.name for info in itertools.compress(serving, closed)]
 
     async def _is_only_waiting(self, others: Survey) -> bool:
         if sum(info.serving for info in others.values()) >= majority(len(self._state.map.voters)):
@@ -223,38 +375,14 @@ class Member:
         everyone = len(others) + 1 == len(self._state.map.voters)
         return everyone and generation(self._state, others) != memory.cluster
 
-    async def _is_sound(self, others: Survey) -> bool:
-        """etcd's database has no checksums, so a damaged one would answer wrongly. Compare it."""
-        state = self._state
-        running = {name: info for name, info in others.items() if info.running}
-        witnesses = sorted(running.values(), key=lambda info: (not info.serving, random.random()))
-        admins = [EtcdAdmin(self._peers, info.ledger_url) for info in witnesses]
-        if not state.serving and len(running) + 1 < majority(len(state.map.voters)):
-            awaited = sorted(state.map.voters.keys() - {self._settings.name, *running})
-            state.say("member", f"no ledger majority: waiting for {', '.join(awaited)}")
-        if self._data.memory.learner and admins:
-            me = own_member(await admins[0].members(), self._settings.etcd_peer_url)
-            if me and me.is_learner:
-                await admins[0].promote(me)
-        revision, mine = await self._own.fingerprint()
-        theirs: Counter[str] = Counter()
-        for admin in admins:
-            with contextlib.suppress(Unavailable):
-                theirs[(await admin.fingerprint(revision))[1]] += 1
-            if mine in theirs or 2 in theirs.values():
-                return mine in theirs
-        if len(state.map.voters) > 1:
-            raise Unavailable("no other member confirms this one's ledger")
-        return True
-
     async def _serve(self, others: Survey) -> None:
         cluster = next((info.cluster for info in others.values() if info.formed and info.cluster), "")
         for rescue_id in sorted(self._data.memory.rescues):
             await self._own.mark_rescue(rescue_id)
         cluster = cluster or self._data.memory.cluster
         self._data.remember(formed=True, learner=False, cluster=cluster, rescues=frozenset())
-        self._state.report = Report("running", formed=True)
-        self._failures, self._last_failure = 0, ""
+        self._state.amend_report(formed=True, learner=False)
+        self._bad_starts, self._replaces, self._last_failure = Counter(), False, ""
         self._state.serving = True
         self._state.say("member", "")
         await asyncio.to_thread(shutil.rmtree, self._data.etcd_set_aside, ignore_errors=True)

@@ -12,6 +12,8 @@ as a start from an old disk, and takes one of two ways in:
 This module decides the second. A node that is told to start says "starting", asks everyone again, and starts
 only if it is told so again. Of two nodes that race for the last place, one then sees the other.
 
+A learner has no vote, so it takes no place. A node that cannot read its log gives no report: it is down.
+
 From five nodes up, a candidate can keep old votes and later win with this node's. So by the first way, every
 running member must have seen the barrier, or else this node catches up as a learner before it votes. By the
 second, members that ran on while another stopped must stop too.
@@ -40,14 +42,19 @@ def decide(me: str, nodes: Collection[str], reports: Mapping[str, Report], lost:
     if awaited := [name for name in silent if name not in lost]:
         return Decision("wait", f"no ledger majority: waiting for {_listed(awaited)}")
 
-    active = {name for name, report in reports.items() if report.phase != "waiting" and name != me}
-    places = majority(len(nodes)) - len(active)
-    logs = {name: report.position for name, report in reports.items() if name not in active}
+    voters = [name for name in nodes if not (name in reports and reports[name].learner)]
+    counted = _counted(voters, reports, lost)
+    active = {name for name, report in counted.items() if report.phase != "waiting" and name != me}
+    places = majority(len(voters)) - len(active)
+    logs = {name: report.position for name, report in counted.items() if name not in active}
     empty = sorted(name for name, position in logs.items() if position is None)
-    if len(empty) == len(reports):
+    if len(empty) == len(counted):
         return Decision("wait", NO_LEDGER)
     able = [name for name in logs if name not in empty or name in lost]
     if len(able) < places:
+        # An empty node may be one that never joined. A quorum of the others is then one fewer.
+        if len(voters) % 2 == 0 and empty and len(able) + 1 == places and logs.get(me):
+            return Decision("start")
         return Decision(
             "wait",
             f"too few nodes have a ledger: waiting for the disks of {_listed(sorted(silent + empty))}. "
@@ -55,14 +62,25 @@ def decide(me: str, nodes: Collection[str], reports: Mapping[str, Report], lost:
         )
     able.sort(key=lambda name: (logs[name] or Position(0, 0), name), reverse=True)
     chosen = able[: max(0, places)]
-    if me in chosen:
+    # A learner may have got its vote and not know. Among an even number, the others would then need it.
+    if me in chosen or (reports[me].learner and reports[me].position and len(nodes) % 2 == 0):
         return Decision("start")
     return Decision("wait", f"waiting for {_listed(sorted([*active, *chosen]))} to make a ledger majority")
 
 
 def may_go_back(size: int, reports: Collection[Report]) -> bool:
     """Whether a write that a majority had can be in none of these nodes' logs."""
-    return sum(report.position is not None for report in reports) + majority(size) <= size
+    return sum(bool(report.position) and not report.learner for report in reports) + majority(size) <= size
+
+
+def _counted(
+    voters: Collection[str], reports: Mapping[str, Report], lost: Collection[str]
+) -> dict[str, Report]:
+    """A node that is declared lost may answer and never vote, so it has a place only if it is needed."""
+    heard = {name: reports[name] for name in voters if name in reports}
+    kept = {name: report for name, report in heard.items() if name not in lost}
+    able = sum(report.phase != "waiting" or bool(report.position) for report in kept.values())
+    return kept if able >= majority(len(voters)) else heard
 
 
 def to_stop(size: int, launched_in: Mapping[str, str], generation: str) -> list[str]:

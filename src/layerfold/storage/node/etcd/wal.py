@@ -1,5 +1,6 @@
 """Finds the last entry of a stopped etcd member's log, which etcd itself tells only once it has a quorum."""
 
+import contextlib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -9,23 +10,26 @@ _ENTRY, _SNAPSHOT = 2, 5
 
 
 def last_position(folder: Path) -> Position | None:
-    """None if there is no readable log. Checksums are left to etcd, which will not start on a bad one."""
-    position = None
+    """None if there is no log, and `OSError` if it cannot be read. Checksums are left to etcd."""
     try:
-        for path in sorted(folder.glob("member/wal/*.wal"), reverse=True):
-            for record in _records(memoryview(path.read_bytes())):
-                numbers, payload = _fields(record)
-                if numbers.get(1) == _ENTRY:
-                    entry = _fields(payload)[0]
-                    position = Position(entry[2], entry[3])
-                elif numbers.get(1) == _SNAPSHOT and (snapshot := _fields(payload)[0]).get(1):
-                    # A leader's snapshot replaces the log. The member's own lies behind the log's end.
-                    taken = Position(snapshot[2], snapshot[1])
-                    position = max(position, taken) if position else taken
-            if position:
-                break
-    except (OSError, LookupError):
-        pass  # A torn or damaged record ends the log.
+        paths = [path for path in (folder / "member/wal").iterdir() if path.suffix == ".wal"]
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+    return next(filter(None, (_end_of(path.read_bytes()) for path in sorted(paths, reverse=True))), None)
+
+
+def _end_of(log: bytes) -> Position | None:
+    position = None
+    with contextlib.suppress(LookupError):  # A torn or damaged record ends the log.
+        for record in _records(memoryview(log)):
+            numbers, payload = _fields(record)
+            if numbers.get(1) == _ENTRY:
+                entry = _fields(payload)[0]
+                position = Position(entry[2], entry[3])
+            elif numbers.get(1) == _SNAPSHOT and (snapshot := _fields(payload)[0]).get(1):
+                # A leader's snapshot replaces the log. The member's own lies behind the log's end.
+                taken = Position(snapshot[2], snapshot[1])
+                position = max(position, taken) if position else taken
     return position
 
 

@@ -1,0 +1,77 @@
+"""etcd's folder, and the one that it replaced. Every call here may wait for the disk."""
+
+import contextlib
+import os
+import secrets
+import shutil
+import tempfile
+from pathlib import Path
+
+from layerfold.storage.messages import Position
+from layerfold.storage.node import page_cache
+from layerfold.storage.node.datadir import DataDir
+from layerfold.storage.node.etcd import wal
+from layerfold.support import files
+
+
+def require_writable(data: DataDir) -> None:
+    with tempfile.TemporaryFile(dir=data.path, buffering=0) as file:
+        file.write(b"\0")
+        os.fsync(file.fileno())
+
+
+def read(data: DataDir) -> Position | None:
+    """Where a stopped member's log ends on the disk. None if it has none, and `OSError` if that is unknown.
+
+    A folder that was set aside comes back if its successor never got a log.
+    """
+    position = _position(data.etcd)
+    if not position and data.memory.formed and not data.memory.learner:
+        with contextlib.suppress(OSError):  # It was given up for that.
+            position = _position(data.etcd_set_aside)
+        if position:
+            _delete(data.etcd)
+            _rename(data.etcd_set_aside, data.etcd)
+    return position
+
+
+def set_aside(data: DataDir) -> None:
+    """The folder that is already there stays, unless this one has a log."""
+    try:
+        is_worth_keeping = bool(wal.last_position(data.etcd)) or not data.etcd_set_aside.exists()
+    except OSError:
+        is_worth_keeping = True
+    if is_worth_keeping:
+        _delete(data.etcd_set_aside)
+        _rename(data.etcd, data.etcd_set_aside)
+    else:
+        _delete(data.etcd)
+
+
+def database_id(data: DataDir) -> int:
+    """Changes when etcd takes another member's database for its own, and when it is rewritten. 0 if none."""
+    try:
+        return (data.etcd / "member/snap/db").stat().st_ino
+    except (FileNotFoundError, NotADirectoryError):
+        return 0
+
+
+def last_change_ns(data: DataDir) -> int:
+    """Of the database, or of one that is arriving."""
+    return max((path.stat().st_mtime_ns for path in data.etcd.glob("member/snap/*")), default=0)
+
+
+def _position(folder: Path) -> Position | None:
+    page_cache.drop(path for path in folder.glob("member/*/*") if path.is_file())
+    return wal.last_position(folder)
+
+
+def _delete(folder: Path) -> None:
+    shutil.rmtree(folder, ignore_errors=True)
+    if os.path.lexists(folder):  # A bad inode cannot be deleted, and must not keep the name.
+        folder.rename(folder.with_name(f"etcd.bad-{secrets.token_hex(4)}"))
+
+
+def _rename(old: Path, new: Path) -> None:
+    old.rename(new)
+    files.sync_directory(new.parent)

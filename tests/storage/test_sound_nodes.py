@@ -1,0 +1,268 @@
+"""Sound nodes start, and trouble that is not the folder's never makes a node count as empty."""
+
+import asyncio
+import os
+import subprocess
+import sys
+from pathlib import Path
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from layerfold.errors import Unavailable
+from layerfold.protocol.records import StorageMap
+from layerfold.storage.client.peers import Peers
+from layerfold.storage.messages import Position, Report
+from layerfold.storage.node.datadir import DataDir, Memory
+from layerfold.storage.node.etcd import child, folder, joining, member, startup, wal
+from layerfold.storage.node.etcd.admin import EtcdAdmin
+from layerfold.storage.node.serving import serve
+from layerfold.storage.settings import StorageSettings
+from layerfold.support.config import load
+from tests.storage.rig import Rig, until
+from tests.storage.test_startup import commit_on_two_then_forget_on_one, value_at
+
+RUNNING, EMPTY = Report("running", True), Report("waiting", True)
+
+
+def waiting(entry, **more):
+    return Report("waiting", True, Position(1, entry), **more)
+
+
+def starters(lost="", **reports):
+    asking = [name for name, report in reports.items() if report.phase == "waiting"]
+    return "".join(name for name in asking if startup.decide(name, reports, reports, lost).action == "start")
+
+
+def test_a_learner_takes_no_place():
+    learner = Report("running", True, learner=True)
+    assert starters(a=RUNNING, b=waiting(5), c=learner) == "b"
+    assert starters(a=waiting(5), b=waiting(5), c=waiting(6, learner=True)) == "ab"
+    assert starters(a=waiting(5), b=waiting(5, learner=True)) == "ab", "it may have a vote and not know"
+
+
+def test_a_node_that_is_declared_lost_takes_no_place():
+    assert starters(a=RUNNING, b=waiting(5), c=RUNNING) == ""
+    assert starters("c", a=RUNNING, b=waiting(5), c=RUNNING) == "b"
+    assert starters("bc", a=waiting(9), b=waiting(5), c=RUNNING) == "a", "unless it is needed"
+
+
+def test_a_first_node_does_not_wait_for_the_log_of_a_second_that_never_joined():
+    assert starters(a=waiting(5), b=Report()) == "a"
+    assert starters(a=waiting(5), b=EMPTY, c=EMPTY) == ""
+
+
+async def test_a_node_holds_no_place_while_it_looks_for_a_quorum_among_half_of_four(monkeypatch):
+    reports = {"b": waiting(9), "c": RUNNING, "d": RUNNING}
+    others = {
+        name: Mock(report=one, running=one is RUNNING, starting=False, learner=False, serving=False)
+        for name, one in reports.items()
+    }
+    state = Mock(map=StorageMap(dict.fromkeys("abcd", "")), lost=frozenset())
+    state.settings.name, state.data.memory = "a", Memory(name="a", ledger="etcd", formed=True)
+    phases = []
+
+    async def never_answers(*_):
+        phases.append(state.report.phase)
+        raise Unavailable("no answer")
+
+    monkeypatch.setattr(joining, "survey", AsyncMock(return_value=others))
+    monkeypatch.setattr(EtcdAdmin, "_call", never_answers)
+    with pytest.raises(Unavailable, match="waiting for b, c, d to make a ledger majority"):
+        await joining.Joining(state, Mock()).attempt(joining.Log(Position(1, 5)))
+    assert phases == ["waiting"]
+
+
+async def test_four_nodes_start_after_each_full_stop(tmp_path):
+    async with Rig(tmp_path, 4) as rig:
+        for _ in range(3):
+            for node in rig.nodes:
+                node.kill()
+            await rig.start(*rig.nodes)
+
+
+@pytest.mark.parametrize(
+    "last_words",
+    ["panic: open member/snap/db: read-only file system", "panic: snap: input/output error", "who knows"],
+)
+async def test_the_best_log_is_waited_for_while_its_etcd_cannot_start(tmp_path, monkeypatch, last_words):
+    async with Rig(tmp_path, 3) as rig:
+        await commit_on_two_then_forget_on_one(rig)
+        knows, *others = rig.nodes
+        (mended := tmp_path / "mended").with_name("etcd").write_text(
+            f'#!/bin/sh\n[ "$1" = --version -o -e {mended} ] && exec {child.find_etcd()} "$@"\n'
+            f"echo {last_words}; exit 2\n"
+        )
+        (tmp_path / "etcd").chmod(0o755)
+        for node in others:
+            node.start()
+        monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+        knows.start()
+
+        async def has_failed_enough():
+            return knows.log.read_text().count('"etcd_stopped"') >= 4 or (await others[0].info()).serving
+
+        await until(has_failed_enough)
+        mended.touch()
+        await rig.ready()
+        assert [await value_at(node, "x") for node in rig.nodes] == [b"2"] * 3
+
+
+async def test_a_log_that_cannot_be_read_is_waited_for_or_replaced_through_a_majority(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        await commit_on_two_then_forget_on_one(rig)
+        knows, *others = rig.nodes
+        (unreadable := knows.data / "etcd/member/wal/z.wal").mkdir()
+        for node in rig.nodes:
+            node.start()
+        await knows.says("cannot read the ledger")
+        for node in others:
+            await node.says("no ledger majority: waiting for s0")
+        unreadable.rmdir()
+        await rig.ready()
+        assert await value_at(others[0], "x") == b"2"
+
+        knows.kill()
+        unreadable.mkdir()
+        await rig.start(knows)
+
+
+async def test_a_best_log_that_is_damaged_does_not_hold_up_a_full_start(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        await rig.set({"x": b"a value to keep"})
+        for node in rig.nodes:
+            await value_at(node, "x")
+        for node in rig.nodes:
+            node.kill()
+        best = max(rig.nodes, key=lambda node: (wal.last_position(node.data / "etcd"), node.name))
+        log = next(best.data.glob("etcd/member/wal/*.wal"))
+        log.write_bytes(log.read_bytes().replace(b"to keep", b"to kelp"))
+        await rig.start(*rig.nodes)
+        assert await value_at(best, "x") == b"a value to keep"
+
+
+async def test_a_second_host_starts_no_member_while_the_first_is_down(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        real = rig.nodes[2]
+        real.kill()
+        config, log = tmp_path / "twin.toml", tmp_path / "twin.log"
+        listen = real.url.replace("http://127.0.0.1", "127.0.0.2")
+        settings = (tmp_path / "s2.toml").read_text().replace(str(real.data), str(tmp_path / "twin"))
+        config.write_text(f'listen = "{listen}"\n{settings}')
+        with log.open("w") as file:
+            twin = subprocess.Popen(
+                [sys.executable, "-m", "layerfold", "storage", "--config", config], stderr=file, stdout=file
+            )
+        try:
+            await until(
+                lambda: any(words in log.read_text() for words in ("nodes cannot call", "etcd_started"))
+            )
+            await rig.start(real)
+            assert "etcd_started" not in log.read_text()
+        finally:
+            twin.kill()
+            twin.wait()
+
+
+def write_log(path, *entries):
+    """etcd's frames, each with one entry of term 1."""
+    frames = [bytes([8, 2, 26, 4, 16, 1, 24, entry]) for entry in entries]
+    (path / "member/wal").mkdir(parents=True, exist_ok=True)
+    log = b"".join(len(frame).to_bytes(8, "little") + frame for frame in frames)
+    (path / "member/wal/0.wal").write_bytes(log.ljust(4096, b"\0"))
+    return log
+
+
+def data_dir(path):
+    data = DataDir(StorageSettings(name="a", data_dir=str(path), nodes={}))
+    data.memory = Memory(name="a", ledger="etcd", formed=True)
+    return data
+
+
+def test_a_folder_that_was_set_aside_outlasts_successors_without_a_log_and_comes_back(tmp_path):
+    write_log((data := data_dir(tmp_path)).etcd, 7)
+    for _ in range(2):
+        folder.set_aside(data)
+        write_log(data.etcd)
+    assert folder.read(data) == wal.last_position(data.etcd) == Position(1, 7)
+
+
+@pytest.fixture
+def disk(tmp_path):
+    """A file system, and the file that is its disk."""
+    image, mounted = tmp_path / "image", tmp_path / "mounted"
+    mounted.mkdir()
+    making = f"truncate -s 8M {image} && mkfs.ext4 -q -b 4096 {image} && mount -o loop {image} {mounted}"
+    if subprocess.run(making, shell=True, capture_output=True).returncode:
+        pytest.skip("needs to mount a file system")
+    yield mounted, image
+    subprocess.run(["umount", mounted], check=True)
+
+
+def test_a_log_is_read_as_the_disk_has_it_and_not_as_the_cache_does(disk):
+    mounted, image = disk
+    log = write_log((data := data_dir(mounted)).etcd, 7, 8)
+    subprocess.run(["sync", "-f", mounted], check=True)
+    with image.open("r+b") as file:  # as if the second entry's write had failed
+        file.seek(image.read_bytes().index(log) + len(log) // 2)
+        file.write(bytes(len(log) // 2))
+    assert wal.last_position(data.etcd) == Position(1, 8)
+    assert folder.read(data) == Position(1, 7)
+
+
+def test_the_cache_is_dropped_for_every_file_of_the_folder_after_a_sync(tmp_path, monkeypatch):
+    write_log((data := data_dir(tmp_path)).etcd, 7)
+    (data.etcd / "member/snap").mkdir()
+    (data.etcd / "member/snap/db").touch()
+    calls = {}
+    for call in ("fsync", "posix_fadvise"):
+
+        def note(descriptor, *_, call=call):
+            calls.setdefault(Path(f"/proc/self/fd/{descriptor}").resolve().name, []).append(call)
+
+        monkeypatch.setattr(os, call, note)
+    folder.read(data)
+    assert calls == {name: ["fsync", "posix_fadvise"] for name in ("0.wal", "db")}
+
+
+async def test_a_learner_that_loses_its_disk_still_gets_its_vote(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        witness, _, emptied = rig.nodes
+        admin, peer_url = (
+            EtcdAdmin(rig.peers, (await witness.info()).ledger_url),
+            (await emptied.info()).peer_url,
+        )
+        emptied.wipe()
+
+        async def is_removed():
+            me = joining.own_member(await admin.members(), peer_url)
+            return not me or await admin.remove(me)
+
+        await until(is_removed)
+        await until(lambda: admin.add_learner(peer_url))
+        await rig.start(emptied)
+        assert not any(member.is_learner for member in await admin.members())
+
+
+async def test_a_member_that_cannot_call_the_others_keeps_its_folder(tmp_path, monkeypatch):
+    async with Rig(tmp_path, 3) as rig:
+        walled, call, refused = rig.nodes[0], Peers.call, []
+        walled.kill()
+        settings = load(StorageSettings, tmp_path / "s0.toml", {})
+
+        async def behind_a_firewall(peers, url, *rest):
+            if url.startswith(settings.etcd_client_url) or url.endswith("/version"):
+                refused.append(url)
+                raise Unavailable("no answer")
+            return await call(peers, url, *rest)
+
+        monkeypatch.setattr(Peers, "call", behind_a_firewall)
+        monkeypatch.setattr(member, "CATCH_UP_S", 0.5)
+        serving = asyncio.create_task(serve(settings))
+        try:
+            await until(lambda: len(refused) > 60)
+            assert not (walled.data / "etcd.old").exists()
+            await walled.says("it cannot call the etcd peer port of s1, s2")
+        finally:
+            serving.cancel()
+            await asyncio.wait([serving])
