@@ -12,7 +12,6 @@ from safetensors.numpy import save_file
 
 from layerfold.client import Client, NotPrivate
 from layerfold.operator.backup_folder import Backup
-from layerfold.operator.settings import OperatorSettings
 from layerfold.privacy.accounting import epsilon_of
 from layerfold.protocol import tickets, tokens
 from layerfold.protocol.messages import Invitation, Profile
@@ -248,8 +247,8 @@ async def test_status_states_what_is_spent_at_the_budgets_own_delta(cli, start_c
 
 
 @pytest.fixture
-def off_loopback(cli, monkeypatch):
-    monkeypatch.setattr(OperatorSettings, "is_on_loopback", False)
+def off_loopback(cli):
+    """The operator's own addresses stay on loopback, so only the aggregator knows."""
     save_file({f"blocks.{i}.weight": np.ones((8, 9), np.float32) for i in range(4)}, "m.safetensors")
     return "init", "m.safetensors", "--set=quorum=2", "--set=invite_s=0", "--set=goal=500"
 
@@ -273,6 +272,43 @@ async def test_a_cluster_that_phones_can_reach_trains_only_after_a_choice(
         await cli.text("resume")
         assert bool((await invited(client)).budget) == is_private
     assert (await cluster.status()).unprotected == ()
+
+
+@pytest.mark.parametrize("choice", [(), SET_BUDGET])
+async def test_a_trial_that_is_opened_to_phones_waits_for_a_useful_choice(
+    cli, start_cluster, off_loopback, choice
+):
+    cli.use(cluster := await start_cluster(checkpoint=None, aggregators=2))
+    assert "is open" in await cli.text(*off_loopback, *choice)
+    await cluster.ready()
+    async with phone_of(cluster, "a") as client:
+        await client.submit(await invited(client), dict.fromkeys((2, 3), np.ones(72, np.float32)), 1)
+    await (public := cluster.aggregators[1]).stop()
+    public.config_path.write_text("proxy_ends_tls = true\n" + public.config_path.read_text())
+    await public.start()
+    await cluster.ready()
+    assert "NOT begun" in await cli.error("resume")
+    assert "fleet=N" in await cli.error("settings", *SET_BUDGET), "also through the one on loopback"
+    await cli.text("settings", *SET_BUDGET, "--set=fleet=100000")
+    await cli.text("resume")
+    status = await cluster.status()
+    assert (status.round.number, status.round.settings.fleet) == (2, 100000)
+    assert (status.unprotected, status.privacy.rho > 0) == (((), True) if choice else (((1, 1),), False))
+
+
+@pytest.mark.parametrize("first", [["--settings=saved.toml"], ["--set=privacy=off"]])
+async def test_only_the_last_choice_before_resume_counts_and_a_saved_file_is_none(
+    cli, start_cluster, off_loopback, first
+):
+    cli.use(cluster := await start_cluster(checkpoint=None, aggregator_settings={"proxy_ends_tls": True}))
+    Path("saved.toml").write_text('privacy = "off"\ndeadline_s = 900\n')
+    assert "NOT begun" in await cli.text(*off_loopback, "--settings=saved.toml")
+    await cluster.ready()
+    await cli.text("settings", *first)
+    assert ("NOT begun" in await cli.text("status")) == (first == ["--settings=saved.toml"])
+    await cli.text("settings", *SET_BUDGET, "--set=fleet=100000")
+    await cli.text("resume")
+    assert (await cluster.status()).round.settings.budget
 
 
 async def test_a_model_takes_what_it_spent_into_a_new_cluster(cli, start_cluster, tiny_settings):

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from layerfold.aggregator.http import operator_routes
 from layerfold.aggregator.peers import messages
 from layerfold.learning.state import initial_state
 from layerfold.operator.restore import renumbered
@@ -18,7 +19,7 @@ from layerfold.privacy.rounds import PrivateRound
 from layerfold.privacy.turns import Turns
 from layerfold.protocol import names, records, tickets
 from layerfold.protocol.messages import Invitation, Profile
-from layerfold.protocol.privacy import BudgetSettings
+from layerfold.protocol.privacy import UNCHOSEN, BudgetSettings
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.scores import BASE, Estimate, Figures, Score
 from layerfold.protocol.update import encode_update
@@ -302,3 +303,22 @@ def test_no_length_between_aggregators_differs_with_the_phones_text(count, owner
     first, *others = (lengths_between_aggregators(np.array(t, np.float32), count, owner_dies) for t in texts)
     assert {messages.Live, kind} <= {asked for asked, _ in first}
     assert others == [first] * len(others)
+
+
+@simulated
+async def test_the_first_budget_is_not_stored_for_a_round_that_has_been_published_meanwhile(world):
+    [server] = await world.start(servers=1, layers=3)
+    world.configure(paused=True, loss=UNCHOSEN, ended_round=1)
+    state, built = await server.core.tracker.fresh(), []
+
+    async def make_change(request, make, *subjects):
+        built.append((await make(state))[0])
+
+    with mock.patch.multiple(
+        operator_routes,
+        make_change=make_change,
+        changes_in=mock.AsyncMock(return_value={"privacy": {"epsilon": 8}}),
+    ):
+        await operator_routes.OperatorRoutes(server.core).settings(None)
+    await world.published(1)
+    assert state.book.number == 1 and world.ledger.write(built[0]) is None

@@ -15,6 +15,7 @@ from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import State, Tracker, now_s
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Unavailable
+from layerfold.privacy import choice
 from layerfold.protocol import records
 from layerfold.protocol.operator import Absence
 from layerfold.storage import outage, transactions
@@ -101,6 +102,8 @@ class Presence:
         if view.round.format < records.LEDGER_FORMAT:
             await self._upgrade(view)
             view = (await self._tracker.fresh()).view
+        if settings.is_public:
+            await self._make_public()
         former, new_id = [known for known in self._former_ids if known in view.members], self._new_id()
         self._former_ids = [*former, new_id]
         said = self._describe(await self._tracker.recent()) if self.me else records.Beat()
@@ -118,6 +121,17 @@ class Presence:
             Silences(settings.poll_s),
         )
         return self.me
+
+    async def _make_public(self) -> None:
+        """Before this server can invite anyone."""
+        view, book = await self._tracker.recent()
+        if (config := choice.made_public(view.config, view.round, book.base)) == view.config:
+            return
+        opened = transactions.unchanged(view, records.ROUND)
+        if not await self._tracker.ledger.write(transactions.configure(view, config, opened)):
+            raise Unavailable("the settings changed while this server was joining")
+        logs.event(logger, "public", paused=config.paused)
+        await self._tracker.fresh()
 
     async def _upgrade(self, view: View) -> None:
         nodes = await self._tracker.blobs.health()

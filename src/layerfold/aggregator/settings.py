@@ -1,11 +1,12 @@
 """The settings of one aggregator process."""
 
 from typing import Annotated
+from urllib.parse import urlsplit
 
 from msgspec import Meta, Struct
 
 from layerfold.protocol.names import CDN_SUFFIX
-from layerfold.support.tls import Identity
+from layerfold.support.tls import Identity, is_loopback
 
 OWN_FILES = "/v1/files/"
 _PORT = r"([1-5]?[0-9]{1,4}|6[0-4][0-9]{3}|65[0-4][0-9]{2}|655[0-2][0-9]|6553[0-5])"
@@ -68,6 +69,12 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """Scratch disk for the bodies of slow and cut uploads."""
     resume_s: Interval = 120.0
     """How long the start of a cut upload is kept."""
+
+    @property
+    def is_public(self) -> bool:
+        """Whether phones on other machines can reach this aggregator."""
+        host = urlsplit(f"//{self.listen.rpartition('//')[2]}").hostname or ""
+        return self.proxy_ends_tls or not is_loopback(host)
 
     @property
     def kernel_bytes(self) -> int:

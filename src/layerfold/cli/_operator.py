@@ -93,6 +93,12 @@ def round_settings(path: Path | None, pairs: list[str] | None) -> dict[str, Any]
     return values
 
 
+def without_saved_off(values: dict[str, Any], pairs: list[str] | None) -> dict[str, Any]:
+    """A file's "off" is no choice: `settings` prints that line when nobody has made one."""
+    is_saved = values.get("privacy") == "off" and "privacy" not in round_settings(None, pairs)
+    return {name: value for name, value in values.items() if not (is_saved and name == "privacy")}
+
+
 def confirm(consequence: str, yes: bool) -> None:
     """On standard error, so that --json stays one line. Where nobody can answer, the answer is no."""
     if not (yes or sys.stdin.isatty()):

@@ -14,6 +14,7 @@ from layerfold.cli._operator import (
     show,
     with_aggregators,
     with_storage,
+    without_saved_off,
 )
 from layerfold.cli._options import ConfigOption, JsonOption, YesOption
 from layerfold.errors import LayerfoldError
@@ -84,7 +85,8 @@ def settings(
 
     from layerfold.support.config import convert, merged
 
-    changes = round_settings(settings_file, pairs)
+    given = round_settings(settings_file, pairs)
+    changes = without_saved_off(given, pairs)
     if "learning" in changes:
         old = with_aggregators(config, lambda client: client.status(history=0)).next_settings.learning
         new = convert(merged(msgspec.to_builtins(old), changes["learning"]), type(old), "learning")
@@ -92,9 +94,7 @@ def settings(
             question_rate(new, yes)
 
     async def work(client: "OperatorClient") -> "Status":
-        # This command's own output, saved before a budget was set, says "off".
-        is_off_unasked = changes.get("privacy") == "off" and "privacy" not in round_settings(None, pairs)
-        if is_off_unasked and (await client.status(history=0)).next_settings.budget:
+        if changes != given and (await client.status(history=0)).next_settings.budget:
             raise LayerfoldError(
                 f"{settings_file} would switch privacy off, so nothing changed: take that line out, or add "
                 "--set privacy=off"

@@ -12,7 +12,9 @@ from layerfold.cli._operator import (
     round_settings,
     say,
     show,
+    with_aggregators,
     with_storage,
+    without_saved_off,
 )
 from layerfold.cli._options import ConfigOption, JsonOption, YesOption
 from layerfold.cli._torch import require_torch
@@ -72,21 +74,23 @@ def init(
     from layerfold.models.sources import open_checkpoint
     from layerfold.operator import fragility, report
     from layerfold.operator.initialise import first_config, first_spending, initialise
-    from layerfold.privacy import losses, worth
+    from layerfold.privacy import choice, losses, worth
     from layerfold.protocol import records
     from layerfold.protocol.privacy import UNCHOSEN
     from layerfold.protocol.settings import RoundSettings, check_reachable
     from layerfold.support.config import convert
     from layerfold.trust import keys
 
-    given = round_settings(settings_file, pairs)
+    given = without_saved_off(round_settings(settings_file, pairs), pairs)
     settings = convert(given, RoundSettings, "the round settings")
     check_reachable(settings)
     question_rate(settings.learning, yes or dry_run)
     named = (_pair(each, "--maker", "NAME=PUBLIC_KEY") for each in makers or ())
     public_keys = [(name, keys.load_public_key(key)) for name, key in named]
     operator = None if dry_run else load(config)
-    is_public = operator is not None and not operator.is_on_loopback
+    is_public = operator is not None and (
+        not operator.is_on_loopback or with_aggregators(config, lambda client: client.is_public())
+    )
     if model not in _BUILT_IN:
         patterns = Patterns(layers or (), head or (), freeze or ())
         checkpoint = open_checkpoint(model, patterns, _ties(tie or []), file or ())
@@ -113,8 +117,9 @@ def init(
         return
     first = first_config(settings, keys.load_key(operator.key_path), operator.load_maker_keys(), public_keys)
     opened = f"Round 1 is open for {settings.goal:,} phones, with Q = {settings.quorum}."
+    first = replace(first, privacy_choice="unjudged" if "privacy" in given else "none", is_public=is_public)
     if is_public and "privacy" not in given:
-        first, opened = replace(first, paused=True, loss=UNCHOSEN), losses.advice(UNCHOSEN, None)
+        first, opened = choice.waiting(first), losses.advice(UNCHOSEN, None)
 
     async def work(ledger: "Ledger", blobs: "Blobs") -> tuple["VersionRef", list[str]]:
         ref = await initialise(ledger, blobs, checkpoint, first)

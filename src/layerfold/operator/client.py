@@ -59,6 +59,18 @@ class OperatorClient:
     async def status(self, history: int = 50) -> Status:
         return await self._get(f"/v1/admin/status?history={history}", Status)
 
+    async def is_public(self) -> bool:
+        """Whether an aggregator says that phones on other machines can reach it. This needs no model."""
+
+        async def says_so(url: str) -> bool:
+            with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
+                async with session.get(f"{url.rstrip('/')}/healthz", ssl=self._ssl_context or True) as answer:
+                    return bool(msgspec.json.decode(await answer.read(), type=dict).get("public"))
+            return False
+
+        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(_CHOICE_S)) as session:
+            return any(await asyncio.gather(*map(says_so, self._urls)))
+
     async def pause(self) -> None:
         await self._command("POST", "/v1/admin/pause")
 

@@ -36,7 +36,7 @@ def advice(loss: Loss, budget: Budget | None) -> str:
     if loss == UNCHOSEN:
         return (
             "Training has NOT begun, because versions can reveal what people typed and nobody has chosen a "
-            "privacy budget. Run `layerfold settings --set privacy.epsilon=8 --set fleet=PHONES`, or "
+            "useful privacy budget. Run `layerfold settings --set privacy.epsilon=8 --set fleet=PHONES`, or "
             "`layerfold settings --set privacy=off`, and then `layerfold resume`."
         )
     begun = f"Rounds after version {loss.version} may have been lost, and with them some privacy budget."

@@ -36,11 +36,13 @@ def _listing(spent: Spending, *lists: Runs) -> Spending:
     return replace(spent, unprotected=tuple(runs), private_since=since)
 
 
-def after_round(base: Manifest, private: Spending | None, loss: Loss | None) -> Spending | None:
+def after_round(
+    base: Manifest, private: Spending | None, loss: Loss | None, phones: int = 0
+) -> Spending | None:
     """`private` is the round's own account, or None if it had no budget."""
     spent, more, number = private or accounting.after_plain_round(base.privacy), [], base.version + 1
     # A round that has been paused since it opened has invited nobody.
-    if private is None and not (loss and not loss.repeats_numbers):
+    if private is None and (phones or not loss or loss.repeats_numbers):
         more.append((number, number))
     if paid := losses.paid_with(loss, base):
         spent = losses.settled(spent, paid, base)

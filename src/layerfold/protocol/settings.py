@@ -43,7 +43,7 @@ class RoundSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     privacy: BudgetSettings | Literal["off"] = "off"
     """A budget bounds what versions can tell of any one phone's text.
 
-    Only a trial on loopback trains under this default. Elsewhere a new cluster waits for a budget or "off",
+    Only a trial on loopback trains under this default. Elsewhere a cluster waits for a budget or "off",
     since that choice is the consortium's, and a budget costs accuracy: journal/private-learning.md.
     """
 

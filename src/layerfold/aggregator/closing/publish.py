@@ -79,7 +79,7 @@ def version_files(
         previous=view.round.base.manifest,
         reverted_to=None,
         salt=book.base.salt or names.digest(b"salt" + view.secrets.first_key)[:16],  # 0.3.0 drew none.
-        privacy=record.after_round(book.base, spent, view.config.loss),
+        privacy=record.after_round(book.base, spent, view.config.loss, len(book.receipts)),
         layers=tuple(results[i].files if i in results else old for i, old in enumerate(book.base.layers)),
         learning=add("learning", msgspec.json.encode(learning)),
         round=RoundRecord(

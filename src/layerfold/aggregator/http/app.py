@@ -47,7 +47,7 @@ async def _page(request: web.Request) -> web.Response:
 
 
 async def _health(request: web.Request) -> web.Response:
-    return json_answer({"alive": True})
+    return json_answer({"alive": True, "public": request.app[AGGREGATOR].settings.is_public})
 
 
 async def _readiness(request: web.Request) -> web.Response:

@@ -9,15 +9,13 @@ from layerfold.aggregator.closing import retention
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import json_answer, json_body, whole_number
 from layerfold.aggregator.http.changes import changes_in, make_change, patched
-from layerfold.aggregator.http.trust_warnings import is_public
 from layerfold.aggregator.state.tracker import State
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.models.checkpoint import check_update_limits
-from layerfold.privacy import losses, worth
+from layerfold.privacy import choice, losses, worth
 from layerfold.protocol import records, tokens
 from layerfold.protocol.maker_keys import with_maker_key, without_maker_key
 from layerfold.protocol.operator import Evaluation
-from layerfold.protocol.privacy import UNCHOSEN
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.settings import RoundSettings, check_reachable
 from layerfold.storage import transactions
@@ -42,7 +40,7 @@ class OperatorRoutes:
     ) -> web.Response:
         async def make(state: State) -> tuple[Transaction, object]:
             view, config = state.view, change(state)
-            names_the_round = config.ended_round != view.config.ended_round or view.config.loss
+            names_the_round = config.ended_round != view.config.ended_round or view.config.paused
             opened = transactions.unchanged(view, records.ROUND) if names_the_round else None
             return transactions.configure(view, config, opened), answer(config)
 
@@ -58,7 +56,9 @@ class OperatorRoutes:
             if (loss := config.loss) and not (loss.settlement and loss.settlement.round < state.book.number):
                 why = losses.advice(loss, config.settings.budget)
                 raise Unavailable(why) if loss.settlement else LayerfoldError(why)
-            return replace(config, paused=False, loss=None)
+            if config.privacy_choice == "fresh" and state.view.is_ended:
+                raise Unavailable(f"round {state.book.number} is ending, since it opened under other terms")
+            return choice.resumed(config)
 
         return await self._configure(request, change, lambda _: {"paused": paused}, "pause")
 
@@ -84,18 +84,13 @@ class OperatorRoutes:
             settings = patched(state.view.config.settings, changes)
             check_reachable(settings)
             check_update_limits(state.book.base.layout, settings.max_layers)
-            is_new = _terms(settings) != _terms(state.view.config.settings)
-            if is_new and is_public(self._aggregator.settings):
-                spent = state.book.base.privacy
-                if why := worth.refusal(settings, spent, state.book.base.layout):
-                    raise LayerfoldError(f"not changed. {why}")
-            config = replace(state.view.config, settings=settings)
-            if config.loss == UNCHOSEN and "privacy" in changes:
-                loss = losses.chosen(settings.budget, state.book.number)
-                return replace(
-                    config, loss=loss, ended_round=state.book.number if loss else config.ended_round
-                )
-            return config
+            config, base = state.view.config, state.book.base
+            is_new = _terms(settings) != _terms(config.settings) or choice.is_awaited(config)
+            is_public = config.is_public or self._aggregator.settings.is_public
+            if is_new and is_public and (why := worth.refusal(settings, base.privacy, base.layout)):
+                raise LayerfoldError(f"not changed. {why}")
+            config = replace(config, settings=settings)
+            return choice.after_change(config, state.view.round, base, "privacy" in changes)
 
         return await self._configure(request, change, lambda config: config.settings, *changes)
 

@@ -1,7 +1,6 @@
 """What an operator should know about keys and certificates before it locks anyone out."""
 
 from collections.abc import Mapping, Sequence
-from urllib.parse import urlsplit
 
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.view import View
@@ -18,12 +17,6 @@ def certificates(settings: AggregatorSettings, storage: Sequence[NodeHealth]) ->
     return {holder: end for holder, end in ends_at.items() if end is not None}
 
 
-def is_public(settings: AggregatorSettings) -> bool:
-    """Whether phones on other machines can reach this aggregator."""
-    host = urlsplit(f"//{settings.listen.rpartition('//')[2]}").hostname or ""
-    return settings.proxy_ends_tls or not tls.is_loopback(host)
-
-
 def warnings(
     view: View, settings: AggregatorSettings, ends_at: Mapping[str, float], date_s: float
 ) -> list[str]:
@@ -33,7 +26,7 @@ def warnings(
             f"Key {key_id} is held by {', '.join(holders)}, so it reads no receipts: "
             "give each maker its own with `layerfold makers rotate`."
         )
-    if view.secrets.keyring is None and is_public(settings):
+    if view.secrets.keyring is None and settings.is_public:
         found.append(
             "No root key vouches for this cluster, so apps cannot follow a change of keys: "
             "run `layerfold keys endorse`."
