@@ -26,8 +26,8 @@ clusters need no setting. The role is not a setting of the node, since a running
   nodes saw three of seven, and waited for ever. A test found this, and the first fix helped only the new nodes. The audit then followed the manual, and found the operator's own
   commands stuck in the same way. So a node that has never been in a cluster no longer counts against one that answers at two addresses.
 - **A move passes through mixed lists.** Machines join one at a time, and then storage nodes leave one at a time. With five machines and six storage nodes voting, those six are a majority
-  of the voters, and from 13 storage nodes up they are also a minority that may be lost. `roles.check_move` plays the whole move first, and refuses one with such a step. The way out is to move to seven
-  machines and retire two. A test compares it with every minority of up to 15 nodes. During a move, the loss of a minority of *both* kinds at once is not covered.
+  of the voters, and from 13 storage nodes up they are also a minority that may be lost. `roles.check_move` plays the whole move first, and refuses one with such a step.
+  It now counts [minorities of both kinds](bugs/moving-the-ledger-lost-to-two-minorities.md).
 - **A client that slept through a move** knows only voters that no longer vote. Such a node answers with the new list, and the client takes only the ledger's part of it.
 
 ## Hosts behind NAT

@@ -367,11 +367,19 @@ class Faults:
         await self.settle()
 
     async def move_ledger(self):
-        """Until it ends, a minority of either kind may be lost."""
-        losing, new = self.minority(), await self.install("ledger", 5)
-        losing = self.phones.pick([losing, self.some(new, 2)])
-        await self.change("move-ledger", *(f"{node.host}={node.url}" for node in new), losing=losing)
-        self.cluster.ledger = new
+        """By the manual's steps, with a minority lost in each."""
+        cluster, new = self.cluster, await self.install("ledger", 5)
+        for node in (spare := cluster.storage[6:]):
+            cluster.storage.remove(node)
+            await self.change("retire", node.host, losing=self.minority())
+            await self.ready(cluster.stores)
+        losing = self.phones.pick([self.minority(), self.some(new[:4], 1)])
+        await self.change("move-ledger", *(f"{node.host}={node.url}" for node in new[:4]), losing=losing)
+        cluster.ledger = new[:4]
+        for node in (new[4], *spare):
+            await self.ready(cluster.stores)
+            await self.change("add", node.host, node.url, losing=self.minority())
+            (cluster.storage if node in spare else cluster.ledger).append(node)
         await self.settle()
 
     async def replace_a_ledger_node(self):

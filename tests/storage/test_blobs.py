@@ -11,7 +11,7 @@ import pytest
 
 from layerfold.errors import Missing, Unavailable
 from layerfold.protocol import records
-from layerfold.storage import messages
+from layerfold.storage import messages, salvage
 from layerfold.storage.client import spread, transfer
 from layerfold.storage.client.peer import Peer
 from layerfold.storage.node import disk
@@ -93,6 +93,9 @@ async def test_blobs_outlive_a_minority_and_never_come_back_wrong(tmp_path, monk
         rig.nodes[0].signal(signal.SIGSTOP)
         more = sums(*[10] * 100, *[spread.WHOLE_BYTES] * 20)
         await rig.blobs.put(more, storage)
+        for node in rig.nodes[1:]:  # The stopped node has nothing, and either of these may yet be lost.
+            alone = salvage.Directories([node.data])
+            assert {name: bytes(await alone.get(name)) for name in more} == more
         rig.nodes[0].kill()
         rig.nodes[1].kill()
         assert {name: await rig.blobs.get(name) for name in more} == more

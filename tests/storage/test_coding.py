@@ -6,7 +6,8 @@ import random
 
 import pytest
 
-from layerfold.storage.coding import pieces, rule
+from layerfold.errors import Unavailable
+from layerfold.storage.coding import isal, pieces, rule
 from layerfold.storage.coding.census import Census
 from tests.storage.rig import a_sum
 
@@ -112,3 +113,19 @@ def test_pieces_of_other_bytes_or_another_cut_give_nothing():
     blob = a_sum(data := os.urandom(999))
     assert pieces.join(blob, dict(pieces.cut(blob, os.urandom(999), 2, [0, 3]))) is None
     assert pieces.join(blob, dict(pieces.cut(blob, data, 2, [0]) + pieces.cut(blob, data, 3, [1, 2]))) is None
+
+
+@pytest.mark.parametrize("k", [2, 7])
+@pytest.mark.parametrize("size", [70_001, 9 << 20])
+@pytest.mark.parametrize("wrong", [slice(0, 1), slice(-1, None), slice(5, None, 4096)])
+def test_wrong_parity_is_never_given_a_name(monkeypatch, k, size, wrong):
+    encode, data = isal.encode, random.Random(0).randbytes(size)
+
+    def faulty(rows, numbers, into):
+        encode(rows, numbers, into)
+        into[-1][wrong] ^= 4
+
+    assert len(pieces.cut(a_sum(data), data, k, range(2 * k))) == 2 * k
+    monkeypatch.setattr(isal, "encode", faulty)
+    with pytest.raises(Unavailable, match="parity"):
+        pieces.cut(a_sum(data), data, k, range(2 * k))

@@ -1,8 +1,10 @@
 import errno
+import fcntl
 import io
 import mmap
 import os
 import re
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -10,6 +12,8 @@ import pytest
 
 from layerfold.protocol import names
 from layerfold.storage.node import disk
+from layerfold.storage.node.datadir import DataDir
+from layerfold.storage.settings import StorageSettings
 from tests.storage.rig import a_sum
 
 
@@ -130,3 +134,84 @@ def test_a_fork_does_not_copy_the_memory_of_direct_io(store):
             if int(mapping[0], 16) <= start < int(mapping[1], 16):
                 flags = mapping[2].split()
     assert "dc" in flags
+
+
+def test_writes_that_begin_together_leave_the_reserve(store, monkeypatch):
+    monkeypatch.setattr(store, "free_bytes", lambda: disk.RESERVE_BYTES + 5)
+
+    def meanwhile(view):
+        with pytest.raises(OSError, match="full"):
+            put(store, b"two")
+        view[:] = b"one"
+
+    store.write([(a_sum(b"one"), 3)], meanwhile)
+    assert store.load(put(store, b"two")) == b"two"
+
+
+def test_a_write_is_not_acknowledged_on_a_disk_that_was_swapped(store, tmp_path):
+    store.root.rename(tmp_path / "hidden")
+    disk.Disk(store.root).prepare()
+    with pytest.raises(OSError, match="no longer the folder"):
+        put(store, b"one")
+
+
+def test_a_read_only_disk_still_opens_and_serves(store, monkeypatch):
+    name = put(store, b"one")
+    (store.root / "incoming/left").touch()
+
+    def refuse(*_, **__):
+        raise OSError(errno.EROFS, "Read-only file system")
+
+    for call in ("unlink", "rmdir", "mkdir"):
+        monkeypatch.setattr(os, call, refuse)
+    (again := disk.Disk(store.root)).prepare()
+    assert again.load(name) == b"one"
+
+
+def test_a_filesystem_that_refuses_our_direct_blocks_is_used_through_its_cache(store, monkeypatch):
+    flags = {}
+    monkeypatch.setattr(fcntl, "fcntl", lambda fd, command, value=0: flags.update({fd: value}) or 0)
+
+    def strict(real, descriptor, memory):
+        if flags.pop(descriptor, os.O_DIRECT) & os.O_DIRECT:
+            raise OSError(errno.EINVAL, "Invalid argument")
+        return real(descriptor, memory)
+
+    for call in ("write", "readv"):
+        monkeypatch.setattr(os, call, partial(strict, getattr(os, call)))
+    assert [bytes(chunk) for chunk in store.read(put(store, b"one"))] == [b"one"]
+
+
+class PowerCut:
+    """Keeps what a power cut is sure to leave: each file's bytes and each folder's names as last synced."""
+
+    def __init__(self, monkeypatch):
+        self._synced, fsync = {}, os.fsync
+
+        def noting(descriptor):
+            path = Path(f"/proc/self/fd/{descriptor}")
+            inode = os.fstat(descriptor).st_ino
+            is_folder = path.is_dir()
+            self._synced[inode] = (
+                {e.name: e.inode() for e in os.scandir(path)} if is_folder else path.read_bytes()
+            )
+            fsync(descriptor)
+
+        monkeypatch.setattr(os, "fsync", noting)
+
+    def left(self, top, path):
+        found = self._synced.get(top.stat().st_ino)
+        for part in path.relative_to(top).parts:
+            found = self._synced.get((found or {}).get(part))
+        return found
+
+
+async def test_whatever_a_node_has_acknowledged_outlasts_a_power_cut(tmp_path, monkeypatch):
+    cut = PowerCut(monkeypatch)
+    settings = StorageSettings(name="a", data_dir=str(tmp_path / "data"), nodes={"a": "http://127.0.0.1:1"})
+    async with DataDir(settings) as data:
+        data.remember(epoch=7)
+        assert cut.left(tmp_path, data.path / "node.json") == (data.path / "node.json").read_bytes()
+        (store := disk.Disk(data.blobs)).prepare()
+        for folder, name in (("sums", a_sum(b"one")), ("v1", names.version_file(1, "weights", b"one").name)):
+            assert cut.left(tmp_path, data.blobs / folder / put(store, b"one", name)) == b"one"

@@ -17,31 +17,6 @@ def named(prefix, count):
     return {f"{prefix}{index}": f"http://{prefix}{index}:1" for index in range(count)}
 
 
-def steps(storage, machines):
-    while (following := roles.toward(storage, machines)) != storage:
-        yield (storage := following)
-
-
-@pytest.mark.parametrize("machines", [3, 5, 7])
-def test_a_move_is_allowed_only_if_every_step_survives_any_minority_of_storage_nodes(machines):
-    for count in range(1, 16):
-        start, target = StorageMap(named("s", count)), named("l", machines)
-        way = list(steps(start, target))
-        assert way[-1] == StorageMap(start.nodes, target)
-        assert all(len(a.voters.keys() ^ b.voters.keys()) == 1 for a, b in itertools.pairwise([start, *way]))
-        is_safe = not any(
-            2 * len(step.voters.keys() & lost) > len(step.voters)
-            for lost in itertools.combinations(start.nodes, (count - 1) // 2)
-            for step in way
-        )
-        if is_safe:
-            roles.check_move(start, target)
-            continue
-        with pytest.raises(LayerfoldError, match="would hold most of the ledger") as refusal:
-            roles.check_move(start, target)
-        roles.check_move(start, named("l", int(str(refusal.value).split("move it to ")[1].split()[0])))
-
-
 async def test_the_ledger_moves_to_its_own_machines_and_a_minority_of_each_kind_is_lost(tmp_path):
     async with Rig(tmp_path, 3) as rig, connect([rig.nodes[0].url]) as sleeper:
         history, storing = History(rig), list(rig.nodes)

@@ -3,13 +3,15 @@ import os
 import pytest
 
 from layerfold.errors import LayerfoldError
+from layerfold.protocol import records
 from layerfold.storage import membership
-from tests.storage.rig import Node, Rig
-from tests.storage.versions import History
+from layerfold.storage.node.etcd.admin import EtcdAdmin
+from tests.storage.rig import Node, Rig, until
+from tests.storage.versions import History, encode
 
 
-def newcomer(rig, name):
-    node = Node(rig, name)
+def newcomer(rig, name, is_ledger_node=False):
+    node = Node(rig, name, is_ledger_node)
     rig.nodes = [other for other in rig.nodes if other.name != name] + [node]
     node.start()
     return node
@@ -65,4 +67,144 @@ async def test_every_original_node_can_leave_and_nothing_is_lost(tmp_path):
             await membership.retire(rig.cluster, node.name)
             await node.says("not in the cluster")
             node.kill()
+        await history.publish()
+
+
+class Killed(BaseException):
+    pass
+
+
+async def run_killed_at_each_step(monkeypatch, rig, command, after_each=None):
+    """Each run dies just after it changes the lists or etcd's members, until one has nothing left to do."""
+    lists, write, remove = [await rig.storage()], rig.ledger.write, EtcdAdmin.remove
+
+    async def write_and_die(transaction):
+        revision = await write(transaction)
+        if (storage := await rig.storage()) != lists[-1]:
+            lists.append(storage)
+            if after_each:
+                await after_each(storage)
+            raise Killed
+        return revision
+
+    async def remove_and_die(admin, member):
+        await remove(admin, member)
+        if member.name not in removed:
+            removed.add(member.name)
+            raise Killed
+
+    removed = set()
+    with monkeypatch.context() as patched:
+        patched.setattr(rig.ledger, "write", write_and_die)
+        patched.setattr(EtcdAdmin, "remove", remove_and_die)
+        while True:
+            try:
+                await command()
+            except Killed:
+                continue
+            return lists
+
+
+async def test_a_node_that_works_is_replaced_under_its_name_without_a_step_down(tmp_path, monkeypatch):
+    async with Rig(tmp_path, 3) as rig:
+        history, (victim, _, old) = History(rig), rig.nodes
+        rig._stack.callback(old.kill)
+        await history.publish()
+        await history.commit(os.urandom(100_000))
+        rig.nodes[2] = new = Node(rig, old.name)
+        new.data = tmp_path / "new"
+        new.start()
+        await new.says("not in the cluster")
+
+        async def lose_a_disk(storage):
+            if len(storage.nodes) == 3 and new.url in storage.nodes.values():
+                victim.wipe()
+                victim.start()
+
+        command = lambda: membership.replace(rig.cluster, new.name, new.name, new.url, 120)  # noqa: E731
+        lists = await run_killed_at_each_step(monkeypatch, rig, command, lose_a_disk)
+        assert [len(storage.nodes) for storage in lists] == [3, 3, 4, 3]
+        old.wipe()
+        assert lists[-1].nodes == {node.name: node.url for node in rig.nodes}
+        await rig.ready()
+        await rig.check_outlasts_any_minority(history.needed())
+
+
+async def test_a_dead_nodes_replacement_and_a_move_finish_when_they_are_run_again(tmp_path, monkeypatch):
+    async with Rig(tmp_path, 3) as rig:
+        history = History(rig)
+        await history.publish()
+        await history.commit(os.urandom(100_000))
+        rig.nodes.pop().wipe()
+        await (new := newcomer(rig, "s3")).says("not in the cluster")
+        await run_killed_at_each_step(
+            monkeypatch, rig, lambda: membership.replace(rig.cluster, "s2", "s3", new.url, 120)
+        )
+        await rig.check_outlasts_any_minority(history.needed())
+
+        machines = [newcomer(rig, f"l{index}", is_ledger_node=True) for index in range(3)]
+        for node in machines:
+            await node.says("not in the cluster")
+        urls = {node.name: node.url for node in machines}
+        lists = await run_killed_at_each_step(
+            monkeypatch, rig, lambda: membership.move_ledger(rig.cluster, urls, 120)
+        )
+        assert (len(lists), lists[-1].voters) == (7, urls)
+        await history.publish()
+
+
+async def test_rotten_pieces_are_mended_before_a_node_leaves(tmp_path, monkeypatch):
+    monkeypatch.setattr("layerfold.storage.client.spread.PATIENCE_S", 60)
+    async with Rig(tmp_path, 3) as rig:
+        history, (rotten, _, leaving) = History(rig), rig.nodes
+        await history.publish()
+        live = await history.commit(os.urandom(100_000))
+        rotten.files(live)[0].write_bytes(b"rot")
+
+        async def erase(_):
+            leaving.wipe()
+
+        await run_killed_at_each_step(
+            monkeypatch, rig, lambda: membership.retire(rig.cluster, leaving.name, 120), erase
+        )
+        await rig.check_outlasts_any_minority([live])
+
+
+async def test_a_node_that_has_left_is_read_from_and_waited_for_while_it_is_needed(tmp_path, monkeypatch):
+    monkeypatch.setattr("layerfold.storage.client.spread.PATIENCE_S", 60)
+    async with Rig(tmp_path, 3, ledger_nodes=1) as rig:
+        history, (emptied, _, leaving, _) = History(rig), rig.nodes
+        await history.publish()
+        live = await history.commit(os.urandom(100_000))
+        leaving.kill()
+        emptied.wipe()
+        storage = await rig.storage()
+        del storage.nodes[leaving.name]
+        await rig.set(
+            {records.STORAGE: encode(storage), records.RESHAPED: encode({leaving.name: leaving.url})}
+        )
+        await rig.start(emptied)
+        with pytest.raises(LayerfoldError, match="1 blobs are on no listed node"):
+            await membership.retire(rig.cluster, leaving.name, 120)
+        leaving.start()
+        await until(leaving.info)
+        await membership.retire(rig.cluster, leaving.name, 120)
+        leaving.wipe()
+        await rig.check_outlasts_any_minority([live])
+
+
+async def test_one_node_grows_to_three_that_all_list_each_other(tmp_path):
+    async with Rig(tmp_path, 1) as rig:
+        history = History(rig)
+        await history.publish()
+        rig.nodes += (new := [Node(rig, "s1"), Node(rig, "s2")])
+        for node in new:
+            node.start()
+        for node in new:
+            await until(node.info)
+        with pytest.raises(LayerfoldError, match="in its own settings"):
+            await membership.add(rig.cluster, "s1", new[0].url.replace("127.0.0.1", "localhost"), 5)
+        for node in new:
+            await membership.add(rig.cluster, node.name, node.url, 120)
+        await rig.check_outlasts_any_minority(history.needed())
         await history.publish()

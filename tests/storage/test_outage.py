@@ -56,6 +56,7 @@ async def test_the_nodes_are_those_of_the_newest_list_and_not_of_the_settings():
 
     class Settings:
         map, nodes, all_urls = StorageMap({}), (), ("http://a", "http://b", "http://retired")
+        tell_apart = Mock()
 
         async def info(self, url):
             if url not in ("http://a", "http://d"):

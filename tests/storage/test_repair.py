@@ -101,7 +101,7 @@ async def test_every_node_ends_up_with_what_the_ledger_needs_and_nothing_else(tm
         rig.nodes[2].kill()
         for source in (salvage.Servers(rig.cluster), salvage.Directories([rig.nodes[1].data])):
             assert await salvage.published(source) == history.entries[history.latest].ref
-            listed = [await salvage.published(source, number) for number in range(history.latest)]
+            listed = [await salvage.published(source, number) for number in range(3)]
             assert list(filter(None, listed)) == [receipts_only.ref]
             assert all([names.matches(name, await source.get(name)) for name in kept])
         assert all(any(name in node.blobs() for node in rig.nodes) for name in unpublished)

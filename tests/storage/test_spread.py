@@ -69,6 +69,7 @@ class Cluster:
 
         self.peers = [peer.Peer(str(index), node) for index, node in enumerate(self.nodes)]
         known = {"nodes": self.map.nodes, "urls": list(self.map.nodes), "sound": lambda: None, "call": call}
+        known["tell_apart"] = lambda _: None
         self.client = blobs.BlobClient(SimpleNamespace(at=lambda url: self.peers[int(url)], **known))
 
     async def put(self, size=spread.WHOLE_BYTES + 1):

@@ -112,7 +112,10 @@ def move_ledger(
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
-    """Move the ledger off the storage nodes, to machines of its own, while rounds run."""
+    """Move the ledger off the storage nodes, to machines of its own, while rounds run.
+
+    Name four machines, and `nodes add` the fifth. With over six storage nodes, retire the rest meanwhile.
+    """
     from layerfold.storage import membership
 
     urls = dict(pair.partition("=")[::2] for pair in machines)

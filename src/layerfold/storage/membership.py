@@ -2,14 +2,15 @@
 
 A blob is durable under the list that it was written for. After one node comes or goes, it still outlasts any
 minority of the new list. After two it may not. So the list changes by one node at a time, and only once a
-majority do their part (`coding/rule.py`) for every blob from before the last change.
+majority do their part (`coding/rule.py`) for every blob from before the last change. Before a storage node
+goes, the others check what they hold, so that damage is mended while it still counts.
 """
 
 import asyncio
 import time
 from collections.abc import Callable, Collection, Mapping
-
-import msgspec
+from dataclasses import dataclass
+from functools import partial
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import records
@@ -19,6 +20,8 @@ from layerfold.storage.settings import checked_name, checked_url
 
 PATIENCE_S = 600.0
 STOPPING_S = 15.0
+STARTING_S = 20.0
+PAUSE_S = 0.2
 Nodes = Mapping[str, str]
 Edit = Callable[[records.StorageMap], records.StorageMap]
 
@@ -37,49 +40,48 @@ async def survey(cluster: Cluster) -> tuple[Nodes, dict[str, messages.NodeInfo]]
 async def add(cluster: Cluster, name: str, url: str, patience_s: float = PATIENCE_S) -> None:
     """Return once the node, which must be running, is ready in the role that its settings give it.
 
-    Safe to run again.
+    Like every change, it is safe to run again.
     """
     url, info = await _checked_newcomer(cluster, name, url)
-    await _change(
-        cluster, lambda old: roles.added(old, name, url, info.is_ledger_machine), patience_s, {name}
-    )
+    edit = partial(roles.added, name=name, url=url, is_ledger_machine=info.is_ledger_machine)
+    await _Change(cluster, edit, {url}).make(patience_s)
 
 
 async def retire(cluster: Cluster, name: str, patience_s: float = PATIENCE_S) -> None:
     """Return once the other nodes no longer need this one, dead or alive."""
-    _require_known((await survey(cluster))[0], [name])
-    await _change(cluster, lambda old: roles.retired(old, name), patience_s, set())
+    await survey(cluster)
+    await _Change(cluster, partial(roles.retired, name=name), set(), {name}).make(patience_s)
 
 
 async def replace(cluster: Cluster, old: str, name: str, url: str, patience_s: float = PATIENCE_S) -> None:
     url, info = await _checked_newcomer(cluster, name, url)
-    nodes, found = await survey(cluster)
-    _require_known(nodes, [old])
-    if info.is_ledger_machine != (cluster.peers.map.holds(old) == "ledger"):
+    storage, goes = cluster.peers.map, {old, roles.leaving(old)} if old == name else {old}
+    listed = next(
+        (other for other, at in storage.everyone.items() if other in goes and (other, at) != (name, url)),
+        None,
+    )
+    if listed and info.is_ledger_machine != (storage.holds(listed) == "ledger"):
         raise LayerfoldError(f"one of {old} and {name} is a ledger node, and the other a storage node")
-    if old == name and nodes[old] == url:
-        return await add(cluster, name, url, patience_s)
-    if old != name and old in found and found[old].ready:
-        await add(cluster, name, url, patience_s)
-        await retire(cluster, old, patience_s)
-    else:
-        # A dead node in a longer list would only raise the size of a majority.
-        await retire(cluster, old, patience_s)
-        await add(cluster, name, url, patience_s)
+    works = listed is not None and await _works(cluster, listed)
+    if works and listed == name:
+        await _require_this_release(cluster)
+    edit = partial(
+        roles.replaced, old=old, name=name, url=url, is_ledger_machine=info.is_ledger_machine, old_works=works
+    )
+    await _Change(cluster, edit, {url}, goes).make(patience_s)
 
 
 async def move_ledger(cluster: Cluster, machines: Nodes, patience_s: float = PATIENCE_S) -> None:
-    """Return once these running ledger nodes keep the ledger, and no storage node does. Safe to run again."""
+    """Return once these running ledger nodes keep the ledger, and no storage node does."""
     urls = {}
     for name, url in machines.items():
         urls[name], info = await _checked_newcomer(cluster, name, url)
         if not info.is_ledger_machine or name in cluster.peers.nodes:
             raise LayerfoldError(f"{name} is a storage node: list it under ledger_nodes, with a new name")
-    nodes, found = await survey(cluster)
-    if unfit := [n for n in nodes if n not in found or found[n].ledger_format < records.LEDGER_FORMAT]:
-        raise LayerfoldError(f"every node must be running this release, and {', '.join(unfit)} is not")
+    if not cluster.peers.map.ledger_nodes:
+        await _require_this_release(cluster, silent_too=True)
     roles.check_move(cluster.peers.map, urls)
-    await _change(cluster, lambda old: roles.toward(old, urls), patience_s, set(urls))
+    await _Change(cluster, partial(roles.toward, machines=urls), set(urls.values())).make(patience_s)
 
 
 async def declare_lost(cluster: Cluster, names: Collection[str]) -> None:
@@ -122,52 +124,138 @@ async def _checked_newcomer(cluster: Cluster, name: str, url: str) -> tuple[str,
         raise LayerfoldError(f"start `layerfold storage` at {url} first ({error})") from None
     if info.name != checked_name(name):
         raise LayerfoldError(f"the node at {url} is called {info.name!r}, not {name!r}")
+    if not info.is_at(url):
+        raise LayerfoldError(f"{name} has the URL {info.url} in its own settings, and joins under no other")
     if any(node.ledger == "sqlite" for node in (info, *members)):
         raise LayerfoldError("an SQLite ledger has one node: back it up, and restore it into an etcd cluster")
     if info.formed and info.cluster and all(info.cluster != member.cluster for member in members):
         raise LayerfoldError(
             f"{name} belongs to another cluster: give it an empty data_dir, and list these nodes"
         )
+    if cluster.peers.map.everyone.get(name) != url:
+        await _introduce(cluster, name, url)
     return url, info
 
 
-async def _change(cluster: Cluster, edit: Edit, patience_s: float, awaited: set[str]) -> None:
-    deadline = time.monotonic() + patience_s
-    while True:
+async def _introduce(cluster: Cluster, name: str, url: str) -> None:
+    """A listed node that cannot join raises the size of a majority, so it must find the cluster first."""
+    deadline = time.monotonic() + STARTING_S
+    while not (info := await cluster.peers.info(url, 10.0, strangers=True)).epoch:
+        if time.monotonic() > deadline:
+            raise LayerfoldError(f"{name} has not found this cluster, so nothing was changed: {info.detail}")
+        if info.url:  # An older release has to find it alone.
+            await cluster.peers.call(url + messages.INVITE, cluster.peers.cluster, bool, 5.0)
+        await asyncio.sleep(PAUSE_S)
+
+
+async def _works(cluster: Cluster, name: str) -> bool:
+    """Whether its pieces and its vote can still be had, ready or not. It may be in the middle of a start."""
+    storage, deadline = cluster.peers.map, time.monotonic() + STARTING_S
+    while time.monotonic() < deadline:
         try:
-            if await _step(cluster, edit, awaited):
-                return
-        except Unavailable as error:
-            if time.monotonic() > deadline:
-                raise Unavailable(f"gave up after {patience_s:g} s: {error}") from None
-        await asyncio.sleep(0.2)
-
-
-async def _step(cluster: Cluster, edit: Edit, awaited: set[str]) -> bool:
-    entry = (await cluster.ledger.read(records.STORAGE)).entries.get(records.STORAGE)
-    if not entry:
-        raise Unavailable("the storage nodes have not formed a cluster yet")
-    old = msgspec.json.decode(entry.value, type=records.StorageMap)
-    cluster.blobs.use(old)
-    new, found = edit(old), await cluster.peers.survey(old.everyone)
-    whole = {name for name, info in found.items() if info.ready and info.synced_epoch >= entry.revision}
-    storing, voting = old.nodes.keys() & new.nodes.keys(), old.voters.keys() & new.voters.keys()
-    enough = all(len(whole & staying) >= messages.majority(len(staying)) for staying in (storing, voting))
-    if not enough or not awaited & old.everyone.keys() <= whole:
-        behind = old.everyone.keys() - whole
-        lagging = (f"{name}: {found[name].detail if name in found else 'no answer'}" for name in behind)
-        raise Unavailable(f"too few nodes are caught up ({'; '.join(sorted(lagging))})")
-    admin = EtcdAdmin(cluster.peers, found[min(whole & voting)].ledger_url)
-    voters = [member for member in await admin.members() if member.name and not member.is_learner]
-    if strays := [member.name for member in voters if member.name not in old.voters]:
-        raise Unavailable(f"etcd still lists {strays[0]}")
-    if new == old:
-        return True
-    # The first write shuts out other changes. A node leaves etcd before it leaves the list, because the
-    # start-up rule starts only a majority of the list, which might be too few of a larger etcd.
-    if revision := await cluster.ledger.write(transactions.reshape(entry.revision, old)):
-        for member in voters:
-            if member.name not in new.voters:
-                await admin.remove(member)
-        await cluster.ledger.write(transactions.reshape(revision, new))
+            info = await cluster.peers.info(storage.everyone[name])
+            if name not in (info.name, roles.leaving(info.name)):
+                return False
+            if info.serving or name not in storage.voters:
+                return True
+        except Unavailable:
+            if not name.endswith(roles.leaving("")):  # which makes a node start again
+                return False
+        await asyncio.sleep(PAUSE_S)
     return False
+
+
+async def _require_this_release(cluster: Cluster, silent_too: bool = False) -> None:
+    nodes, found = await survey(cluster)
+    if unfit := [name for name in nodes if (not found[name].url if name in found else silent_too)]:
+        raise LayerfoldError(f"every node must be running this release, and {', '.join(unfit)} is not")
+
+
+@dataclass
+class _Change:
+    """Each step follows from the ledger's lists alone, so a change that was cut short goes on from there."""
+
+    cluster: Cluster
+    edit: Edit
+    newcomers: Collection[str]
+    """URLs. Once one is listed, nothing goes on until it is ready."""
+    leavers: Collection[str] = ()
+    """The names that the node which goes may have."""
+    has_checked: bool = False
+
+    async def make(self, patience_s: float) -> None:
+        deadline = time.monotonic() + patience_s
+        while True:
+            try:
+                if await self._step():
+                    return
+            except Unavailable as error:
+                if time.monotonic() > deadline:
+                    raise Unavailable(f"gave up after {patience_s:g} s: {error}") from None
+            await asyncio.sleep(PAUSE_S)
+
+    async def _step(self) -> bool:
+        ledger, peers = self.cluster.ledger, self.cluster.peers
+        snapshot = await ledger.read(records.STORAGE, records.RESHAPED)
+        if not (old := snapshot.decoded(records.STORAGE, records.StorageMap)):
+            raise Unavailable("the storage nodes have not formed a cluster yet")
+        epoch, retired = snapshot.revision_of(records.STORAGE), roles.last_retired(snapshot)
+        self.cluster.blobs.use(old)
+        if self.leavers and (old.everyone | retired).keys().isdisjoint(self.leavers):
+            _require_known(old.everyone, sorted(self.leavers))
+        new, found = self.edit(old), await peers.survey(old.everyone)
+        guide = self._require_caught_up(old, new, found, epoch)
+        admin = EtcdAdmin(peers, guide.ledger_url)
+        members = [member for member in await admin.members() if member.name]
+        for name in (member.name for member in members if not member.is_learner):
+            # One that died before it could take its new name may go with this step.
+            is_going = roles.is_listed(name, old.voters) and not roles.is_listed(name, new.voters)
+            if name not in old.voters and not is_going:
+                raise Unavailable(f"etcd still lists {name}")
+        if new == old:
+            for name in retired.keys() & set(self.leavers):
+                await self._require_not_needed(name, retired[name], found)
+            return True
+        # The first write shuts out other changes, and has every node check its pieces.
+        if not (revision := await ledger.write(transactions.reshape(epoch, old, retired))):
+            return False
+        if not (self.has_checked or set(old.nodes.values()) <= set(new.nodes.values())):
+            self.has_checked = True
+            return False
+        # A node leaves etcd before it leaves the list, because the start-up rule starts only a majority of
+        # the list, which might be too few of a larger etcd.
+        for member in members:
+            if not roles.is_listed(member.name, new.voters):
+                await admin.remove(member)
+        gone = {name: url for name, url in old.everyone.items() if url not in new.everyone.values()}
+        await ledger.write(transactions.reshape(revision, new, gone or retired))
+        return False
+
+    def _require_caught_up(
+        self,
+        old: records.StorageMap,
+        new: records.StorageMap,
+        found: Mapping[str, messages.NodeInfo],
+        epoch: int,
+    ) -> messages.NodeInfo:
+        """Return a voter that stays."""
+        at = {old.everyone[name]: info for name, info in found.items()}
+        whole = {url for url, info in at.items() if info.synced_epoch >= epoch and info.is_sound}
+        storing, voting = (
+            set(a.values()) & set(b.values()) for a, b in ((old.nodes, new.nodes), (old.voters, new.voters))
+        )
+        # A majority would do if no piece were rotten. Each that can still find and mend one is waited for.
+        able = {url for url in storing & at.keys() if at[url].ready or at[url].is_mending}
+        awaited = able.union(url for url in self.newcomers if url in old.everyone.values())
+        if awaited - whole or any(len(whole & s) < messages.majority(len(s)) for s in (storing, voting)):
+            behind = (name for name, url in old.everyone.items() if url not in whole)
+            lagging = (f"{name}: {found[name].detail if name in found else 'no answer'}" for name in behind)
+            raise Unavailable(f"too few nodes are caught up ({'; '.join(sorted(lagging))})")
+        return at[min(whole & voting)]
+
+    async def _require_not_needed(self, name: str, url: str, found: Mapping[str, messages.NodeInfo]) -> None:
+        if count := max(info.stranded_blobs for info in found.values()):
+            why = f"{name} has left the list, but {count} blobs are on no listed node, and it may have them"
+            if await self.cluster.peers.survey({name: url}):
+                raise Unavailable(why)
+            raise LayerfoldError(f"{why}. If its disk still exists, start it and run this again")

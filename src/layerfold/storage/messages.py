@@ -10,6 +10,7 @@ from layerfold.protocol.records import StorageMap
 
 NODE = "/v1/node"  # GET: NodeInfo
 LOST = "/v1/lost"  # POST a Word
+INVITE = "/v1/invite"  # POST a cluster's id: a node that has never been in one may believe that one
 RESTART = "/v1/restart"  # POST a `life`: stop the etcd member of that life, and start it by the rule
 DOUBT = "/v1/doubt"  # POST: its copy of the ledger seems damaged, so compare it now
 LIFE_OF = "/v1/life-of"  # POST a node's name: the `life` that answers at that node's URL, or ""
@@ -34,6 +35,8 @@ WANT_HEADER = "Layerfold-Want"
 blob that it has whole. Older releases send no such header, and get only whole blobs."""
 CAUGHT_UP_HEADER = "Layerfold-Caught-Up"
 """Present if the sender has refilled."""
+FULL = "the disk is full"
+MENDING = "mending"
 OTHER_HASH = "have another hash"
 PIECES_FORMAT = 3
 """Nodes that read this ledger format know pieces."""
@@ -48,6 +51,10 @@ Phase = Literal["waiting", "starting", "running"]
 
 def majority(count: int) -> int:
     return count // 2 + 1
+
+
+def misdirected(info: "NodeInfo") -> str:
+    return f"its address leads to {info.name}, which is at {info.url}: correct the address"
 
 
 def describe_batch(sizes: Mapping[str, int]) -> str:
@@ -91,6 +98,8 @@ class Word(Struct, frozen=True):
 
 class NodeInfo(Struct, frozen=True, kw_only=True):
     name: str
+    url: str = ""
+    """Its own, by its settings. Releases up to 0.3.0 do not say."""
     ready: bool
     detail: str
     ledger: Literal["etcd", "sqlite"]
@@ -106,6 +115,8 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     """The storage epoch at which it last read `nodes`. 0 if they come from its settings."""
     synced_epoch: int
     """It does its part, by the rule, for every blob that the ledger named when this epoch began."""
+    stranded_blobs: int = 0
+    """Those that no listed node can give, and that the silent node which left the list last may have."""
     life: str
     """Changes whenever its etcd member stops."""
     launched_in: str
@@ -127,6 +138,18 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     @property
     def map(self) -> StorageMap:
         return StorageMap(self.nodes, self.ledger_nodes)
+
+    def is_at(self, url: str) -> bool:
+        return self.url in (url, "")
+
+    @property
+    def is_sound(self) -> bool:
+        """Ready, or it would be with more room."""
+        return self.ready or self.detail == FULL
+
+    @property
+    def is_mending(self) -> bool:
+        return self.detail.startswith(MENDING)
 
     @property
     def starting(self) -> bool:

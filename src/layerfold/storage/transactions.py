@@ -368,8 +368,8 @@ def backed_up(finished: LastBackup) -> Transaction:
     return Transaction("backup", {}, {records.BACKUP: encode(finished)})
 
 
-def reshape(storage_revision: int, storage: records.StorageMap) -> Transaction:
-    puts = {records.STORAGE: encode(storage), records.RESHAPED: b""}
+def reshape(storage_revision: int, storage: records.StorageMap, retired: dict[str, str]) -> Transaction:
+    puts = {records.STORAGE: encode(storage), records.RESHAPED: encode(retired)}
     return Transaction("nodes", {records.STORAGE: storage_revision}, puts)
 
 

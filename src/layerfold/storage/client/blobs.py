@@ -37,6 +37,7 @@ class BlobClient:
             async with self._lanes if is_large else contextlib.nullcontext():
                 await spread(batch, peers, is_large, self._paces)
 
+        self._peers.tell_apart(storage)
         self._peers.sound()
         peers, jobs = [self._peers.at(url) for url in storage.nodes.values()], list(batched(blobs))
         await each(jobs, store, min(len(jobs), 2 * BATCHES_AT_ONCE))
@@ -54,6 +55,7 @@ class BlobClient:
                     some = listed[start : start + NAMES_PER_REQUEST]
                     census.add(node, await self._peers.call(url + messages.HELD, some, list[str], patience_s))
 
+        self._peers.tell_apart(storage)
         census, listed = Census(storage.nodes), list(blobs)
         asking = [asyncio.create_task(ask(node, url)) for node, url in storage.nodes.items()]
         try:
@@ -66,14 +68,17 @@ class BlobClient:
                 task.cancel()
         return census
 
-    async def get(self, name: str, likely_at: str | None = None) -> names.Bytes:
-        """`likely_at` is the URL of a node that may well have it whole."""
+    async def get(
+        self, name: str, likely_at: str | None = None, retired: Collection[str] = ()
+    ) -> names.Bytes:
+        """`likely_at` is the URL of a node that may well have it whole. The `retired` are asked too."""
         if names.parse(name) is None:
             raise Missing(f"not a blob's name: {name[:200]!r}")
         self._peers.sound()
         # Until the list has been read, the URLs may be only some of the nodes.
         sources, are_all = list(map(self._peers.at, self._peers.urls)), bool(self._peers.nodes)
-        gather = Gather(name, sources, are_all, lambda peer: self._tell(peer, messages.CHECK, [name]))
+        also = list(map(self._peers.at, retired))
+        gather = Gather(name, sources, are_all, lambda peer: self._tell(peer, messages.CHECK, [name]), also)
         return await gather.run(next((peer for peer in sources if peer.url == likely_at), None))
 
     async def get_small(self, wanted: list[str]) -> dict[str, bytes]:

@@ -15,6 +15,10 @@ from layerfold.support.sharing import wait_for_event
 LOOK_EVERY_S = 0.2
 
 
+class Stranded(Lost):
+    """The listed nodes cannot give it, and a node that has left the list did not answer."""
+
+
 @dataclass(eq=False)
 class _Read:
     transfer: Transfer
@@ -31,15 +35,18 @@ class Gather:
         sources: Sequence[Peer],
         are_all: bool,
         report_damage: Callable[[Peer], Awaitable[None]],
+        retired: Sequence[Peer] = (),
     ) -> None:
+        """`retired` nodes are read from too, but what they lack proves nothing."""
         self._blob, self._sources, self._are_all = blob, sources, are_all
+        self._retired = set(retired) - set(sources)
         self._report_damage = report_damage
-        self._untried = set(sources)
+        self._untried = {*sources, *retired}
         self._have_whole: list[Peer] = []
         """Nodes that were asked for pieces, and have the whole blob."""
         self._reads: dict[asyncio.Task[Answer], _Read] = {}
         self._found: dict[str, names.Bytes] = {}
-        self._answered = self._sure = 0
+        self._answered, self._sure = set[Peer](), set[Peer]()
         self._reasons: dict[str, str] = {}
         self._is_unsound = False
         """Enough pieces came, and did not give the blob. Another cut of it, or a whole copy, still may."""
@@ -117,13 +124,15 @@ class Gather:
         else:
             sound, is_damaged, is_caught_up = task.result()
             self._found |= sound
-            self._answered += 1
-            self._sure += is_caught_up and not is_damaged
+            self._answered.add(peer)
+            if is_caught_up and not is_damaged:
+                self._sure.add(peer)
             has = f"it has only {len(sound)} of the pieces" if sound else "it has no copy"
             self._reasons[peer.url] = "its copy is damaged" if is_damaged else has
 
     def _verdict(self) -> type[Unavailable]:
         """By the rule, any majority of nodes that have caught up can give a blob that was ever durable."""
-        if self._are_all and self._answered == len(self._sources):
-            return Lost
-        return Missing if self._sure >= messages.majority(len(self._sources)) else Unavailable
+        if self._are_all and self._answered.issuperset(self._sources):
+            return Stranded if self._retired - self._answered else Lost
+        is_sure = len(self._sure - self._retired) >= messages.majority(len(self._sources))
+        return Missing if is_sure else Unavailable

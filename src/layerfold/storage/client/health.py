@@ -23,9 +23,13 @@ async def health(peers: Peers) -> list[NodeHealth]:
     answers = await ask_each(peers.all_urls)
     infos = [info for info, _ in answers.values() if isinstance(info, NodeInfo)]
     storage = peers.map if peers.nodes or not infos else max(infos, key=lambda info: info.epoch).map
+    peers.tell_apart(storage)
     # Settings may list a node that was retired, and lack one that was added.
     urls = list(storage.everyone.values() or answers)
-    answers |= await ask_each([url for url in urls if url not in answers])
+    misdirected = [
+        url for url, (info, _) in answers.items() if isinstance(info, NodeInfo) and not info.is_at(url)
+    ]
+    answers |= await ask_each([url for url in urls if url not in answers or url in misdirected])
     return [_described(url, *answers[url], storage) for url in urls]
 
 

@@ -46,7 +46,7 @@ class Down(Unavailable):
 
 
 class Stranger(Down):
-    """Another cluster's node listens there."""
+    """Another cluster's node listens there, or one of ours that is listed at another address."""
 
 
 class _Connector(aiohttp.TCPConnector):
@@ -91,6 +91,8 @@ class Peers:
         self._own_cluster, self._chosen_cluster = own_cluster, ""
         self._owners = {url: url for url in self._seeds}
         """Each known port, as a URL -> the node that answers for it."""
+        self._listed: set[str] = set()
+        """Every URL that a list of several nodes has had. Each stands for one disk."""
         self._credentials = Credentials.client(identity) if identity else None
         self._peers: dict[str, Peer] = {}
         self._sounding: asyncio.Future[Any] | None = None
@@ -104,6 +106,12 @@ class Peers:
 
     def use(self, storage: StorageMap) -> None:
         self.map = storage
+        self.tell_apart(storage)
+
+    def tell_apart(self, storage: StorageMap) -> None:
+        """From now on none of these addresses counts while another node answers at it."""
+        if len(urls := storage.everyone.values()) > 1:
+            self._listed.update(urls)
 
     @property
     def nodes(self) -> dict[str, str]:
@@ -168,6 +176,9 @@ class Peers:
         if self.cluster and is_stranger(info, self.cluster):
             if not strangers:
                 raise Stranger(messages.STRANGER)
+        elif url in self._listed and not info.is_at(url):
+            if not strangers:
+                raise Stranger(messages.misdirected(info))
         else:
             self._owners |= {url: url, info.ledger_url: url, info.peer_url: url}
         return info

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import socket
 import struct
-import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, NamedTuple, TypeVar
@@ -21,6 +20,8 @@ T = TypeVar("T")
 
 CONNECT_TIMEOUT_S = 3.0
 SILENCE_TIMEOUT_S = 15.0
+KEEPALIVE = {socket.TCP_KEEPIDLE: 10, socket.TCP_KEEPINTVL: 3, socket.TCP_KEEPCNT: 5}
+"""Probes keep a firewall from forgetting an idle connection, and in 25 s end one that it has forgotten."""
 MAX_TRANSFERS = 32
 MAX_IDLE = 12
 CONNECTION_BYTES = 64 << 30
@@ -105,6 +106,9 @@ class Link:
 
     def close(self) -> None:
         self._threads.shutdown(wait=False, cancel_futures=True)
+        self._close_idle()
+
+    def _close_idle(self) -> None:
         while self._idle:
             self._idle.pop().stream.close()
 
@@ -113,13 +117,11 @@ class Link:
 
     async def _run(self, exchange: Callable[[Channel], T]) -> T:
         if self._idle:
-            began = time.monotonic()
             try:
                 return await self._on([self._idle.pop()], exchange)
             except _Broken:
-                # The node may have closed it while it lay idle, or have restarted since.
-                if time.monotonic() - began > CONNECT_TIMEOUT_S:
-                    raise
+                # The node or a firewall may have dropped it, and the others have lain idle for longer.
+                self._close_idle()
         return await self._on([], exchange)
 
     async def _on(self, opened: list[Channel], exchange: Callable[[Channel], T]) -> T:
@@ -128,6 +130,9 @@ class Link:
         def connect() -> None:
             connected = socket.create_connection(self._address, CONNECT_TIMEOUT_S)
             connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connected.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            for option, value in KEEPALIVE.items():
+                connected.setsockopt(socket.IPPROTO_TCP, option, value)
             opened.append(Channel(stream := Stream(connected, self._credentials, self._address[0])))
             stream.settimeout(SILENCE_TIMEOUT_S)
             pacing.pace(stream)

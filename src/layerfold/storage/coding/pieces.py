@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from xxhash import xxh3_128
 
+from layerfold.errors import Unavailable
 from layerfold.protocol import names
 from layerfold.storage.coding.rule import MAX_PIECES
 
@@ -53,7 +54,7 @@ def cut(blob: str, data: names.Bytes, k: int, numbers: Sequence[int]) -> list[tu
         return [(blob, whole)] * len(numbers)
     import numpy as np  # Slow to import, and most commands never get here.
 
-    from layerfold.storage.coding import isal
+    from layerfold.storage.coding import isal, proof
     from layerfold.support.pages import recycled_array
 
     row_bytes, coded = -(-len(whole) // k), [number for number in numbers if number >= k]
@@ -64,9 +65,13 @@ def cut(blob: str, data: names.Bytes, k: int, numbers: Sequence[int]) -> list[tu
     step = max(_LEAST_STRIP_BYTES, _CACHED_BYTES // len(made))
     for start in range(0, row_bytes, step):
         strips = {number: row[start : start + step] for number, row in made.items()}
-        isal.encode([strips[number] for number in range(k)], coded, [strips[number] for number in coded])
+        given, derived = [strips[number] for number in range(k)], [strips[number] for number in coded]
+        isal.encode(given, coded, derived)
         for number, hasher in hashers.items():
             hasher.update(strips[number].data)
+        # After the hashes: what changes from here on, a node's own check refuses.
+        if not proof.is_parity(given, coded, derived):
+            raise Unavailable(f"the parity of {blob} came out wrong: test this host's memory")
     return [
         (f"{blob}~{k}-{number}-{len(whole)}.{hashers[number].hexdigest()}", made[number].data)
         for number in numbers

@@ -1,6 +1,7 @@
 """A node's data directory: its lock, its format, and what the node remembers of the cluster."""
 
 import asyncio
+import errno
 import fcntl
 import os
 from pathlib import Path
@@ -11,6 +12,7 @@ from msgspec import Struct
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.names import digest
+from layerfold.storage.node.disk import MOVED
 from layerfold.storage.settings import StorageSettings
 from layerfold.support import files
 
@@ -79,6 +81,9 @@ class DataDir:
         try:
             await self._take_lock()
             self._load()
+        except OSError as error:
+            os.close(self._lock)
+            raise LayerfoldError(f"cannot use data_dir {self.path}: {error.strerror}") from None
         except BaseException:
             os.close(self._lock)
             raise
@@ -116,6 +121,8 @@ class DataDir:
             )
 
     def _save(self, memory: Memory) -> None:
+        if not os.path.samestat(os.fstat(self._lock), self.path.stat()):
+            raise OSError(errno.ESTALE, MOVED)  # This memory would claim too much for that disk.
         body = msgspec.json.encode(memory)
         envelope = _Envelope(DATA_FORMAT, _seal(DATA_FORMAT, body), msgspec.Raw(body))
         files.write(self.path / MEMORY_FILE, msgspec.json.encode(envelope))

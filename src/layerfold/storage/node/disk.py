@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import fcntl
 import io
 import mmap
 import os
@@ -12,7 +13,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple, cast
+from typing import NamedTuple, TypeVar, cast
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import names
@@ -21,15 +22,20 @@ from layerfold.storage.coding import pieces
 from layerfold.support.files import sync_directory
 from layerfold.support.pages import huge_buffer
 
+T = TypeVar("T")
+
 CHUNK_BYTES = 8 << 20
 BLOCK_BYTES = 4096
 RESERVE_BYTES = 256 << 20
 """Left free for the ledger, which would die on a full disk."""
+MOVED = "data_dir is no longer the folder that this node started on"
 IDLE_BUFFERS = 8
 MAX_SPARES = 32
 SPARE_S = 5.0
+_DIRECT = getattr(os, "O_DIRECT", 0)
 _DAMAGE = (errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
 """ext4 and XFS report a bad checksum as EBADMSG, and a bad structure as EUCLEAN."""
+_NO_FAULT_OF_THE_FILE = (errno.ENOENT, errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 
 class BadBlob(LayerfoldError):
@@ -56,6 +62,11 @@ class Disk:
         self._buffers: deque[memoryview] = deque(maxlen=IDLE_BUFFERS)
         self._spares: list[_Spare] = []
         self._spares_lock = threading.Lock()
+        self._promised_bytes = 0
+        """What the writes that are under way may take."""
+        self._room_lock = threading.Lock()
+        self._pinned: dict[str, int] = {}
+        """A descriptor of each folder that `prepare` made sure of, so that no other can get its inode."""
         self.set_aside: set[str] = set()
         """Blobs that failed their last check. Each stays until a sound copy replaces it, or it is garbage.
 
@@ -63,22 +74,47 @@ class Disk:
         """
 
     def prepare(self) -> None:
-        shutil.rmtree(self._incoming, ignore_errors=True)
-        os.makedirs(self._incoming)
-        os.makedirs(self._sums, exist_ok=True)
+        """A disk that has been used needs no write here, so one that is read-only still serves its blobs."""
+        for folder in (self._incoming, self._sums):
+            if not os.path.isdir(folder):
+                os.makedirs(folder)
+            self._pinned[folder] = os.open(folder, os.O_RDONLY)
+        for name in os.listdir(self._incoming):
+            with contextlib.suppress(OSError):  # It costs only its space, and `probe` shows a bad disk.
+                os.unlink(f"{self._incoming}/{name}")
         sync_directory(self.root)
         sync_directory(self.root.parent)
+
+    def close(self) -> None:
+        while self._pinned:
+            os.close(self._pinned.popitem()[1])
+
+    def is_in_place(self) -> bool:
+        """False once the folders have been removed, or a disk has been mounted over them or taken away."""
+        try:
+            pinned = list(self._pinned.items())
+            return bool(pinned) and all(os.path.samestat(os.fstat(fd), os.stat(at)) for at, fd in pinned)
+        except FileNotFoundError:
+            return False
+
+    def probe(self) -> None:
+        """One real write, which may use the reserve."""
+        descriptor = os.open(path := self._temporary(), os.O_WRONLY | os.O_CREAT, 0o600)
+        try:
+            os.unlink(path)
+            os.write(descriptor, b"probe")
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
 
     def write(
         self, sizes: Sequence[tuple[str, int]], fill: Callable[[memoryview], None], are_checked: bool = False
     ) -> None:
         """Store these blobs durably. `fill` supplies their bytes in order, hashed here unless checked."""
         folders = [self._folder_of(name) for name, _ in sizes]
-        if self.free_bytes() < sum(size for _, size in sizes) + RESERVE_BYTES:
-            raise OSError(errno.ENOSPC, "the disk is full")
         temporaries, descriptors = list[str](), list[int]()
         try:
-            with self._buffer() as buffer:
+            with self._room_for(sum(size for _, size in sizes)), self._buffer() as buffer:
                 for name, size in sizes:
                     temporaries.append(self._take_spare(size) or self._temporary())
                     descriptors.append(_open_direct(temporaries[-1], os.O_WRONLY | os.O_CREAT))
@@ -102,12 +138,14 @@ class Disk:
             sync_directory(folder)
         if of_versions:
             sync_directory(self.root)
+        if not self.is_in_place():
+            raise OSError(errno.ESTALE, MOVED)
 
     def read(self, name: str) -> Iterator[memoryview]:
         """Unchecked chunks. Each is valid until the next is asked for."""
         with self._buffer() as buffer, io.FileIO(_open_direct(self._path(name), os.O_RDONLY)) as file:
             left = os.fstat(file.fileno()).st_size
-            while left > 0 and (count := os.readv(file.fileno(), [buffer[: _whole_blocks(left)]])):
+            while left > 0 and (count := _directly(os.readv, file.fileno(), [buffer[: _whole_blocks(left)]])):
                 left -= count
                 yield buffer[:count]
 
@@ -115,8 +153,7 @@ class Disk:
         """The names of the files that hold these blobs or their pieces."""
         wanted, found = set(blobs), []
         for folder in set(map(self._folder_of, wanted)):
-            with contextlib.suppress(FileNotFoundError):
-                found += [name for name in os.listdir(folder) if pieces.blob_of(name) in wanted]
+            found += [name for name in _listing(folder) if pieces.blob_of(name) in wanted]
         return found
 
     def size(self, name: str) -> int:
@@ -127,11 +164,16 @@ class Disk:
         return os.stat(self._path(name)).st_size
 
     def sizes(self, stored: Iterable[str]) -> dict[str, int]:
-        """Of those that are here."""
+        """Of those that are here. One with a damaged inode is set aside."""
         found = {}
         for name in stored:
-            with contextlib.suppress(FileNotFoundError):
+            try:
                 found[name] = self.size(name)
+            except OSError as error:
+                if error.errno in _DAMAGE:
+                    self.set_aside.add(name)
+                elif error.errno != errno.ENOENT:
+                    raise
         return found
 
     def load(self, name: str) -> bytes:
@@ -145,8 +187,12 @@ class Disk:
         if name in self.set_aside or self._is_sound(name) is not False:
             return False
         self.set_aside.add(name)
-        if not os.path.exists(self._path(name)):
+        try:
+            os.stat(self._path(name))
+        except FileNotFoundError:
             self.set_aside.discard(name)  # It was deleted, and written over, while it was being read.
+        except OSError:
+            pass  # Its inode is what is damaged.
         return name in self.set_aside
 
     def _is_sound(self, name: str) -> bool | None:
@@ -156,7 +202,7 @@ class Disk:
             for chunk in self.read(name):
                 hasher.update(chunk)
         except OSError as error:
-            if error.errno not in _DAMAGE:
+            if error.errno in _NO_FAULT_OF_THE_FILE:
                 return None
         return name.endswith(hasher.hexdigest())
 
@@ -167,13 +213,17 @@ class Disk:
         """One who is still reading a sum may get other bytes, which the hash in its name gives away."""
         for name in stored:
             path = f"{(folder := self._folder_of(name))}/{name}"
-            with contextlib.suppress(FileNotFoundError):
+            try:
                 status = os.stat(path)
                 # A second link is somebody's snapshot.
                 if folder == self._sums and status.st_nlink == 1 and name not in self.set_aside:
                     self._keep_spare(path, status.st_size)
                 else:
                     os.unlink(path)
+            except OSError as error:
+                # Only fsck can remove a damaged inode. Nothing needs it, and the rest must still go.
+                if error.errno not in (errno.ENOENT, *_DAMAGE):
+                    raise
             self.set_aside.discard(name)
         self.drop_old_spares()
 
@@ -187,11 +237,7 @@ class Disk:
 
     def names(self, version: int | None) -> set[str]:
         """The files that carry this version's number, or with None the sums."""
-        try:
-            found = os.listdir(self._folder(version))
-        except FileNotFoundError:
-            return set()
-        return {name for name in found if pieces.parse_blob(name)}
+        return {name for name in _listing(self._folder(version)) if pieces.parse_blob(name)}
 
     def versions(self) -> list[int]:
         folders = os.listdir(self.root)
@@ -207,6 +253,18 @@ class Disk:
 
     def free_bytes(self) -> int:
         return shutil.disk_usage(self.root).free
+
+    @contextlib.contextmanager
+    def _room_for(self, size_bytes: int) -> Iterator[None]:
+        with self._room_lock:
+            if self.free_bytes() - self._promised_bytes < size_bytes + RESERVE_BYTES:
+                raise OSError(errno.ENOSPC, messages.FULL)
+            self._promised_bytes += size_bytes
+        try:
+            yield
+        finally:
+            with self._room_lock:
+                self._promised_bytes -= size_bytes
 
     def _temporary(self) -> str:
         return f"{self._incoming}/{secrets.token_hex(8)}"
@@ -265,11 +323,21 @@ def _receive(
         if hasher:
             hasher.update(chunk)
         padded = buffer[: _whole_blocks(len(chunk))]
-        if os.write(descriptor, padded) < len(padded):
-            raise OSError(errno.ENOSPC, "the disk is full")
+        if _directly(os.write, descriptor, padded) < len(padded):
+            raise OSError(errno.ENOSPC, messages.FULL)
     if must_match and hasher and not must_match.endswith(hasher.hexdigest()):
         raise BadBlob(f"the bytes sent for {must_match} {messages.OTHER_HASH}")
     os.ftruncate(descriptor, size)
+
+
+def _listing(folder: str) -> list[str]:
+    """A damaged folder holds nothing, so what should be in it is missed."""
+    try:
+        return os.listdir(folder)
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, *_DAMAGE):
+            raise
+        return []
 
 
 def _remove(path: str) -> None:
@@ -281,10 +349,22 @@ def _whole_blocks(size: int) -> int:
     return -(-size // BLOCK_BYTES) * BLOCK_BYTES
 
 
+def _directly(move: Callable[[int, T], int], descriptor: int, memory: T) -> int:
+    """A filesystem may open a file for direct I/O, and then refuse blocks of our size. Use its cache then."""
+    try:
+        return move(descriptor, memory)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+    flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, flags & ~_DIRECT)
+    return move(descriptor, memory)
+
+
 def _open_direct(path: str, flags: int) -> int:
     """Bypass the page cache where the filesystem can: filling it costs more than all the rest."""
     try:
-        return os.open(path, flags | getattr(os, "O_DIRECT", 0), 0o600)
+        return os.open(path, flags | _DIRECT, 0o600)
     except OSError as error:
         if error.errno != errno.EINVAL:
             raise

@@ -61,6 +61,11 @@ class Catalogue:
         query = "SELECT DISTINCT name FROM needs WHERE name > ? AND name < ?"
         return {name for (name,) in self._database.execute(query, [f"v{number}-", f"v{number}."])}
 
+    def numbers(self) -> set[int]:
+        """Of every folder that should hold something."""
+        query = "SELECT DISTINCT substr(name, 2, instr(name, '-') - 2) FROM needs"
+        return {int(number) for (number,) in self._database.execute(query)}
+
     def can_sweep(self, number: int) -> bool:
         """A higher number may be about to be published, and an unread manifest may name anything."""
         return number <= self.latest and not self.unread

@@ -10,8 +10,9 @@ import msgspec
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import records
+from layerfold.protocol.names import Bytes
 from layerfold.protocol.weights import decode_manifest
-from layerfold.storage import garbage, paging
+from layerfold.storage import garbage, paging, roles
 from layerfold.storage.client.blobs import BlobClient
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.coding import pieces
@@ -60,7 +61,7 @@ class Keeper:
         self._blobs = BlobClient(peers, without=state.settings.url)
         self._refill = Refill(state, self._blobs)
         self._catalogue = Catalogue(state.data.path / "catalogue.sqlite")
-        self._catalogue.changed.update(self._disk.versions())
+        state.doubts_folders = True
         self._reread_at = 0.0
         self._round_revision, self._pruned_revision = 0, -1
         self._news, self._busy_until, self._sweep_at = 0, 0.0, 0.0
@@ -69,9 +70,9 @@ class Keeper:
         self._wanted: set[str] = set()
         """Version files that are needed and not here."""
         self._renewal = Renewal(state.settings.name)
-        self._epoch = 0
-        self._latest_at_epoch = -1
         self._rescue_revisions: set[int] = set()
+        self._epoch, self._reshaped = 0, -1
+        self._latest_at_epoch = state.whole_through = -1
 
     async def run(self) -> None:
         """Return if the ledger goes back, since the catalogue would then be ahead of it."""
@@ -109,6 +110,11 @@ class Keeper:
         """Return whether there is more to do at once."""
         self._sweep_at = 0.0  # Until a turn has ended well, and left nothing to do.
         catalogue = self._catalogue
+        if self._state.doubts_folders:
+            self._state.doubts_folders, self._sums_at = False, 0.0
+            catalogue.changed |= await asyncio.to_thread(
+                lambda: catalogue.numbers() | set(self._disk.versions())
+            )
         snapshot, sums = await self._ledger.read(*NEWS), None
         if self._are_sums_due(snapshot):
             self._sums_at = 0.0
@@ -123,6 +129,7 @@ class Keeper:
             raise Unavailable(records.UNFINISHED_RESCUE)  # It needs files that the ledger does not list yet.
         if len(self._rescue_revisions) > 1:
             return True
+        self._refill.retired = list(roles.last_retired(snapshot).values())
         if records.ROUND in snapshot.entries:
             await self._read_entries(
                 snapshot.revision_of(records.ROUND), snapshot.revision_of(records.PRUNED)
@@ -150,19 +157,20 @@ class Keeper:
             dead = garbage.garbage_sums(dead, await self._ledger.read(*garbage.SUM_KEYS))
             await asyncio.to_thread(self._sweep, _files_of(set(dead), sums))
         live = garbage.live_sums(snapshot)
+        if (reshaped := snapshot.revision_of(records.RESHAPED)) != self._reshaped:  # and at its start
+            await asyncio.to_thread(self._check_newest, _files_of(live, sums))
+            self._reshaped = reshaped
         if (epoch := snapshot.revision_of(records.STORAGE)) != self._epoch:
-            if not self._epoch:
-                await asyncio.to_thread(self._check_newest, _files_of(live, sums))
             self._epoch, self._latest_at_epoch = epoch, self._catalogue.latest
-        stored = await self._renew(live, snapshot)
+        stored = await self._renew(live, await asyncio.to_thread(self._state.vanished, live, sums), snapshot)
         self._sums_seen = epoch, garbage.published(snapshot)
         cost_s = len(snapshot.entries) * len(self._state.nodes) / SWEPT_KEYS_PER_S
         self._sums_at = time.monotonic() + max(SWEEP_S, cost_s * random.uniform(0.5, 1.5))
         return stored
 
-    async def _renew(self, live: set[str], snapshot: Snapshot) -> set[str]:
+    async def _renew(self, live: set[str], vanished: set[str], snapshot: Snapshot) -> set[str]:
         state, renewal = self._state, self._renewal
-        damaged = set(map(pieces.blob_of, set(self._disk.set_aside)))
+        damaged = vanished.union(map(pieces.blob_of, set(self._disk.set_aside)))
         renewal.follow(live, snapshot.revision_of(records.RESHAPED), damaged, time.monotonic())
         if renewal.doubted:
             renewal.count(await self._blobs.census(renewal.doubted, state.map, CENSUS_S), time.monotonic())
@@ -188,8 +196,8 @@ class Keeper:
         catalogue, stored = self._catalogue, set[str]()
         catalogue.changed |= self._state.take_touched()
         if catalogue.unread and (absent := await asyncio.to_thread(self._read_manifests)):
-            stored = await self._refill.copy(absent, {}, hurries=True)
-            await asyncio.to_thread(self._read_manifests, stored)
+            # They are read as they come. A full disk cannot keep one, and is swept only once all are read.
+            stored = await self._refill.copy(absent, {}, hurries=True, look=self._read_fetched)
         if catalogue.changed:
             await asyncio.to_thread(self._compare_folders)
         if self._wanted:
@@ -200,14 +208,16 @@ class Keeper:
             self._wanted -= stored
         return stored
 
-    def _read_manifests(self, only: Collection[str] | None = None) -> list[str]:
+    def _read_fetched(self, name: str, data: Bytes) -> None:
+        self._catalogue.read(garbage.number_in(name), decode_manifest(bytes(data)))
+
+    def _read_manifests(self) -> list[str]:
         """Return the names of those that are not on this disk, newest first."""
         absent = []
         for version in sorted(self._catalogue.unread, reverse=True):
             name = self._catalogue.entries[version].ref.manifest
             try:
-                if only is None or name in only:
-                    self._catalogue.read(version, decode_manifest(self._disk.load(name)))
+                self._catalogue.read(version, decode_manifest(self._disk.load(name)))
             except (OSError, BadBlob):
                 absent.append(name)
         return absent
@@ -254,7 +264,11 @@ class Keeper:
         self._refill.keep_only(files | sums)
         owed = sums | {name for name in files if garbage.number_in(name) <= self._latest_at_epoch}
         state.metrics.missing_blobs.set(len(files) + len(sums))
-        state.lost_blobs = len(self._refill.lost)
+        state.lost_blobs, state.stranded_blobs = len(self._refill.lost), len(self._refill.stranded)
+        if not files - self._refill.lost:
+            state.whole_through = catalogue.latest
+        had = self._renewal.damaged | {n for n in files if garbage.number_in(n) <= state.whole_through}
+        state.mending_blobs = len(had - self._refill.lost)
         if not owed - self._refill.lost:
             state.synced_epoch = self._epoch
         state.say("blobs", "" if state.synced_epoch else f"refilling: {len(owed)} blobs to copy")

@@ -2,16 +2,18 @@
 
 import asyncio
 import time
-from collections.abc import Iterable, Mapping, Sequence
-from itertools import islice
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from itertools import islice, starmap
 
 from layerfold.errors import Lost, Unavailable
 from layerfold.protocol import names
 from layerfold.protocol.names import Bytes
 from layerfold.storage import messages
 from layerfold.storage.client.blobs import BlobClient
+from layerfold.storage.client.gather import Stranded
 from layerfold.storage.coding import pieces
 from layerfold.storage.node.state import NodeState
+from layerfold.support.tasks import each
 
 WORKERS = 4
 BATCH_BYTES = 24 << 20
@@ -20,6 +22,7 @@ REST = 1.0
 TURN_S = 1.0
 """No copy is begun after this long, so that a long refill does not hold up the sweep."""
 RETRY_S = 2.0
+RETRY_UNWRITTEN_S = 10.0
 RETRY_LOST_S = 30.0
 
 
@@ -48,24 +51,41 @@ class Refill:
         self._retry_at: dict[str, float] = {}
         self.lost: set[str] = set()
         """Every node said that it has no copy."""
+        self.retired: list[str] = []
+        """The URL of the storage node that left last. It may have what a lost disk had."""
+        self.stranded: set[str] = set()
+        """Those of `lost` for which that node did not answer."""
 
     def keep_only(self, wanted: set[str]) -> None:
         self._retry_at = {name: at for name, at in self._retry_at.items() if name in wanted}
         self.lost &= wanted
+        self.stranded &= self.lost
 
-    async def copy(self, wanted: Iterable[str], known: Mapping[str, bytes], hurries: bool) -> set[str]:
-        """Work for one turn, and return what was stored. `known` need no fetching."""
-        began, stored = time.monotonic(), set[str]()
+    async def copy(
+        self,
+        wanted: Iterable[str],
+        known: Mapping[str, bytes],
+        hurries: bool,
+        look: Callable[[str, Bytes], None] | None = None,
+    ) -> set[str]:
+        """Work for one turn, and return what was stored. `known` need no fetching.
+
+        `look` is given each blob that comes, in a thread, whether or not the disk then takes it.
+        """
+        began, stored, looking = time.monotonic(), set[str](), asyncio.Lock()
         nodes = [] if hurries else sorted(self._state.nodes.values())  # In a hurry, the nearest is best.
         likely_at = in_turns(wanted, nodes, self._state.settings.url)
         queue = (name for name in likely_at if self._retry_at.get(name, 0.0) <= began)
 
         async def store(batch: dict[str, Bytes]) -> None:
             if batch:
+                if look:
+                    async with looking:
+                        await asyncio.to_thread(list, starmap(look, batch.items()))
                 stored.update(await asyncio.to_thread(self._store, batch))
                 batch.clear()
 
-        async def work() -> None:
+        async def work(_: int) -> None:
             while time.monotonic() - began < TURN_S and (
                 group := list(islice(queue, messages.MAX_BATCH_BLOBS))
             ):
@@ -84,17 +104,20 @@ class Refill:
                         break
                 await store(batch)
 
-        await asyncio.gather(*(work() for _ in range(WORKERS if hurries else 1)))
+        await each(range(workers := WORKERS if hurries else 1), work, workers)
         self.lost -= stored
         return stored
 
     async def _fetch(self, name: str, likely_at: str | None) -> Bytes | None:
+        # The first miss is most likely of what has just become garbage, and a dead host is slow to ask.
+        retired = self.retired if name in self._retry_at else []
         try:
-            return await self._blobs.get(name, likely_at)
-        except Lost:
-            # The first time, it has most likely just become garbage.
+            return await self._blobs.get(name, likely_at, retired)
+        except Lost as error:
             self._retry_at[name] = time.monotonic() + (RETRY_LOST_S if name in self.lost else RETRY_S)
-            self.lost.add(name)
+            if retired == self.retired:
+                self.lost.add(name)
+                (self.stranded.add if isinstance(error, Stranded) else self.stranded.discard)(name)
         except Unavailable:
             self._retry_at[name] = time.monotonic() + RETRY_S
         return None
@@ -113,8 +136,10 @@ class Refill:
             disk.write([(name, len(data)) for name, data in batch.items()], fill, are_checked=True)
             disk.delete_files(filter(pieces.parse, disk.stored(batch)))
         except OSError as error:
+            if len(batch) > 1:  # One name with a damaged inode must not keep the others out.
+                return [name for one in batch.items() for name in self._store(dict([one]))]
             self._state.disk_failed(str(error))
-            self._retry_at.update(dict.fromkeys(batch, time.monotonic() + RETRY_S))
+            self._retry_at.update(dict.fromkeys(batch, time.monotonic() + RETRY_UNWRITTEN_S))
             return ()
         self._state.vouch_for(batch)
         self._state.metrics.repaired_bytes.inc(sum(map(len, batch.values())))

@@ -18,20 +18,20 @@ class Renewal:
         self._node = node
         self.doubted: set[str] = set()
         """Live blobs for which this node may not be doing its part."""
-        self._damaged: set[str] = set()
+        self.damaged: set[str] = set()
         self._reshaped: int | None = None
         self._shrank_s = 0.0
 
     @property
     def owed(self) -> set[str]:
-        return self.doubted | self._damaged
+        return self.doubted | self.damaged
 
     def follow(self, live: set[str], reshaped: int, damaged: set[str], now_s: float) -> None:
         """`reshaped` is the revision at which the list of nodes last changed."""
         if reshaped != self._reshaped:
             self._reshaped, self.doubted, self._shrank_s = reshaped, set(live), now_s
         self._keep(self.doubted & live, now_s)
-        self._damaged = damaged & live
+        self.damaged = damaged & live
 
     def count(self, census: Census[str], now_s: float) -> None:
         self._keep({blob for blob in self.doubted if not census.does_its_part(self._node, blob)}, now_s)
@@ -48,11 +48,11 @@ class Renewal:
             return commit.incarnation in writers, -commit.sequence
 
         is_waiting = is_ready and now_s - self._shrank_s < QUIET_S
-        return sorted(self._damaged if is_waiting else self.owed, key=rank)
+        return sorted(self.damaged if is_waiting else self.owed, key=rank)
 
     def copied(self, blobs: Iterable[str]) -> None:
         self.doubted -= (done := set(blobs))
-        self._damaged -= done
+        self.damaged -= done
 
     def _keep(self, doubted: set[str], now_s: float) -> None:
         if len(doubted) < len(self.doubted):

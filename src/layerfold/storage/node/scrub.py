@@ -1,9 +1,9 @@
-"""Reads every blob now and then, so that a damaged copy is replaced while there are good ones."""
+"""Looks at the disk while nothing else does, so that a fault is mended while there are good copies."""
 
 import asyncio
-import contextlib
 import time
 
+from layerfold.storage.node.disk import SPARE_S
 from layerfold.storage.node.state import NodeState
 
 LEAST_CHARGE_BYTES = 64 << 10
@@ -11,16 +11,28 @@ LEAST_CHARGE_BYTES = 64 << 10
 
 
 async def scrub(state: NodeState) -> None:
+    """Read every blob now and then."""
     disk, settings = state.disk, state.settings
     while True:
         began = time.monotonic()
-        for number in (None, *reversed(disk.versions())):
-            for name in disk.names(number):
-                with contextlib.suppress(OSError):
-                    size = disk.size(name)
-                    await asyncio.to_thread(state.check, name)
-                    state.metrics.scrubbed_bytes.inc(size)
-                    await asyncio.sleep(max(size, LEAST_CHARGE_BYTES) / (settings.scrub_mb_per_s * 1e6))
-            if number is not None:
-                state.touch(number)  # Repair then notices any file that has vanished.
+        state.doubts_folders = True  # What has vanished is in no listing, so the ledger must say.
+        for number in (None, *reversed(await asyncio.to_thread(disk.versions))):
+            for name in await asyncio.to_thread(disk.names, number):
+                await asyncio.to_thread(state.check, name)
+                size = sum((await asyncio.to_thread(disk.sizes, [name])).values())
+                state.metrics.scrubbed_bytes.inc(size)
+                await asyncio.sleep(max(size, LEAST_CHARGE_BYTES) / (settings.scrub_mb_per_s * 1e6))
         await asyncio.sleep(began + settings.scrub_interval_s - time.monotonic())
+
+
+async def probe(state: NodeState) -> None:
+    """Write now and then, so that an idle node knows whether it can. Old spare files go with that."""
+    while True:
+        state.probe_began_s = time.monotonic()
+        try:
+            await asyncio.to_thread(state.disk.probe)
+            await asyncio.to_thread(state.disk.drop_old_spares)
+        except OSError as error:
+            state.disk_failed(str(error))
+        state.probe_began_s = None
+        await asyncio.sleep(SPARE_S)

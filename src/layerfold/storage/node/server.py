@@ -1,15 +1,12 @@
 """A storage node's HTTP routes, with a thread and a blocking socket for each connection."""
 
 import contextlib
-import logging
 import socket
-import socketserver
 import sqlite3
 import ssl
-import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from http.client import responses
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import msgspec
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
@@ -19,20 +16,16 @@ from layerfold.storage import gateway, messages, pacing
 from layerfold.storage.channel import Channel, Head
 from layerfold.storage.coding import pieces
 from layerfold.storage.node.disk import BadBlob
+from layerfold.storage.node.listener import Listener
 from layerfold.storage.node.sqlite import SqliteLedger
 from layerfold.storage.node.state import NodeState
-from layerfold.support import logs
 from layerfold.support.heard import NotHttp
 from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.stream import Stream
 
 T = TypeVar("T")
-log = logging.getLogger(__name__)
 
-MAX_CONNECTIONS = 4096
-"""Every aggregator and every other node may keep a dozen."""
 MAX_JSON_BYTES = 4 << 20
-STOP_S = 10.0
 SILENCE_TIMEOUT_S = 60
 IDLE_TIMEOUT_S = 900
 """Longer than a round. Between sites, a new connection takes most of a second to reach its speed."""
@@ -54,11 +47,12 @@ class _Handler:
 
     head: Head
 
-    def __init__(self, connection: Stream, server: "_Server") -> None:
-        self.connection, self.server, self._channel = connection, server, Channel(connection)
+    def __init__(self, connection: Stream, state: NodeState, ledger: SqliteLedger | None) -> None:
+        self.connection, self._channel = connection, Channel(connection)
+        self._state, self._ledger = state, ledger
         self.close_connection = False
 
-    def serve(self) -> None:
+    def serve(self, recognise: Callable[[], None]) -> None:
         self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.connection.settimeout(SILENCE_TIMEOUT_S)
         while not self.close_connection:
@@ -69,17 +63,18 @@ class _Handler:
                 return self._reply(400, str(error).encode())
             self.path, self.headers = self.head.path, self.head.headers
             self.close_connection = not self.head.keeps_alive
+            if self._state.settings.cluster_tls and not self.connection.has_peer_certificate:
+                return self._answer_outsider()
+            recognise()
             self._answer()
 
     def _answer(self) -> None:
-        if self.server.state.settings.cluster_tls and not self.connection.has_peer_certificate:
-            return self._answer_outsider()
         try:
             self.connection.settimeout(SILENCE_TIMEOUT_S)
             self._require_own_cluster()
             if self.head.method not in ("GET", "POST"):
                 raise LayerfoldError("no such route")
-            (self._get if self.head.method == "GET" else self._post)(self.server.state)
+            (self._get if self.head.method == "GET" else self._post)(self._state)
             return self.connection.settimeout(IDLE_TIMEOUT_S)
         except (ConnectionError, ssl.SSLError):
             raise
@@ -89,7 +84,7 @@ class _Handler:
             status, reason = 400, str(error)
         except (OSError, sqlite3.Error) as error:
             status, reason = 507, str(error)
-            self.server.state.disk_failed(reason)
+            self._state.disk_failed(reason)
         self.close_connection = True  # The rest of the body may be unread.
         self._reply(status, reason.encode())
 
@@ -98,11 +93,11 @@ class _Handler:
         self.close_connection = True
         if self.head.method != "GET" or self.path not in ("/healthz", "/readyz"):
             return self._reply(403, b"this needs a cluster certificate\n")
-        is_well = self.path == "/healthz" or self.server.state.info().ready
+        is_well = self.path == "/healthz" or self._state.info().ready
         self._reply(*((200, b"ok\n") if is_well else (503, b"not ready\n")))
 
     def _require_own_cluster(self) -> None:
-        cluster, callers = self.server.state.data.memory.cluster, self.headers.get(messages.CLUSTER_HEADER)
+        cluster, callers = self._state.data.memory.cluster, self.headers.get(messages.CLUSTER_HEADER)
         if cluster and callers and callers != cluster and self.path != messages.NODE:
             raise Unavailable(messages.STRANGER)
 
@@ -127,8 +122,8 @@ class _Handler:
             self._reply(404, b"no such route")
 
     def _post(self, state: NodeState) -> None:
-        if self.path == gateway.TXN and self.server.ledger:
-            return self._reply_json(self.server.ledger.transact(self._json(gateway.Request)))
+        if self.path == gateway.TXN and self._ledger:
+            return self._reply_json(self._ledger.transact(self._json(gateway.Request)))
         if self.path == messages.HELD:
             return self._reply_json(state.vouched_for(self._json(list[str])))
         if self.path == messages.STORED:
@@ -144,6 +139,8 @@ class _Handler:
         elif self.path == messages.CHECK:
             for name in state.disk.stored(self._json(list[str])):
                 state.check(name)
+        elif self.path == messages.INVITE:
+            state.invited_to(self._json(str))
         elif self.path == messages.RESTART:
             state.life_to_end = self._json(str)
         elif self.path == messages.DOUBT:
@@ -180,6 +177,7 @@ class _Handler:
             in_pieces = disk.sizes(filter(pieces.parse, disk.stored([blob])))
             sizes = disk.sizes([blob]) or in_pieces  # The blob may have just replaced its pieces.
         if not sizes:
+            state.missed(blob)
             return self._reply(
                 messages.SURELY_ABSENT if state.synced_epoch else messages.ABSENT, b"it has no copy"
             )
@@ -236,54 +234,12 @@ class _Handler:
         self._reply(200, msgspec.json.encode(value), "application/json")
 
 
-class _Server(socketserver.ThreadingTCPServer):
-    allow_reuse_address = True
-    daemon_threads = True
-    request_queue_size = MAX_CONNECTIONS
+def listen(state: NodeState, ledger: SqliteLedger | None, descriptors: int) -> Listener:
+    """Answer until the result is closed. `descriptors` is the process's limit."""
 
-    def __init__(self, state: NodeState, ledger: SqliteLedger | None) -> None:
-        self.state = state
-        self.ledger = ledger
-        self.connections: set[socket.socket] = set()
-        identity = state.settings.cluster_tls
-        self._credentials = Credentials.server(identity, require_peer=False) if identity else None
-        host, port = state.settings.listen_address
-        self.address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        try:
-            super().__init__((host, port), socketserver.BaseRequestHandler)
-        except OSError as error:
-            raise LayerfoldError(f"cannot listen on {host}:{port}: {error.strerror}") from None
+    def serve(connection: Stream, recognise: Callable[[], None]) -> None:
+        _Handler(connection, state, ledger).serve(recognise)
 
-    def handle_error(self, request: Any, client_address: Any) -> None:
-        log.exception("request_failed")
-
-    def verify_request(self, request: Any, client_address: Any) -> bool:
-        return len(self.connections) < MAX_CONNECTIONS
-
-    def finish_request(self, request: Any, client_address: Any) -> None:
-        request = Stream(request, self._credentials)
-        self.connections.add(request)
-        try:
-            _Handler(request, self).serve()
-        except ssl.SSLError as error:
-            logs.event(log, "tls_failed", client=client_address[0], reason=str(error))
-        except OSError:
-            pass  # The client went away.
-        finally:
-            self.connections.discard(request)
-            request.close()
-
-
-@contextlib.contextmanager
-def listening(state: NodeState, ledger: SqliteLedger | None) -> Iterator[None]:
-    with _Server(state, ledger) as server:
-        threading.Thread(target=server.serve_forever, args=[STOP_S], name="storage-http", daemon=True).start()
-        try:
-            yield
-        finally:
-            with contextlib.suppress(OSError):
-                server.socket.shutdown(socket.SHUT_RDWR)  # On Linux this wakes the thread at once.
-            server.shutdown()
-            for connection in list(server.connections):
-                with contextlib.suppress(OSError):
-                    connection.shutdown(socket.SHUT_RDWR)
+    identity = state.settings.cluster_tls
+    credentials = Credentials.server(identity, require_peer=False) if identity else None
+    return Listener(state.settings.listen_address, credentials, serve, descriptors)

@@ -2,33 +2,78 @@
 
 import asyncio
 import contextlib
+import logging
 import secrets
+import sqlite3
+from collections.abc import Awaitable, Callable
+from functools import partial
 
+from msgspec.structs import replace
+
+from layerfold.errors import LayerfoldError
+from layerfold.protocol.records import StorageMap
+from layerfold.storage import roles
 from layerfold.storage.client.peers import Peers
-from layerfold.storage.node import server
+from layerfold.storage.node import scrub, server
 from layerfold.storage.node.datadir import DataDir
-from layerfold.storage.node.disk import SPARE_S, Disk
+from layerfold.storage.node.disk import Disk
 from layerfold.storage.node.etcd import child
 from layerfold.storage.node.etcd.leadership import resign_when_slow
 from layerfold.storage.node.etcd.member import Member
 from layerfold.storage.node.keeper import keep
-from layerfold.storage.node.scrub import scrub
 from layerfold.storage.node.sqlite import SqliteLedger
 from layerfold.storage.node.state import NodeState
 from layerfold.storage.settings import StorageSettings
-from layerfold.support import descriptors
+from layerfold.support import descriptors, logs
+from layerfold.support.supervisor import Supervisor
+
+log = logging.getLogger(__name__)
+
+WATCH_S = 0.5
+Loops = dict[str, Callable[[], Awaitable[None]]]
 
 
 async def serve(settings: StorageSettings) -> None:
     """Run until cancelled."""
     settings.check()
-    descriptors.raise_limit()
     if settings.ledger == "etcd":
         child.require_safe_etcd(settings.untested_etcd)
+    listed = None
+    while True:
+        listed = (await _serve_once(settings, listed)).map
+
+
+def _as_listed(settings: StorageSettings, listed: StorageMap) -> StorageSettings:
+    """`nodes replace` gives the old node another name while the new one takes over its own."""
+    name = settings.name
+    if listed.everyone.get(roles.leaving(name)) != settings.url:
+        return settings
+    nodes, ledger_nodes = (roles.with_leaving(own, name) for own in (settings.nodes, settings.ledger_nodes))
+    return replace(settings, name=roles.leaving(name), nodes=nodes, ledger_nodes=ledger_nodes)
+
+
+async def _until_outdated(state: NodeState) -> None:
+    """Return once all that the node knows is of another disk or another name. A start makes any safe."""
+    while await asyncio.to_thread(state.disk.is_in_place):
+        if (name := _as_listed(state.settings, state.map).name) != state.settings.name:
+            return logs.event(log, "renamed", node=state.settings.name, to=name)
+        await asyncio.sleep(WATCH_S)
+    logs.event(log, "data_dir_changed", logging.WARNING, node=state.settings.name)
+
+
+async def _serve_once(settings: StorageSettings, listed: StorageMap | None) -> NodeState:
+    """`listed` is what this process knew before it started again."""
     async with contextlib.AsyncExitStack() as stack:
         data = await stack.enter_async_context(DataDir(settings))
-        disk = Disk(data.blobs)
-        disk.prepare()
+        settings = _as_listed(settings, listed or StorageMap(data.memory.nodes, data.memory.ledger_nodes))
+        disk, embedded = stack.enter_context(contextlib.closing(Disk(data.blobs))), None
+        try:
+            disk.prepare()
+            if settings.ledger == "sqlite":
+                embedded = stack.enter_context(contextlib.closing(SqliteLedger(data.sqlite)))
+                data.remember(formed=True, cluster=data.memory.cluster or secrets.token_hex(8))
+        except (OSError, sqlite3.Error) as error:
+            raise LayerfoldError(f"cannot use data_dir {data.path}: {error}") from None
         state = NodeState(settings, data, disk)
         peers = Peers(
             state.map.everyone.values(),
@@ -36,28 +81,33 @@ async def serve(settings: StorageSettings) -> None:
             lambda: data.memory.cluster if data.memory.formed else "",
         )
         stack.push_async_callback(peers.close)
-        embedded = None
-        if settings.ledger == "sqlite":
-            embedded = stack.enter_context(contextlib.closing(SqliteLedger(data.sqlite)))
-            data.remember(formed=True, cluster=data.memory.cluster or secrets.token_hex(8))
-        stack.enter_context(server.listening(state, embedded))
-        loops = [keep(state, peers), scrub(state), _drop_spares(disk)]
+        stack.callback(server.listen(state, embedded, descriptors.raise_limit()).close)
+        loops: Loops = {
+            "the repair": partial(keep, state, peers),
+            "the scrub": partial(scrub.scrub, state),
+            "the probe of the disk": partial(scrub.probe, state),
+        }
         if embedded:
             state.serving = True
             state.say("member", "")
         else:
-            loops += [Member(state, peers).run(), resign_when_slow(state, peers)]
-        try:
-            async with asyncio.TaskGroup() as group:
-                for loop in loops:
-                    group.create_task(loop)
-        except ExceptionGroup as failure:
-            raise failure.exceptions[0] from None
+            loops["the care of etcd"] = Member(state, peers).run
+            loops["the watch on etcd's leader"] = partial(resign_when_slow, state, peers)
+        await _supervise(state, loops)
+    return state
 
 
-async def _drop_spares(disk: Disk) -> None:
-    """After a round's last commit, nothing else would."""
-    while True:
-        await asyncio.sleep(SPARE_S)
-        with contextlib.suppress(OSError):
-            await asyncio.to_thread(disk.drop_old_spares)
+async def _supervise(state: NodeState, loops: Loops) -> None:
+    supervisor = Supervisor()
+
+    async def show_trouble() -> None:
+        while True:
+            state.say("loops", supervisor.trouble or "")
+            await asyncio.sleep(WATCH_S)
+
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(supervisor.keep(*named, is_vital=True)) for named in loops.items()]
+        tasks.append(group.create_task(show_trouble()))
+        await supervisor.keep("the watch on data_dir", partial(_until_outdated, state), is_vital=True)
+        for task in tasks:
+            task.cancel()

@@ -24,6 +24,7 @@ from layerfold.support import logs, tls
 log = logging.getLogger(__name__)
 
 DISK_FAILURE_SHOWN_S = 10.0
+HUNG_S = 20.0
 REMEMBERED_WRITES = 50_000
 
 
@@ -76,14 +77,21 @@ class NodeState:
         self.takes_writes = False
         self.synced_epoch = 0
         self.word = messages.Word()
-        self.lost_blobs = 0
+        self.lost_blobs = self.stranded_blobs = 0
+        self.mending_blobs = 0
+        """Those that it has had, and has found damaged or gone."""
+        self.whole_through = -1
+        """It has had every kept version up to this one."""
+        self.doubts_folders = False
+        """All that the ledger needs is to be looked for on the disk."""
+        self.probe_began_s: float | None = None
         remembered = records.StorageMap(data.memory.nodes, data.memory.ledger_nodes)
         self.map = remembered if remembered.nodes and settings.ledger == "etcd" else settings.map
         self.epoch = data.memory.epoch
         self._lock = threading.Lock()
         self._touched: set[int] = set()
         self._written: deque[str] = deque(maxlen=REMEMBERED_WRITES)
-        self._obstacles = {"member": "starting", "space": "", "ledger": "", "blobs": "starting"}
+        self._obstacles = {"member": "starting", "space": "", "ledger": "", "blobs": "starting", "loops": ""}
         self._disk_failure = ("", 0.0)
         self.metrics = Metrics()
         self.metrics.ready.set_function(lambda: self.info().ready)
@@ -118,7 +126,8 @@ class NodeState:
 
     @property
     def is_settled(self) -> bool:
-        return not (self._touched or self.disk.set_aside or any(self._obstacles.values()))
+        has_doubts = self._touched or self.disk.set_aside or (self.doubts_folders and self.holds_blobs)
+        return not (has_doubts or any(self._obstacles.values()))
 
     def amend_report(self, **changes: bool) -> None:
         self.report = self.report and replace(self.report, **changes)
@@ -130,8 +139,14 @@ class NodeState:
     def require_membership(self) -> None:
         if not self.is_member:
             self.takes_writes, self.synced_epoch = False, 0
+            self.say("blobs", "starting")
             name, url = self.settings.name, self.settings.url
             raise Unavailable(f"not in the cluster: it joins after `layerfold nodes add {name} {url}`")
+
+    def invited_to(self, cluster: str) -> None:
+        """The operator's word, which counts where the addresses in its settings cannot decide."""
+        if not self.data.memory.formed and not self.launched_in:
+            self.data.remember(cluster=cluster)
 
     def say(self, part: str, obstacle: str) -> None:
         """Record what keeps this part from being ready: "" if nothing does."""
@@ -161,6 +176,25 @@ class NodeState:
         files = self.disk.stored(list(filter(names.parse, blobs))) if self.takes_writes else []
         with self._lock:
             return list(set(files).intersection(self._written) - self.disk.set_aside)
+
+    def vanished(self, live: set[str], listed: set[str]) -> set[str]:
+        """The live sums and logs of which a file that it vouches for is gone. `listed` may be behind."""
+        with self._lock:
+            unlisted = set(self._written) - listed
+        if not (
+            gone := {
+                name for name in unlisted if (blob := pieces.blob_of(name)) in live and blob not in listed
+            }
+        ):
+            return set()
+        listed = self.disk.names(None)
+        return set(map(pieces.blob_of, gone - listed)) - listed
+
+    def missed(self, blob: str) -> None:
+        """A reader has asked for a blob that is not here."""
+        parsed = names.parse(blob)
+        if isinstance(parsed, names.VersionFileName) and parsed.version <= self.whole_through:
+            self.touch(parsed.version)
 
     def touch(self, number: int) -> None:
         """Have the files with this version number compared with the ledger again."""
@@ -195,21 +229,29 @@ class NodeState:
         except OSError:
             return None
 
+    def _disk_trouble(self) -> str:
+        if self.holds_blobs and self._room_bytes() == 0:
+            return messages.FULL
+        now_s, began_s, (failure, shown_until) = time.monotonic(), self.probe_began_s, self._disk_failure
+        if began_s is not None and now_s - began_s > HUNG_S:
+            return f"cannot write: the disk has not answered for {now_s - began_s:.0f} s"
+        return failure if now_s < shown_until else ""
+
     def _fault(self) -> Fault | None:
         if self._obstacles["space"]:
             return "ledger_full"
-        if time.monotonic() < self._disk_failure[1] or self._room_bytes() == 0:
+        if self._disk_trouble() or self._room_bytes() == 0:
             return "disk"
         is_empty = self.report and self.report.phase == "waiting" and self.report.position is None
         return "empty" if is_empty else None
 
     def info(self) -> messages.NodeInfo:
         settings, memory = self.settings, self.data.memory
-        failure, shown_until = self._disk_failure
-        obstacles = [*self._obstacles.values(), failure if time.monotonic() < shown_until else ""]
-        obstacle = next(filter(None, obstacles), "")
+        mending = f"{messages.MENDING} {self.mending_blobs} blobs" if self.mending_blobs else ""
+        obstacle = next(filter(None, [*self._obstacles.values(), self._disk_trouble(), mending]), "")
         return messages.NodeInfo(
             name=settings.name,
+            url=settings.url,
             ready=not obstacle,
             detail=obstacle or self._ready_detail(),
             ledger=settings.ledger,
@@ -221,6 +263,7 @@ class NodeState:
             is_ledger_machine=settings.name in settings.ledger_nodes,
             epoch=self.epoch,
             synced_epoch=self.synced_epoch,
+            stranded_blobs=self.stranded_blobs,
             life=self.life,
             launched_in=self.launched_in,
             cluster=memory.cluster,

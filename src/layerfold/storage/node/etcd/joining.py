@@ -52,7 +52,9 @@ async def survey(state: NodeState, peers: Peers) -> Survey:
     asked.pop(state.settings.name, None)
     answers = await peers.survey(asked, strangers=True)
     by_url = {url: answers.get(name) for name, url in asked.items()}
-    ours = (memory.formed and memory.cluster) or chosen_cluster(by_url, len(by_url))
+    # A new node has an id once `nodes add` has invited it.
+    is_known = memory.formed or any(i.formed and i.cluster == memory.cluster for i in answers.values())
+    ours = (is_known and memory.cluster) or chosen_cluster(by_url, len(by_url))
     found = {name: info for name, info in answers.items() if not is_stranger(info, ours)}
     if answers and not ours and found != answers:
         raise Unavailable("no one cluster has most of the other `nodes`: start them, or correct the list")

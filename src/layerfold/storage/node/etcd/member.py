@@ -13,6 +13,7 @@ from collections import Counter
 from typing import NamedTuple
 
 from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.storage import roles
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.messages import majority
 from layerfold.storage.node.etcd import certificates, child, folder, space
@@ -392,5 +393,5 @@ class Member:
         # Read second: a member that was added after an older list was read would seem retired.
         nodes = await self._own.voters()
         for member in members:
-            if member.name and member.name not in nodes:
+            if member.name and not roles.is_listed(member.name, nodes):
                 await self._own.remove(member)

@@ -1,0 +1,17 @@
+# Moving the ledger could lose it to two minorities
+
+**Found by.** The manual admitted it. A model testing the known bugs showed it on real processes, and one testing the storage nodes found the even split.
+
+**How it showed.** A move from three storage nodes to five machines was cut short when two had joined. Those two and one storage node were lost, and so was an update with a receipt. Apart from that, seven storage nodes moving to three machines stopped when the three that still voted lost their disks.
+
+**Cause.** `roles.checked` counted only the storage nodes' minority, and let it be half of the voters.
+
+**Fix.** `check_move` plays the move, and counts a minority of the storage nodes and one of the machines named. One kind alone must leave a majority, and both together half, which holds every write. A move that fails this is refused, and the message names a safe way. A move that an older release began may be finished.
+
+No order of single steps does better. The machines that survive exceed those lost by two at most. With seven storage nodes or more, some step has three storage voters, which may all be lost. So such a cluster must first shrink to six.
+
+**Test.** `tests/storage/test_changes.py` tries every largest minority at every step, for 1 to 15 storage nodes.
+
+**Cost.** Most moves now take several commands, and a large cluster runs on six storage nodes meanwhile. At a few steps two minorities are half of the voters, and rounds wait for `declare-lost`.
+
+**Tries and wrong guesses.** None of these was built. Taking "three, then two more" inside one command passes the same state that lost the update. Having clients confirm each write on a majority of one kind would keep the data, but nothing could then tell that rescue from one that loses some. etcd 3.4's API has no joint consensus, which is the real remedy.

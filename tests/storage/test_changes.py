@@ -1,0 +1,113 @@
+"""Every step of every change of the nodes, against every loss that the promise allows at that step."""
+
+import itertools
+from functools import partial
+
+import pytest
+
+from layerfold.errors import LayerfoldError
+from layerfold.protocol.records import StorageMap
+from layerfold.storage import roles
+from layerfold.storage.coding import rule
+
+NEW = "http://new:1"
+SIZES = range(1, 16)
+
+
+def named(prefix, count):
+    return {f"{prefix}{index}": f"http://{prefix}{index}:1" for index in range(count)}
+
+
+def walk(storage, edit):
+    way = [storage]
+    while (following := edit(way[-1])) != way[-1]:
+        way.append(following)
+        assert len(way) < 40
+    for before, after in itertools.pairwise(way):
+        assert len(set(before.everyone.values()) ^ set(after.everyone.values())) <= 1
+        assert len(set(before.voters.values()) ^ set(after.voters.values())) <= 1
+        assert len(set(after.everyone.values())) == len(after.everyone)
+    return way
+
+
+def most_voters_lost(voters, kind):
+    """By trying every largest minority."""
+    return max(
+        len(set(lost) & set(voters)) for lost in itertools.combinations(kind, max(0, len(kind) - 1) // 2)
+    )
+
+
+def risks(step, machines=()):
+    """Whether minorities of the two kinds together can take the majority, or a write, and one kind alone."""
+    kinds = step.nodes.keys(), (step.voters.keys() | set(machines)) - step.nodes.keys()
+    lost, count = [most_voters_lost(step.voters, kind) for kind in kinds], len(step.voters)
+    found = {"a stop": 2 * sum(lost) >= count, "a lost write": 2 * sum(lost) > count}
+    return {
+        risk for risk, is_real in (found | {"a stop by one kind": 2 * max(lost) >= count}).items() if is_real
+    }
+
+
+def check_pieces(before, after):
+    """For a blob that is only just durable under one list, before any node has refilled for the next."""
+    old, new = list(before.nodes.values()), list(after.nodes.values())
+    for usable in range(len(old) // 2 + 1, len(old) + 1):
+        for first in range(len(old)):
+            holders = set((old[first:] + old[:first])[:usable])
+            # The node that left runs on until the command has returned, but the listed must do without it.
+            left = len(holders & set(new)) - (len(new) - 1) // 2
+            assert left >= rule.choose_k(usable, len(old))
+
+
+def changes(start):
+    for is_machine, kind in ((False, start.nodes), (True, start.ledger_nodes)):
+        if kind:
+            yield partial(roles.added, name="new", url=NEW, is_ledger_machine=is_machine), True
+        for old in list(kind)[:1]:
+            if len(kind) > 1:
+                yield partial(roles.retired, name=old), False
+            for name, works in itertools.product((old, "new"), (True, False)[: len(kind)]):
+                edit = partial(roles.replaced, old=old, name=name, url=NEW, is_ledger_machine=is_machine)
+                yield partial(edit, old_works=works), works
+
+
+@pytest.mark.parametrize("machines", [0, 3, 5])
+def test_add_retire_and_replace_outlast_every_allowed_loss_at_every_step(machines):
+    for count in SIZES:
+        start = StorageMap(named("s", count), named("l", machines))
+        for edit, never_shrinks in changes(start):
+            way = walk(start, edit)
+            assert len(way) > 1 and not any(map(risks, way))
+            assert not any(name.endswith(".leaving") for name in way[-1].everyone)
+            for before, after in itertools.pairwise(way):
+                check_pieces(before, after)
+                if never_shrinks:
+                    assert len(after.nodes) >= count and len(after.voters) >= len(start.voters)
+
+
+@pytest.mark.parametrize("machines", [3, 4, 5, 7])
+@pytest.mark.parametrize("count", SIZES)
+def test_a_move_is_refused_only_if_it_is_unsafe_and_then_a_safe_way_is_named(count, machines):
+    def is_safe(start, target):
+        way = walk(start, partial(roles.toward, machines=target))
+        assert way[-1] == StorageMap(start.nodes, target)
+        return all(risks(step, target) <= {"a stop"} for step in way)
+
+    start, target = StorageMap(named("s", count)), named("l", machines)
+    if not is_safe(start, target):
+        with pytest.raises(LayerfoldError, match="a minority of each") as refusal:
+            roles.check_move(start, target)
+        advice = str(refusal.value)
+        if "Retire all but 6 storage nodes, move it to 4 machines" in advice:
+            start, target = StorageMap(named("s", 6)), named("l", 4)
+            assert count > 6
+        else:
+            target = named("l", int(advice.split("Move it to ")[1].split()[0]))
+        assert is_safe(start, target)
+    for step in walk(start, partial(roles.toward, machines=target)):  # It may be cut short at any.
+        roles.check_move(step, target)
+
+
+def test_an_unsafe_move_that_an_older_release_began_can_be_finished():
+    target = named("l", 5)
+    for step in walk(StorageMap(named("s", 9)), partial(roles.toward, machines=target))[1:]:
+        roles.check_move(step, target)
