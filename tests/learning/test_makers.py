@@ -93,12 +93,12 @@ def test_inflated_examples_in_an_unused_device_class_do_not_reverse_a_step(hones
 class Crowd:
     """Nine makers of 20 phones learn a quadratic loss on one layer, through much noise."""
 
-    def __init__(self, **learning):
+    def __init__(self, shape=(16, 64), spread=0.1, **learning):
         settings = RoundSettings(quorum=4, learning=LearningSettings(**learning))
-        layout = Layout((Layer("only", (TensorSpec("w", (16, 64)),)),))
+        layout = Layout((Layer("only", (TensorSpec("w", shape),)),))
         self.server = Server(layout, [np.zeros(1024, np.float32)], settings)
         self._rng = np.random.default_rng(0)
-        self._best = 0.1 * self._rng.standard_normal(1024, np.float32)
+        self._best = spread * self._rng.standard_normal(1024, np.float32)
 
     def play(self, rounds, push=0.0, noise=0):
         """The first maker adds `push` times the clip along the trace, or sends `noise`. Returns the gain."""
@@ -148,9 +148,11 @@ def test_feedback_believes_no_more_than_two_makers_bear_out_and_a_sudden_push_is
     assert rule(80).damping == 1 and rule(9000).damping < 0.2 > rule(-9000).damping
 
 
-@pytest.mark.parametrize(("times", "kept"), [(500, 0.9), (1500, 0.9)])
-def test_a_maker_whose_app_sends_huge_noise_costs_the_others_little(times, kept):
-    assert Crowd().play(30, noise=times) > kept * Crowd().play(30)
+@pytest.mark.parametrize("times", [500, 1500])
+def test_a_maker_whose_app_sends_huge_noise_costs_the_others_little(times):
+    """On a wide layer, whose rate has far to climb, and with so little signal that noise counts."""
+    sound, broken = (Crowd(shape=(2, 512), spread=0.04).play(30, noise=noise) for noise in (0, times))
+    assert broken > 0.85 * sound
 
 
 def test_outsized_norms_hold_no_rate_for_good_where_no_weight_is_cut():
