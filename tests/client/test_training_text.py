@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 import torch
 
-from layerfold.client.training_text import Text, read_tokens, text_files, windows
+from layerfold.client.training_text import Text, is_held_out, read_tokens, text_files, windows
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.recipe import Recipe
 from tests.models.tiny import saved
@@ -91,3 +91,12 @@ def test_linked_folders_are_read_and_a_broken_link_is_named(tmp_path):
     (tmp_path / "text/acme").symlink_to(tmp_path / "gone")
     with pytest.raises(LayerfoldError, match="text/acme"):
         text_files(tmp_path / "text")
+
+
+def test_no_trained_token_is_held_out_once_a_file_has_grown_or_lost_its_front():
+    tokens, trained = np.arange(3000), np.zeros(3000, bool)
+    for end in range(1, 3000):
+        start = max(0, end - 500)
+        marks = is_held_out(tokens[start:end])
+        assert not (marks & trained[start:end]).any()
+        trained[start:end] |= ~marks
