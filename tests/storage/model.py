@@ -2,8 +2,11 @@
 
 `python -m tests.storage.model` prints the table in the journal. The product's own `startup.decide` makes the
 decisions. A state is a sorted tuple of nameless nodes, so states that differ only in names are one.
+
+It checks that no commit is lost, and that from every state the nodes can reach a quorum with no command.
 """
 
+import functools
 import itertools
 import sys
 from collections import deque
@@ -21,6 +24,9 @@ class Node(NamedTuple):
     term: int = 0
     voted: bool = False
     cluster: int = 0
+    unreadable: bool = False
+    standing: str = "voter"
+    """In etcd's list of members. A node that is being added or retired is "out", and yet in our list."""
     # In memory. "cleared" may start, but still reports "waiting".
     phase: str = "running"
     campaign: tuple = ()
@@ -37,10 +43,8 @@ class Node(NamedTuple):
         return Position(self.log[-1][0] if self.log else 0, len(self.log))
 
     @property
-    def report(self):
-        if self.phase in ("waiting", "cleared"):
-            return ("waiting", self.formed, () if self.blank else self.position)
-        return ("starting" if self.phase == "starting" else "running", self.formed, ())
+    def votes(self):
+        return self.phase == "running" and self.standing == "voter"
 
 
 class State(NamedTuple):
@@ -55,6 +59,25 @@ class Violation(Exception):
     pass
 
 
+def quorum(state):
+    return majority(sum(node.standing == "voter" for node in state.nodes))
+
+
+def decide_as_0_3_0(me, nodes, reports):
+    """Every node that runs has a place, and the logs must be a majority of the list."""
+    active = [name for name, report in reports.items() if report.phase != "waiting"]
+    logs = sorted(
+        ((one.position, name) for name, one in reports.items() if name not in active and one.position),
+        reverse=True,
+    )
+    places = max(0, majority(len(nodes)) - len(active))
+    return (
+        "start"
+        if len(reports) == len(nodes) and len(logs) >= places and me in [name for _, name in logs[:places]]
+        else "wait"
+    )
+
+
 class Model(NamedTuple):
     size: int = 3
     terms: int = 2
@@ -62,15 +85,27 @@ class Model(NamedTuple):
     restarts: int = 3
     rule: str = "ours"
     new_cluster: bool = False
+    stopped: bool = False
+    """It begins after a full stop."""
+    change: str = ""
+    """One node is being "added" or "retired". A disk may then be emptied, and not put back."""
+    unreadable_disks: bool = False
 
     def check(self, limit=30_000_000):
         """Return the number of states, and the shortest counter-example or None."""
         node = Node(blank=True, formed=False, phase="waiting") if self.new_cluster else Node()
-        first = State((node,) * self.size, in_use=not self.new_cluster)
+        node = node._replace(phase="waiting") if self.stopped else node
+        last = {
+            "added": Node(blank=True, formed=False, phase="waiting", standing="out"),
+            "retired": Node(phase="waiting", standing="out"),
+        }.get(self.change, node)
+        first = State((node,) * (self.size - 1) + (last,), in_use=not self.new_cluster)
         came_from, queue = {first: None}, deque([first])
         while queue:
             state = queue.popleft()
             try:
+                if state.in_use and not self.can_start(outline(state)):
+                    raise Violation("the nodes wait for each other")
                 for step, after in self.steps(state):
                     if (after := tidy(after)) not in came_from:
                         came_from[after] = (state, step)
@@ -84,6 +119,25 @@ class Model(NamedTuple):
             assert len(came_from) < limit, "too many states"
         return len(came_from), None
 
+    @functools.cache  # noqa: B019
+    def can_start(self, first):
+        """Whether the rule alone leads to a running quorum, once every disk can be read."""
+        seen, queue = {first}, deque([first])
+        while queue:
+            nodes = (state := queue.popleft()).nodes
+            if sum(node.votes for node in nodes) >= quorum(state):
+                return True
+            for i, node in enumerate(nodes):
+                steps = self.asked_to_stop(state, i) if node.phase == "running" else self.start_up(state, i)
+                found = {outline(after) for _, after in steps} - seen
+                seen |= found
+                queue += found
+        return False
+
+    def asked_to_stop(self, state, i):
+        if state.nodes[i].stale and sum(node.votes for node in state.nodes) < quorum(state):
+            yield "stop when asked", changed(stopped(state, i), i, asked=self.rule == "asked ones go first")
+
     def steps(self, state):
         nodes = state.nodes
         if not state.in_use and all(node.formed for node in nodes):
@@ -93,32 +147,31 @@ class Model(NamedTuple):
                 continue
             if node.phase == "running":
                 yield from self.raft(state, i)
-                if node.stale and sum(n.phase == "running" for n in nodes) < majority(self.size):
-                    yield (
-                        "stop when asked",
-                        changed(stopped(state, i), i, asked=self.rule == "asked ones go first"),
-                    )
+                yield from self.asked_to_stop(state, i)
+            elif node.unreadable:
+                yield "the disk can be read again", changed(state, i, unreadable=False)
             else:
                 yield from self.start_up(state, i)
+                if self.unreadable_disks and node.phase == "waiting":
+                    yield "the disk cannot be read", changed(state, i, unreadable=True)
             if node.phase != "waiting" and state.restarts < self.restarts:
                 after = stopped(state, i)
                 if self.size >= startup.STALE_CAMPAIGNS_FROM:
                     marked = (n._replace(stale=n.phase == "running") for n in after.nodes)
                     after = after._replace(nodes=tuple(marked))
                 yield "restart", after._replace(restarts=state.restarts + 1)
-                if state.forgettings < self.size - majority(self.size):
+                voters = self.size - bool(self.change)
+                if state.forgettings < voters - majority(voters):
                     after = after._replace(restarts=state.restarts + 1, forgettings=state.forgettings + 1)
-                    yield from older_disks(after, i)
+                    yield from itertools.islice(older_disks(after, i), 1 if self.change else None)
 
     def raft(self, state, i):
         nodes, me = state.nodes, state.nodes[i]
-        if not me.leads and not me.blank and me.term < self.terms:
+        if me.votes and not me.leads and not me.blank and me.term < self.terms:
             used = {node.campaign for node in nodes}.union(state.committed, *(node.log for node in nodes))
             campaign = next(c for n in itertools.count() if (c := (me.term + 1, n)) not in used)
-            yield (
-                f"stand in term {campaign[0]}",
-                changed(state, i, term=campaign[0], voted=True, campaign=campaign),
-            )
+            after = changed(state, i, term=campaign[0], voted=True, campaign=campaign)
+            yield f"stand in term {campaign[0]}", self.elect(after, i)
         for j, other in enumerate(nodes):
             if j == i or not me.campaign or other.phase != "running" or other.term > me.term:
                 continue
@@ -126,19 +179,38 @@ class Model(NamedTuple):
                 continue
             if me.leads:
                 yield f"replicate term {me.term}", self.commit(replicate(state, i, j), i)
-            elif (other.term < me.term or not other.voted) and me.position >= other.position:
+                if other.standing == "learner" and other.log == me.log == state.committed:
+                    yield from self.promotions(state, i, j)
+            elif other.votes and (other.term < me.term or not other.voted) and me.position >= other.position:
                 after = changed(
                     follow(state, j, me.term), j, voted=True, given=(*other.given, (me.campaign, 0))
                 )
                 yield f"vote in term {me.term}", self.elect(after, i)
 
+    def promotions(self, state, lead, learner):
+        for after in self.commits(state, lead):
+            yield "promote", changed(replicate(after, lead, learner), learner, standing="voter")
+
+    def commits(self, state, lead):
+        """Each way for a leader to commit one more entry."""
+        nodes, leader = state.nodes, state.nodes[lead]
+        if not leader.leads or len(leader.log) >= self.entries:
+            return
+        near = [j for j, n in enumerate(nodes) if j != lead and n.votes and n.term <= leader.term]
+        near = [j for j in near if nodes[j].cluster == leader.cluster]
+        for chosen in itertools.combinations(near, quorum(state) - 1):
+            after = changed(state, lead, log=(*leader.log, leader.campaign))
+            for j in chosen:
+                after = replicate(after, lead, j)
+            yield self.commit(after, lead)
+
     def backers(self, state, i, entries):
         wanted = (state.nodes[i].campaign, entries)
-        return 1 + sum(wanted in node.given for node in state.nodes)
+        return 1 + sum(wanted in node.given and node.standing == "voter" for node in state.nodes)
 
     def elect(self, state, i):
         me = state.nodes[i]
-        if self.backers(state, i, 0) < majority(self.size):
+        if self.backers(state, i, 0) < quorum(state):
             return state
         if state.in_use and any(
             n.leads and (n.term, n.cluster) == (me.term, me.cluster) for n in state.nodes
@@ -148,7 +220,7 @@ class Model(NamedTuple):
 
     def commit(self, state, i):
         me = state.nodes[i]
-        if self.backers(state, i, len(me.log)) < majority(self.size):
+        if self.backers(state, i, len(me.log)) < quorum(state):
             return state
         if not state.in_use:
             # A node records that the cluster has formed once it has read the ledger.
@@ -163,11 +235,13 @@ class Model(NamedTuple):
 
     def start_up(self, state, i):
         me, started = state.nodes[i], changed(state, i, phase="running")
+        if me.standing == "out":  # Its etcd exits, and it counts as empty from then on.
+            started = changed(state, i, phase="waiting", log=(), blank=True)
         if self.rule == "plain" or me.phase == "cleared":
             yield "start", started
             return
         yield from self.barriers(state, i)
-        others = [node.report for j, node in enumerate(state.nodes) if j != i]
+        others = [self.report(state, node) for j, node in enumerate(state.nodes) if j != i]
         if self.rule != "no restarts" and not me.asked and any(node.stale for node in state.nodes):
             return
         if self.rule == "first draft":
@@ -201,43 +275,65 @@ class Model(NamedTuple):
         """A founding token is made from the nodes' lives, so any restart changes it."""
         return 0 if self.rule == "fixed token" else state.restarts
 
+    def report(self, state, node):
+        is_old, is_learner = self.rule == "0.3.0", node.standing == "learner"
+        if node.phase not in ("waiting", "cleared"):
+            return Report(node.phase, node.formed, learner=is_learner)
+        if node.unreadable:
+            return Report("waiting", node.formed) if is_old else None
+        # It said so for all but a moment of the time that it tried the barrier without a quorum.
+        if is_old and majority(self.size - 1) <= sum(one.votes for one in state.nodes) < quorum(state):
+            return Report("starting", node.formed)
+        return own_report(node, is_old)
+
     def decide(self, me, others, lost=False):
         names = [*map(str, range(self.size - 1)), "wins ties"]
-        mine = me._replace(phase="waiting").report
-        heard = zip([names[-1], *names], [mine, *others], strict=False)
-        reports = {name: Report(phase, formed, position or None) for name, (phase, formed, position) in heard}
+        heard = zip([names[-1], *names], [own_report(me, self.rule == "0.3.0"), *others], strict=False)
+        reports = {name: report for name, report in heard if report}
+        if self.rule == "0.3.0":
+            return decide_as_0_3_0(names[-1], names, reports)
         return startup.decide(names[-1], names, reports, set(names) - set(reports) if lost else ()).action
 
     def barriers(self, state, i):
-        nodes = state.nodes
-        for lead, leader in enumerate(nodes):
-            if not leader.leads or len(leader.log) >= self.entries:
+        me = state.nodes[i]
+        for lead, leader in enumerate(state.nodes):
+            if me.cluster != leader.cluster and me.formed:
                 continue
-            near = [
-                j for j, n in enumerate(nodes) if j != lead and n.phase == "running" and n.term <= leader.term
-            ]
-            near = [j for j in near if nodes[j].cluster == leader.cluster]
-            if nodes[i].cluster != leader.cluster and nodes[i].formed:
-                continue
-            for quorum in itertools.combinations(near, majority(self.size) - 1):
-                after = state
-                if nodes[i].cluster != leader.cluster:
-                    after = changed(state, i, log=(), blank=True, term=0, voted=False, cluster=leader.cluster)
-                after = changed(after, lead, log=(*leader.log, leader.campaign))
-                for j in quorum:
-                    after = replicate(after, lead, j)
+            for after in self.commits(state, lead):
+                if me.cluster != leader.cluster:
+                    after = changed(after, i, log=(), blank=True, term=0, voted=False, cluster=leader.cluster)
                 phase = "cleared" if self.rule == "silent barrier" else "running"
-                after = self.commit(after, lead)
                 all_saw_it = all(n.phase != "running" or n.log == after.nodes[lead].log for n in after.nodes)
                 risky = self.size >= startup.STALE_CAMPAIGNS_FROM
-                risky &= self.rule != "trust a log of this term" or nodes[i].position.term < leader.term
-                if self.rule == "any barrier" or all_saw_it or not risky:
+                risky &= self.rule != "trust a log of this term" or me.position.term < leader.term
+                if me.standing != "voter":
+                    if self.change == "added":
+                        yield (
+                            "barrier, and join as a learner",
+                            changed(after, i, phase=phase, standing="learner"),
+                        )
+                elif self.rule == "any barrier" or all_saw_it or not risky:
                     yield "barrier", changed(after, i, phase=phase)
                 else:
                     yield (
                         "barrier, and catch up as a learner",
                         changed(replicate(after, lead, i), i, phase=phase),
                     )
+
+
+def own_report(node, hides_learners):
+    is_learner = node.standing == "learner" and not node.blank
+    position = None if node.blank or (is_learner and hides_learners) else node.position
+    return Report("waiting", node.formed, position, is_learner)
+
+
+def outline(state):
+    """All that the rule looks at."""
+    nodes = (
+        n._replace(term=0, voted=False, campaign=(), leads=False, given=(), unreadable=False)
+        for n in state.nodes
+    )
+    return State(tuple(sorted(nodes)))
 
 
 def changed(state, i, **changes):
@@ -290,6 +386,10 @@ BROKEN = [
     Model(rule="no restarts", size=5, terms=1, restarts=3),
     Model(rule="trust a log of this term", size=5, restarts=2),
     Model(rule="asked ones go first", size=5, terms=1, restarts=5),
+    Model(rule="0.3.0", size=4, terms=1, restarts=0, stopped=True),
+    Model(rule="0.3.0", size=3, terms=1, restarts=1, change="added"),
+    Model(rule="0.3.0", size=2, terms=1, restarts=1, change="added"),
+    Model(rule="0.3.0", restarts=3, unreadable_disks=True),
 ]
 SOUND = [
     Model(terms=3, entries=4, restarts=5),
@@ -297,6 +397,12 @@ SOUND = [
     Model(size=5, terms=1, restarts=5),
     Model(size=5, terms=2, restarts=2),
     Model(size=5, terms=2, entries=2, restarts=3),
+    Model(size=2, terms=3, entries=4, restarts=5),
+    Model(size=4, restarts=4),
+    Model(size=6, terms=1, entries=2, restarts=2, stopped=True),
+    Model(restarts=4, unreadable_disks=True),
+    *(Model(size=size, restarts=3, change=change) for change in ("added", "retired") for size in (2, 3, 4)),
+    Model(size=5, terms=1, restarts=3, change="added"),
 ]
 
 if __name__ == "__main__":
