@@ -26,7 +26,7 @@ def chaos(
     jobs: Annotated[int, typer.Option(min=1, help="Seeds at a time. Allow 2 cores for each.")] = 1,
     storage_nodes: Annotated[
         int | None,
-        typer.Option(min=3, max=15, help="Default: 3, 5 or 7, by seed. Above 7 the ledger has its own."),
+        typer.Option(min=3, max=15, help="Default: 3 to 7, by seed. Above 7 the ledger has its own."),
     ] = None,
     fault: Annotated[
         list[str] | None, typer.Option(help="Draw only these, such as 'crash_*'. Repeatable.")
@@ -76,7 +76,7 @@ def chaos(
             plan.Plan(
                 seed=number,
                 seconds=seconds,
-                storage_nodes=storage_nodes or (3, 5, 7)[number % 3],
+                storage_nodes=storage_nodes or (3, 5, 7, 4, 6, 3, 5)[number % 7],
                 faults=fault or (() if plant else ("*",)),
                 check_ins_per_s=check_ins_per_s,
                 stall_s=stall_seconds,

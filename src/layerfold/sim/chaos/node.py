@@ -30,6 +30,14 @@ _CLOCK_POLL_S = 0.1
 _WHOLE_BYTES = 100
 """So that nearly all of the tiny model's blobs are cut into pieces."""
 _DELAYS_S = (0.02, 0.1, 0.5, 3.0)
+FAILED_SYNC = "failed_sync"
+
+
+def lose_from_cache(hole: str) -> None:
+    """`hole` has the offset and size of bytes that never reached the disk, and then their file."""
+    offset, size, path = hole.split(" ", 2)
+    with suppress(FileNotFoundError), Path(path).open("r+b") as file:
+        os.pwrite(file.fileno(), bytes(int(size)), int(offset))
 
 
 class Wrapper:
@@ -88,7 +96,20 @@ class Wrapper:
             real_write(*arguments, **named)
             self.spring("after_disk_write")
 
+        def posix_fadvise(descriptor: int, offset: int, size: int, advice: int) -> None:
+            is_log = os.readlink(f"/proc/self/fd/{descriptor}").endswith(".wal")
+            if (
+                is_log
+                and advice == os.POSIX_FADV_DONTNEED
+                and (hole := self.take(f"{FAILED_SYNC}-{self.name}"))
+            ):
+                lose_from_cache(hole)
+            real_fadvise(descriptor, offset, size, advice)
+
         patch.object(Disk, "write", write).start()
+        if hasattr(os, "posix_fadvise"):
+            real_fadvise = os.posix_fadvise
+            patch.object(os, "posix_fadvise", posix_fadvise).start()
 
     def _wrap_peers(self) -> None:
         from layerfold.aggregator.closing.closer import Closer

@@ -6,6 +6,7 @@ round has been published around it. The others heal after a time that the seed s
 
 from layerfold.sim.chaos.faults import (
     disks,
+    ledger,
     membership,
     operators,
     partitions,
@@ -19,6 +20,7 @@ FAULTS = (
     *processes.FAULTS,
     *partitions.FAULTS,
     *disks.FAULTS,
+    *ledger.FAULTS,
     *pieces.FAULTS,
     *membership.FAULTS,
     *steps.FAULTS,
