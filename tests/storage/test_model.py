@@ -19,6 +19,24 @@ def test_no_order_of_events_breaks_the_start_up_rule(model):
 
 
 @pytest.mark.parametrize(
+    ("model", "how_0_3_0_fails"),
+    [
+        (Model(size=4, terms=1, restarts=1, stopped=True), "wait for each other"),
+        (Model(size=6, terms=0, restarts=1, stopped=True), "wait for each other"),
+        (Model(size=2, restarts=3, change="added"), "wait for each other"),
+        (Model(size=3, restarts=3, change="added"), "wait for each other"),
+        (Model(size=4, terms=1, restarts=2, change="added"), "wait for each other"),
+        (Model(size=4, terms=1, restarts=2, change="retired"), "wait for each other"),
+        (Model(entries=2, restarts=2, unreadable_disks=True), "overwrites a committed entry"),
+    ],
+    ids=["four", "six", "a second", "a third", "a fourth", "one of four retired", "unreadable disks"],
+)
+def test_sound_nodes_always_start_and_forget_nothing(model, how_0_3_0_fails):
+    assert model.check()[1] is None
+    assert how_0_3_0_fails in model._replace(rule="0.3.0").check()[1][-1]
+
+
+@pytest.mark.parametrize(
     "model",
     [
         Model(rule="plain"),

@@ -8,6 +8,7 @@ import pytest
 from layerfold.errors import Unavailable
 from layerfold.protocol.records import StorageMap
 from layerfold.storage import connect, messages
+from layerfold.storage.client import last_cluster
 from layerfold.storage.client.identity import chosen_cluster
 from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.interfaces import Transaction
@@ -74,6 +75,26 @@ async def test_a_stranger_is_neither_believed_nor_written_to(tmp_path, monkeypat
             assert [len(node.blobs()) for node in (*other.nodes, *rig.nodes[1:])] == [0, 12, 12]
             assert await other.get("latest") is None
             assert "another cluster" in (await rig.blobs.health())[0].detail
+
+
+async def test_a_server_with_one_address_remembers_its_cluster(tmp_path):
+    async def latest(urls):
+        async with connect(urls) as cluster, last_cluster.remembering(cluster.peers, urls, str(tmp_path)):
+            entry = (await until(lambda: cluster.ledger.read("latest"))).entries.get("latest")
+            await until((tmp_path / last_cluster.FILE_NAME).exists)
+            return entry and entry.value
+
+    (tmp_path / "other").mkdir()
+    other = Rig(tmp_path / "other", 1, ledger="sqlite")
+    async with Rig(tmp_path, 3) as rig:
+        await rig.set({"latest": b"3"})
+        dead = rig.nodes[0]
+        assert await latest([dead.url]) == b"3"
+        dead.kill()
+        other.nodes[0].url = dead.url
+        async with other:
+            assert await latest([dead.url]) == b"3"
+            assert await latest([dead.url + "/"]) is None, "other settings are the operator's word"
 
 
 async def test_a_new_client_asks_each_of_many_nodes_only_a_few_times(monkeypatch):

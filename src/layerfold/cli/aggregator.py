@@ -36,6 +36,7 @@ def aggregator(
     from layerfold.aggregator.server import require_safe, serve
     from layerfold.aggregator.settings import AggregatorSettings
     from layerfold.storage import connect
+    from layerfold.storage.client import last_cluster
 
     flags = {"storage": storage, "listen": listen, "name": name} | config.assignments(settings or [])
     loaded = config.load(AggregatorSettings, config_path, flags)
@@ -44,7 +45,10 @@ def aggregator(
     _share_a_few_heaps()
 
     async def run() -> None:
-        async with connect(loaded.storage, loaded.cluster_tls) as cluster:
+        async with (
+            connect(loaded.storage, loaded.cluster_tls) as cluster,
+            last_cluster.remembering(cluster.peers, loaded.storage, loaded.scratch_dir),
+        ):
             await serve(loaded, cluster)
 
     asyncio.run(run())

@@ -62,7 +62,6 @@ BACKUP = "note/backup"  # operator.LastBackup
 RESTORE = "restore"  # a mark that is present while a restore fills the ledger, which takes many transactions
 RESCUES = "rescues/"  # + a rescue's id: empty. It keeps a late node from marking that one again.
 EARLY_MAKERS = "makers"  # as Config.makers: those admitted before the first round, which takes them over
-BARRIER = "storage/barrier"  # the name of a starting node, written to learn that its etcd member is current
 RESHAPED = "storage/reshaped"  # name -> URL of the last node to leave. Each change of the nodes writes it.
 
 

@@ -31,7 +31,7 @@
 | admit | no round; the early makers | the early makers |
 | init | no round; storage; the restore's mark; the early makers | the first records; deletes those two |
 | epoch, nodes | storage | the list of storage nodes; notes the node's start |
-| barrier, start | | a mark for a starting node, or a note of its start |
+| start | | a note of a ledger node's start |
 | backup, forget | | notes the last backup, or deletes the note of an absence |
 
 "Me" is the sender's member key, so nothing that a fenced incarnation sends can land. "Storage" is the epoch:
@@ -371,7 +371,3 @@ def backed_up(finished: LastBackup) -> Transaction:
 def reshape(storage_revision: int, storage: records.StorageMap, retired: dict[str, str]) -> Transaction:
     puts = {records.STORAGE: encode(storage), records.RESHAPED: encode(retired)}
     return Transaction("nodes", {records.STORAGE: storage_revision}, puts)
-
-
-def barrier(node: str) -> Transaction:
-    return Transaction("barrier", {}, {records.BARRIER: node.encode()})

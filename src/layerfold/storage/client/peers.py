@@ -89,6 +89,7 @@ class Peers:
         """How long the last call to the ledger took."""
         self.deleting: asyncio.Task[None] | None = None
         self._own_cluster, self._chosen_cluster = own_cluster, ""
+        self._last_cluster = ""
         self._owners = {url: url for url in self._seeds}
         """Each known port, as a URL -> the node that answers for it."""
         self._listed: set[str] = set()
@@ -107,6 +108,11 @@ class Peers:
     def use(self, storage: StorageMap) -> None:
         self.map = storage
         self.tell_apart(storage)
+
+    def recall(self, cluster: str, urls: Iterable[str]) -> None:
+        """Count these addresses too. If no cluster has most, this one is taken wherever it answers."""
+        self._last_cluster, self._seeds = cluster, list(dict.fromkeys([*self._seeds, *urls]))
+        self._owners |= {url: url for url in self._seeds}
 
     def tell_apart(self, storage: StorageMap) -> None:
         """From now on none of these addresses counts while another node answers at it."""
@@ -253,6 +259,11 @@ class Peers:
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
+        if any(
+            info and info.formed and info.cluster == self._last_cluster != "" for info in answers.values()
+        ):
+            self._chosen_cluster = self._last_cluster
+            return
         raise Unavailable(
             "no one cluster has most of the addresses in `storage`: start its nodes, or correct the list"
         )

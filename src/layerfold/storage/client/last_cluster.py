@@ -1,0 +1,59 @@
+"""Lets a server whose settings have too few addresses to outvote a stranger remember the others."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import msgspec
+
+from layerfold.storage.client.peers import Peers
+from layerfold.support import files, logs
+from layerfold.support.sharing import spawn
+
+log = logging.getLogger(__name__)
+
+FILE_NAME = "last-cluster.json"
+ENOUGH_ADDRESSES = 3
+LOOK_EVERY_S = 1.0
+
+
+class _Note(msgspec.Struct):
+    settings: list[str]
+    """With other addresses there, the operator has spoken since, and the note is void."""
+    cluster: str
+    urls: list[str]
+
+
+@contextlib.asynccontextmanager
+async def remembering(peers: Peers, settings: list[str], folder: str | None) -> AsyncIterator[None]:
+    """Enter before the first call."""
+    if not folder or len(set(settings)) >= ENOUGH_ADDRESSES:
+        yield
+        return
+    path = Path(folder, FILE_NAME)
+    with contextlib.suppress(OSError, ValueError):  # The folder is scratch, and may have lost it.
+        if (note := msgspec.json.decode(path.read_bytes(), type=_Note)).settings == settings:
+            peers.recall(note.cluster, note.urls)
+    noting = spawn(_keep_noted(peers, settings, path))
+    try:
+        yield
+    finally:
+        noting.cancel()
+
+
+async def _keep_noted(peers: Peers, settings: list[str], path: Path) -> None:
+    noted = None
+    while True:
+        if (
+            peers.cluster
+            and peers.nodes
+            and (note := _Note(settings, peers.cluster, peers.all_urls)) != noted
+        ):
+            noted = note
+            try:
+                await asyncio.to_thread(files.write, path, msgspec.json.encode(note))
+            except OSError as error:
+                logs.event(log, "cluster_not_noted", logging.WARNING, why=str(error))
+        await asyncio.sleep(LOOK_EVERY_S)
