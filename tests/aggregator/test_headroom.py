@@ -110,3 +110,10 @@ async def test_downloads_keep_to_the_headroom_and_new_ones_are_refused_meanwhile
         door.stop_listening()
         await server.shutdown(0.1)
         door.close()
+
+
+def test_a_process_may_be_frozen_for_days():
+    load = Load(AggregatorSettings(storage=["unused"]))
+    load.headroom.downloads_bytes_per_s = 1e6
+    load.observe(0, 0, 1e6, 1e6)
+    assert load.headroom.downloads_bytes_per_s == math.inf

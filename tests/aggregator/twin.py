@@ -29,22 +29,25 @@ def check_grid(layer, clip, counted):
         assert math.isclose(scaled_by, wanted, rel_tol=1e-6), f"layer {layer} is scaled for another clip"
 
 
-def check_version(manifest, before, counted, weights_of, ended=False, reverted_to=None, noised=None):
+def check_version(
+    manifest, before, counted, weights_of, ended=False, reverted_to=None, noised=None, failed=()
+):
     """Assert that `manifest` is `before` plus exactly these updates. `weights_of(manifest, layer)` reads.
 
-    `noised` has the hashes of a private round's totals.
+    `noised` has the hashes of a private round's totals. `failed` is what could not be computed.
     """
     record = manifest.round
     assert manifest.version == before.version + 1
     assert record.phones == len(counted) == len({(r.maker, r.phone) for r, _ in counted}), "phones counted"
     assert ended or any(outcome.applied for outcome in record.layers), "published with no layer at quorum"
-    assert record.ended == ended
+    assert (record.ended, record.failed) == (ended, failed)
     assert noised or all(np.isfinite(deltas[one.layer]).all() for r, deltas in counted for one in r.layers)
     assert manifest.reverted_to == (reverted_to and reverted_to.version)
     for layer, outcome in enumerate(record.layers):
         exact, weight, phones = total(layer, counted)
         assert (outcome.phones, outcome.weight) == (phones, weight), f"layer {layer}'s phones and weight"
-        assert outcome.applied == (phones >= record.quorum and not reverted_to), f"layer {layer}'s quorum"
+        has_stepped = phones >= record.quorum and f"layer {layer}" not in failed
+        assert outcome.applied == (has_stepped and not reverted_to), f"layer {layer}'s quorum"
         if noised:
             assert outcome.total_hash == (noised[layer] if phones >= record.quorum else None), (
                 f"layer {layer}"

@@ -39,6 +39,8 @@ class History:
         self.landed = Counter()
         self.allows_loss = False
         """For tests that destroy a majority's copies. Totals may then lack what the record owns up to."""
+        self.failed = ()
+        """What a test keeps from being computed."""
         self._answers = defaultdict(dict)
         self._never_counted = set()
         self._published_s = {}
@@ -106,8 +108,9 @@ class History:
             if revert and revert.round == old.number
             else None,
             noised=old.settings.budget and self._check_privacy(old.settings, before, manifest, counted),
+            failed=self.failed,
         )
-        if not old.settings.budget:
+        if not (old.settings.budget or "scores" in self.failed):
             self._check_scores(manifest.round, receipts)
         self.refs[old.number], self.manifests[old.number] = new.base, manifest
         self.receipts[old.number] = {receipt.phone: receipt for receipt in receipts}

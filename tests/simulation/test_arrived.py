@@ -206,3 +206,20 @@ async def test_a_body_that_ends_after_closing_began_does_not_hold_it(world):
     await counted(leader, world.update("reaches the goal"))
     assert (await world.published(1, within_s=5)).round.phones == 1
     assert await sending == "stale"
+
+
+@simulated
+async def test_an_outage_of_the_ledger_does_not_use_up_the_wait_for_a_commit(world):
+    leader, other = await world.start(goal=1)
+    storing = other.link.trap("put")
+    sending = watched(other.deliver(world.update("arrived")))
+    await storing.sprung.wait()
+    await close_round(world, leader)
+    await asyncio.sleep(0.7)
+    leader.link.refuses = other.link.refuses = lambda label: True
+    await asyncio.sleep(12)
+    leader.link.refuses = lambda label: False
+    await asyncio.sleep(1.5)
+    other.link.refuses = lambda label: False
+    await storing.release()
+    assert isinstance(await sending, Receipt)

@@ -211,3 +211,23 @@ async def test_a_revoked_key_keeps_its_receipts_and_adds_nothing(world):
     assert [await server.upload(update) for update in (early, late)] == [receipt, "key_revoked"]
     await counted(server, world.update("c", maker="bolt"))
     assert [await server.deliver(update) for update in (early, late)] == [receipt, "stale"]
+
+
+@pytest.mark.parametrize("upset", ["pause", "restart"])
+@simulated
+async def test_the_wait_for_a_quorum_does_not_start_again(world, upset):
+    [server] = await world.start(servers=1, goal=1, quorum_wait_s=30)
+    await counted(server, world.update("a"))
+    await asyncio.sleep(22)
+    assert world.history.round.phase == "open"
+    if upset == "pause":
+        world.configure(paused=True)
+        await asyncio.sleep(20)
+        world.configure(paused=False)
+    else:
+        server.stop()
+        await asyncio.sleep(20)
+        world.new_server(0)
+    await asyncio.sleep(5)
+    assert world.history.round.phase == "open"
+    await world.published(1, within_s=10)

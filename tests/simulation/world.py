@@ -8,6 +8,7 @@ import itertools
 import logging
 import random
 import time
+import traceback
 from dataclasses import dataclass
 from unittest import mock
 
@@ -194,6 +195,13 @@ class World:
             await self.until(lambda server=server: not server.core.trouble and self.servers[0].is_leader)
         return self.servers
 
+    @staticmethod
+    def is_planted(error):
+        """Tests give the errors that they plant this word."""
+        return "planted" in "".join(map(str, traceback.format_exception_only(error))) or any(
+            map(World.is_planted, getattr(error, "exceptions", ()))
+        )
+
     def new_server(self, index):
         return Server(self, AggregatorSettings(name=f"aggregator-{index}", **self._aggregator))
 
@@ -243,7 +251,7 @@ def simulate(main, seed=0):
     loop, world = VirtualLoop(rng), World(rng)
 
     def on_log(logger, record):
-        if record.levelno >= logging.ERROR:
+        if record.levelno >= logging.ERROR and not (record.exc_info and world.is_planted(record.exc_info[1])):
             loop.errors.append(record.exc_info[1] if record.exc_info else AssertionError(record.msg))
 
     def is_worth_logging(*_):

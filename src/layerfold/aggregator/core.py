@@ -15,6 +15,7 @@ from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.admission.intake import Intake
 from layerfold.aggregator.closing.closer import Closer
+from layerfold.aggregator.closing.failures import Uncomputable
 from layerfold.aggregator.closing.losses import Losses
 from layerfold.aggregator.closing.retention import Pruner
 from layerfold.aggregator.counting import claims
@@ -38,6 +39,7 @@ from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.storage.client.monotonic import GONE_BACK, MonotonicLedger
 from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support import logs
+from layerfold.support.supervisor import Supervisor
 from layerfold.trust.seal import SealKey
 
 logger = logging.getLogger(__name__)
@@ -52,6 +54,8 @@ def _for_the_leader(beat: records.Beat) -> tuple[int, bool, bool]:
 
 def _keep_time(state: State, was_absent: bool = False) -> None:
     state.book.clock.follow(state.view.round_age_s, state.view.config.paused, now_s(), was_absent)
+    if state.view.due_at_s is not None:
+        state.book.due_at_s = min(state.book.due_at_s, state.view.due_at_s)
 
 
 class Aggregator:
@@ -66,6 +70,7 @@ class Aggregator:
     ) -> None:
         self.settings, self._seal_key = settings, seal_key
         self._ledger = MonotonicLedger(ledger)
+        self.supervisor = Supervisor(fatal=(LayerfoldError,), but_not=(Unavailable, Refusal))
         process = secrets.token_hex(4)
         self.tracker = Tracker(self._ledger, blobs, settings, process)
         self._presence = Presence(settings, self.tracker, new_id, self._describe)
@@ -73,7 +78,8 @@ class Aggregator:
         self.notary = Notary(self.tracker, seal_key)
         self.uploads = Uploads(self.tracker, self.archive, self._tally_for, seal_key, settings.flush_s)
         self.load = Load(settings)
-        self.admission = Admission(process, self._presence.beat_s + 2 * settings.poll_s, self.load)
+        window_s = self._presence.beat_s + 2 * settings.poll_s
+        self.admission = Admission(process, window_s, self.load, self.supervisor)
         self.intake = Intake(self.tracker, self.uploads, self.load, self.admission)
         self.desk = Desk(
             settings, self.tracker, self.notary, self.admission, self._require_fit, self.uploads.is_counted
@@ -98,7 +104,14 @@ class Aggregator:
         return self._presence.barred
 
     async def run(self) -> None:
-        """Serve as one incarnation after another, until cancelled."""
+        """Serve as one incarnation after another, until cancelled.
+
+        An error in the poll, the beat, a replay or the close leaves the counting in doubt. So it ends the
+        incarnation, which frees its claims and the lead.
+        """
+        await self.supervisor.keep("counting", self._serve)
+
+    async def _serve(self) -> None:
         while not self._ledger.has_gone_back:
             try:
                 member = await self._peers.listen(self.settings.name, self._answer_peer)
@@ -123,6 +136,8 @@ class Aggregator:
             raise Refusal(Reason.DRAINING, "this server is stopping; use another", 0)
         if self.me is None or self.me.retired.is_set() or self.me.is_fenced(view):
             raise Refusal(Reason.UNAVAILABLE, "this server has not joined the cluster")
+        if self.load.trouble:
+            raise Refusal(Reason.UNAVAILABLE, self.load.trouble)
 
     def _report(self, trouble: str | None) -> None:
         if trouble != self.trouble:
@@ -133,7 +148,7 @@ class Aggregator:
         _keep_time(await self.tracker.recent(), was_absent=True)
         exchange = Exchange(self.tracker, me, self._peers, self._seal_key)
         closer = Closer(self.tracker, me, self.settings, self._seal_key, exchange, self._own_sums)
-        self._closing = exchange, closer
+        self._closing, keep = (exchange, closer), self.supervisor.keep
         try:
             async with asyncio.TaskGroup() as group:
                 work = (
@@ -141,8 +156,8 @@ class Aggregator:
                     self._presence.beat(me),
                     self._close(me, closer),
                     closer.replayer.run(self.settings.poll_s, self._losses),
-                    exchange.greet_forever(self.settings.poll_s),
-                    self._prune(me),
+                    keep("greeting other aggregators", lambda: exchange.greet_forever(self.settings.poll_s)),
+                    keep("retention", lambda: self._prune(me)),
                 )
                 loops = list(map(group.create_task, work))
                 await me.retired.wait()
@@ -240,11 +255,16 @@ class Aggregator:
         )
 
     def _describe(self, state: State) -> records.Beat:
+        beat = records.Beat(process=self.admission.process)
+        with self.supervisor.containing("admission"):
+            beat = self.admission.beat(*state, now_s())
         return replace(
-            self._with_flushing(self.admission.beat(*state, now_s()), state),
+            self._with_flushing(beat, state),
             cut_off_from=tuple(self._cut_off_from(state.view)[:3]),
             stores_bytes_per_s=self.load.commits.speed.bytes_per_s,
             lost_blob=self._losses.of(state.book.number),
+            failed_step=self._losses.of(state.book.number, Uncomputable),
+            failing=tuple(self.supervisor.failing),
             open_uploads=self.uploads.open,
             refusals=self.refusals,
             trouble=self.load.trouble or "",

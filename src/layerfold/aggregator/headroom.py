@@ -15,6 +15,8 @@ _LEAST_BYTES_PER_S = 2e6
 _IN_VAIN_S = 10.0
 """After so long at the least share, downloads run free for a moment, since they may want far more by now."""
 _MEMORY_S = 5.0
+_LONGEST_S = 600.0
+"""Any limit is over after this much growth. A process may have been frozen for days."""
 
 
 class Headroom:
@@ -35,6 +37,6 @@ class Headroom:
         if commits_are_late:
             most = max(least, _CUT**seconds * min(most, self._unheld))
         else:
-            most *= _GROWTH**seconds
+            most *= _GROWTH ** min(seconds, _LONGEST_S)
         is_over = most > self._unheld / _CUT or self._in_vain_s >= _IN_VAIN_S
         self.downloads_bytes_per_s = math.inf if is_over else most

@@ -190,7 +190,9 @@ class Presence:
         self._said = replace(self._describe(state), rest_s=rest_s)
         if state.view.leader != me.id:
             return transactions.beat(me.guard, me.id, self._said, None)
-        clock = records.Clock(state.book.number, state.book.elapsed_s(now_s()))
+        book = state.book
+        due_at_s = None if book.due_for_s(now_s()) is None else book.due_at_s
+        clock = records.Clock(book.number, book.elapsed_s(now_s()), due_at_s)
         return transactions.beat(me.guard, me.id, self._said, clock, self._tracker.digests(state))
 
     async def beat(self, me: Incarnation) -> None:

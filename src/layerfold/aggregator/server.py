@@ -7,6 +7,7 @@ import itertools
 import logging
 import socket
 import tempfile
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Protocol
 
@@ -178,10 +179,13 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     except OSError as error:
         raise LayerfoldError(f"cannot listen on {settings.listen}: {error.strerror}") from None
     logs.event(logger, "listening", address=settings.listen, tls=bool(settings.tls) and openssl.VERSION)
-    watching = asyncio.create_task(door.watch(bodies))
-    pacing = asyncio.create_task(quick.run(door))
-    tidying = asyncio.create_task(absences.forget_old(cluster.ledger))
-    collecting = asyncio.create_task(_collect_by_the_clock(aggregator.tracker))
+    loops: dict[str, Callable[[], Awaitable[None]]] = {
+        "watching the load and the certificate": lambda: door.watch(bodies),
+        "closing idle connections": lambda: quick.run(door),
+        "forgetting absent aggregators": lambda: absences.forget_old(cluster.ledger),
+        "collecting garbage": lambda: _collect_by_the_clock(aggregator.tracker),
+    }
+    chores = [asyncio.create_task(aggregator.supervisor.keep(*loop)) for loop in loops.items()]
     running = asyncio.create_task(aggregator.run())
     running.add_done_callback(lambda _: stop.set())
     await stop.wait()
@@ -192,7 +196,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
         with contextlib.suppress(asyncio.CancelledError):
             await running
     finally:
-        for task in (watching, pacing, tidying, collecting):
+        for task in chores:
             task.cancel()
         door.stop_listening()
         peers.close()

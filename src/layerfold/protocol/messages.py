@@ -186,6 +186,8 @@ class RoundRecord(Struct, frozen=True):
     """A list of `Unhonoured`, kept as long as the receipts."""
     scores: FileRef | None = None
     """A `scores.RoundScores`. Never served to phones."""
+    failed: tuple[str, ...] = ()
+    """What could not be computed, and was passed over by an operator: "layer N", "scores" or "learning"."""
 
 
 class Manifest(Struct, frozen=True, kw_only=True):

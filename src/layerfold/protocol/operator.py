@@ -56,6 +56,8 @@ class AggregatorHealth(Struct, frozen=True):
     peer_address: str = ""
     cut_off_from: tuple[str, ...] = ()
     """A few of the aggregators that cannot reach it there."""
+    failing: tuple[str, ...] = ()
+    """The jobs of its own that have lately failed."""
 
 
 class Absence(Struct, frozen=True):

@@ -236,6 +236,8 @@ class Clock(Struct, frozen=True):
 
     round: int
     age_s: float
+    due_at_s: float | None = None
+    """Its age when it reached its goal or its deadline."""
 
 
 class Plan(Struct, frozen=True):
@@ -270,6 +272,10 @@ class Beat(Struct, frozen=True, kw_only=True):
     """It lost bodies that had arrived in time. A closing round then takes uploads, on every aggregator."""
     lost_blob: str = ""
     """What storage said of a blob that this round's close needs and no node has."""
+    failed_step: str = ""
+    """What this round's close needs and cannot compute."""
+    failing: tuple[str, ...] = ()
+    """The jobs of its own that have lately failed, and were started again."""
     process: str = ""
     """The same for every incarnation of one process."""
     invited: dict[str, int] = {}
@@ -329,7 +335,7 @@ def with_receipts(counts: Sequence[Count], receipts: Iterable[Receipt]) -> list[
     return found
 
 
-class Share(Struct, frozen=True):
+class Share(Struct, frozen=True, omit_defaults=True):
     """One incarnation's stored sum of one layer. Its updates of later commits are in their logs."""
 
     owner: str
@@ -339,6 +345,8 @@ class Share(Struct, frozen=True):
     count: Count
     """Of what was folded into it."""
     parts: tuple[Part, ...]
+    lacks: tuple[int, ...] = ()
+    """The commits whose logs were on no node when it was replayed. Only in a round that an operator ended."""
 
 
 class Reduced(Struct, frozen=True):
@@ -352,6 +360,10 @@ class Reduced(Struct, frozen=True):
     lost: tuple[str, ...] = ()
     """The incarnations whose share of the layer was on no node. Only in a round that an operator ended."""
     pace: Pace | None = None
+    failed: bool = False
+    """Its step could not be computed, so it carries over. Only in a round that an operator ended."""
+    lost_commits: dict[str, tuple[int, ...]] = {}
+    """For those in `lost` of which only some commits are missing."""
 
 
 class VersionEntry(Struct, frozen=True, kw_only=True):

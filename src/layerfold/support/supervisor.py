@@ -12,6 +12,7 @@ _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.1, 5.0
 SHOWN_S = 15.0
 """Longer than any pause, so that what fails at every start is never shown as well."""
 _MOST_CHARACTERS = 200
+_Kinds = tuple[type[Exception], ...]
 
 
 class _Failure(NamedTuple):
@@ -40,9 +41,9 @@ def words_for(error: BaseException) -> str:
 class Supervisor:
     """A name is the subject of a sentence, such as "the scrub". The server needs a *vital* job to serve."""
 
-    def __init__(self, fatal: tuple[type[Exception], ...] = ()) -> None:
+    def __init__(self, fatal: _Kinds = (), but_not: _Kinds = ()) -> None:
         """`fatal` errors pass through, since they are meant to end the process."""
-        self._fatal = fatal
+        self._fatal, self._but_not = fatal, but_not
         self._failures: dict[str, _Failure] = {}
 
     @property
@@ -80,7 +81,7 @@ class Supervisor:
             yield
         except Exception as error:
             for leaf in _leaves(error):
-                if isinstance(leaf, self._fatal):
+                if isinstance(leaf, self._fatal) and not isinstance(leaf, self._but_not):
                     raise leaf from None
             self.note(name, error, is_vital)
 

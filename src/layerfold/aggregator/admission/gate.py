@@ -21,8 +21,11 @@ from layerfold.aggregator.state.others import Others
 from layerfold.aggregator.state.view import View
 from layerfold.protocol.messages import ComeBackReason
 from layerfold.protocol.records import Beat, Limit
+from layerfold.support.supervisor import Supervisor
 
 _OFFER_S = 5.0
+_LEAST_UNPLANNED = 4
+"""Places in a window whose plan failed. The last good plan may have had none."""
 _CATCHING_UP_WINDOWS = 3
 _RARE_QUORUMS, _PLACES_IN_QUORUMS, _LARGE_IN_QUORUMS = 6, 5, 30
 _RECALLED_A_PLACE = 2
@@ -60,8 +63,11 @@ class _Round:
 
 
 class Admission:
-    def __init__(self, process: str, window_s: float, load: Load) -> None:
+    def __init__(
+        self, process: str, window_s: float, load: Load, supervisor: Supervisor | None = None
+    ) -> None:
         self.process, self._window_s, self._load = process, window_s, load
+        self._supervisor, self._places = supervisor or Supervisor(fatal=(Exception,)), 0
         self._pace, self._draw = Pace(load), Draw()
         self._returns = Returns(window_s)
         self._round: _Round | None = None
@@ -177,7 +183,9 @@ class Admission:
     def _follow(self, view: View, book: Book, now_s: float) -> _Round:
         last = self._round
         if last is None or book.number > last.book.number:
-            self._round = _Round(book, self._window_s, last, self._load.has_cdn, now_s)
+            self._round = _Round(book, self._window_s, None, self._load.has_cdn, now_s)
+            with self._supervisor.containing("admission"):
+                self._round = _Round(book, self._window_s, last, self._load.has_cdn, now_s)
             is_late = book.elapsed_s(now_s) > _CATCHING_UP_WINDOWS * self._window_s
             self._catches_up_s = now_s + _CATCHING_UP_WINDOWS * self._window_s if is_late else -math.inf
             self._returns.last_round_s = now_s - last.seen_s if last else math.inf
@@ -189,8 +197,12 @@ class Admission:
             seconds, others = max(self._window_s, now_s - self._window_began_s), view.others
             self._window_began_s = now_s
             self._load.commits.others_s = others.commits_s / max(1, others.committing)
-            self._plan_returns(view, self._round, seconds, now_s)
-            self._plan_places(view, self._round, others, seconds, now_s)
+            with self._supervisor.containing("spacing check-ins"):
+                self._plan_returns(view, self._round, seconds, now_s)
+            places, self._left_by_maker = max(self._places, _LEAST_UNPLANNED), {}
+            with self._supervisor.containing("admission"):
+                places = self._places = self._plan_places(view, self._round, others, seconds, now_s)
+            self._draw.next_window(places)
         return self._round
 
     def _plan_returns(self, view: View, current: _Round, seconds: float, now_s: float) -> None:
@@ -201,7 +213,7 @@ class Admission:
         is_scarce = coming < settings.goal and current.book.elapsed_s(now_s) > spread_s / 2
         self._returns.takes_anyone = is_scarce or not spread_s
 
-    def _plan_places(self, view: View, current: _Round, others: Others, seconds: float, now_s: float) -> None:
+    def _plan_places(self, view: View, current: _Round, others: Others, seconds: float, now_s: float) -> int:
         quota, settings, servers = current.quota, current.book.settings, max(1, len(view.members))
         # The invitations of this process's last life reach it only with a digest, a moment after it joins.
         if is_catching_up := now_s < self._catches_up_s and bool(others.invited):
@@ -221,9 +233,9 @@ class Admission:
         lingers_s = 0.0 if self._limit == "downloads" else 2 * self._window_s  # That one is slow to end.
         if now_s - self._limited_s > lingers_s and not quota.is_too_late:
             self._limit = "trips" if quota.is_cut else None
-        self._draw.next_window(places)
         self._left_by_maker = quota.places_by_maker(view.config.makers, places, servers, now_s)
         self._rare_places = math.ceil(_PLACES_IN_QUORUMS * settings.quorum / servers)
+        return places
 
     def _slowest_stage(
         self, current: _Round, servers: int, seconds: float, now_s: float

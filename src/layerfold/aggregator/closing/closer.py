@@ -6,6 +6,7 @@ any point, and two that both believe they lead can waste work but cannot disagre
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable, Collection
 from typing import Literal
 
@@ -38,15 +39,28 @@ from layerfold.trust.seal import SealKey
 logger = logging.getLogger(__name__)
 
 
+_POLLS_A_GAP = 4
+
+
 class _Stopwatch:
-    def __init__(self) -> None:
+    """Time between two looks counts up to `gap_s`: in an outage of the ledger nobody could beat or commit.
+
+    Others may take longer to find the ledger again, so a gap also starts the time afresh, but only once.
+    """
+
+    def __init__(self, gap_s: float = math.inf) -> None:
         self._mark: object = None
-        self.since_s = 0.0
+        self._gap_s, self._was_forgiven = gap_s, False
+        self.since_s = self._looked_s = 0.0
 
     def unchanged_s(self, *mark: object) -> float:
         """How long the same `mark` has been given."""
         if self._mark != mark:
-            self._mark, self.since_s = mark, now_s()
+            self._mark, self.since_s, self._was_forgiven = mark, now_s(), False
+        elif (unseen_s := now_s() - self._looked_s - self._gap_s) > 0:
+            self.since_s = self.since_s + unseen_s if self._was_forgiven else now_s()
+            self._was_forgiven = True
+        self._looked_s = now_s()
         return now_s() - self.since_s
 
 
@@ -73,6 +87,7 @@ class Closer:
         self.is_reducing = False
         """Nothing can be published until that ends, so there is little need to poll."""
         self._progress, self._sealed = _Stopwatch(), _Stopwatch()
+        self._quiet = _Stopwatch(_POLLS_A_GAP * settings.poll_s)
 
     async def step(self, state: State) -> bool:
         """Do what the round needs of this aggregator now. Return whether that was anything."""
@@ -93,16 +108,14 @@ class Closer:
             self._shares.close()
             self._reducer = self._shares = None
         if view.round.phase == "closing":
-            quiet_s = self._progress.unchanged_s(book.number, "closing", view.sequences)
+            quiet_s = self._quiet.unchanged_s(book.number, view.sequences)
             if not (leads and rules.may_seal(view, quiet_s, self._flush_s)):
                 return leads and await self._plan(state)
             reducers = view.reducers or plan.reducers(view, book)
             unsettled = tuple(sorted(rules.unflushed(view)))
             sealed = replace(view.round, phase="sealed", reducers=reducers, unsettled=unsettled)
             return await self._move(state, "seal", sealed)
-        mark = book.number, "due", view.config.paused  # A pause does not use up the wait for a quorum.
-        due_for_s = self._progress.unchanged_s(*mark) if book.is_due(now_s()) else None
-        if not leads or rules.hold(view, book, due_for_s):
+        if not leads or rules.hold(view, book, book.due_for_s(now_s())):
             return leads and rules.is_nearly_due(book, now_s()) and await self._plan(state)
         return await self._move(state, "close", replace(view.round, phase="closing"))
 

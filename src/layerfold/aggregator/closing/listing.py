@@ -5,6 +5,7 @@ import contextlib
 from typing import NamedTuple
 
 from layerfold.aggregator.closing import summarise
+from layerfold.aggregator.closing.failures import unless_passed
 from layerfold.aggregator.state import archive
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.durable import DurableBlobs
@@ -31,20 +32,35 @@ class Listing(NamedTuple):
     """The shards' bytes."""
     list_hashes: tuple[str, ...]
     scored: RoundScores | None
-    learning: LearningState
-    """The next one, but for the paces that the layers' steps will give."""
+    learning: LearningState | None
+    """The next one, but for the paces that the layers' steps will give. None if it cannot be computed."""
+    lacks_scores: bool
+    """They cannot be computed."""
 
 
 def make(view: View, book: Book, key: SealKey, before: RoundScores, blobs: Blobs) -> Listing:
     assert view.is_booked and view.round.phase == "sealed"
     encoded = archive.encode_shards(book.receipts)
     shards = tuple(names.version_file(book.number, "receipts", shard) for shard in encoded)
+
+    def advance() -> LearningState:
+        return (
+            book.private.advance({})
+            if book.private
+            else book.policy.advance(list(book.receipts.values()), {})
+        )
+
+    def score() -> list[RoundScores | None]:
+        return [summarise.summarise(view, book, key, before)]
+
+    scored = unless_passed("summing up the scores", view.is_ended, score, None)
     return Listing(
         shards,
         DurableBlobs(blobs, {file.name: data for file, data in zip(shards, encoded, strict=True)}),
         list_hashes(book.receipts.values()),
-        summarise.summarise(view, book, key, before),
-        book.private.advance({}) if book.private else book.policy.advance(list(book.receipts.values()), {}),
+        scored[0] if scored else None,
+        unless_passed("advancing the learning state", view.is_ended, advance, None),
+        lacks_scores=scored is None,
     )
 
 

@@ -57,7 +57,7 @@ def version_files(
         LayerOutcome(
             phones=phones,
             weight=weight,
-            applied=phones >= book.settings.quorum,
+            applied=phones >= book.settings.quorum and not results[layer].failed,
             clip=book.policy.clip(layer),
             unit_exponent=unit_exponent(book.policy.clip(layer)),
             total_hash=(results[layer].total_hash or None) if phones else None,
@@ -71,8 +71,12 @@ def version_files(
     if book.private:
         spent, turns = book.private.spending(list(book.receipts.values()))
         blobs |= turns
-    paces = listing.learning.paces | {layer: result.pace for layer, result in results.items() if result.pace}
-    learning = msgspec.structs.replace(listing.learning, paces=dict(sorted(paces.items())))
+    learning = book.learning
+    if listing.learning:
+        paces = listing.learning.paces | {layer: one.pace for layer, one in results.items() if one.pace}
+        learning = msgspec.structs.replace(listing.learning, paces=dict(sorted(paces.items())))
+    failed = [f"layer {layer}" for layer in sorted(results) if results[layer].failed]
+    failed += ["scores"] * listing.lacks_scores + ["learning"] * (listing.learning is None)
     manifest = msgspec.structs.replace(
         book.base,
         version=book.number,
@@ -92,6 +96,7 @@ def version_files(
             ended=view.is_ended or book.is_spent,
             unhonoured=add("receipts", msgspec.json.encode(_unhonoured(book, lost))) if lost else None,
             scores=add("scores", msgspec.json.encode(scored)) if scored else None,
+            failed=tuple(failed),
         ),
     )
     ref, data = sign_manifest(revert.reverted(manifest, older) if older else manifest, view.secrets)

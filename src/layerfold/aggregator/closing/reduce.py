@@ -10,6 +10,7 @@ from collections.abc import Iterable, Mapping
 import msgspec
 
 from layerfold.aggregator.closing.bases import Bases
+from layerfold.aggregator.closing.failures import unless_passed
 from layerfold.aggregator.closing.final import rules_of
 from layerfold.aggregator.closing.replay import miscount
 from layerfold.aggregator.closing.shares import LostShare, Shares
@@ -105,10 +106,13 @@ class Reducer:
         if old:
             # Each stage's input is dropped before the next begins, which bounds the memory.
             try:
-                stepped, average = await self._step(layer, mean, await old)
+                taken = await self._step(layer, mean, await old, view.is_ended)
             except Lost as error:  # the layer's own weights
                 raise LostShare(str(error), set(owners)) from None
-            del mean
+            if taken is None:
+                return records.Reduced(view.epoch, total_hash, files, rate, tuple(sorted(lost)), failed=True)
+            stepped, average = taken
+            del mean, taken
             files, blobs = await self._compute(self._encode, layer, stepped, average)
             rate, pace = stepped.rate, stepped.pace
             del stepped, average
@@ -127,9 +131,9 @@ class Reducer:
         return await self._compute(lambda: (total.digest(), total.mean(unit, max(1, counted.weight))))
 
     async def _step(
-        self, index: int, mean: Floats, old: list[names.Bytes]
-    ) -> tuple[optimiser.Step, Floats | None]:
-        """The step, and the average to ship."""
+        self, index: int, mean: Floats, old: list[names.Bytes], is_ended: bool
+    ) -> tuple[optimiser.Step, Floats | None] | None:
+        """The step, and the average to ship. None if the layer must carry over without one."""
         layer, files = self.book.base.layout.layers[index], self.book.base.layers[index]
 
         def step() -> tuple[optimiser.Step, Floats | None]:
@@ -142,7 +146,9 @@ class Reducer:
             shipped = flat if average is None else weights.decode_layer(layer, average)
             return stepped, optimiser.averaged(settings, shipped, stepped.weights, files.steps)
 
-        return await self._compute(step)
+        if not (self.book.private or self._rules):
+            return None
+        return await self._compute(unless_passed, f"the step of {layer.name}", is_ended, step, None)
 
     def _encode(
         self, index: int, stepped: optimiser.Step, average: Floats | None

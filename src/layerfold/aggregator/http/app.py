@@ -57,7 +57,8 @@ async def _readiness(request: web.Request) -> web.Response:
         return json_answer(
             Refusal(Reason.DRAINING if aggregator.draining else Reason.UNAVAILABLE, why).problem, 503
         )
-    return json_answer({"ready": True})
+    failing = aggregator.supervisor.failing
+    return json_answer({"ready": True, "failing": failing} if failing else {"ready": True})
 
 
 async def _no_route(request: web.Request) -> web.Response:

@@ -29,9 +29,14 @@ def _lost_blobs(view: View, book: Book) -> list[str]:
     return [beat.lost_blob for beat in beats if beat.lost_blob and beat.round == book.number]
 
 
+def _failed_steps(view: View, book: Book) -> list[str]:
+    beats = () if view.is_ended else view.beats.values()
+    return [beat.failed_step for beat in beats if beat.failed_step and beat.round == book.number]
+
+
 def is_stalled(view: View, book: Book, now_s: float) -> bool:
     held = hold(view, book, 0.0 if book.is_due(now_s) else None) if view.round.phase == "open" else None
-    return held in ("spent", "any_quorum") or bool(_lost_blobs(view, book))
+    return held in ("spent", "any_quorum") or bool(_lost_blobs(view, book) or _failed_steps(view, book))
 
 
 def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
@@ -44,6 +49,11 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
         return (
             f"The round cannot finish, because {lost[0]}. Bring back a disk that has it, or give up those "
             "updates with `layerfold end-round`."
+        )
+    if failed := _failed_steps(view, book):
+        return (
+            f"The round cannot finish, because {failed[0]}. Publish it without that with "
+            "`layerfold end-round`, or go back to older weights with `layerfold revert`."
         )
     if view.round.phase == "sealed":
         return "The round is sealed, and its layers are being reduced and stored."

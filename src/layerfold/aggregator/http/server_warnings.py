@@ -15,6 +15,12 @@ def warnings(
 ) -> list[str]:
     found = [f"Aggregator {one.name} is not ready: {one.trouble}." for one in aggregators if one.trouble]
     found += [
+        f"On aggregator {one.name}, {words}. It is tried again, and the log has the details. "
+        "If that goes on, restart the aggregator."
+        for one in aggregators
+        for words in one.failing
+    ]
+    found += [
         f"Aggregator {one.name} is not serving: {one.why}. "
         f"If it is gone for good, run `layerfold nodes forget {one.name}`."
         for one in absent

@@ -59,7 +59,7 @@ def _members(view: View, date_s: float) -> list[AggregatorHealth]:
     for key, member in sorted(view.members.items(), key=lambda item: item[1].name):
         beat, leads = view.beats[key], key == view.leader
         ahead_s = beat.date and beat.date - date_s
-        state = beat.open_uploads, beat.trouble, ahead_s, member.address, beat.cut_off_from
+        state = beat.open_uploads, beat.trouble, ahead_s, member.address, beat.cut_off_from, beat.failing
         found.append(AggregatorHealth(member.name, key, leads, *state))
     return found
 

@@ -32,12 +32,14 @@ class Book:
         private: PrivateRound | None = None,
     ) -> None:
         self.number, self.settings, self.base = opened.number, opened.settings, base
-        self.policy = Policy(learning, base.layout, opened.settings)
+        self.learning, self.policy = learning, Policy(learning, base.layout, opened.settings)
         self.private = private
         self.open_layers = private.layers if private else range(len(base.layers))
         self.format = UpdateFormat(base.layout, opened.settings.max_layers)
         self.first_seen_s = now_s
         self.clock = RoundClock(age_s, now_s)
+        self.due_at_s = math.inf
+        """When the round became due, by its clock."""
         self._expected_makers, self._first_update_s = opened.maker_count, math.inf
 
         self.receipts: dict[str, Receipt] = {}
@@ -54,6 +56,8 @@ class Book:
         self.is_informed = False
         """The counts have been the whole cluster's at some time."""
         self.final: Final | None = None
+        self.is_in_doubt = False
+        """A commit was recorded only in part."""
 
     @property
     def counts(self) -> Counts:
@@ -99,6 +103,7 @@ class Book:
         if sequence != self.sequences[incarnation] + 1:
             return
         self.sequences[incarnation], counts = sequence, self._listed
+        was_in_doubt, self.is_in_doubt = self.is_in_doubt, True
         for receipt in receipts:
             phone = phone_key(receipt.maker, receipt.phone)
             if receipt.scores:
@@ -112,6 +117,7 @@ class Book:
             for counted in receipt.layers:
                 counts.by_layer[counted.layer] += 1
                 counts.weights[counted.layer] += counted.weight
+        self.is_in_doubt = was_in_doubt
 
     def honoured(self, layer: int, lost: Collection[str]) -> tuple[int, int]:
         """A layer's phones and their weight, without those that these incarnations committed."""
@@ -124,6 +130,13 @@ class Book:
 
     def is_due(self, now_s: float) -> bool:
         return self.counted >= self.settings.goal or self.elapsed_s(now_s) >= self.settings.deadline_s
+
+    def due_for_s(self, now_s: float) -> float | None:
+        """The round's clock stands still in a pause and outlasts a restart, and so does this."""
+        if not self.is_due(now_s):
+            return None
+        self.due_at_s = min(self.due_at_s, self.elapsed_s(now_s), self.settings.deadline_s)
+        return self.elapsed_s(now_s) - self.due_at_s
 
     def shortfalls(self) -> dict[int, int]:
         """Layer -> how many more phones it needs to reach Q."""

@@ -19,7 +19,7 @@ from layerfold.aggregator.state import digest
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.pooling import Pooling
 from layerfold.aggregator.state.view import SHARED_KEYS, View, keys_of
-from layerfold.errors import Unavailable
+from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.learning.state import decode_state
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol import records
@@ -217,6 +217,8 @@ class Tracker:
             book = self.state.book if self.state and same_round else await self._open(view)
             if self.is_bookkeeper(view) and not await self._catch_up(book, view, reply.snapshot.entries):
                 return None
+            if book.is_in_doubt:
+                raise LayerfoldError("an error spoiled this aggregator's counts: start it again")
             book.is_informed |= view.is_booked
             book.hear(view.digest, digest.decoded(reply.snapshot, records.FINAL, digest.Final))
             view.absent = frozenset(reply.asked).difference(reply.snapshot.entries)

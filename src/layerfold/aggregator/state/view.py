@@ -58,7 +58,8 @@ class View:
             self.awaits_resends |= self.digest.awaits_resends
         self.seal = snapshot.decoded(records.SEAL, str)
         clock = snapshot.decoded(records.CLOCK, records.Clock)
-        self.round_age_s = clock.age_s if clock and clock.round == self.round.number else 0.0
+        clock = clock if clock and clock.round == self.round.number else records.Clock(self.round.number, 0.0)
+        self.round_age_s, self.due_at_s = clock.age_s, clock.due_at_s
         plan, now = snapshot.decoded(records.PLAN, records.Plan), self.revision_of(records.ROSTER)
         is_current = plan and (plan.round, plan.roster_revision) == (self.round.number, now)
         self.reducers = self.round.reducers or (plan.reducers if plan and is_current else ())
