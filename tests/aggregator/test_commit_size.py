@@ -1,9 +1,10 @@
 import dataclasses
 
-import msgspec
 import pytest
 
+from layerfold.aggregator.closing import replay
 from layerfold.aggregator.counting import tally
+from layerfold.learning.sums import MOST_PARTS
 from layerfold.models.checkpoint import MAX_LAYERS
 from layerfold.protocol import names, records
 from layerfold.protocol.learning_settings import MAX_WEIGHT
@@ -24,21 +25,23 @@ def longest_receipt(layers):
     return Receipt(COMMIT.round, "m" * 64, "p" * 64, "d" * 64, MAX_EXAMPLES, profile, (counted,) * layers)
 
 
+def holds(parts, lacks=()):
+    share = records.Share(COMMIT.incarnation, MAX_LAYERS, COMMIT.sequence, COUNT, (PART,) * parts, lacks)
+    shares = dict.fromkeys(range(MAX_LAYERS), share)
+    return transactions.holds(COMMIT.incarnation, [COUNT] * MAX_LAYERS, shares, shares, 1)
+
+
 @pytest.mark.parametrize("kind", ["etcd", "sqlite"])
-async def test_the_largest_commit_that_a_tally_admits_fits_the_ledger(tmp_path, kind):
+async def test_the_largest_commit_that_a_tally_admits_and_the_largest_replay_fit_the_ledger(tmp_path, kind):
     async with Rig(tmp_path, 1, ledger=kind) as rig:
         for layers in 1, 8, MAX_LAYERS:
             receipt = longest_receipt(layers)
             # The bound is checked before an update is added, so the last may be as large as any.
             receipts = [receipt] * ((tally.MAX_PENDING_BYTES - 1) // tally._listed_bytes(receipt))
             receipts.append(longest_receipt(MAX_LAYERS))
-            parts = [PART] * (
-                tally.MAX_PARTS + 3 * MAX_LAYERS + sum(len(each.layers) for each in receipts) // 2
-            )
-            share = records.Share(COMMIT.incarnation, MAX_LAYERS, COMMIT.sequence, COUNT, (PART,))
-            shares = dict.fromkeys(range(MAX_LAYERS), share)
-            shares[0] = msgspec.structs.replace(share, parts=tuple(parts[MAX_LAYERS - 1 :]))
-            stored = transactions.holds(COMMIT.incarnation, [COUNT] * MAX_LAYERS, shares, shares, 1)
-            log = names.log_file(COMMIT, 0, b"")
+            log, stored = names.log_file(COMMIT, 0, b""), holds(MOST_PARTS)
             commit = transactions.commit(Snapshot(0, {}), {}, COMMIT, 0, receipts, stored, log)
             assert await rig.ledger.write(dataclasses.replace(commit, guards={}))
+        stored = holds(2 * MOST_PARTS, (COMMIT.sequence,) * (replay.MOST_LACKS // MAX_LAYERS))
+        replayed = transactions.replay(Snapshot(0, {}), {}, {"log": 0}, COMMIT.incarnation, stored)
+        assert await rig.ledger.write(dataclasses.replace(replayed, guards={}))

@@ -174,13 +174,13 @@ def test_a_factor_that_makes_a_value_not_finite_is_refused(vector_bits, column, 
     assert refused.value.reason is Reason.NOT_FINITE
 
 
-def test_the_heaviest_updates_start_fresh_parts_instead_of_overflowing():
+def test_the_heaviest_updates_carry_into_a_third_part_instead_of_overflowing():
     values = np.zeros(SIZE)
     values[0] = -0.999
     body = encode_update(LAYOUT, {0: values}, 1)
     total, parts = total_of([scaled(body, 2**20, 0.9999)] * 200)
     exact = [200 * value for value in naive(body, 2**20, 0.9999)[1]]
-    assert exact[0] < -(2**64) and parts > 20
+    assert exact[0] < -(2**64) and parts == 3
     assert total.digest() == digest_of(exact)
     assert total.mean(fixed_point.unit_exponent(0.9999), 200 * 2**20) == pytest.approx(values, abs=1e-4)
 

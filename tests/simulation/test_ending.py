@@ -68,3 +68,28 @@ async def test_an_ended_round_gives_up_nothing_that_a_node_which_is_down_may_hav
     for node in holders:
         node.up = True
     assert (await world.published(1)).round.layers[0].phones == 1
+
+
+@pytest.mark.parametrize("is_ended_first", [False, True], ids=["lost at the close", "lost in a replay"])
+@pytest.mark.parametrize("kind", [records.LOG, records.SUMS])
+@simulated
+async def test_a_lost_blob_takes_only_the_updates_that_it_held(world, is_ended_first, kind):
+    _, *unlucky = await world.start(servers=4 if is_ended_first else 2, goal=99)
+    world.history.allows_loss, doomed, lost = True, [], []
+    for index, server in enumerate(unlucky):
+        for commit in range(1, 6):
+            world.log_chance = commit > 1
+            await counted(server, world.update(f"p{index}-{commit}", (0, 1)))
+        key = records.log_key(server.core.me.id, 3) if kind == records.LOG else kind + server.core.me.id
+        doomed += garbage.live_sums(world.ledger.read(under(key)))
+        lost.append(f"p{index}-{3 if kind == records.LOG else 1}")
+    for server in unlucky:
+        server.crash()
+    for node in world.storage.nodes:
+        world.storage.remove(node, doomed)
+    await asyncio.sleep(0 if is_ended_first or kind == records.SUMS else 10)
+    world.configure(ended_round=1)
+    record = (await world.published(1)).round
+    listed = msgspec.json.decode(world.storage.find(record.unhonoured.name), type=list[Unhonoured])
+    assert [(one.phone, one.layers) for one in listed] == [(phone, [0, 1]) for phone in lost]
+    assert [one.phones for one in record.layers] == [4 * len(unlucky)] * 2 + [0]

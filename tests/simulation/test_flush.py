@@ -112,3 +112,12 @@ async def test_an_aggregator_that_finds_the_ledger_again_a_little_later_is_not_f
     slow.link.refuses = lambda label: False
     await asyncio.sleep(5)
     assert slow.core.me is incarnation
+
+
+@pytest.mark.parametrize("settings", [{"goal": 4}, {"goal": 99, "quorum": 4, "deadline_s": 5}], ids=str)
+@simulated
+async def test_no_interval_holds_back_a_rounds_last_updates(world, settings):
+    servers = await world.start(aggregator={"commit_interval_s": 600}, **settings)
+    for number in range(4):
+        watched(servers[number % 2].upload(world.update(f"p{number}")))
+    assert (await world.published(1, within_s=10)).round.phones == 4

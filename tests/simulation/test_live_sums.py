@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from functools import partial
 from unittest import mock
 
+import numpy as np
 import pytest
 
 from layerfold.aggregator.closing import plan, replay, rules, shares
@@ -276,7 +277,8 @@ async def seal_over_an_uncommitted_update(world, log_chance):
     leader, zombie = servers = await world.start()
     await fill(world, servers, log_chance=log_chance)
     committing = zombie.link.trap("commit")
-    late = watched(zombie.deliver(world.update("folded and never committed", (0, 1, 2))))
+    deltas = dict.fromkeys(range(3), np.ones(4, np.float32))  # Random ones may round to nothing.
+    late = watched(zombie.deliver(world.update("folded and never committed", deltas=deltas)))
     await committing.sprung.wait()
     await close(world, 4, within_s=90)
     assert leader.link.calls["live_answer"], "its live sum was offered"

@@ -119,7 +119,7 @@ async def test_a_phone_rests_between_turns_on_a_server_that_never_saw_it(world):
     server = world.new_server(0)
     await world.until(lambda: not server.core.trouble)
     for other in "bc":
-        assert (await server.check_in("a")).reason == "already_counted"
+        assert (await server.check_in("a")).reason == "not_sampled"
         assert await server.deliver(world.update("a")) == "forbidden"
         await play(world, server, other)
         await asyncio.sleep(2)

@@ -11,6 +11,7 @@ from layerfold.learning.fixed_point import Scaled
 from layerfold.protocol.update import Values
 from layerfold.support.pages import huge_buffer, recycled_buffer
 
+MOST_PARTS = 3
 _NARROW_LIMIT = 1 << 31
 _WIDE_LIMIT = 1 << 63
 _BLOCK = 1 << 18
@@ -56,7 +57,8 @@ class RunningSum:
     """One aggregator's sum of one layer.
 
     Updates go into a 32-bit part, number 0, which is stored each time. When one would not fit, that part is
-    emptied into a 64-bit part, which is stored only then. A full 64-bit part is followed by a new one.
+    emptied into a 64-bit part, which is stored only then. When that is full, its upper half is carried
+    into a third. So however many updates come, there are at most `MOST_PARTS`.
     """
 
     def __init__(self, size: int) -> None:
@@ -64,7 +66,7 @@ class RunningSum:
         self._shift = 0
         self._narrow_bound = 0
         self._wide: list[NDArray[np.int64]] = []
-        self._wide_bound = _WIDE_LIMIT
+        self._wide_bound = 0
         self._unsaved = {0}
 
     def add(self, *updates: Scaled) -> None:
@@ -97,18 +99,29 @@ class RunningSum:
 
     def _empty_narrow(self) -> None:
         bound, narrow = self._narrow_bound << self._shift, self._narrow
+        self._wide = self._wide or [np.zeros(len(narrow), np.int64)]
         if self._wide_bound + bound >= _WIDE_LIMIT:
-            self._wide.append(np.zeros(len(narrow), np.int64))
-            self._wide_bound = 0
+            self._carry()
         for block in blocks(len(narrow)):
-            self._wide[-1][block] += narrow[block].astype(np.int64) << self._shift
+            self._wide[0][block] += narrow[block].astype(np.int64) << self._shift
         self._wide_bound += bound
-        self._unsaved.add(len(self._wide))
+        self._unsaved.add(1)
         self._narrow[:] = 0
+
+    def _carry(self) -> None:
+        """What is left fits beside any 32-bit part: one that is near the limit is a multiple of 2^32."""
+        if len(self._wide) == 1:
+            self._wide.append(np.zeros_like(self._wide[0]))
+        low, high = self._wide
+        for block in blocks(len(low)):
+            high[block] += low[block] >> 32
+            low[block] &= (1 << 32) - 1
+        self._wide_bound = (1 << 32) - 1
+        self._unsaved.add(2)
 
     def whole(self) -> list[SumPart]:
         """Every part, in the order of their numbers. The next `add` changes them."""
-        wide = (SumPart(each.data.cast("B"), "<i8", 0) for each in self._wide)
+        wide = (SumPart(each.data.cast("B"), "<i8", 32 * place) for place, each in enumerate(self._wide))
         return [SumPart(self._narrow.data.cast("B"), "<i4", self._shift), *wide]
 
     def parts(self) -> dict[int, SumPart]:

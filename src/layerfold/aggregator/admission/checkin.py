@@ -135,7 +135,9 @@ class Desk:
         applicant = Applicant.of(view, caller.maker, caller.subject, request.profile, is_proven=True)
         resting_rounds = book.private.turns.rounds_to_wait(applicant.phone) if book.private else 0
         reason: ComeBackReason | None
-        if resting_rounds or await self._is_counted(state, applicant.phone):
+        if resting_rounds:
+            reason = "not_sampled"
+        elif await self._is_counted(state, applicant.phone):
             reason = "already_counted"
         elif book.maker_is_full(caller.maker, now_s()):
             reason = "maker_full"

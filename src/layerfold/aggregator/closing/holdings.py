@@ -1,5 +1,6 @@
 """What the ledger says that one incarnation has committed, and where that lies."""
 
+from collections import defaultdict
 from collections.abc import Collection
 from typing import NamedTuple
 
@@ -31,6 +32,20 @@ class Holding(NamedTuple):
         return backlog.is_owed(self.share(layer).through, log_sequence)
 
 
+def _sequence_of(name: str) -> int:
+    commit = names.parse(name)
+    assert isinstance(commit, names.SumName)
+    return commit.sequence
+
+
+def stored_sums(share: Share) -> list[tuple[list[records.Part], range]]:
+    """What its owner stored and what a replay added, each with the commits that it stands for."""
+    own = [part for part in share.parts if _sequence_of(part.name) != names.REPLAY_SEQUENCE]
+    first_replayed = 1 + max((_sequence_of(part.name) for part in own), default=0)
+    added = [part for part in share.parts if part not in own]
+    return [(own, range(first_replayed)), (added, range(first_replayed, share.through + 1))]
+
+
 async def _read(ledger: Ledger, book: Book, *prefixes: str) -> Snapshot:
     snapshot = await ledger.read(records.ROUND, *map(under, prefixes))
     if records.decode_round(snapshot.entries[records.ROUND].value).number != book.number:
@@ -59,6 +74,21 @@ async def counted_by_owner(ledger: Ledger, book: Book) -> dict[str, list[Count]]
     }
 
 
+async def commits(ledger: Ledger, book: Book, owner: str) -> dict[int, list[Receipt]]:
+    prefix = records.commit_key(book.number, owner, 0).removesuffix("0")
+    listed = (await _read(ledger, book, prefix)).decoded_under(prefix, list[Receipt])
+    return {int(sequence): receipts for sequence, receipts in listed.items()}
+
+
+async def counts_by_commit(ledger: Ledger, book: Book, owner: str) -> dict[int, dict[int, Count]]:
+    """Layer -> commit -> what its receipts add up to."""
+    found = defaultdict[int, dict[int, Count]](dict)
+    for sequence, receipts in (await commits(ledger, book, owner)).items():
+        for one in (one for receipt in receipts for one in receipt.layers):
+            found[one.layer][sequence] = found[one.layer].get(sequence, Count()) + Count(1, one.weight)
+    return found
+
+
 async def with_logs(ledger: Ledger, owners: Collection[str]) -> list[str]:
     spans, keys = [under(records.LOG + owner, 1) for owner in owners], set[str]()
     for start in range(0, len(spans), _KEYS_A_READ):
@@ -71,24 +101,18 @@ async def _from_format_2(
 ) -> Holding:
     """For the round that was open at an upgrade. Formats 1 and 2 kept a blob's commit only in its name."""
 
-    def sequence_of(name: str) -> int:
-        commit = names.parse(name)
-        assert isinstance(commit, names.SumName)
-        return commit.sequence
-
-    prefix = records.commit_key(book.number, owner, 0).removesuffix("0")
-    commits = (await _read(ledger, book, prefix)).decoded_under(prefix, list[Receipt])
+    committed = await commits(ledger, book, owner)
     nothing, shares, logs = [Count()] * len(book.base.layers), {}, dict[int, list[str]]()
 
     def counted(through: int) -> list[Count]:
-        listed = (receipts for sequence, receipts in commits.items() if int(sequence) <= through)
+        listed = (receipts for sequence, receipts in committed.items() if sequence <= through)
         return records.with_receipts(nothing, (receipt for receipts in listed for receipt in receipts))
 
     lost = seen.decoded(records.LOST + owner, list[int]) or []
     for layer, parts in by_layer(seen.decoded(records.SUMS + owner, list[records.Part]) or []).items():
-        through = max(sequence_of(part.name) for part in parts)
+        through = max(_sequence_of(part.name) for part in parts)
         if layer not in lost:
             shares[layer] = Share(owner, layer, through, counted(through)[layer], tuple(parts))
     for name in seen.decoded(records.LOG + owner, list[str]) or []:
-        logs.setdefault(sequence_of(name), []).append(name)
+        logs.setdefault(_sequence_of(name), []).append(name)
     return Holding(owner, counted(names.REPLAY_SEQUENCE), shares, logs, revisions)

@@ -16,7 +16,16 @@ from layerfold.aggregator.state.workers import compute
 from layerfold.learning.fixed_point import unit_exponent
 from layerfold.privacy import record
 from layerfold.protocol import names, records
-from layerfold.protocol.messages import FileRef, LayerOutcome, Manifest, RoundRecord, Unhonoured, VersionRef
+from layerfold.protocol.messages import (
+    CountedLayer,
+    FileRef,
+    LayerOutcome,
+    Manifest,
+    Receipt,
+    RoundRecord,
+    Unhonoured,
+    VersionRef,
+)
 from layerfold.protocol.tickets import phone_key
 from layerfold.protocol.weights import sign_manifest
 from layerfold.storage import transactions
@@ -25,14 +34,19 @@ from layerfold.support import logs
 logger = logging.getLogger(__name__)
 
 
-def _unhonoured(book: Book, lost: Mapping[int, tuple[str, ...]]) -> list[Unhonoured]:
+def _given_up(book: Book, results: Mapping[int, records.Reduced]) -> list[tuple[Receipt, list[CountedLayer]]]:
+    """The receipts that have layers in no total, with those layers."""
+
+    def is_lost(owner: str, commit: int, result: records.Reduced) -> bool:
+        return owner in result.lost and commit in result.lost_commits.get(owner, [commit])
+
     found = (
-        Unhonoured(receipt.maker, receipt.phone, receipt.digest, layers)
-        for owner in set().union(*lost.values())
-        for receipt in book.committed_by.get(owner, ())
-        if (layers := [one.layer for one in receipt.layers if owner in lost.get(one.layer, ())])
+        (receipt, layers)
+        for owner in {owner for result in results.values() for owner in result.lost}
+        for commit, receipt in book.committed_by.get(owner, ())
+        if (layers := [one for one in receipt.layers if is_lost(owner, commit, results[one.layer])])
     )
-    return sorted(found, key=lambda one: phone_key(one.maker, one.phone))
+    return sorted(found, key=lambda one: phone_key(one[0].maker, one[0].phone))
 
 
 def version_files(
@@ -50,9 +64,12 @@ def version_files(
         blobs[file.name] = data
         return file
 
-    lost = {layer: result.lost for layer, result in results.items() if result.lost}
     counts = dict(enumerate(zip(book.by_layer, book.layer_weights(), strict=True)))
-    counts |= {layer: book.honoured(layer, owners) for layer, owners in lost.items()}
+    lost = list[Unhonoured]()
+    for receipt, layers in _given_up(book, results):
+        lost.append(Unhonoured(receipt.maker, receipt.phone, receipt.digest, [one.layer for one in layers]))
+        for one in layers:
+            counts[one.layer] = counts[one.layer][0] - 1, counts[one.layer][1] - one.weight
     outcomes = tuple(
         LayerOutcome(
             phones=phones,
@@ -94,7 +111,7 @@ def version_files(
             listing.shards,
             listing.list_hashes,
             ended=view.is_ended or book.is_spent,
-            unhonoured=add("receipts", msgspec.json.encode(_unhonoured(book, lost))) if lost else None,
+            unhonoured=add("receipts", msgspec.json.encode(lost)) if lost else None,
             scores=add("scores", msgspec.json.encode(scored)) if scored else None,
             failed=tuple(failed),
         ),

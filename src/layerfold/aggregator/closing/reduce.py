@@ -13,7 +13,8 @@ from layerfold.aggregator.closing.bases import Bases
 from layerfold.aggregator.closing.failures import unless_passed
 from layerfold.aggregator.closing.final import rules_of
 from layerfold.aggregator.closing.replay import miscount
-from layerfold.aggregator.closing.shares import LostShare, Shares
+from layerfold.aggregator.closing.shares import LostShare, Salvaged, Shares
+from layerfold.aggregator.peers.messages import Tagged
 from layerfold.aggregator.state.durable import top_up
 from layerfold.aggregator.state.tracker import Tracker, now_s
 from layerfold.aggregator.state.view import View
@@ -79,29 +80,40 @@ class Reducer:
         async with self._slots:
             if has_waited and (await self._ledger.read(f"{records.REDUCED}{layer}")).entries:
                 return
-            result, lost = None, set[str]()
+            result, lost = None, dict[str, Salvaged | None]()
             while result is None:
                 try:
                     result = await self._attempt(view, layer, lost)
                 except LostShare as error:
-                    if not view.is_ended or error.owners <= lost:
+                    if not view.is_ended or all(lost.get(one, True) is None for one in error.owners):
                         raise
-                    lost |= error.owners
+                    lost |= await self._left_after(error, layer)
+        salvaged = {owner: left.lost_commits for owner, left in lost.items() if left}
+        named = tuple(sorted(owner for owner in lost if salvaged.get(owner, True)))
+        result = msgspec.structs.replace(result, lost=named, lost_commits=salvaged)
         await self._ledger.write(transactions.reduce(view, layer, result))
 
-    async def _attempt(self, view: View, layer: int, lost: set[str]) -> records.Reduced:
+    async def _left_after(self, error: LostShare, layer: int) -> dict[str, Salvaged | None]:
+        """By owner. None gives up its whole share."""
+        if self.book.private:  # Another reducer may find every share, and two totals must not share noise.
+            return dict.fromkeys(self._shares.owners(layer))
+        if not error.may_be_partial:
+            return dict.fromkeys(error.owners)
+        return {owner: await self._shares.salvage(owner, layer) for owner in error.owners}
+
+    async def _attempt(self, view: View, layer: int, lost: Mapping[str, Salvaged | None]) -> records.Reduced:
         book, files, rate, pace = self.book, self.book.base.layers[layer], 0.0, None
-        owners = self._shares.owners(layer)
-        if book.private and lost:
-            lost = set(owners)  # Another reducer may find every share, and two totals must not share noise.
+        owners, salvaged = self._shares.owners(layer), [left.found for left in lost.values() if left]
         given_up = sum((self._shares.counted[owner][layer] for owner in lost), records.Count())
-        counted = records.Count(
-            book.by_layer[layer] - given_up.phones, self._weights[layer] - given_up.weight
+        counted = sum(
+            (found.count for found in salvaged),
+            records.Count(book.by_layer[layer] - given_up.phones, self._weights[layer] - given_up.weight),
         )
         old = self._bases.take(layer) if counted.phones >= book.settings.quorum else None
         if book.private and not old:
-            return records.Reduced(view.epoch, "", files, rate, tuple(sorted(lost)))
-        total_hash, mean = await self._add_up(layer, [one for one in owners if one not in lost], counted)
+            return records.Reduced(view.epoch, "", files, rate)
+        sound = [one for one in owners if one not in lost]
+        total_hash, mean = await self._add_up(layer, sound, salvaged, counted)
         self.reached_s["added"] = now_s()
         if old:
             # Each stage's input is dropped before the next begins, which bounds the memory.
@@ -110,7 +122,7 @@ class Reducer:
             except Lost as error:  # the layer's own weights
                 raise LostShare(str(error), set(owners)) from None
             if taken is None:
-                return records.Reduced(view.epoch, total_hash, files, rate, tuple(sorted(lost)), failed=True)
+                return records.Reduced(view.epoch, total_hash, files, rate, failed=True)
             stepped, average = taken
             del mean, taken
             files, blobs = await self._compute(self._encode, layer, stepped, average)
@@ -119,12 +131,19 @@ class Reducer:
             self.reached_s["stepped"] = now_s()
             await self._blobs.put(blobs, view.storage)
             self.reached_s["stored"] = now_s()
-        return records.Reduced(view.epoch, total_hash, files, rate, tuple(sorted(lost)), pace)
+        return records.Reduced(view.epoch, total_hash, files, rate, pace=pace)
 
-    async def _add_up(self, index: int, owners: list[str], counted: records.Count) -> tuple[str, Floats]:
+    async def _add_up(
+        self, index: int, owners: list[str], salvaged: Iterable[Tagged], counted: records.Count
+    ) -> tuple[str, Floats]:
         found, total = await self._shares.total(index, owners)
+        for left in salvaged:
+            found += left.count
+            for part in left.parts:
+                await self._compute(total.add, part)
         if found != counted:
-            raise LostShare(str(miscount(f"the total of layer {index}", found, counted)), set(owners))
+            why = miscount(f"the total of layer {index}", found, counted)
+            raise LostShare(str(why), set(self._shares.owners(index)))
         if private := self.book.private:
             return await self._compute(private.released, total, self._key, self._noise_id, index)
         unit = fixed_point.unit_exponent(self.book.policy.clip(index))

@@ -10,7 +10,7 @@ Why only what is missing: a stored share holds every update through the commit t
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from typing import NamedTuple
 
 from layerfold.aggregator.closing import holdings, rules
@@ -38,12 +38,14 @@ _LOGS_AT_ONCE = 3
 _LOGS_AT_ONCE_IN_AN_OPEN_ROUND = 2
 """Nothing waits for that replay, and each log takes twice its size in memory beside the uploads."""
 _ATTEMPTS = 20
+MOST_LACKS = 16_384
+"""Lost logs times layers. More would not fit a transaction, and a share that lacks any is given up."""
 
 
 class Replayed(NamedTuple):
     sums: Sums
-    lost: Lost | None
-    """A log was on no node. The layers that it had will count too few."""
+    lost: dict[int, Lost]
+    """By commit: a log that was on no node. The layers that it had will count too few."""
 
 
 def miscount(what: str, found: records.Count, counted: records.Count) -> Lost:
@@ -84,7 +86,7 @@ class Replayer:
         at_once: int = _LOGS_AT_ONCE,
     ) -> Replayed:
         """What these commits' logs add to the stored shares of these layers."""
-        seal, turn, lost = self._key.for_round(book.number), asyncio.Lock(), list[Lost]()
+        seal, turn, lost = self._key.for_round(book.number), asyncio.Lock(), dict[int, Lost]()
         sums = Sums(self._me, book.base.layout, seal)
 
         async def fold(blob: tuple[int, str]) -> None:
@@ -97,13 +99,13 @@ class Replayer:
                 data = await self._tracker.blobs.get(name)
                 found = await compute(self._me, len(data), list, log.read(data, seal, book.format, owed))
             except Lost as error:
-                return lost.append(error)
+                return lost.update({sequence: error})
             del data
             async with turn:
                 await sums.fold(found, {})
 
         await each([(one, name) for one in sequences for name in holding.logs[one]], fold, at_once)
-        return Replayed(sums, lost[0] if lost else None)
+        return Replayed(sums, lost)
 
     async def store(self, state: State, owner: str) -> None:
         """`state` must show that the owner can commit no more. Do nothing if another has been first."""
@@ -131,8 +133,8 @@ class Replayer:
             if lost and not await holdings.with_logs(tracker.ledger, [owner]):
                 return  # Another has been first, and the logs were swept.
             if lost and not view.is_ended:
-                raise lost
-            shares, blobs = await self._with_replay(book, holding, sums, may_lack=bool(lost))
+                raise lost[min(lost)]
+            shares, blobs = await self._with_replay(book, holding, sums, sorted(lost))
             del sums
             holds = transactions.holds(owner, holding.counted, shares, shares, max(holding.logs) + 1)
             for _ in range(_ATTEMPTS):
@@ -147,7 +149,7 @@ class Replayer:
             raise Unavailable("the ledger kept changing during a replay")
 
     async def _with_replay(
-        self, book: Book, holding: Holding, sums: Sums, may_lack: bool
+        self, book: Book, holding: Holding, sums: Sums, lost: Sequence[int]
     ) -> tuple[dict[int, records.Share], DurableBlobs]:
         name = names.SumName(book.number, self._me.id, names.REPLAY_SEQUENCE)
         written = list[SealedPart]()
@@ -157,9 +159,11 @@ class Replayer:
         shares, added = {}, by_layer(sealed.part for sealed in written)
         for layer, counted in enumerate(holding.counted):
             old = holding.share(layer)
-            if (count := old.count + sums.counts[layer]) != counted and not may_lack:
+            if (count := old.count + sums.counts[layer]) != counted and not lost:
                 raise miscount(f"the replay of layer {layer} of {holding.owner}", count, counted)
             if parts := (*old.parts, *added[layer]):
                 through = max(old.through, *holding.logs)
-                shares[layer] = records.Share(holding.owner, layer, through, count, parts)
+                is_listed = count != counted and len(lost) * len(holding.counted) <= MOST_LACKS
+                lacks = tuple(one for one in lost if is_listed and holding.is_owed(layer, one))
+                shares[layer] = records.Share(holding.owner, layer, through, count, parts, lacks)
         return shares, DurableBlobs(self._tracker.blobs, {part.name: data for part, data in written})

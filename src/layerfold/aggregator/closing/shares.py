@@ -5,12 +5,13 @@ folds an update before it commits it, so a live sum with that count holds the co
 """
 
 import asyncio
+import contextlib
 import logging
 import threading
 from collections import Counter
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from functools import partial
-from typing import TypeVar, TypeVarTuple
+from typing import NamedTuple, TypeVar, TypeVarTuple
 
 from layerfold.aggregator.closing import holdings, plan, rules
 from layerfold.aggregator.closing.flows import Flows
@@ -45,9 +46,16 @@ _LATE_TIMES = 3
 
 
 class LostShare(Lost):
-    def __init__(self, message: str, owners: set[str]) -> None:
+    def __init__(self, message: str, owners: set[str], may_be_partial: bool = False) -> None:
         super().__init__(message)
-        self.owners = owners
+        self.owners, self.may_be_partial = owners, may_be_partial
+
+
+class Salvaged(NamedTuple):
+    """What is left of a share."""
+
+    found: Tagged
+    lost_commits: tuple[int, ...]
 
 
 def is_exact(found: Count, counted: Count) -> bool:
@@ -81,6 +89,7 @@ class Shares:
         # One that waits for a helper holds no turn that the helper could be waiting for.
         self._fetches, self._replays = asyncio.Semaphore(at_once), asyncio.Semaphore(at_once)
         self._flows = Flows()
+        self._by_commit = Memo(partial(holdings.counts_by_commit, tracker.ledger, self.book), len(counted))
         self._cores = asyncio.Semaphore(CORES)
         self._awaited: Counter[str] = Counter()
         self._longest_s: dict[str, float] = {}
@@ -189,7 +198,34 @@ class Shares:
         except Lost as error:
             if await holdings.read(self._tracker.ledger, self.book, owner) != holding:
                 raise Unavailable("a replay replaced a share while it was being read") from None
-            raise LostShare(str(error), {owner}) from None
+            raise LostShare(str(error), {owner}, may_be_partial=True) from None
+
+    async def salvage(self, owner: str, layer: int) -> Salvaged | None:
+        """Every commit whose stored share or log is left. None unless those add up to their receipts."""
+        holding, by_commit = await self._holding(owner), (await self._by_commit(owner))[layer]
+        share, parts, kept = holding.share(layer), list[SumPart](), set[int]()
+
+        def count(commits: Iterable[int]) -> Count:
+            return sum((by_commit.get(one, Count()) for one in commits), Count())
+
+        stored = {one for one in by_commit if one <= share.through and one not in share.lacks}
+        for blobs, commits in holdings.stored_sums(share):
+            with contextlib.suppress(Lost):
+                parts += await each(blobs, self._open)
+                kept |= stored.intersection(commits)
+        if kept == stored:
+            owed = {one for one in holding.logs if holding.is_owed(layer, one)}
+            sums, lost = await self._replayed((owner, tuple(sorted(holding.logs)), self._my_layers | {layer}))
+        else:  # Logs that the lost sum had replaced may have been kept for other layers.
+            owed = holding.logs.keys() - kept
+            sums, lost = await self._replayer.fold(self.book, holding._replace(shares={}), owed, [layer])
+        if await holdings.read(self._tracker.ledger, self.book, owner) != holding:
+            raise Unavailable("a replay replaced a share while it was being read")
+        replayed, folded = sums.freeze(layer), owed - lost.keys()
+        if not (is_exact(share.count, count(stored)) and is_exact(replayed.count, count(folded))):
+            return None
+        found = Tagged(count(kept | folded), [*parts, *replayed.parts])
+        return Salvaged(found, tuple(sorted(by_commit.keys() - kept - folded)))
 
     async def answer(self, asks: Question) -> Tagged:
         may_shrink = not self.book.private  # There, not even a length may depend on what phones sent.
@@ -199,7 +235,7 @@ class Shares:
             case Logs():
                 sums, lost = await self._replayed((asks.owner, asks.sequences, None))
                 if lost:
-                    raise Unavailable(str(lost))
+                    raise Unavailable(str(lost[min(lost)]))
                 found = sums.freeze(asks.layer)
             case Group():
                 count, total = await self.total(asks.layer, asks.owners)
@@ -298,8 +334,8 @@ class Shares:
             asks = Logs(self.book.number, layer, owner, sequences)
             async with self._replays:
                 if helper == self._me.id:
-                    sums, lost = await self._replayed((owner, sequences, None))
-                    found = None if lost else sums.freeze(layer)
+                    sums, missed = await self._replayed((owner, sequences, None))
+                    found = None if missed else sums.freeze(layer)
                 else:
                     found = await self._ask(helper, asks)
                 if found is None:
@@ -309,13 +345,13 @@ class Shares:
 
         runs = rules.runs(holding.logs, [one for one in self._reducers if one != owner] or [self._me.id])
         await each(sorted(runs.items(), key=lambda run: run[0] < self._me.id), fetch, len(runs))
-        lost = None
+        lost = dict[int, Lost]()
         if left:
             layers = self._my_layers if layer in self._my_layers else None
             sums, lost = await self._replayed((owner, tuple(sorted(left)), layers))
             counts.append(sums.counts[layer])
             await take(sums.freeze(layer))
-        return sum(counts, Count()), lost
+        return sum(counts, Count()), lost[min(lost)] if lost else None
 
     async def _open(self, part: records.Part) -> SumPart:
         data = await self._tracker.blobs.get(part.name)

@@ -8,6 +8,7 @@ the updates that were folded into it, and an incarnation that loses track of eit
 import asyncio
 import itertools
 import logging
+import math
 
 import msgspec
 
@@ -34,9 +35,8 @@ from layerfold.trust.seal import Seal
 
 logger = logging.getLogger(__name__)
 
-# A folded batch cannot be split, so these keep a commit inside the ledger's 1.5 MiB before folding.
-MAX_PENDING_BYTES = 480_000
-MAX_PARTS = 2000
+MAX_PENDING_BYTES = 350_000
+"""A folded batch cannot be split, so this keeps a commit inside the ledger's 1.5 MiB, beside every share."""
 _ROOM_PATIENCE_S = 3.0
 """A sound commit makes room sooner. After this, storage is in trouble and the phone should go elsewhere."""
 _ARRIVAL_PATIENCE_S = 0.25
@@ -50,11 +50,8 @@ _EARLY_WORK, _EARLY_INTERVAL = 0.2, 0.25
 
 
 def _listed_bytes(receipt: Receipt) -> int:
-    """At least what an update adds to a commit: its receipt, and for each layer half of a new part.
-
-    Two full parts in a row hold eight updates or more. That is counted twice, for the commit under way.
-    """
-    return len(msgspec.json.encode(receipt)) + 80 * len(receipt.layers) + 100 * bool(receipt.scores)
+    """At least what an update adds to a commit."""
+    return len(msgspec.json.encode(receipt)) + 100 * bool(receipt.scores)
 
 
 class Tally:
@@ -139,7 +136,7 @@ class Tally:
             await wait_for_event(self._settled_one, max(0.001, deadline_s - now_s()))
         if phone in self._pending or phone in self.book.receipts or self.task.done():
             return
-        if self._pending_bytes >= MAX_PENDING_BYTES or len(self._committer.parts) >= MAX_PARTS:
+        if self._pending_bytes >= MAX_PENDING_BYTES:
             raise Refusal(Reason.OVERLOADED, "too many updates are waiting to be saved")
         self._pending[phone], self._added_s, self._has_dried_up = asyncio.Event(), now_s(), False
         self._unlisted[phone] = _listed_bytes(receipt)
@@ -223,10 +220,16 @@ class Tally:
         return is_paced(self.book) and 0 < light_bytes < held_bytes
 
     def _reaches_goal(self) -> bool:
-        """Late in a round, each other server is taken to have as many updates waiting as this one."""
-        counted, goal, state = self.book.counted, self.book.settings.goal, self._tracker.state
-        servers = max(1, len(state.view.members)) if state and counted > goal / 2 else 1
-        return counted < goal <= counted + servers * len(self._pending)
+        """Or a quorum that the round is waiting for.
+
+        Each other server is taken to have as many updates waiting as this one. That is true enough of the
+        one that has most, and its commit leaves the rest less to reach.
+        """
+        book, state = self.book, self._tracker.state
+        waiting = len(self._pending) * (max(1, len(state.view.members)) if state else 1)
+        if waiting and book.is_due(now_s()):
+            return min(book.shortfalls().values(), default=math.inf) <= waiting
+        return book.counted < book.settings.goal <= book.counted + waiting
 
     def _has_work(self) -> bool:
         """Receipts come first. The flush's sums wait for them, and so are stored once."""

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -45,7 +45,8 @@ class Book:
         self.receipts: dict[str, Receipt] = {}
         """Only a bookkeeper has those that others committed."""
         self.sealed_scores: dict[str, bytes] = {}
-        self.committed_by: dict[str, list[Receipt]] = defaultdict(list)
+        self.committed_by: dict[str, list[tuple[int, Receipt]]] = defaultdict(list)
+        """Incarnation -> its receipts, each with its commit."""
         self._by_holder: dict[str, dict[str, int]] = defaultdict(Counter)
         """Maker -> incarnation -> phones."""
         self.sequences: Counter[str] = Counter()
@@ -109,7 +110,7 @@ class Book:
             if receipt.scores:
                 self.sealed_scores[phone], receipt = receipt.scores, replace(receipt, scores=b"")
             self.receipts[phone] = receipt
-            self.committed_by[incarnation].append(receipt)
+            self.committed_by[incarnation].append((sequence, receipt))
             counts.phones += 1
             counts.by_maker[receipt.maker] += 1
             counts.by_reach[min(receipt.profile.reach, len(counts.by_layer))] += 1
@@ -118,12 +119,6 @@ class Book:
                 counts.by_layer[counted.layer] += 1
                 counts.weights[counted.layer] += counted.weight
         self.is_in_doubt = was_in_doubt
-
-    def honoured(self, layer: int, lost: Collection[str]) -> tuple[int, int]:
-        """A layer's phones and their weight, without those that these incarnations committed."""
-        gone = (receipt for owner in set(lost) for receipt in self.committed_by.get(owner, ()))
-        weights = [counted.weight for receipt in gone for counted in receipt.layers if counted.layer == layer]
-        return self.by_layer[layer] - len(weights), self.layer_weights()[layer] - sum(weights)
 
     def elapsed_s(self, now_s: float) -> float:
         return self.clock.elapsed_s(now_s)
