@@ -18,6 +18,7 @@ from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import connect
 from tests.aggregator.phones import until
+from tests.trust.callers import call
 
 
 async def manifest_of(cluster, version=None):
@@ -168,3 +169,21 @@ async def test_earlier_backups_lose_their_receipts_when_the_cluster_has(cli, sta
     )
     with pytest.raises(Refusal, match="no longer kept"):
         await maker.receipts(1)
+
+
+async def test_a_lost_rounds_ticket_is_not_called_bad_when_its_key_was_lost_too(
+    cli, start_cluster, train_round
+):
+    cli.use(cluster := await start_cluster())
+    [(kept, _), *_] = await train_round(cluster)
+    await cli.text("backup", "safe")
+    await cli.text("keys", "generate", "root")
+    await cli.text("keys", "replace", "root")
+    await cluster.operator.status()
+    [(lost, receipt), *_] = await train_round(cluster)
+    cli.use(restored := await start_cluster(checkpoint=None))
+    await cli.text("restore", "safe")
+    await restored.ready()
+    for ticket, reason in ((lost, "no_longer_known"), (kept + "0", "bad_ticket"), ("x.y", "bad_ticket")):
+        _, problem = await call(f"{restored.urls[0]}/v1/updates/{receipt.digest}", "GET", ticket)
+        assert problem["reason"] == reason

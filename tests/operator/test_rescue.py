@@ -167,3 +167,23 @@ async def test_a_rescue_ships_nothing_and_believes_no_maker_until_told(cli, star
     await cli.text("resume", "--without-privacy", "--last-version", 1)
     assert (await get(cluster, "/v1/release", "phone"))[0] == 404
     assert (await cli.json("release", 1))["number"] > number + 1000
+
+
+async def test_a_rescue_finishes_while_a_storage_node_is_down(cli, start_cluster, train_round):
+    """The others restart, and the old ledger lists files that retention has deleted."""
+    cli.use(cluster := await start_cluster(storage_nodes=3, ledger_nodes=3))
+    await train_round(cluster)
+    lagging, *lost = cluster.ledger_nodes
+    await lagging.kill()
+    await cli.text("retention", "--versions", 1, "--yes")
+    await train_round(cluster)
+    await until(lambda: not any(any(node.data_dir.glob("blobs/v1/*learning*")) for node in cluster.storage))
+    await asyncio.gather(*(node.kill() for node in cluster.storage + cluster.aggregators))
+    await lose(cluster, lost)
+    await asyncio.gather(*(node.start() for node in (lagging, *cluster.storage[:2])))
+    await cli.text("nodes", "declare-lost", *(node.name for node in lost))
+    await cluster.aggregators[0].start()
+    await asyncio.gather(*(node.ready() for node in (*cluster.aggregators, *cluster.storage[:2])))
+    await cli.text("resume", "--last-version", 2, "--without-privacy")
+    assert "past retention" in await cli.error("release", 1)
+    assert (await cli.json("backup", "safe"))["versions_with_weights"] == 2

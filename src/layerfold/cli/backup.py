@@ -12,6 +12,7 @@ from layerfold.cli._options import ConfigOption, JsonOption
 
 if TYPE_CHECKING:
     from layerfold.operator.backup_folder import Index, Summary
+    from layerfold.protocol.settings import RoundSettings
 
 
 def register(app: typer.Typer) -> None:
@@ -52,6 +53,7 @@ def restore(
     """Fill an empty cluster from a backup. Its latest weights return under a new, higher number."""
     from layerfold.operator.backup_folder import Backup
     from layerfold.operator.restore import restore as restore_into
+    from layerfold.operator.restore import restored_settings
     from layerfold.protocol import tokens, weights
     from layerfold.trust import keys
 
@@ -74,7 +76,7 @@ def restore(
         "taken_at": index.taken_at,
         "makers": {maker: sorted(known) for maker, known in index.config.makers.items()},
         "manifest_key": tokens.public_hex(weights.signing_key(index.secrets)),
-        "settings": index.config.settings,
+        "settings": restored_settings(found),
         "retention": index.config.retention,
         "release_then": index.release,
     }
@@ -82,14 +84,14 @@ def restore(
         as_json,
         {"version": ref.version, "restored_from": old, "paused": True, **came_back},
         f"Restored the weights of version {old} as version {ref.version}.",
-        *_came_back(index),
+        *_came_back(index, restored_settings(found)),
         "The cluster is paused, and ships nothing. Revoke any maker's key that was withdrawn after the",
         "backup, and run `layerfold keys replace ROOT_KEY`, since the backup's own may have been too.",
         "Then run `layerfold release VERSION`. `layerfold resume` asks what privacy the lost rounds spent.",
     )
 
 
-def _came_back(index: "Index") -> list[str]:
+def _came_back(index: "Index", settings: "RoundSettings") -> list[str]:
     from layerfold.operator import shipping_report
     from layerfold.protocol import tokens, weights
 
@@ -97,7 +99,7 @@ def _came_back(index: "Index") -> list[str]:
     lines = [
         *(f"Keys of {maker}: {', '.join(sorted(known))}" for maker, known in sorted(config.makers.items())),
         f"The ticket key, and the manifest key {tokens.public_hex(weights.signing_key(index.secrets))}",
-        f"Round settings, with goal {config.settings.goal:,} and quorum {config.settings.quorum:,}",
+        f"Round settings, with goal {settings.goal:,} and quorum {settings.quorum:,}",
         *shipping_report.retention_lines(config.retention),
     ]
     shipped = shipping_report.lines(index.release) if index.release else ["Nothing."]

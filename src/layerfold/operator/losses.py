@@ -19,7 +19,8 @@ from layerfold.operator.restore import renumbered
 from layerfold.privacy import losses
 from layerfold.protocol import names, numbering, records
 from layerfold.protocol.messages import Manifest, Receipt, Unhonoured, VersionRef
-from layerfold.protocol.privacy import Loss, Settlement
+from layerfold.protocol.privacy import BudgetSettings, Loss, Settlement
+from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.weights import decode_manifest, sign_manifest
 from layerfold.storage import Cluster, membership, paging, salvage, transactions
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
@@ -79,6 +80,7 @@ async def finish(ledger: Ledger, blobs: Blobs, source: forgotten.Holdings, seen:
     entry = entry if was_published else await _with_dropped(ledger, blobs, seen, entry)
     config = replace(
         config,
+        settings=_last_settings(opened, config, found.known),
         paused=True,
         loss=_loss(opened, config, found.known, entry.ref),
         release_floor=number,
@@ -87,9 +89,19 @@ async def finish(ledger: Ledger, blobs: Blobs, source: forgotten.Holdings, seen:
     more = {
         records.RESCUE: json.encode(rescue),
         records.RELEASE: json.encode(shipping(seen).withdrawn(number, time.time())),
-        records.SECRETS: json.encode(replace(secrets, may_be_replaced=True)),
+        records.SECRETS: json.encode(secrets.came_back(opened.number, number)),
     }
     await ledger.write(transactions.jump(seen, entry, _round_after(entry, opened, config), config, more))
+
+
+def _last_settings(opened: records.Round, config: records.Config, known: Manifest) -> RoundSettings:
+    """A round that opened after the ledger's last one knows better what the budget is."""
+    period = known.privacy.period if known.privacy and known.version > opened.number else None
+    return (
+        replace(config.settings, privacy=BudgetSettings(**asdict(period.budget)))
+        if period
+        else config.settings
+    )
 
 
 def _loss(opened: records.Round, config: records.Config, known: Manifest, new: VersionRef) -> Loss:
@@ -171,7 +183,10 @@ async def settle(ledger: Ledger, blobs: Blobs, word: losses.Word) -> Settlement 
             entry = await _store(blobs, seen, opened.base, base, base, latest)
             entry = await _with_dropped(ledger, blobs, seen, entry)
             after = replace(after, release_floor=max(latest, config.release_floor))
-            transaction = transactions.jump(seen, entry, _round_after(entry, opened, after), after, {})
+            secrets = seen.required(records.SECRETS, records.Secrets)
+            secrets = replace(secrets, lost_rounds=(*secrets.lost_rounds, (opened.number, latest)))
+            more = {records.SECRETS: json.encode(secrets)}
+            transaction = transactions.jump(seen, entry, _round_after(entry, opened, after), after, more)
         else:
             transaction = transactions.configure(seen, after, transactions.unchanged(seen, records.ROUND))
         if await ledger.write(transaction):

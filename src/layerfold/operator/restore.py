@@ -45,8 +45,8 @@ def fresh_number(backup: Backup, date_s: float, above: int | None = None) -> int
     return numbering.after_jump(max(used, above or 0), date_s)
 
 
-def _lost_rounds(backup: Backup) -> tuple[Manifest, Loss, RoundSettings]:
-    """By every backup in the folder: the highest account, the loss that follows it, and the last settings."""
+def _lost_rounds(backup: Backup) -> tuple[Manifest, Loss]:
+    """By every backup in the folder: the highest account, and the loss that follows it."""
     indexes, manifests = backup.of_this_cluster(), [backup.folder.manifest(backup.index)]
     for index in indexes:
         with contextlib.suppress(LayerfoldError):  # If it is the newest, the operator is asked.
@@ -60,7 +60,14 @@ def _lost_rounds(backup: Backup) -> tuple[Manifest, Loss, RoundSettings]:
         next_budget=newest.config.settings.budget,
         is_repeated=is_unsure or newest.config.loss is not None,
     )
-    return known, loss, newest.config.settings
+    return known, loss
+
+
+def restored_settings(backup: Backup) -> RoundSettings:
+    """With the newest backup's budget, and the size of round that it was judged worth spending on."""
+    settings, last = backup.index.config.settings, backup.of_this_cluster()[-1].config.settings
+    names = ("privacy", "goal", "quorum", "fleet", "simulated_phones") if last.budget else ("privacy",)
+    return replace(settings, **{name: getattr(last, name) for name in names})
 
 
 def renumbered(ref: VersionRef, manifest: Manifest, known: Manifest, number: int) -> Manifest:
@@ -89,7 +96,7 @@ async def restore(
     refuse_if_it_has_a_model(await ledger.read(records.ROUND))
     await backup.verify()
     number, latest = fresh_number(backup, time.time(), above), index.versions[-1].ref
-    known, loss, last_settings = _lost_rounds(backup)
+    known, loss = _lost_rounds(backup)
     manifest = renumbered(latest, backup.folder.manifest(index), known, number)
     ref, data = weights.sign_manifest(manifest, index.secrets)
 
@@ -107,7 +114,7 @@ async def restore(
     return await FirstRound(
         replace(
             index.config,
-            settings=replace(index.config.settings, privacy=last_settings.privacy),
+            settings=restored_settings(backup),
             paused=True,
             loss=replace(loss, manifest=ref.manifest),
             proofs_from=index.config.proofs_from or latest.version + 1,
@@ -115,7 +122,7 @@ async def restore(
             operators=trusted(operator_key),
             release_floor=number,
         ),
-        replace(index.secrets, may_be_replaced=True),
+        index.secrets.came_back(latest.version + 1, number),
         write_files,
         service_age_s=index.service_age_s,
         restore_revision=await _write_history(ledger, index),

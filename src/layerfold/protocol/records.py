@@ -4,11 +4,12 @@ from collections.abc import Iterable, Sequence
 from typing import Literal
 
 from msgspec import Struct, field, json
+from msgspec.structs import replace
 
 from layerfold.protocol import formats
 from layerfold.protocol.messages import FileRef, LayerFiles, Receipt, SignedKeyring, VersionRef
 from layerfold.protocol.pace import Pace
-from layerfold.protocol.privacy import Loss
+from layerfold.protocol.privacy import Loss, Runs
 from layerfold.protocol.scores import Comparison
 from layerfold.protocol.settings import Retention, RoundSettings
 
@@ -191,6 +192,12 @@ class Secrets(Struct, frozen=True, omit_defaults=True):
     """These came back with a backup or an old disk, so the root must not vouch for them unasked."""
     salt: str = ""
     """For the cluster's whole life. It keeps its tickets' proofs apart from another's under one seal key."""
+    lost_rounds: Runs = ()
+    """Their tickets may have been issued under keys that a restore or a rescue has forgotten."""
+
+    def came_back(self, open_round: int, number: int) -> "Secrets":
+        """From a backup or an old disk, on which that round was open. The cluster goes on from `number`."""
+        return replace(self, may_be_replaced=True, lost_rounds=(*self.lost_rounds, (open_round, number)))
 
     @property
     def first_key(self) -> bytes:

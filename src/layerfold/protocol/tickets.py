@@ -44,7 +44,19 @@ def verify(text: str, key: bytes) -> Ticket:
     payload, _, tag = text.partition(".")
     if not hmac.compare_digest(tag.encode(errors="replace"), _tag(payload, key)):
         raise Refusal(Reason.BAD_TICKET, "the ticket is missing, altered or from another cluster")
+    return _decoded(payload)
+
+
+def _decoded(payload: str) -> Ticket:
     return msgspec.json.decode(base64.urlsafe_b64decode(payload), type=Ticket)
+
+
+def _is_of_a_lost_round(text: str, secrets: Secrets) -> bool:
+    try:
+        number = _decoded(text.partition(".")[0]).round
+    except ValueError:
+        return False
+    return any(first <= number <= last for first, last in secrets.lost_rounds)
 
 
 def verify_any(text: str, secrets: Secrets) -> Ticket:
@@ -52,4 +64,11 @@ def verify_any(text: str, secrets: Secrets) -> Ticket:
     for old in secrets.retired:
         with contextlib.suppress(Refusal):
             return msgspec.structs.replace(verify(text, old.ticket_key), key_id="")
-    return verify(text, secrets.ticket_key)
+    try:
+        return verify(text, secrets.ticket_key)
+    except Refusal:
+        if _is_of_a_lost_round(text, secrets):
+            raise Refusal(
+                Reason.NO_LONGER_KNOWN, "this ticket's key may have been lost with its round"
+            ) from None
+        raise

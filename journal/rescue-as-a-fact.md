@@ -1,0 +1,38 @@
+# A rescue is a fact in the ledger
+
+## The problem
+
+After most ledger disks are lost, the ledger starts from an old one. Release 0.3.0 noted that in a series of steps in the operator's process, and left the open round's fate to `resume`.
+Eleven bugs came from the gaps between those steps, or from believing the old disk in the meantime.
+
+## The design
+
+| Step | Who | What holds afterwards |
+|---|---|---|
+| Announce | The empty node whose vote is needed | Every running member has the rescue's id on its disk, and none is serving. |
+| Mark | Each member, before it serves | The ledger has the id, and no aggregator is a member. Those that ran before exit. Storage nodes sweep nothing. |
+| Finish | `declare-lost`, which can be run again | Entries say what the storage nodes really hold. The newest whole weights have a new number, and the open round is dropped. Nothing is shipped. |
+| Settle | `resume` | The lost rounds are paid for. Makers' keys are believed, and retention runs again. |
+
+Only an empty node knows that its vote can take the ledger back, and it cannot write until it has voted. So the id travels in the surveys that starting nodes make anyway, and the empty node
+waits until each running member shows it. A member that kept serving makes no surveys, and is restarted. A node that was silent gets the id from whichever member confirms its copy.
+Each empty node draws its own id, since an id that it found on a survivor might already be in the old ledger from an earlier rescue. A key for each id keeps a late node from marking it twice.
+
+Half of the logs hold every write that a majority had, so with an even number of nodes, the loss of exactly half is no rescue.
+
+## What lost
+
+| Way | Why not |
+|---|---|
+| Keep the open round when no disk shows a later version | No disk can show that the survivor was up to date. It rested the use of a number on the operator's word, and kept two paths through the account. |
+| Mark the ledger whenever `declare-lost` is run | The loss of a minority would drop a round whose receipts the promise covers. |
+| Let an aggregator finish the rescue | Two would race, and giving up a version is an operator's decision when storage nodes are down too. |
+| Take a failed read as "gone" | Nodes say so only once they have refilled, and they refill by the old ledger. |
+
+## The cost
+
+An up-to-date survivor used to save the open round, where its sums had survived too. Now those updates are always lost, and `/v1/receipts/N/unhonoured` under the new number lists the ones that the ledger knew.
+The manual's steps have one fewer, since aggregators stop by themselves, and one more, since a version must be released again.
+
+`tests/simulation/test_recovery.py` plays random series of rounds, releases, pins, retention, backups, restores, rescues from old disks, wrong clocks and killed commands. It calls functions that release 0.3.0 lacks, so it was
+shown to fail by taking single fixes out, and not on that release. The announcement is tested only on real nodes.

@@ -1,0 +1,212 @@
+"""What a folder of backups keeps, and which of them counts as the newest."""
+
+import asyncio
+import errno
+import os
+from pathlib import Path
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from layerfold.errors import LayerfoldError
+from layerfold.operator.backup import back_up
+from layerfold.operator.backup_folder import Backup, Folder
+from layerfold.operator.restore import fresh_number, restored_settings
+from layerfold.protocol import records
+from layerfold.protocol.operator import Evaluation
+from layerfold.protocol.scores import Score
+from layerfold.protocol.settings import Retention
+from layerfold.storage import salvage
+from tests.simulation.test_recovery import BUDGET, HOUR_S, Holdings, Operator
+from tests.simulation.world import simulate
+
+
+def with_operator(test):
+    def run(tmp_path):
+        async def main(world):
+            await (operator := Operator(world, tmp_path)).start(privacy=BUDGET)
+            await operator.train()
+            await test(world, operator)
+
+        simulate(main)
+
+    return run
+
+
+async def taken(operator):
+    return Path((await back_up(operator.link, operator.link, operator.folder)).index)
+
+
+async def restored(operator, path):
+    operator.backups = [(path, set())]
+    await operator.restore()
+
+
+def rounds_with_receipts(path):
+    return [int(name[1:].partition("-")[0]) for name in Backup(path).index.files if "-receipts." in name]
+
+
+async def expire_receipts(world):
+    world.configure(retention=Retention(receipt_days=0))
+    await asyncio.sleep(20)
+    world.configure(retention=Retention())
+
+
+@with_operator
+async def test_receipts_go_only_on_the_word_of_their_own_line_of_history(world, operator):
+    old = await taken(operator)
+    await expire_receipts(world)
+    await operator.train()
+    new = await taken(operator)
+    assert (rounds_with_receipts(old), rounds_with_receipts(new)) == ([], [2])
+    await restored(operator, old)
+    newest = await taken(operator)
+    assert rounds_with_receipts(new) == [2] and rounds_with_receipts(newest)
+    world.configure(retention=Retention(versions=1, receipt_days=0))
+    await operator.train()
+    await asyncio.sleep(20)
+    await taken(operator)
+    assert (rounds_with_receipts(new), rounds_with_receipts(newest)) == ([2], [])
+
+
+@with_operator
+async def test_a_false_excuse_hides_no_receipts_and_a_missing_one_is_noticed(world, operator):
+    path, mark = await taken(operator), operator.folder / "receipts-from"
+    mark.write_text("8\n")  # Release 0.3.0 wrote a 0, and a bit has flipped.
+    await taken(operator)
+    assert rounds_with_receipts(path) == [1]
+    next(operator.folder.glob("files/v1-receipts.*")).unlink()
+    await Backup(path).verify()
+    mark.unlink()
+    with pytest.raises(LayerfoldError, match="v1-receipts"):
+        await Backup(path).verify()
+
+
+@with_operator
+async def test_the_newest_backup_and_the_highest_account_do_not_depend_on_dates(world, operator):
+    world.date_error_s = 24 * HOUR_S
+    await taken(operator)
+    world.date_error_s = 0
+    world.configure(settings=replace(world.config.settings, privacy=replace(BUDGET, epsilon=20)))
+    for _ in range(3):
+        await operator.train()
+    world.date_error_s = HOUR_S
+    await taken(operator)
+    world.date_error_s = 0
+    world.configure(paused=True)
+    last = await taken(operator)
+    assert Backup(operator.folder).path == last
+    await restored(operator, last)  # which holds each new version's account against the last
+    assert operator.latest.privacy.period.budget.epsilon == 20
+
+
+@with_operator
+async def test_a_damaged_newer_backup_is_not_passed_over_in_silence(world, operator):
+    old = await taken(operator)
+    await operator.train()
+    (await taken(operator)).write_bytes(b"")
+    with pytest.raises(LayerfoldError, match="To take an older backup, name it"):
+        Backup(operator.folder)
+    with mock.patch.object(operator, "_resume"):
+        await restored(operator, old)
+    assert world.config.loss.is_repeated
+
+
+@with_operator
+async def test_a_restore_knows_of_an_earlier_one_on_a_clock_that_was_ahead(world, operator):
+    backup = Backup(await taken(operator))
+    backup.folder.note("restored", ahead := fresh_number(backup, world.date_s() + HOUR_S))
+    with pytest.raises(LayerfoldError, match=f"at least {ahead}"):
+        fresh_number(backup, world.date_s())
+    assert fresh_number(backup, world.date_s(), above=1) > ahead
+
+
+@with_operator
+async def test_a_budget_comes_back_with_the_rounds_that_it_was_chosen_for(world, operator):
+    old = await taken(operator)
+    chosen = {"privacy": replace(BUDGET, epsilon=4), "goal": 5000, "quorum": 50, "fleet": 2_000_000}
+    before = world.config.settings
+    world.configure(settings=replace(before, deadline_s=77, **chosen))
+    await taken(operator)
+    assert restored_settings(Backup(old)) == replace(before, **chosen)
+
+
+@with_operator
+async def test_a_folder_has_one_writer_and_keeps_no_drafts(world, operator):
+    with Folder(operator.folder).writing():
+        (draft := operator.folder / "files/tmp1234").mkdir()
+        with pytest.raises(LayerfoldError, match="another backup is being written"):
+            await taken(operator)
+    await taken(operator)
+    assert not draft.exists()
+
+
+@with_operator
+async def test_a_file_whose_sync_failed_is_written_again(world, operator):
+    """Linux reports such a failure once, and goes on showing the bytes from its cache."""
+    failed, real = [], os.fsync
+
+    def fail_for_weights(descriptor):
+        if "-weights." in (path := os.readlink(f"/proc/self/fd/{descriptor}")):
+            failed.append(Path(path).name)
+            raise OSError(errno.ENOSPC, "No space left on device")
+        real(descriptor)
+
+    with mock.patch("os.fsync", fail_for_weights), pytest.raises(LayerfoldError, match="No space"):
+        await taken(operator)
+    assert failed and not set(failed) & set(os.listdir(operator.folder / "files"))
+
+
+@with_operator
+async def test_a_backup_needs_no_hard_links(world, operator):
+    with mock.patch.object(Path, "hardlink_to", side_effect=PermissionError):
+        await Backup(await taken(operator)).verify()
+
+
+@with_operator
+async def test_scores_of_any_size_are_restored(world, operator):
+    makers = {f"{'m' * 60}{number}": Score(1, 0, 0) for number in range(600)}
+    for _ in range(30):
+        await operator.train()
+        version = operator.round.base.version
+        evaluation = Evaluation(version=version, overall=Score(1, 0, 0), makers=makers)
+        world.ledger.set(records.version_key(version, records.EVALUATION), evaluation)
+    await restored(operator, await taken(operator))
+    assert sum(key.startswith(records.EVALUATION) for key in world.ledger.entries) == 30
+
+
+@with_operator
+async def test_one_damaged_marker_hides_no_other_version(world, operator):
+    await operator.train()
+    for node in world.storage.nodes:
+        node.disk.update({name: b"damaged" for name in node.disk if name.startswith("v1-published")})
+    assert await salvage.published(Holdings(world.storage, operator.link)) == operator.round.base
+
+
+def with_weights(world):
+    return [version for version, entry in world.ledger.versions().items() if entry.has_weights]
+
+
+@with_operator
+async def test_a_rescue_keeps_the_versions_that_it_found_until_a_retention_is_set_again(world, operator):
+    await operator.set_a_retention()
+    stale = world.ledger.revision, dict(world.ledger.entries)
+    await operator.pin()
+    await operator.train()
+    await operator.rescue(stale)
+    await asyncio.sleep(20)
+    assert with_weights(world)[:2] == [1, 2]
+    await operator.set_a_retention()
+    assert with_weights(world) == [1, operator.round.base.version]
+
+
+@with_operator
+async def test_nothing_is_pruned_before_resume(world, operator):
+    with mock.patch.object(operator, "_resume"):
+        await restored(operator, await taken(operator))
+    before = world.ledger.versions()
+    world.configure(retention=Retention(versions=1, receipt_days=0))
+    world.new_server(0)
+    await asyncio.sleep(30)
+    assert world.ledger.versions() == before
