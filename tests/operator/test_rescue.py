@@ -8,12 +8,15 @@ import pytest
 from msgspec.structs import replace
 
 from layerfold.client import Client
+from layerfold.errors import LayerfoldError
+from layerfold.operator import losses
 from layerfold.operator.catalogue import find_version
 from layerfold.protocol import names, records, tokens
 from layerfold.protocol.privacy import Loss
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import connect, membership, transactions
+from layerfold.storage.interfaces import Transaction
 from tests.operator.test_backup import manifest_of
 from tests.operator.test_stuck import status_says, upload
 from tests.storage.rig import until
@@ -187,3 +190,41 @@ async def test_a_rescue_finishes_while_a_storage_node_is_down(cli, start_cluster
     await cli.text("resume", "--last-version", 2, "--without-privacy")
     assert "past retention" in await cli.error("release", 1)
     assert (await cli.json("backup", "safe"))["versions_with_weights"] == 2
+
+
+async def test_a_rescue_keeps_the_storage_nodes_that_its_ledger_never_heard_of(
+    cli, start_cluster, train_round
+):
+    cli.use(cluster := await start_cluster(ledger="etcd", ledger_nodes=3))
+    [old], (lagging, *lost) = cluster.storage, cluster.ledger_nodes
+    await lagging.kill()
+    await (new := cluster.add_storage()).start()
+    await cli.text("nodes", "replace", old.name, new.name, new.url)
+    await train_round(cluster)
+    trained = await manifest_of(cluster)
+    await asyncio.gather(old.kill(), cluster.aggregators[0].kill())
+    await lose(cluster, lost)
+    await lagging.start()
+    async with connect([node.url for node in (new, *cluster.ledger_nodes)]) as storage:
+        assert await losses.declare_lost(storage, [node.name for node in lost])
+        seen = await storage.ledger.read(records.STORAGE)
+        assert seen.required(records.STORAGE, records.StorageMap).nodes == {new.name: new.url}
+        assert (
+            decode_manifest(await storage.blobs.get((await find_version(storage.ledger, 1)).manifest))
+            == trained
+        )
+    await new.ready()
+
+
+async def test_a_ledger_from_before_init_does_not_begin_again_over_published_versions(
+    cli, start_cluster, tiny_checkpoint, tiny_settings
+):
+    cli.use(cluster := await start_cluster())
+    await until(lambda: any(cluster.storage[0].data_dir.glob("blobs/v0/*-published.*")))
+    await cluster.aggregators[0].kill()
+    async with connect(cluster.storage_urls) as storage:
+        assert await storage.ledger.write(Transaction("forget", {}, {}, [records.ROUND]))
+        assert await storage.ledger.write(transactions.rescue("an id"))
+    assert "the disks hold version 0" in await cli.error("nodes", "declare-lost", "storage-0")
+    with pytest.raises(LayerfoldError, match="a rescue has begun"):
+        await cluster.init(tiny_checkpoint, tiny_settings)

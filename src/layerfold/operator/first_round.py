@@ -32,7 +32,7 @@ class FirstRound:
         while conflicts < _ATTEMPTS:
             try:
                 snapshot = await ledger.read(
-                    records.ROUND, records.STORAGE, records.RESTORE, records.EARLY_MAKERS
+                    records.ROUND, records.STORAGE, records.RESTORE, records.EARLY_MAKERS, records.RESCUE
                 )
                 if ref and records.ROUND in snapshot.entries and await _is_published(ledger, ref):
                     return ref
@@ -75,6 +75,8 @@ class FirstRound:
 
 
 def refuse_if_it_has_a_model(snapshot: Snapshot) -> None:
+    if records.is_being_rescued(snapshot.decoded(records.RESCUE, records.Rescue)):
+        raise LayerfoldError(records.UNFINISHED_RESCUE)
     if entry := snapshot.entries.get(records.ROUND):
         version = records.decode_round(entry.value).base.version
         raise LayerfoldError(f"this cluster already has a model, at version {version}. Nothing was changed")

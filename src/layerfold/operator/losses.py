@@ -23,6 +23,7 @@ from layerfold.protocol.privacy import BudgetSettings, Loss, Settlement
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.weights import decode_manifest, sign_manifest
 from layerfold.storage import Cluster, membership, paging, salvage, transactions
+from layerfold.storage.garbage import number_in
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 
 _ATTEMPTS = 10
@@ -37,7 +38,10 @@ async def declare_lost(cluster: Cluster, lost: Collection[str]) -> bool:
     while True:
         try:
             seen = await cluster.ledger.read(*_KEYS)
-            if not records.is_being_rescued(seen.decoded(records.RESCUE, records.Rescue)):
+            if (rescue := seen.decoded(records.RESCUE, records.Rescue)) and not rescue.has_nodes:
+                await _take_newest_nodes(cluster, seen, rescue)
+                continue
+            if not records.is_being_rescued(rescue):
                 config = seen.decoded(records.CONFIG, records.Config)
                 return losses.holds_the_round(config.loss if config else None)
             cluster.blobs.use(seen.required(records.STORAGE, records.StorageMap))
@@ -51,10 +55,29 @@ async def declare_lost(cluster: Cluster, lost: Collection[str]) -> bool:
             await asyncio.sleep(0.2)
 
 
+async def _take_newest_nodes(cluster: Cluster, seen: Snapshot, rescue: records.Rescue) -> None:
+    """A ledger node's disk may have missed changes of the storage nodes, which remember them."""
+    puts = {records.RESCUE: json.encode(replace(rescue, has_nodes=True))}
+    storage, (_, found) = seen.required(records.STORAGE, records.StorageMap), await membership.survey(cluster)
+    later = [info for info in found.values() if info.epoch > seen.revision_of(records.STORAGE)]
+    if (
+        storage.ledger_nodes
+        and later
+        and (nodes := max(later, key=lambda info: info.epoch).nodes) != storage.nodes
+    ):
+        puts |= transactions.reshape(0, replace(storage, nodes=nodes), {}).puts
+    await cluster.ledger.write(transactions.recall(seen, puts))
+
+
 async def finish(ledger: Ledger, blobs: Blobs, source: forgotten.Holdings, seen: Snapshot) -> None:
     """List what is left, and go on from the newest whole version under a new number, unless `seen` is old."""
-    rescue = replace(seen.required(records.RESCUE, records.Rescue), is_finished=True)
+    rescue = replace(seen.required(records.RESCUE, records.Rescue), has_nodes=True, is_finished=True)
     if records.ROUND not in seen.entries:
+        if markers := await source.markers():
+            raise LayerfoldError(
+                f"the disks hold version {max(map(number_in, markers))}, but the ledger that is left has no "
+                "model: save it with `layerfold export --without-ledger`, empty every node, and restore"
+            )
         await ledger.write(transactions.recall(seen, {records.RESCUE: json.encode(rescue)}))
         return
     opened, listed = current_round(seen), await paging.version_entries(ledger)

@@ -93,7 +93,7 @@ async def restore(
     been withdrawn since, nor what privacy was promised and spent.
     """
     index = backup.index
-    refuse_if_it_has_a_model(await ledger.read(records.ROUND))
+    refuse_if_it_has_a_model(await ledger.read(records.ROUND, records.RESCUE))
     await backup.verify()
     number, latest = fresh_number(backup, time.time(), above), index.versions[-1].ref
     known, loss = _lost_rounds(backup)

@@ -121,6 +121,8 @@ class Rescue(Struct, frozen=True):
     """The ledger started without most of its disks, so it may have gone back."""
 
     id: str
+    has_nodes: bool = False
+    """Until then its list of storage nodes may be an old one."""
     is_finished: bool = False
     """Until then it may lack versions that the storage nodes hold, and its open round may be an old one."""
 

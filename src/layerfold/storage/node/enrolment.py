@@ -20,6 +20,7 @@ LEDGER_DEADLINE_S = 2.5
 """Longer than an election. After this the node says that it has no majority."""
 FOLLOW_S = 3.0
 RETRY_S = 0.2
+_FOLLOWED = records.STORAGE, records.ROUND, records.RESCUE
 
 
 class Enrolment:
@@ -46,7 +47,7 @@ class Enrolment:
     async def bump_epoch(self) -> None:
         """A commit whose blobs this disk may have forgotten now either fails, or is seen by the refill."""
         state, name = self._state, self._state.settings.name
-        snapshot = await self.ledger.read(records.STORAGE, records.STARTS + name)
+        snapshot = await self.ledger.read(*_FOLLOWED, records.STARTS + name)
         if records.STORAGE in snapshot.entries and state.settings.ledger == "etcd":
             self.follow(snapshot)
         elif len(everyone := state.map.everyone) > 1:
@@ -59,6 +60,9 @@ class Enrolment:
             state.takes_writes = await self.ledger.write(bump) is not None
 
     def follow(self, snapshot: Snapshot) -> None:
+        rescue = snapshot.decoded(records.RESCUE, records.Rescue)
+        if records.ROUND in snapshot.entries and rescue and not rescue.has_nodes:
+            raise Unavailable(records.UNFINISHED_RESCUE)  # This node's list may be newer than the ledger's.
         storage = msgspec.json.decode(snapshot.entries[records.STORAGE].value, type=records.StorageMap)
         epoch = snapshot.revision_of(records.STORAGE)
         self._peers.use(storage)
@@ -76,7 +80,7 @@ class Enrolment:
             pause_s = RETRY_S
             try:
                 if state.serving:
-                    snapshot = await self.ledger.read(records.STORAGE, records.STARTS + name)
+                    snapshot = await self.ledger.read(*_FOLLOWED, records.STARTS + name)
                     if records.STORAGE not in snapshot.entries:
                         raise LayerfoldError("a new cluster needs every node: waiting for the storage nodes")
                     self.follow(snapshot)
