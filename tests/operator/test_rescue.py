@@ -195,7 +195,7 @@ async def test_a_rescue_finishes_while_a_storage_node_is_down(cli, start_cluster
 async def test_a_rescue_keeps_the_storage_nodes_that_its_ledger_never_heard_of(
     cli, start_cluster, train_round
 ):
-    cli.use(cluster := await start_cluster(ledger="etcd", ledger_nodes=3))
+    cli.use(cluster := await start_cluster(storage_nodes=1, ledger="etcd", ledger_nodes=3))
     [old], (lagging, *lost) = cluster.storage, cluster.ledger_nodes
     await lagging.kill()
     await (new := cluster.add_storage()).start()
