@@ -2,7 +2,7 @@
 
 **Found by.** A model following leads.
 
-**How it showed.** A LoRA adapter with `bias="all"` had the biases of its target modules frozen for life.
+**How it showed.** A LoRA adapter with `bias="all"` had the biases of its target modules frozen for life. A model testing the clients found the same for half of a LoRA on Mixtral's experts, which PEFT nests as `base_layer.lora_A`.
 
 **Cause.** Every `.base_layer.` tensor was frozen, where only PEFT's copies of the embeddings were meant.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The config was rewritten only if some layer had come in 16 bits.
 
-**Fix.** A trained export also counts as widened if its config names another type at any depth, or names none while some tensor has 16 bits: transformers then goes by a tensor of the file. A `config.json` without a `model_type` is the user's own, and no longer gains a `dtype` key.
+**Fix.** A trained export also counts as widened if its config names another type at any depth, or names none while some tensor has 16 bits: transformers then goes by a tensor of the file.
 
 **Test.** `test_float32_layers_load_unrounded_whatever_type_the_config_or_the_embedding_has`, in `tests/models/test_export.py`.
 

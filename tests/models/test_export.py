@@ -7,6 +7,7 @@ import pytest
 import torch
 import transformers
 from msgspec.structs import replace
+from safetensors.torch import save_file
 
 from layerfold.aggregator.closing.revert import reverted
 from layerfold.errors import LayerfoldError, Missing
@@ -176,3 +177,13 @@ async def test_an_export_is_on_the_disk_before_it_has_its_name_and_its_name_befo
     await export(manifest, files.fetch, out)
     assert {(path.stat().st_ino, False) for path in (tmp_path, out, *out.rglob("*"))} <= synced
     assert (out.parent.stat().st_ino, True) in synced
+
+
+@pytest.mark.parametrize("top", [{}, {"dtype": "bfloat16"}])
+async def test_a_config_of_the_users_own_changes_only_in_a_type_at_its_top(tmp_path, top):
+    own = {"width": 2, "tokens": {"dtype": "uint16"}, "cache": {"dtype": "float16"}}
+    (tmp_path / "config.json").write_text(json.dumps(own | top))
+    save_file({"h.0.w": torch.ones(2, 2, dtype=torch.bfloat16)}, tmp_path / "model.safetensors")
+    first = await write_version_0(files := Files(), None, opened(tmp_path))
+    await export(train_first_layer(first, files, 1e-6)[0], files.fetch, tmp_path / "out")
+    assert json.loads((tmp_path / "out/config.json").read_text()) == own | dict.fromkeys(top, "float32")

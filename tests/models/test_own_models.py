@@ -92,11 +92,11 @@ async def test_nested_files_and_named_code_travel_and_the_rest_is_listed(tmp_pat
         "1_Pooling/config.json": "{}",
         "labels.csv": "",
     }
-    for name, text in (own | {"train.py": "", "runs/config.json": "{}"}).items():
+    for name, text in (own | {"train.py": "", "runs/config.json": "{}", "1_Pooling/x.bin": ""}).items():
         (folder / name).parent.mkdir(parents=True, exist_ok=True)
         (folder / name).write_text(text)
     save_file({"h.0.w": torch.ones(2)}, folder / "model.fp16.safetensors")
-    assert opened(folder).left_behind == ("labels.csv", "runs", "train.py")
+    assert opened(folder).left_behind == ("1_Pooling/x.bin", "labels.csv", "runs", "train.py")
     out = await exported(opened(folder / "model.fp16.safetensors", ["*.csv"]), tmp_path / "out")
     files = {path.relative_to(out).as_posix() for path in out.rglob("*") if path.is_file()}
     assert files == {*own, "model.safetensors"}

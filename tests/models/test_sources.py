@@ -212,7 +212,7 @@ def test_a_declared_tie_joins_or_turns_round_one_that_was_found(opened):
 
 
 def test_an_adapters_biases_train_and_its_copy_of_the_base_does_not():
-    names = [f"m.h.0.q.{end}" for end in ("base_layer.bias", "lora_A.weight")] + [
+    names = [f"m.h.0.q.{end}" for end in ("base_layer.bias", "base_layer.lora_A.weight")] + [
         "m.lm_head.base_layer.weight"
     ]
     layout = find_layout([TensorSpec(name, (2, 2)) for name in names], {}, Patterns(), "adapter")
@@ -238,4 +238,7 @@ def test_a_hub_model_comes_with_the_shards_that_its_index_lists(tmp_path, monkey
         return cache
 
     monkeypatch.setattr(huggingface_hub, "snapshot_download", download)
-    assert open_checkpoint("acme/tiny", Patterns(), {}).tensors.keys() == shards.keys()
+    listed = [*shards.values(), index, "config.json", ".gitattributes", "parts/notes", "onnx/a", "onnx/b"]
+    monkeypatch.setattr(huggingface_hub, "list_repo_files", lambda repository, revision: listed)
+    checkpoint = open_checkpoint("acme/tiny", Patterns(), {})
+    assert checkpoint.tensors.keys() == shards.keys() and checkpoint.left_behind == ("onnx", "parts/notes")

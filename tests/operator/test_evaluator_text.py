@@ -5,9 +5,12 @@ import torch
 import transformers
 from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from layerfold.errors import LayerfoldError
+from layerfold.operator.client import OperatorClient
 from layerfold.operator.evaluator_text import TextScorer, files_by_maker
+from layerfold.protocol.tokens import public_hex
 from tests.models.tiny import downloaded, opened, saved
 
 WORDS = [3 + n * n % 21 for n in range(40)]
@@ -119,3 +122,26 @@ async def test_evaluate_needs_no_cdn(cli, start_cluster, tmp_path):
         cdn = {"files_url": str(useless.make_url("/"))}
         cli.use(await start_cluster(checkpoint=opened(tmp_path / "model"), aggregator_settings=cdn))
         assert list((await cli.json("evaluate", "--once", "--text", tmp_path / "text"))["makers"]) == ["acme"]
+
+
+async def test_an_adapter_with_added_tokens_is_scored(tmp_path):
+    (base := saved(tmp_path / "base", "llama")).resize_token_embeddings(26)
+    module = peft.get_peft_model(base, peft.LoraConfig(r=2, target_modules=["v_proj"]))
+    module.save_pretrained(tmp_path / "lora", save_embedding_layers=True)
+    assert (await evaluated(tmp_path / "lora")).overall.loss == mean_loss(module, [WORDS])
+
+
+async def test_evaluate_goes_on_when_the_keys_that_it_first_saw_are_replaced(
+    cli, start_cluster, tmp_path, monkeypatch
+):
+    saved(tmp_path / "model", "llama")
+    (tmp_path / "text").mkdir()
+    (tmp_path / "text/acme.txt").write_text(" ".join(map(str, WORDS)))
+    cli.use(await start_cluster(checkpoint=opened(tmp_path / "model")))
+    real, earlier = OperatorClient.pins, [{"manifest_key": public_hex(Ed25519PrivateKey.generate())}]
+
+    async def pins(self):
+        return earlier.pop() if earlier else await real(self)
+
+    monkeypatch.setattr(OperatorClient, "pins", pins)
+    assert (await cli.json("evaluate", "--once", "--text", tmp_path / "text"))["version"] == 0

@@ -9,6 +9,7 @@ import typer
 from layerfold.cli._operator import show
 from layerfold.cli._options import ConfigOption, JsonOption
 from layerfold.cli._torch import require_torch
+from layerfold.errors import LayerfoldError
 from layerfold.protocol.operator import Evaluation
 
 
@@ -45,7 +46,7 @@ def evaluate(
     require_torch("evaluate")
     from layerfold.client import Client
     from layerfold.operator import settings
-    from layerfold.operator.client import OperatorClient
+    from layerfold.operator.client import OperatorClient, Pins
     from layerfold.operator.evaluator import Evaluator
     from layerfold.support import logs
 
@@ -55,14 +56,13 @@ def evaluate(
 
         kind = StandInEvaluator
 
-    async def run() -> None:
-        # The token must last as long as the process, and never leaves it except to the aggregators.
-        token, trust = cluster.operator_token(valid_s=365 * 86_400), cluster.ssl_context()
-        operator = OperatorClient(cluster.aggregators, token, trust)
+    # The token must last as long as the process, and never leaves it except to the aggregators.
+    token, trust = cluster.operator_token(valid_s=365 * 86_400), cluster.ssl_context()
+    operator = OperatorClient(cluster.aggregators, token, trust)
+
+    async def score(pins: Pins) -> None:
         # The cluster's authority, which is all that it trusts, does not vouch for a CDN.
-        async with Client(
-            cluster.aggregators, token, ca=trust, use_cdn=False, **await operator.pins()
-        ) as client:
+        async with Client(cluster.aggregators, token, ca=trust, use_cdn=False, **pins) as client:
             evaluator = kind(operator, client, sequences=sequences, text=text)
             if once or version is not None:
                 evaluation = await evaluator.evaluate(version)
@@ -70,6 +70,15 @@ def evaluate(
             else:
                 async for evaluation in evaluator.follow():
                     show(as_json, evaluation, *_table(evaluation))
+
+    async def run() -> None:
+        while True:
+            pins = await operator.pins()
+            try:
+                return await score(pins)
+            except LayerfoldError:
+                if await operator.pins() == pins:  # Otherwise the cluster's keys have been replaced.
+                    raise
 
     logs.configure()
     asyncio.run(run())

@@ -52,9 +52,9 @@ def open_checkpoint(
     source: str, patterns: Patterns, ties: Mapping[str, str], more_files: Sequence[str] = ()
 ) -> Checkpoint:
     """`ties` maps a second name to the stored one, on top of the ties that are found."""
-    path = Path(source).expanduser()
+    path, on_hub = Path(source).expanduser(), list[str]()
     if not path.exists():
-        path = _download(source, more_files)
+        path, on_hub = _download(source, more_files)
     folder, file = (path, _weights_in(path)) if path.is_dir() else (path.parent, path)
     tensors, aliases, spent_rho = _open_index(folder, file) if file.suffix == ".json" else _open_single(file)
     if not tensors:
@@ -77,12 +77,18 @@ def open_checkpoint(
     masks = {spec.name for spec in specs if not is_weight(spec) and is_causal_mask(tensors[spec.name])}
     layout = find_layout(specs, tied, patterns, origin, masks)
     by_word = {spec.name for spec in matching(patterns.freeze, layout.frozen, tied) if not is_weight(spec)}
-    others = (each.name for each in sorted(path.iterdir())) if path.is_dir() else ()
-    taken = {name.partition("/")[0] for name in files} | {
-        Path(os.path.relpath(each, folder)).parts[0] for each in own
-    }
-    left = (name for name in others if not (name in taken or name.startswith(".") or _SHARD.search(name)))
-    return Checkpoint(layout, tensors, files, tuple(left), spent_rho, frozenset(masks | by_word))
+    taken = [*files, *(os.path.relpath(each, folder) for each in own)]
+    left = _left_behind(path, on_hub, taken) if path.is_dir() else ()
+    return Checkpoint(layout, tensors, files, left, spent_rho, frozenset(masks | by_word))
+
+
+def _left_behind(folder: Path, on_hub: Sequence[str], taken: Sequence[str]) -> tuple[str, ...]:
+    """A subfolder from which nothing was taken is named as a whole."""
+    entered = {parent for name in taken for parent in Path(name).parents}
+    here = (each.relative_to(folder) for inner in entered for each in (folder / inner).iterdir())
+    there = (each for name in map(Path, on_hub) for each in (name, *name.parents) if each.parent in entered)
+    left = {*here, *there} - entered - set(map(Path, taken))
+    return tuple(sorted(each.as_posix() for each in left if not each.name.startswith(".")))
 
 
 def _named_weights(folder: Path) -> Path | None:
@@ -144,7 +150,8 @@ def _open_shards(paths: Sequence[Path]) -> Stored:
     return whole
 
 
-def _download(name: str, more_files: Sequence[str]) -> Path:
+def _download(name: str, more_files: Sequence[str]) -> tuple[Path, list[str]]:
+    """The folder, and every file that the hub has."""
     if name.endswith(".safetensors") or not re.fullmatch(r"\w[\w.-]*(/\w[\w.-]*)?(@\S+)?", name):
         raise LayerfoldError(f"there is no file or folder {name}")
     try:
@@ -165,10 +172,13 @@ def _download(name: str, more_files: Sequence[str]) -> Path:
             fetch([glob.escape(named.relative_to(folder).as_posix())], folder.name)
         if shards := set(_listed(_weights_in(folder)).values()):
             fetch(map(glob.escape, shards), folder.name)
-        return folder
     except (OSError, ValueError) as error:
         cause = " ".join(str(error).split())
         raise LayerfoldError(f"{name} is no file or folder, and the hub did not give it: {cause}") from None
+    try:
+        return folder, huggingface_hub.list_repo_files(repository, revision=folder.name)
+    except Exception as error:  # The model came from the cache. Which error says so depends on the version.
+        return folder, [f"whatever else the hub has ({type(error).__name__})"]
 
 
 def _decode(source: object, data: bytes, kind: type[T]) -> T:

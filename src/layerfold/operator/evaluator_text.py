@@ -149,6 +149,11 @@ def _adapted(model: Model, folder: str) -> tuple[nn.Module, str, str | None]:
     base = kind.from_pretrained(
         source, revision=revision, config=config, dtype=torch.float32, use_safetensors=True
     )
+    # If tokens were added, PEFT saved the longer embedding beside the adapter.
+    table = next(name for name, part in base.named_modules() if part is base.get_input_embeddings())
+    for name, saved in model.tensors.items():
+        if re.fullmatch(rf"base_model\.model\.{re.escape(table)}\.((\w+\.)?base_layer\.)?weight", name):
+            base.resize_token_embeddings(len(saved), mean_resizing=False)
     has_tokenizer = "tokenizer_config.json" in model.assets
     return peft.get_peft_model(base, adapter), *((folder, None) if has_tokenizer else (source, revision))
 

@@ -199,10 +199,15 @@ def _narrowed(layer: Layer, arrays: Mapping[str, Tensor]) -> dict[str, Tensor]:
 
 
 def _as_float32(config: bytes, is_transformers: bool) -> bytes:
-    """transformers loads weights in the type that the config names, and would round them again."""
+    """transformers loads weights in the type that the config names, and would round them again.
+
+    Of a config of the user's own, only a 16-bit type at the top is likely to be the weights'.
+    """
 
     def widened(table: dict[str, Any]) -> dict[str, Any]:
-        return table | {key: "float32" for key in _TYPE_KEYS if key in table}
+        return table | {key: "float32" for key in _TYPE_KEYS if table.get(key) in ("bfloat16", "float16")}
 
-    stated = {"dtype": "float32"} if is_transformers else {}
-    return json.dumps(json.loads(config, object_hook=widened) | stated, indent=2).encode()
+    if is_transformers:
+        return json.dumps(json.loads(config, object_hook=widened) | {"dtype": "float32"}, indent=2).encode()
+    own = json.loads(config)
+    return config if widened(own) == own else json.dumps(widened(own), indent=2).encode()
