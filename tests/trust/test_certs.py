@@ -10,6 +10,7 @@ from datetime import timedelta
 from pathlib import Path
 
 import pytest
+import tomli_w
 
 from layerfold.errors import LayerfoldError
 from layerfold.operator import deployment
@@ -22,7 +23,7 @@ from tests.support.python_tls import server_context
 
 
 def certs(folder, **changes):
-    changed = deployment.write(folder, deployment.read_hosts(folder).changed(**changes))
+    changed, _ = deployment.write(folder, deployment.read_hosts(folder).changed(**changes))
     return {place.name for place in changed}
 
 
@@ -176,3 +177,85 @@ def test_an_unknown_format_is_refused(folder):
 def test_a_bad_host_is_named(storage, cause):
     with pytest.raises(LayerfoldError, match=cause):
         Hosts().changed(storage=[storage], aggregators=["b"])
+
+
+def theirs(place, name):
+    """A certificate and an RSA key from somebody else."""
+    paths = "-keyout", place / f"{name}.key", "-out", place / f"{name}.crt"
+    made = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=other", *paths]
+    subprocess.run(made, check=True, capture_output=True)
+    return contents(place, f"{name}.*")
+
+
+def test_the_operators_own_certificates_are_left_alone(folder, tmp_path_factory):
+    own, trusted = theirs(folder / "hosts/s1", "phones"), folder / "operator/ca.crt"
+    theirs(cdn := tmp_path_factory.mktemp("cdn"), "ca")
+    old, added = trusted.read_text(), (cdn / "ca.crt").read_text()
+    trusted.write_text(old + added)
+    for new_authority in (False, True):
+        notes = deployment.write(folder, deployment.read_hosts(folder), *[True] * new_authority).notes
+        assert own.items() <= contents(folder).items() and "phones.crt is yours to renew" in notes[0]
+        assert added in trusted.read_text() and (old in trusted.read_text()) != new_authority
+
+
+def test_a_withdrawn_seal_key_is_not_handed_out_again(folder):
+    (folder / "operator/seal.key").write_text("ab" * 32)
+    before = contents(folder)
+    with pytest.raises(LayerfoldError, match="another seal key"):
+        certs(folder, public_names=["more.test"])
+    assert contents(folder) == before
+    for path in folder.glob("hosts/*/seal.key"):
+        path.unlink()
+    certs(folder)
+    assert set(contents(folder, "seal.key").values()) == {b"ab" * 32}
+
+
+def test_a_new_aggregator_gets_the_key_in_use_when_the_operators_copy_is_away(folder):
+    (folder / "operator/seal.key").unlink()
+    certs(folder, aggregators=["a9"])
+    assert len(set(contents(folder, "seal.key").values())) == 1 and (folder / "hosts/a9/seal.key").exists()
+
+
+def test_a_host_that_is_no_aggregator_any_more_has_none_of_its_keys(folder):
+    before = set(contents(folder).values())
+    certs(folder, forget=["s1"])
+    certs(folder, storage=["s1"])
+    assert {path.name for path in (folder / "hosts/s1").glob("*.key")} == {"cluster.key"}
+    assert {data for data in before if b"PRIVATE KEY" in data} <= set(contents(folder).values())
+
+
+def test_a_host_that_comes_back_on_another_port_listens_there(folder):
+    certs(folder, forget=["s1"])
+    certs(folder, storage=["s1:7500"], aggregators=["s1:443"])
+    node, aggregator = (toml(folder / f"hosts/s1/{role}.toml") for role in ("storage", "aggregator"))
+    assert (node["listen"], node["nodes"]["s1"]) == ("[::]:7500", "https://s1:7500")
+    assert (aggregator["listen"], aggregator["peer_address"]) == ("[::]:443", "s1:1443")
+    assert "https://s1:7500" in aggregator["storage"] and "https://s1:7400" not in aggregator["storage"]
+
+
+def test_edited_paths_and_addresses_stay(folder):
+    edits = {
+        "hosts/s1/aggregator.toml": {"seal_key": "/run/seal.key", "listen": "127.0.0.1:9000"},
+        "operator/operator.toml": {"aggregators": ["https://balancer.test"]},
+    }
+    for name, edit in edits.items():
+        (folder / name).write_text(tomli_w.dumps(toml(folder / name) | edit))
+    (folder / "hosts/s1/seal.key").unlink()
+    certs(folder, storage=["s4"])
+    assert all(edit.items() <= toml(folder / name).items() for name, edit in edits.items())
+    assert not (folder / "hosts/s1/seal.key").exists()
+
+
+def test_certificates_that_are_not_valid_yet_are_signed_again(folder, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(authority, "CLOCK_SLACK", timedelta(days=-30))
+        certs(folder, public_names=["more.test"])
+    assert certs(folder) == {"s1", "fd00--1"}
+    handshake(identity(folder / "hosts/s1", "phones"), identity(folder / "operator"), "more.test")
+
+
+def test_a_new_authority_that_was_cut_short_can_be_finished(folder):
+    Authority.replace(folder / "authority")
+    (folder / "hosts/s1/cluster.key").unlink()
+    certs(folder)
+    handshake(identity(folder / "hosts/s2"), identity(folder / "hosts/s1"), "s2")

@@ -50,11 +50,12 @@ async def test_one_command_replaces_every_secret_and_loses_no_update(
     hosts = ["--storage", f"127.0.0.1:{first}", "--aggregator", f"127.0.0.1:{first + 3}"]
     await layerfold("certs", folder, *hosts, "--data-dir", tmp_path / "data")
     shutil.copytree(folder, stolen)
+    (linked := tmp_path / "linked").symlink_to(folder)
     ours, thiefs = (settings.load(each / "operator/operator.toml") for each in (folder, stolen))
     root_key, maker = tokens.public_hex(keys.create_key(root)), keys.create_key(tmp_path / "maker")
 
     async def replace_all(wait_s):
-        return await layerfold("keys", "replace-all", folder, root, "--wait", wait_s, "--json")
+        return await layerfold("keys", "replace-all", linked, root, "--wait", wait_s, "--json")
 
     async with serving(folder, host), storage.connect(ours.storage, ours.cluster_tls) as nodes:
         config = first_config(tiny_settings, keys.load_key(ours.key_path), {"acme": maker})
@@ -70,6 +71,7 @@ async def test_one_command_replaces_every_secret_and_loses_no_update(
         assert (await nodes.ledger.read(records.SECRETS)).decoded(records.SECRETS, records.Secrets) == leaked
 
     async with serving(folder, host), storage.connect(ours.storage, ours.cluster_tls) as nodes:
+        old_notes = shutil.copytree(folder / "replacing", tmp_path / "notes")
         assert json.loads((await replace_all(60)).stdout)["paused"]
         secrets = [path.relative_to(stolen) for path in stolen.rglob("*.key")]
         assert len(secrets) == 7
@@ -95,3 +97,9 @@ async def test_one_command_replaces_every_secret_and_loses_no_update(
         for name in "abcd":
             await Phone(ours.aggregators, maker, "acme", name, ours.ssl_context()).take_part()
         await published(operator, 2)
+
+        # As if that run had been given up, and finished by hand.
+        shutil.copytree(old_notes, folder / "replacing")
+        before = {path: (folder / path).read_bytes() for path in secrets}
+        await until(waits_for_the_copy)
+        assert [path for path in secrets if (folder / path).read_bytes() == before[path]] == []

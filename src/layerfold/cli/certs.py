@@ -41,7 +41,6 @@ def certs(
     Run it again to add hosts, and at least once a year: it renews each certificate that is over a month old.
     """
     from layerfold.operator import deployment
-    from layerfold.trust.authority import Authority
 
     hosts = deployment.read_hosts(folder).changed(
         storage=storage or (),
@@ -51,14 +50,14 @@ def certs(
         forget=forget or (),
         data_dir=data_dir,
     )
-    if new_authority:
-        Authority.replace(folder / "authority")
-    changed = deployment.write(folder, hosts)
+    changed, notes = deployment.write(folder, hosts, new_authority)
     for place in changed:
         typer.echo(f"wrote {place}")
     if changed:
         typer.echo("Copy each host's folder to /etc/layerfold on that host. Certificates need no restart.")
     else:
         typer.echo(f"Everything in {folder} is up to date.")
+    for note in notes:
+        typer.echo(note)
     if new_authority:
         typer.echo("Then run `layerfold keys replace ROOT_KEY`. Phones cannot connect until you do.")

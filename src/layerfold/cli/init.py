@@ -75,7 +75,7 @@ def init(
     from layerfold.operator import fragility, report
     from layerfold.operator.initialise import first_config, first_spending, initialise
     from layerfold.privacy import choice, losses, worth
-    from layerfold.protocol import records
+    from layerfold.protocol import records, tokens
     from layerfold.protocol.privacy import UNCHOSEN
     from layerfold.protocol.settings import RoundSettings, check_reachable
     from layerfold.support.config import convert
@@ -115,7 +115,8 @@ def init(
         checkpoint.check(settings.max_layers)
         show(as_json, result, "The model passes the checks. This was a dry run, so nothing was loaded.")
         return
-    first = first_config(settings, keys.load_key(operator.key_path), operator.load_maker_keys(), public_keys)
+    public_keys += [(name, tokens.public_hex(key)) for name, key in operator.load_maker_keys().items()]
+    first = first_config(settings, keys.load_key(operator.key_path), {}, public_keys)
     opened = f"Round 1 is open for {settings.goal:,} phones, with Q = {settings.quorum}."
     first = replace(first, privacy_choice="unjudged" if "privacy" in given else "none", is_public=is_public)
     if is_public and "privacy" not in given:

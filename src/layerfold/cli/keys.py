@@ -1,5 +1,6 @@
 """The commands that use a private key. A maker runs them without the operator's settings."""
 
+from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -33,7 +34,9 @@ def generate(path: Path, as_json: JsonOption = False) -> None:
     from layerfold.support import files
     from layerfold.trust import keys
 
-    key, public_path = keys.create_key(path), Path(f"{path}.pub")
+    if (public_path := Path(f"{path}.pub")).exists() and not path.exists():
+        raise LayerfoldError(f"{public_path} exists, and a key is never overwritten: choose another name")
+    key = keys.create_key(path)
     files.write(public_path, keys.public_pem(key))
     ((key_id, public),) = keys.trusted(key).items()
     show(
@@ -90,21 +93,34 @@ def replace_all(
     It publishes the open round, writes new folders, and waits for you to copy them. It can be run again.
     """
     import asyncio
-    import functools
 
     from layerfold.operator import leak
     from layerfold.operator.settings import FILE_NAME
     from layerfold.trust import keys
 
-    settings, tell = load(config or folder / "operator" / FILE_NAME), functools.partial(typer.echo, err=True)
-    ring = asyncio.run(leak.replace_all(folder, settings, keys.load_key(root), wait, tell))
+    settings = load(config or folder / "operator" / FILE_NAME)
+    ring, left = asyncio.run(
+        leak.replace_all(folder, settings, keys.load_key(root), _numbering(root), wait, _tell)
+    )
     show(
         as_json,
         {"keyring": ring.number, "manifest_key": ring.manifest_key, "paused": True},
-        "Every key is new, and the cluster is paused. The thief may have changed it, so check",
-        "`layerfold makers list`, `layerfold settings` and `layerfold status`. Then run `layerfold resume`.",
+        f"Every key is new{' but those below' * bool(left)}, and the cluster is paused.",
+        "The thief may have changed it, so check `layerfold makers list`, `layerfold settings` and",
+        "`layerfold status`. Then run `layerfold resume`.",
         "Give out the new ca.crt and new viewers' and scorers' tokens, and take a backup.",
+        *left,
     )
+
+
+def _tell(words: str) -> None:
+    typer.echo(words, err=True)
+
+
+def _numbering(root: Path) -> Callable[[int], int]:
+    from layerfold.operator import rekey
+
+    return lambda least: rekey.noted_number(root, _tell, least)
 
 
 def _endorse(path: Path, config: Path | None, as_json: bool, *, new_keys: bool, **choices: bool) -> None:
@@ -116,7 +132,9 @@ def _endorse(path: Path, config: Path | None, as_json: bool, *, new_keys: bool, 
     authorities = authority.certificates_in(Path(settings.ca)) if settings.ca else ""
     ring = with_storage(
         settings,
-        lambda ledger, _: rekey.endorse(ledger, root, authorities, new_keys=new_keys, **choices),
+        lambda ledger, _: rekey.endorse(
+            ledger, root, authorities, _numbering(path), new_keys=new_keys, **choices
+        ),
     )
     show(
         as_json,

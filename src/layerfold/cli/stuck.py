@@ -76,4 +76,9 @@ def replace_seal_key(
             raise LayerfoldError("the round moved on meanwhile: stop every aggregator, and try again")
 
     with_storage(load(config), work)
-    show(as_json, {"unsealed": True}, "The next aggregator to start sets the cluster's seal key.")
+    show(
+        as_json,
+        {"unsealed": True},
+        "The next aggregator to start sets the cluster's seal key.",
+        "Put it in the folder that `certs` wrote too, in place of every seal.key there.",
+    )

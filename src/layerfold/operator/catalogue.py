@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import records
+from layerfold.protocol.maker_keys import require_own_keys
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.shipping import Shipping
 from layerfold.storage import transactions
@@ -16,6 +17,15 @@ def current_round(snapshot: Snapshot) -> records.Round:
     if records.ROUND not in snapshot.entries:
         raise LayerfoldError("the cluster has no model yet: run `layerfold init`")
     return records.decode_round(snapshot.entries[records.ROUND].value)
+
+
+def require_current_format(snapshot: Snapshot) -> None:
+    """Before the config is written: an older release's aggregators would exit on this one's."""
+    if current_round(snapshot).format < records.LEDGER_FORMAT:
+        raise LayerfoldError(
+            "the cluster has not been upgraded to this release, so nothing changed: start one of its "
+            "aggregators first, or use the older release's command"
+        )
 
 
 def shipping(snapshot: Snapshot) -> Shipping:
@@ -42,10 +52,12 @@ async def find_version(ledger: Ledger, version: int | None, released: bool = Fal
 
 async def set_operators(ledger: Ledger, operators: dict[str, str]) -> None:
     for _ in range(_ATTEMPTS):
-        snapshot = await ledger.read(records.ROUND, records.CONFIG)
-        current_round(snapshot)
+        snapshot = await ledger.read(records.ROUND, records.CONFIG, records.SECRETS)
+        require_current_format(snapshot)
         config = snapshot.required(records.CONFIG, records.Config)
         if config.operators == operators:
             return
+        secrets = snapshot.required(records.SECRETS, records.Secrets)
+        require_own_keys(operators, config.makers, secrets.keyring)
         await ledger.write(transactions.configure(snapshot, replace(config, operators=operators)))
     raise Unavailable("the cluster's settings kept changing: try again")

@@ -1,8 +1,12 @@
-"""Turns a list of hosts into one folder a host, with all that its servers need to start."""
+"""Turns a list of hosts into one folder a host, with all that its servers need to start.
 
-from collections.abc import Mapping
+What the operator put in those folders is never deleted or overwritten.
+"""
+
+import itertools
+from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import tomli_w
@@ -12,101 +16,208 @@ from layerfold.operator import settings as operator_settings
 from layerfold.support import config, files
 from layerfold.support.tls import Identity
 from layerfold.trust import seal
-from layerfold.trust.authority import CA_FILE, Authority
+from layerfold.trust.authority import CA_FILE, Authority, is_foreign
 from layerfold.trust.hosts import Hosts, Ports, address, listen_address, node_name, peer_port
 from layerfold.trust.keys import create_key
 
 HOSTS_FILE = "hosts.toml"
 OPERATOR_KEY = "operator.key"
+_APPLIED_FILE = "applied.toml"
+"""The hosts as the settings files last had them. It tells the operator's edits from what is out of date."""
+_AGGREGATOR_FILE = "aggregator.toml"
+
+Table = dict[str, Any]
 
 
-def read_hosts(folder: Path) -> Hosts:
-    path = folder / HOSTS_FILE
+class Written(NamedTuple):
+    changed: list[Path]
+    """The folders whose contents changed."""
+    notes: list[str]
+    """What is left for the operator to do."""
+
+
+def read_hosts(folder: Path, name: str = HOSTS_FILE) -> Hosts:
+    path = folder / name
     if not path.exists():
         return Hosts()
     config.require_content(path)
     return config.load(Hosts, path, {})
 
 
-def write(folder: Path, hosts: Hosts) -> list[Path]:
-    """Bring `folder` up to date with `hosts`. Returns the folders whose contents changed."""
-    if (folder / HOSTS_FILE).exists() and not (folder / "authority" / CA_FILE).exists():
+def write(folder: Path, hosts: Hosts, new_authority: bool = False) -> Written:
+    """Bring `folder` up to date with `hosts`."""
+    if (folder / HOSTS_FILE).exists() and not (new_authority or (folder / "authority" / CA_FILE).exists()):
         raise LayerfoldError(
             f"{folder / 'authority'} is missing, and a new one would lock out the running hosts: "
             f"put it back, or delete {folder / HOSTS_FILE} to sign every certificate again"
         )
     try:
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        places = {
-            host: folder / "hosts" / node_name(host)
-            for host in hosts.storage | hosts.ledger | hosts.aggregators
-        }
+        places = {host: _place(folder, host) for host in hosts.storage | hosts.ledger | hosts.aggregators}
         before = {place: _contents(place) for place in (*places.values(), folder / "operator")}
-        authority = Authority.open_or_create(folder / "authority")
-        files.write(folder / HOSTS_FILE, tomli_w.dumps(msgspec.to_builtins(hosts)).encode())
+        old = read_hosts(folder, _APPLIED_FILE if (folder / _APPLIED_FILE).exists() else HOSTS_FILE)
+        seal_key = _seal_key(folder, hosts)
+        authority = (Authority.replace if new_authority else Authority.open_or_create)(folder / "authority")
+        _write_hosts(folder / _APPLIED_FILE, old)
+        _write_hosts(folder / HOSTS_FILE, hosts)
+        notes = []
         for host, place in places.items():
-            _write_host(place, host, hosts, authority)
-        _write_operator(folder / "operator", hosts, authority)
-        return [place for place, contents in before.items() if _contents(place) != contents]
+            _write_host(place, host, old, hosts, authority)
+            notes += _give_seal_key(place, seal_key) if host in hosts.aggregators else _take_keys(place, host)
+        _write_operator(folder / "operator", old, hosts, authority)
+        _write_hosts(folder / _APPLIED_FILE, hosts)
+        notes += [f"{path} is yours to renew or replace, with its key." for path in _foreign(folder, hosts)]
+        return Written([place for place, contents in before.items() if _contents(place) != contents], notes)
     except OSError as error:
         raise LayerfoldError(f"cannot write to {folder}: {error}") from None
 
 
-def _write_host(place: Path, host: str, hosts: Hosts, authority: Authority) -> None:
-    name, nodes = node_name(host), hosts.storage | hosts.ledger
-    cluster_tls = _relative(authority.issue("cluster", [host], folder=place))
-    if host in nodes:
-        first = {
-            "name": name,
-            "listen": listen_address(host, nodes[host]),
-            "data_dir": f"{hosts.data_dir}/storage-{name}",
-            "ledger": "etcd",
-            "cluster_tls": cluster_tls,
+def left_to_replace(folder: Path) -> list[str]:
+    """After a leak: the keys that are not in this folder's keeping."""
+    hosts = read_hosts(folder)
+    seal_key = folder / "operator" / seal.FILE_NAME
+    elsewhere = (host for host in hosts.aggregators if not _uses_own_seal_file(_place(folder, host)))
+    return [
+        *(f"Replace {path} and its key yourself." for path in _foreign(folder, hosts)),
+        *(f"Put {seal_key} where the settings of {host} name it." for host in elsewhere),
+    ]
+
+
+def _foreign(folder: Path, hosts: Hosts) -> list[Path]:
+    places = [_place(folder, host) for host in hosts.storage | hosts.ledger | hosts.aggregators]
+    issued = (
+        place / f"{name}.crt" for place in (*places, folder / "operator") for name in ("cluster", "phones")
+    )
+    return list(filter(is_foreign, issued))
+
+
+def _place(folder: Path, host: str) -> Path:
+    return folder / "hosts" / node_name(host)
+
+
+def _write_hosts(path: Path, hosts: Hosts) -> None:
+    files.write(path, tomli_w.dumps(msgspec.to_builtins(hosts)).encode())
+
+
+def _write_host(place: Path, host: str, old: Hosts, hosts: Hosts, authority: Authority) -> None:
+    name, cluster_tls = node_name(host), _relative(authority.issue("cluster", [host], folder=place))
+
+    def of_a_node(listed: Hosts) -> Table:
+        if not (port := (listed.storage | listed.ledger).get(host)):
+            return {}
+        ledger = {"ledger_nodes": _urls(listed.ledger)} if listed.ledger else {}
+        return {"listen": listen_address(host, port), "nodes": _urls(listed.storage), **ledger}
+
+    def of_an_aggregator(listed: Hosts) -> Table:
+        if not (port := listed.aggregators.get(host)):
+            return {}
+        return {
+            "listen": listen_address(host, port),
+            "peer_address": address(host, peer_port(port)),
+            "storage": list(_urls(listed.storage | listed.ledger).values()),
         }
-        own = {"ledger_nodes": _urls(hosts.ledger)} if hosts.ledger else {}
-        _write_settings(place / "storage.toml", first, {"nodes": _urls(hosts.storage), **own})
+
+    if host in hosts.storage | hosts.ledger:
+        first = {"data_dir": f"{hosts.data_dir}/storage-{name}", "ledger": "etcd", "cluster_tls": cluster_tls}
+        _write_settings(place / "storage.toml", {"name": name, **first}, of_a_node, old, hosts)
     if host in hosts.aggregators:
+        tls = authority.issue("phones", [host, *hosts.public_names], folder=place, for_phones=True)
         first = {
             "name": name,
-            "listen": listen_address(host, hosts.aggregators[host]),
-            "peer_address": address(host, peer_port(hosts.aggregators[host])),
             "scratch_dir": f"{hosts.data_dir}/aggregator-{name}",
-            "tls": _relative(
-                authority.issue("phones", [host, *hosts.public_names], folder=place, for_phones=True)
-            ),
+            "seal_key": seal.FILE_NAME,
+            "tls": _relative(tls),
             "cluster_tls": cluster_tls,
         }
-        peers = {"storage": list(_urls(nodes).values()), "seal_key": seal.FILE_NAME}
-        if not (place / seal.FILE_NAME).exists():
-            files.write(place / seal.FILE_NAME, _seal_key(place.parent.parent).read_bytes(), secret=True)
-        _write_settings(place / "aggregator.toml", first, peers)
+        _write_settings(place / _AGGREGATOR_FILE, first, of_an_aggregator, old, hosts)
 
 
-def _seal_key(folder: Path) -> Path:
-    """The operator keeps a copy, so that it outlives the aggregators."""
-    return seal.create_if_absent(folder / "operator" / seal.FILE_NAME)
+def _uses_own_seal_file(place: Path) -> bool:
+    path = place / _AGGREGATOR_FILE
+    return not path.exists() or config.read_toml(path).get("seal_key", seal.FILE_NAME) == seal.FILE_NAME
 
 
-def _write_operator(place: Path, hosts: Hosts, authority: Authority) -> None:
+def _seal_key(folder: Path, hosts: Hosts) -> Path | None:
+    """A copy of the cluster's. The operator gets one, so that it outlives the aggregators."""
+    places = [
+        folder / "operator",
+        *filter(_uses_own_seal_file, (_place(folder, h) for h in hosts.aggregators)),
+    ]
+    copies = [path for place in places if (path := place / seal.FILE_NAME).exists()]
+    if not copies:
+        is_new = not any(folder.glob(f"hosts/*/{_AGGREGATOR_FILE}"))
+        return seal.create_if_absent(places[0] / seal.FILE_NAME) if is_new else None
+    if others := [one for one in copies if seal.load(one).fingerprint != seal.load(copies[0]).fingerprint]:
+        raise LayerfoldError(
+            f"{copies[0]} holds another seal key than {', '.join(map(str, others))}, so nothing changed. "
+            "Delete the copies of the one that is no longer in use, and run this again"
+        )
+    return copies[0]
+
+
+def _give_seal_key(place: Path, source: Path | None) -> list[str]:
+    path = place / seal.FILE_NAME
+    if path.exists() or not _uses_own_seal_file(place):
+        return []
+    if source is None:
+        return [f"{path} is missing, and no copy is here: give that aggregator the cluster's seal key."]
+    files.write(path, source.read_bytes(), secret=True)
+    return []
+
+
+def _take_keys(place: Path, host: str) -> list[str]:
+    """From a host that is no aggregator, and once was."""
+    names = [
+        n for n in (seal.FILE_NAME, "phones.key", "phones.crt", _AGGREGATOR_FILE) if (place / n).exists()
+    ]
+    if not names:
+        return []
+    unused = (place.parent.parent / "set-aside" / f"{place.name}-{n}" for n in itertools.count(1))
+    files.make_directory(aside := next(path for path in unused if not path.exists()))
+    for name in names:
+        (place / name).rename(aside / name)
+    return [
+        f"{host} is no aggregator now, so {', '.join(names)} went to {aside}. Delete them on that host too."
+    ]
+
+
+def _write_operator(place: Path, old: Hosts, hosts: Hosts, authority: Authority) -> None:
+    def listed(of: Hosts) -> Table:
+        servers = {"aggregators": of.aggregators, "storage": of.storage | of.ledger}
+        return {name: list(_urls(ports).values()) for name, ports in servers.items()}
+
     cluster_tls = _relative(authority.issue("cluster", [], folder=place))
     # Once the settings exist, they say where the key is: the operator may have moved it somewhere safer.
     if not any((place / name).exists() for name in (OPERATOR_KEY, operator_settings.FILE_NAME)):
         create_key(place / OPERATOR_KEY)
-    _write_settings(
-        place / operator_settings.FILE_NAME,
-        {"operator_key": OPERATOR_KEY, "ca": CA_FILE, "cluster_tls": cluster_tls},
-        {
-            "aggregators": list(_urls(hosts.aggregators).values()),
-            "storage": list(_urls(hosts.storage | hosts.ledger).values()),
-        },
-    )
+    first = {"operator_key": OPERATOR_KEY, "ca": CA_FILE, "cluster_tls": cluster_tls}
+    _write_settings(place / operator_settings.FILE_NAME, first, listed, old, hosts)
 
 
-def _write_settings(path: Path, first: Mapping[str, Any], peers: Mapping[str, Any]) -> None:
-    """An existing file keeps the operator's edits. Only its lists of peers follow the hosts."""
-    settings = config.read_toml(path) if path.exists() else first
-    if any(settings.get(key) != value for key, value in peers.items()):
-        files.write(path, tomli_w.dumps({**settings, **peers}).encode())
+def _write_settings(
+    path: Path, first: Table, following: Callable[[Hosts], Table], old: Hosts, new: Hosts
+) -> None:
+    """An existing file keeps the operator's edits, and changes only as far as the hosts have."""
+    settings, was = config.read_toml(path) if path.exists() else first, following(old)
+    if old == Hosts():  # Nothing says which values are edits, so the lists are written anew.
+        was = {key: now for key, now in following(new).items() if isinstance(now, str)}
+    after = settings | {
+        key: _followed(settings.get(key), was.get(key), now) for key, now in following(new).items()
+    }
+    if after != settings:
+        files.write(path, tomli_w.dumps(after).encode())
+
+
+def _followed(value: Any, was: Any, now: Any) -> Any:
+    if value is None or was is None:
+        return now
+    if isinstance(value, list) and isinstance(now, list):
+        kept = [one for one in value if one in now or one not in was]
+        return kept + [one for one in now if one not in was and one not in kept]
+    if isinstance(value, Mapping) and isinstance(now, Mapping):
+        kept_by_name = {name: one for name, one in value.items() if name in now or name not in was}
+        return kept_by_name | {name: one for name, one in now.items() if was.get(name) != one}
+    return value if was == now else now
 
 
 def _urls(ports: Ports) -> dict[str, str]:

@@ -2,7 +2,8 @@
 
 The order matters. The open round is published while its seal key still works. The signing keys go last,
 because until every storage node has the new authority, a thief's certificate reads the ledger. A folder
-of notes marks how far it got, so the command can be run again.
+of notes marks how far it got, so the command can be run again. They count only while the cluster stands
+where they left it: once it has gone on, the keys that they made may have leaked in turn.
 """
 
 import asyncio
@@ -10,15 +11,17 @@ import shutil
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
+from typing import NamedTuple, TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec import Struct, json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator import catalogue, deployment, rekey
 from layerfold.operator.settings import OperatorSettings
 from layerfold.privacy import losses
-from layerfold.protocol import keyring, records, tokens
+from layerfold.protocol import keyring, names, records, tokens
 from layerfold.storage import Cluster, connect, membership, transactions
 from layerfold.storage.interfaces import Ledger, Snapshot, under
 from layerfold.support import files
@@ -27,22 +30,42 @@ from layerfold.trust import authority, keys, seal
 NOTES = "replacing"
 _POLL_S = 0.5
 
+T = TypeVar("T")
+
+
+class _Stopped(Struct, frozen=True):
+    """Where the first step left the cluster."""
+
+    round: int = 0
+    secrets_revision: int = 0
+    authority: str = ""
+    """A hash of the one that was to be replaced."""
+
+
+class Replaced(NamedTuple):
+    ring: keyring.Keyring
+    notes: list[str]
+    """About keys that only the operator can replace."""
+
 
 async def replace_all(
     folder: Path,
     settings: OperatorSettings,
     root: Ed25519PrivateKey,
+    number_from: Callable[[int], int],
     patience_s: float,
     say: Callable[[str], None],
-) -> keyring.Keyring:
+) -> Replaced:
     """`folder` is the one that `certs` wrote. The cluster is left paused."""
     notes, key_path = folder / NOTES, settings.key_path
     if not all((folder / name).exists() for name in (deployment.HOSTS_FILE, "authority")):
         raise LayerfoldError(f"{folder} is not a folder that `layerfold certs` wrote, with its authority")
-    if not (settings.cluster_tls and Path(settings.cluster_tls.cert).is_relative_to(folder.resolve())):
+    if not (
+        settings.cluster_tls and Path(settings.cluster_tls.cert).resolve().is_relative_to(folder.resolve())
+    ):
         raise LayerfoldError(f"use the settings in {folder / 'operator'}, whose certificate this replaces")
 
-    async def until(awaited: str, step: Callable[[Cluster], Awaitable[None]]) -> None:
+    async def until(awaited: str, step: Callable[[Cluster], Awaitable[T]]) -> T:
         deadline_s, told = time.monotonic() + patience_s, False
         while True:
             try:
@@ -56,47 +79,81 @@ async def replace_all(
                 say(awaited)
             await asyncio.sleep(_POLL_S)
 
-    async def stop_rounds(cluster: Cluster) -> None:
+    async def stop_rounds(cluster: Cluster) -> _Stopped:
         seen = await cluster.ledger.read(under(records.LIVE))
         rekey.check_root(tokens.public_hex(root), *_records(seen), new_root=False)
-        await _reseal(cluster.ledger, seen, notes)
+        await _reseal(cluster.ledger, seen, seal.create_if_absent(notes / seal.FILE_NAME))
+        return _standing(seen, _authority(folder))
 
-    async def replace_signing_keys(cluster: Cluster) -> None:
+    async def replace_signing_keys(cluster: Cluster) -> keyring.Keyring | None:
         nodes, found = await membership.survey(cluster)
         voters = cluster.peers.map.voters
         done = {name for name, info in found.items() if info.serving or name not in voters}
         if behind := sorted(nodes.keys() - done):
             raise Unavailable(f"{', '.join(behind)} does not serve under the new authority")
-        # The thief could write until now.
-        await _reseal(cluster.ledger, await cluster.ledger.read(under(records.LIVE)), notes)
+        seen = await cluster.ledger.read(under(records.LIVE))
+        if earlier and not (_records(seen)[0].paused and _standing(seen, earlier.authority) == earlier):
+            return None
+        await _reseal(cluster.ledger, seen, notes / seal.FILE_NAME)  # The thief could write until now.
         await catalogue.set_operators(cluster.ledger, keys.trusted(keys.load_key(key_path)))
         authorities = authority.certificates_in(Path(settings.ca)) if settings.ca else ""
-        rings.append(await rekey.endorse(cluster.ledger, root, authorities, new_keys=True))
+        return await rekey.endorse(cluster.ledger, root, authorities, number_from, new_keys=True)
 
-    rings: list[keyring.Keyring] = []
-    if not (notes / "stopped").exists():
-        await until("Waiting for an aggregator to publish the open round.", stop_rounds)
-        files.write(notes / "stopped", b"")
-    if not (notes / "written").exists():
-        _write_files(folder, notes, key_path)
-        files.write(notes / "written", b"")
-    await until(
-        f"Copy each folder in {folder / 'hosts'} to /etc/layerfold on its host, and restart its servers.",
-        replace_signing_keys,
-    )
-    shutil.rmtree(notes)
-    return rings[0]
+    earlier = _earlier_run(notes, _authority(folder))
+    if earlier:
+        say("Going on with an earlier run. If the keys that it made have leaked too, run this once more.")
+    while True:
+        if not earlier:
+            _clear(notes)
+            stopped = await until("Waiting for an aggregator to publish the open round.", stop_rounds)
+            files.write(notes / "stopped", json.encode(stopped))
+        if not (notes / "written").exists():
+            _write_files(folder, notes, key_path)
+            files.write(notes / "written", b"")
+        copy = (
+            f"Copy each folder in {folder / 'hosts'} to /etc/layerfold on its host, and restart its servers."
+        )
+        left = deployment.left_to_replace(folder)
+        if ring := await until(" ".join([copy, *left]), replace_signing_keys):
+            _clear(notes)
+            return Replaced(ring, left)
+        say("The cluster has gone on since that run, so every key is replaced again.")
+        earlier = None
+
+
+def _authority(folder: Path) -> str:
+    path = folder / "authority" / authority.CA_FILE
+    return names.digest(path.read_bytes()) if path.exists() and path.with_suffix(".key").exists() else "none"
+
+
+def _standing(seen: Snapshot, old_authority: str) -> _Stopped:
+    return _Stopped(catalogue.current_round(seen).number, seen.revision_of(records.SECRETS), old_authority)
+
+
+def _earlier_run(notes: Path, authority_now: str) -> _Stopped | None:
+    """One that had not touched the authority can begin again, and must: rounds may have run since."""
+    if not all((notes / name).exists() for name in ("stopped", seal.FILE_NAME)):
+        return None
+    stopped = json.decode((notes / "stopped").read_bytes() or b"{}", type=_Stopped)
+    return stopped if stopped.authority != authority_now else None
+
+
+def _clear(notes: Path) -> None:
+    """The first of them to go makes the rest void."""
+    if notes.exists():
+        (notes / "stopped").unlink(missing_ok=True)
+        shutil.rmtree(notes)
 
 
 def _records(seen: Snapshot) -> tuple[records.Config, records.Secrets]:
-    catalogue.current_round(seen)
+    catalogue.require_current_format(seen)
     return seen.required(records.CONFIG, records.Config), seen.required(records.SECRETS, records.Secrets)
 
 
-async def _reseal(ledger: Ledger, seen: Snapshot, notes: Path) -> None:
+async def _reseal(ledger: Ledger, seen: Snapshot, new_key: Path) -> None:
     """Pause, and admit only aggregators with the new seal key, once no update rests on the old one."""
     config, number = _records(seen)[0], catalogue.current_round(seen).number
-    fingerprint = seal.load(seal.create_if_absent(notes / seal.FILE_NAME)).fingerprint
+    fingerprint = seal.load(new_key).fingerprint
     is_done = seen.decoded(records.SEAL, str) == fingerprint
     has_updates = not is_done and bool(seen.decoded_under(records.SEQUENCE, int))
     if has_updates:
@@ -112,12 +169,12 @@ async def _reseal(ledger: Ledger, seen: Snapshot, notes: Path) -> None:
 
 def _write_files(folder: Path, notes: Path, operator_key: Path) -> None:
     try:
+        authority.Authority.replace(folder / "authority")
         kept = folder / "operator" / seal.FILE_NAME
         for old in (operator_key, kept, *folder.glob(f"hosts/*/{seal.FILE_NAME}")):
             old.unlink(missing_ok=True)
         keys.create_key(operator_key)
         files.write(kept, (notes / seal.FILE_NAME).read_bytes(), secret=True)
-        authority.Authority.replace(folder / "authority")
     except OSError as error:
         raise LayerfoldError(f"cannot write the new keys: {error}") from None
     deployment.write(folder, deployment.read_hosts(folder))

@@ -3,6 +3,8 @@
 import contextlib
 import os
 import time
+from collections.abc import Callable
+from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
@@ -12,6 +14,7 @@ from layerfold.operator.catalogue import current_round
 from layerfold.protocol import keyring, records, tokens
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Ledger
+from layerfold.support import files
 
 _ATTEMPTS = 10
 
@@ -40,11 +43,25 @@ def keyring_of(secrets: records.Secrets, authorities: str, number: int, open_rou
 
 
 def _next_number(secrets: records.Secrets, root_key: str) -> int:
-    """Numbers follow the clock, so that one made after a restore is above any that the backup missed."""
+    """The clock stands in for a number that a backup missed, where the note of it is lost too."""
     last = 0
     with contextlib.suppress(LayerfoldError):
         last = keyring.verify(secrets.keyring, root_key).number
     return max(int(time.time()), last + 1)
+
+
+def noted_number(root: Path, warn: Callable[[str], None], least: int) -> int:
+    """A keyring's number must be above any that a phone has, so the last is noted beside the root key."""
+    path = Path(f"{root}.number")
+    try:
+        number = max(least, int(path.read_text(encoding="utf-8-sig")) + 1 if path.exists() else 0)
+    except (OSError, ValueError) as error:
+        raise LayerfoldError(f"cannot read the last keyring's number from {path}: {error}") from None
+    try:
+        files.write(path, f"{number}\n".encode())
+    except OSError as error:
+        warn(f"Cannot write {path} ({error.strerror}): put {number} in it yourself.")
+    return number
 
 
 def check_root(root_key: str, config: records.Config, secrets: records.Secrets, new_root: bool) -> None:
@@ -61,15 +78,19 @@ async def endorse(
     ledger: Ledger,
     root: Ed25519PrivateKey,
     authorities: str,
+    number_from: Callable[[int], int] = int,
     *,
     new_keys: bool,
     new_root: bool = False,
     never_leaked: bool = False,
 ) -> keyring.Keyring:
+    ring = signed = None
     for _ in range(_ATTEMPTS):
         snapshot = await ledger.read(records.ROUND, records.SECRETS, records.CONFIG)
         open_round = current_round(snapshot).number
         secrets = snapshot.required(records.SECRETS, records.Secrets)
+        if ring and secrets.keyring == signed:  # Only the answer was lost.
+            return ring
         config = snapshot.required(records.CONFIG, records.Config)
         root_key = tokens.public_hex(root)
         check_root(root_key, config, secrets, new_root)
@@ -79,9 +100,8 @@ async def endorse(
                 "since: run `layerfold keys replace`, which also endorses"
             )
         secrets = with_new_keys(secrets, open_round) if new_keys else replace(secrets, may_be_replaced=False)
-        ring = keyring_of(secrets, authorities, _next_number(secrets, root_key), open_round)
-        if await ledger.write(
-            transactions.keys(snapshot, replace(secrets, keyring=keyring.sign(ring, root)))
-        ):
+        ring = keyring_of(secrets, authorities, number_from(_next_number(secrets, root_key)), open_round)
+        signed = keyring.sign(ring, root)
+        if await ledger.write(transactions.keys(snapshot, replace(secrets, keyring=signed))):
             return ring
     raise Unavailable("the round kept changing: try again")

@@ -15,6 +15,7 @@ from layerfold.operator.first_round import FirstRound, refuse_if_it_has_a_model
 from layerfold.privacy import record
 from layerfold.privacy.blinding import new_salt
 from layerfold.protocol import numbering, records, weights
+from layerfold.protocol.maker_keys import require_own_keys
 from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.protocol.privacy import Loss
 from layerfold.protocol.settings import RoundSettings
@@ -94,6 +95,7 @@ async def restore(
     """
     index = backup.index
     refuse_if_it_has_a_model(await ledger.read(records.ROUND, records.RESCUE))
+    require_own_keys(trusted(operator_key), index.config.makers, index.secrets.keyring)
     await backup.verify()
     number, latest = fresh_number(backup, time.time(), above), index.versions[-1].ref
     known, loss = _lost_rounds(backup)

@@ -1,18 +1,36 @@
 """Which names and keys may be added to a cluster's makers."""
 
 import re
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import records, tokens
+from layerfold.protocol.messages import SignedKeyring
 
 _PUBLIC_KEY = re.compile(r"[0-9a-f]{64}")
 _MAX_KEYS = 1000
 
 
-def with_maker_key(config: records.Config, maker: str, public: str) -> records.Config:
+def _refuse_the_root(publics: Collection[str], keyring: SignedKeyring | None) -> None:
+    if keyring and keyring.root_key in publics:
+        raise LayerfoldError("that is the root key, which must sign no tokens and stay offline")
+
+
+def require_own_keys(
+    operators: Mapping[str, str], makers: Mapping[str, Mapping[str, str]], keyring: SignedKeyring | None
+) -> None:
+    _refuse_the_root(operators.values(), keyring)
+    if holders := [maker for maker, keys in makers.items() if keys.keys() & operators.keys()]:
+        raise LayerfoldError(f"operator_key belongs to the maker {holders[0]}: the operator needs its own")
+
+
+def with_maker_key(
+    config: records.Config, maker: str, public: str, keyring: SignedKeyring | None = None
+) -> records.Config:
     makers = config.makers
+    _refuse_the_root([public], keyring)
     if not tokens.NAME.fullmatch(maker):
         raise LayerfoldError(f"a maker's name must match {tokens.NAME.pattern}")
     # A slip of case would give one company a second share of every round, and a second vote.

@@ -2,9 +2,11 @@
 
 Keys are ECDSA P-256, which OpenSSL, Go, Java and phones' TLS stacks all accept. A key is replaced only
 with its authority. Its certificate is signed again when it is a month old or its names change.
+A certificate from anyone else is the operator's, and is left alone with its key.
 """
 
 import ipaddress
+import re
 import secrets
 from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
@@ -28,6 +30,7 @@ CLOCK_SLACK = timedelta(days=1)
 LOOPBACK = ("localhost", "127.0.0.1", "::1")
 
 _PEM = serialization.Encoding.PEM
+_OUR_ISSUER = re.compile(r"OU=authority [0-9a-f]{8},O=Layerfold")
 
 
 class Authority:
@@ -48,7 +51,13 @@ class Authority:
             name = _subject(f"authority {secrets.token_hex(4)}")
             draft = _draft(name, name, key, AUTHORITY_LIFE, is_authority=True)
             files.write(path, draft.sign(key, hashes.SHA256()).public_bytes(_PEM))
-        return cls(folder, key, _read_certificate(path, key))
+        own = _read_certificate(path, key)
+        if not own.not_valid_before_utc <= datetime.now(UTC) <= own.not_valid_after_utc:
+            raise LayerfoldError(
+                f"{path} is valid from {own.not_valid_before_utc:%F} to {own.not_valid_after_utc:%F}. Set "
+                "this machine's date, or if it is right, replace the authority with --new-authority"
+            )
+        return cls(folder, key, own)
 
     @classmethod
     def replace(cls, folder: Path) -> "Authority":
@@ -66,41 +75,63 @@ class Authority:
         """
         folder = (folder or self._folder).resolve()
         path, trusted = folder / f"{name}.crt", folder / CA_FILE
-        if path.exists() and _read_certificate(path, _key_for(path)).issuer != self._certificate.subject:
-            _discard(path)  # An authority is replaced because a key has leaked, and this may be the one.
-        key = _key_for(path)
-        names = x509.SubjectAlternativeName(map(_alternative_name, dict.fromkeys([*hosts, *LOOPBACK])))
-        if not (path.exists() and self._is_current(_read_certificate(path, key), names)):
-            uses = [ExtendedKeyUsageOID.SERVER_AUTH] + (
-                [] if for_phones else [ExtendedKeyUsageOID.CLIENT_AUTH]
-            )
-            draft = (
-                _draft(_subject(name), self._certificate.subject, key, CERTIFICATE_LIFE, is_authority=False)
-                .add_extension(names, critical=False)
-                .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
-                .add_extension(
-                    x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key()), critical=False
-                )
-            )
-            files.write(path, draft.sign(self._key, hashes.SHA256()).public_bytes(_PEM))
-        if not trusted.exists() or trusted.read_bytes() != self._certificate.public_bytes(_PEM):
-            files.write(trusted, self._certificate.public_bytes(_PEM))
+        if not is_foreign(path):
+            names = x509.SubjectAlternativeName(map(_alternative_name, dict.fromkeys([*hosts, *LOOPBACK])))
+            self._renew(path, names, for_phones)
+        self._add_to(trusted)
         return Identity(str(path), str(path.with_suffix(".key")), None if for_phones else str(trusted))
 
-    def _is_current(self, certificate: x509.Certificate, names: x509.SubjectAlternativeName) -> bool:
-        return (
-            certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value == names
-            and certificate.not_valid_after_utc > datetime.now(UTC) + RENEW_WITHIN
+    def _renew(self, path: Path, names: x509.SubjectAlternativeName, for_phones: bool) -> None:
+        if path.exists() and _load(path)[0].issuer != self._certificate.subject:
+            _discard(path)  # An authority is replaced because a key has leaked, and this may be the one.
+        key = _key_for(path)
+        if path.exists() and _is_current(_read_certificate(path, key), names):
+            return
+        uses = [ExtendedKeyUsageOID.SERVER_AUTH] + ([] if for_phones else [ExtendedKeyUsageOID.CLIENT_AUTH])
+        draft = (
+            _draft(_subject(path.stem), self._certificate.subject, key, CERTIFICATE_LIFE, is_authority=False)
+            .add_extension(names, critical=False)
+            .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
+            .add_extension(
+                x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key()), critical=False
+            )
         )
+        files.write(path, draft.sign(self._key, hashes.SHA256()).public_bytes(_PEM))
+
+    def _add_to(self, trusted: Path) -> None:
+        """In place of any earlier authority of ours. Others that the operator added stay."""
+        found = _load(trusted) if trusted.exists() else []
+        if [one for one in found if _is_ours(one)] != [self._certificate]:
+            kept = [self._certificate, *(one for one in found if not _is_ours(one))]
+            files.write(trusted, b"".join(one.public_bytes(_PEM) for one in kept))
+
+
+def is_foreign(path: Path) -> bool:
+    return path.exists() and not _is_ours(_load(path)[0])
+
+
+def _is_ours(certificate: x509.Certificate) -> bool:
+    return bool(_OUR_ISSUER.fullmatch(certificate.issuer.rfc4514_string()))
+
+
+def _is_current(certificate: x509.Certificate, names: x509.SubjectAlternativeName) -> bool:
+    now = datetime.now(UTC)
+    return (
+        certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value == names
+        and certificate.not_valid_before_utc <= now < certificate.not_valid_after_utc - RENEW_WITHIN
+    )
+
+
+def _load(path: Path) -> list[x509.Certificate]:
+    try:
+        return x509.load_pem_x509_certificates(path.read_bytes())
+    except (OSError, ValueError) as error:
+        raise LayerfoldError(f"cannot read certificates in PEM from {path}: {error}") from None
 
 
 def certificates_in(path: Path) -> str:
     """The file's certificates in PEM, and nothing else that it holds, such as a key."""
-    try:
-        found = x509.load_pem_x509_certificates(path.read_bytes())
-    except (OSError, ValueError) as error:
-        raise LayerfoldError(f"cannot read certificates in PEM from {path}: {error}") from None
-    return b"".join(certificate.public_bytes(_PEM) for certificate in found).decode()
+    return b"".join(certificate.public_bytes(_PEM) for certificate in _load(path)).decode()
 
 
 def _discard(certificate: Path) -> None:
@@ -128,10 +159,7 @@ def _key_for(certificate: Path) -> ec.EllipticCurvePrivateKey:
 
 
 def _read_certificate(path: Path, key: ec.EllipticCurvePrivateKey) -> x509.Certificate:
-    try:
-        certificate = x509.load_pem_x509_certificate(path.read_bytes())
-    except ValueError:
-        raise LayerfoldError(f"{path} is not a certificate in PEM") from None
+    certificate = _load(path)[0]
     if certificate.public_key() != key.public_key():
         raise LayerfoldError(f"{path} is not the certificate of {path.with_suffix('.key')}")
     return certificate

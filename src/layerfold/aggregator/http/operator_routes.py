@@ -107,7 +107,7 @@ class OperatorRoutes:
         maker, public = request.match_info["maker"], request.match_info["key"]
 
         def change(state: State) -> records.Config:
-            return with_maker_key(state.view.config, maker, public)
+            return with_maker_key(state.view.config, maker, public, state.view.secrets.keyring)
 
         def answer(_: records.Config) -> object:
             return {"maker": maker, "key_id": tokens.key_id(public)}

@@ -1,0 +1,70 @@
+"""The commands that make and adopt keys."""
+
+import shutil
+import time
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+from msgspec import json
+from msgspec.structs import replace
+from safetensors.numpy import save_file
+
+from layerfold import storage
+from layerfold.operator import settings
+from layerfold.protocol import records
+from layerfold.storage.interfaces import Transaction
+
+
+async def test_a_public_key_is_not_overwritten_when_its_private_one_is_away(cli):
+    await cli.text("keys", "generate", "root.key")
+    Path("root.key").unlink()
+    before = Path("root.key.pub").read_bytes()
+    assert "never overwritten" in await cli.error("keys", "generate", "root.key")
+    assert Path("root.key.pub").read_bytes() == before and not Path("root.key").exists()
+
+
+async def test_no_key_gets_a_second_holder(cli, start_cluster):
+    cli.use(cluster := await start_cluster())
+    await cli.text("keys", "generate", "root.key")
+    await cli.text("keys", "endorse", "root.key")
+    await cli.text("backup", "kept")
+    assert "root key" in await cli.error("makers", "add", "acme", "root.key.pub")
+    ours = settings.load(cluster.config_path)
+    maker_key = Path(ours.maker_keys, "maker-0.pem")
+    for taken, holder in (("root.key", "root key"), (maker_key, "maker-0")):
+        shutil.copy(taken, ours.key_path)
+        assert holder in await cli.error("keys", "adopt")
+    cli.use(empty := await start_cluster(checkpoint=None))
+    ours = settings.load(empty.config_path)
+    shutil.copy(maker_key, ours.key_path)
+    assert "maker-0" in await cli.error("restore", "kept")
+    shutil.copy(maker_key, Path(ours.maker_keys, "maker-0.pem"))
+    save_file({f"blocks.{i}.weight": np.ones((8, 9), np.float32) for i in range(4)}, "m.safetensors")
+    assert "belongs to the operator" in await cli.error("init", "m.safetensors")
+
+
+async def test_keyrings_rise_across_a_restore_and_a_clock_that_was_fast(cli, start_cluster, monkeypatch):
+    cli.use(await start_cluster())
+    await cli.text("keys", "generate", "root.key")
+    await cli.text("backup", "kept")
+    with monkeypatch.context() as patch:
+        patch.setattr("layerfold.operator.rekey.time", SimpleNamespace(time=lambda: time.time() + 3600))
+        first = await cli.json("keys", "replace", "root.key")
+    cli.use(await start_cluster(checkpoint=None))
+    await cli.text("restore", "kept")
+    assert (await cli.json("keys", "replace", "root.key"))["keyring"] > first["keyring"]
+
+
+async def test_the_config_of_an_older_release_is_not_rewritten(cli, start_cluster):
+    cli.use(cluster := await start_cluster())
+    await cluster.aggregators[0].stop()
+    ours = settings.load(cluster.config_path)
+    async with storage.connect(ours.storage, ours.cluster_tls) as nodes:
+        older = replace(
+            (await nodes.ledger.read(records.ROUND)).required(records.ROUND, records.Round), format=2
+        )
+        await nodes.ledger.write(Transaction("", {}, {records.ROUND: json.encode(older)}))
+    await cli.text("keys", "generate", "new.key")
+    shutil.copy("new.key", ours.key_path)
+    assert "has not been upgraded" in await cli.error("keys", "adopt")
