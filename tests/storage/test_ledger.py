@@ -6,8 +6,11 @@ import pytest
 
 from layerfold.errors import Unavailable
 from layerfold.local.ports import Ports
+from layerfold.protocol import records
+from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.records import StorageMap
-from layerfold.storage import connect, gateway
+from layerfold.protocol.settings import RoundSettings
+from layerfold.storage import connect, gateway, transactions
 from layerfold.storage.client import ledger
 from layerfold.storage.client.peer import Peer
 from layerfold.storage.interfaces import Entry, Snapshot, Span, Transaction, under
@@ -120,3 +123,25 @@ async def test_a_single_node_that_moved_is_found_at_the_address_in_the_settings(
         rig.peers.use(StorageMap({"s0": f"http://127.0.0.1:{(ports := Ports()).reserve()}"}))
         assert (await rig.ledger.read("a")).entries["a"].value == b"here"
         ports.release()
+
+
+async def test_a_write_whose_first_answer_is_lost_is_known_to_have_landed(tmp_path):
+    async with Rig(tmp_path, 1, ledger="sqlite") as rig:
+        client, ask, lost = rig.ledger, rig.ledger._ask, []
+
+        async def losing(url, request):
+            reply = await ask(url, request)
+            if lost:
+                raise lost.pop()
+            return reply
+
+        client._ask, before = losing, await client.read(under(records.LIVE))
+        ref, opened = VersionRef(1, "v1-manifest.x", ""), {"settings": RoundSettings(), "opened_at": 0}
+
+        def publishing(date_s):
+            entry = records.VersionEntry(ref=ref, published_at=date_s)
+            return transactions.publish(before, entry, records.Round(base=ref, **opened))
+
+        for date_s, is_first in ((1.0, True), (2.0, False)):
+            lost.append(Unavailable("the answer was lost"))
+            assert bool(await client.write(publishing(date_s))) == is_first

@@ -84,13 +84,10 @@ async def endorse(
     new_root: bool = False,
     never_leaked: bool = False,
 ) -> keyring.Keyring:
-    ring = signed = None
     for _ in range(_ATTEMPTS):
         snapshot = await ledger.read(records.ROUND, records.SECRETS, records.CONFIG)
         open_round = current_round(snapshot).number
         secrets = snapshot.required(records.SECRETS, records.Secrets)
-        if ring and secrets.keyring == signed:  # Only the answer was lost.
-            return ring
         config = snapshot.required(records.CONFIG, records.Config)
         root_key = tokens.public_hex(root)
         check_root(root_key, config, secrets, new_root)

@@ -66,6 +66,8 @@ class Transaction:
     """Key -> the revision that it must have."""
     puts: Mapping[str, bytes] = field(default_factory=dict)
     deletes: Sequence[str | Span] = ()
+    witness: str = ""
+    """A key to which nobody else would put the same bytes, so that it shows whether this has landed."""
 
 
 class Ledger(Protocol):
@@ -80,7 +82,8 @@ class Ledger(Protocol):
     async def write(self, transaction: Transaction) -> int | None:
         """Apply all of it and return the new revision, or return None if a guard failed.
 
-        The client resends it on failover, so None may also mean that an earlier copy landed.
+        The client resends it on failover, so None may also mean that an earlier copy landed,
+        unless it has a `witness` that has not been written again since.
         """
 
 

@@ -95,7 +95,8 @@ def upgrade(seen: Seen, opened: records.Round, config: records.Config) -> Transa
         records.CONFIG: encode(replace(config, proofs_from=config.proofs_from or opened.number + 1)),
     }
     deletes = [under(records.MEMBER), under(records.BEAT), under(records.REDUCED)]
-    return Transaction("upgrade", unchanged(seen, records.ROUND, records.CONFIG), puts | _NEW_ROSTER, deletes)
+    guards = unchanged(seen, records.ROUND, records.CONFIG)
+    return Transaction("upgrade", guards, puts | _NEW_ROSTER, deletes, records.ROUND)
 
 
 def join(
@@ -120,8 +121,10 @@ def unseal(live: Snapshot, fingerprint: str | None = None) -> Transaction:
     guards = unchanged(live, records.ROUND, records.SEAL, records.ROSTER, *sequences)
     everyone = [under(records.MEMBER), under(records.BEAT)]
     if fingerprint:
-        return Transaction("unseal", guards, {records.SEAL: encode(fingerprint)} | _NEW_ROSTER, everyone)
-    return Transaction("unseal", guards, _NEW_ROSTER, [records.SEAL, *everyone])
+        puts = {records.SEAL: encode(fingerprint)} | _NEW_ROSTER
+        return Transaction("unseal", guards, puts, everyone, records.SEAL)
+    marked = {records.ROSTER: encode(live.revision)}
+    return Transaction("unseal", guards, marked, [records.SEAL, *everyone], records.ROSTER)
 
 
 def beat(
@@ -137,7 +140,8 @@ def _noted(absence: Absence) -> dict[str, bytes]:
 
 def fence(seen: Seen, me: Guards, member: str, absence: Absence) -> Transaction:
     guards = me | unchanged(seen, records.BEAT + member)
-    return Transaction("fence", guards, _noted(absence) | _NEW_ROSTER, _keys_of([member]))
+    puts = _noted(absence) | _NEW_ROSTER
+    return Transaction("fence", guards, puts, _keys_of([member]), records.ABSENT + absence.name)
 
 
 def leave(my_ids: Iterable[str], absence: Absence) -> Transaction:
@@ -149,7 +153,8 @@ def forget(absent: Iterable[str]) -> Transaction:
 
 
 def lead(seen: Seen, me: Guards, my_id: str) -> Transaction:
-    return Transaction("lead", me | unchanged(seen, records.LEADER), {records.LEADER: encode(my_id)})
+    guards = me | unchanged(seen, records.LEADER)
+    return Transaction("lead", guards, {records.LEADER: encode(my_id)}, witness=records.LEADER)
 
 
 def seats(seen: Seen, me: Guards, requests: Seen, key: str, wanted: int) -> Transaction:
@@ -210,11 +215,13 @@ def commit(
 def replay(seen: Seen, me: Guards, logs: Guards, owner: str, stored: Holds) -> Transaction:
     """`logs` has the revisions of the owner's logs, which all go together. So do format 2's records."""
     guards = me | unchanged(seen, records.ROUND, records.STORAGE) | {max(logs): logs[max(logs)]}
-    return Transaction("replay", guards, stored.puts, [stored.old_logs, records.SUMS + owner])
+    share = next((key for key in stored.puts if key.startswith(records.SUMS)), "")
+    return Transaction("replay", guards, stored.puts, [stored.old_logs, records.SUMS + owner], share)
 
 
 def move(seen: Seen, label: Literal["close", "seal"], to: records.Round) -> Transaction:
-    return Transaction(label, unchanged(seen, records.ROUND, records.CONFIG), {records.ROUND: encode(to)})
+    guards = unchanged(seen, records.ROUND, records.CONFIG)
+    return Transaction(label, guards, {records.ROUND: encode(to)}, witness=records.ROUND)
 
 
 def plan(me: Guards, planned: records.Plan) -> Transaction:
@@ -240,7 +247,8 @@ def redo(seen: Seen, work: Seen, layer: int) -> Transaction:
 def publish(seen: Seen, entry: records.VersionEntry, next_round: records.Round) -> Transaction:
     guards = unchanged(seen, records.ROUND, records.STORAGE, records.CONFIG)
     puts = {records.ROUND: encode(next_round), records.version_key(entry.ref.version): encode(entry)}
-    return Transaction("publish", guards, puts, [under(records.WORK), under(records.SEQUENCE)])
+    deletes = [under(records.WORK), under(records.SEQUENCE)]
+    return Transaction("publish", guards, puts, deletes, records.version_key(entry.ref.version))
 
 
 def revert(seen: Seen, kept: Guards, config: records.Config, asked: records.Revert) -> Transaction:
@@ -252,7 +260,10 @@ def revert(seen: Seen, kept: Guards, config: records.Config, asked: records.Reve
 def configure(seen: Seen, config: records.Config, kept: Guards | None = None) -> Transaction:
     """`kept` guards what else the change rests on, such as the weights of a version that it names."""
     return Transaction(
-        "operate", unchanged(seen, records.CONFIG) | (kept or {}), {records.CONFIG: encode(config)}
+        "operate",
+        unchanged(seen, records.CONFIG) | (kept or {}),
+        {records.CONFIG: encode(config)},
+        witness=records.CONFIG,
     )
 
 
@@ -280,7 +291,7 @@ def score(listed: Guards, evaluation: Evaluation) -> Transaction:
 
 def command(marked: Guards, key: str, done: Sequence[Done], change: Transaction | None) -> Transaction:
     noted = Transaction("operate", marked, {key: encode(done[-REMEMBERED:])})
-    return together(change, noted) if change else noted
+    return dataclasses.replace(together(change, noted) if change else noted, witness=key)
 
 
 def prune(
@@ -299,7 +310,10 @@ def prune(
 
 def keys(seen: Seen, secrets: records.Secrets) -> Transaction:
     return Transaction(
-        "keys", unchanged(seen, records.ROUND, records.SECRETS), {records.SECRETS: encode(secrets)}
+        "keys",
+        unchanged(seen, records.ROUND, records.SECRETS),
+        {records.SECRETS: encode(secrets)},
+        witness=records.SECRETS,
     )
 
 
@@ -340,7 +354,7 @@ def jump(
     puts = {records.version_key(entry.ref.version): encode(entry), records.ROUND: encode(next_round)}
     puts |= {records.CONFIG: encode(config), records.PRUNED: b"", **more} | _NEW_ROSTER
     deletes = map(under, (records.WORK, records.SEQUENCE, records.MEMBER, records.BEAT))
-    return Transaction("jump", guards, puts, list(deletes))
+    return Transaction("jump", guards, puts, list(deletes), records.version_key(entry.ref.version))
 
 
 def admit_early(seen: Seen, makers: Mapping[str, Mapping[str, str]]) -> Transaction:

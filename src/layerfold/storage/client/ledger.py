@@ -74,10 +74,17 @@ class LedgerClient:
         return await self._send(request)
 
     async def write(self, transaction: Transaction) -> int | None:
-        reply = await self._send(gateway.write_request(transaction))
-        return reply.revision if reply.applied else None
+        copies: list[str] = []
+        reply = await self._send(gateway.write_request(transaction), copies.append)
+        if reply.applied:
+            return reply.revision
+        if (key := transaction.witness) and len(copies) > 1:
+            found = (await self.read(key)).entries.get(key)
+            if found and found.value == transaction.puts[key]:
+                return found.revision
+        return None
 
-    async def _send(self, request: gateway.Request) -> Snapshot:
+    async def _send(self, request: gateway.Request, on_copy: Callable[[str], object] = str) -> Snapshot:
         urls = [self._only] if self._only else self._nearest_first()
         voters, deadline = self._peers.map.voters, time.monotonic() + self._deadline_s
         asked: dict[asyncio.Task[Snapshot], tuple[str, float]] = {}
@@ -91,6 +98,7 @@ class LedgerClient:
                     break
                 asked[asyncio.create_task(self._ask(url, request))] = url, time.monotonic()
                 failures.setdefault(url, "no answer")
+                on_copy(url)
                 done, _ = await asyncio.wait(
                     asked, timeout=min(self._patience_s(), left_s), return_when=asyncio.FIRST_COMPLETED
                 )
