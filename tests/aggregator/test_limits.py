@@ -86,7 +86,7 @@ async def test_a_body_that_trickles_past_its_round_is_ended(phones):
             await connection.send(slow.body[position : position + 1])
             if (await asyncio.wait([answer], timeout=0.1))[0]:
                 break
-    assert (await answer).reason == "round_closing"
+    assert (await answer).reason == "stale"
     await phones.check_alone_in_its_round(fast, await overtaking)
     assert (await phones.look_up(slow)).reason == "stale"
 

@@ -2,18 +2,22 @@
 
 import asyncio
 import os
+import random
 import threading
 from unittest.mock import Mock
 
 import pytest
 
 from layerfold.aggregator.bodies import scratch
+from layerfold.aggregator.bodies.reader import BodyReader, BodyStart
 from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.counting.uploads import _check
 from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import names
-from layerfold.protocol.reasons import Refusal
+from layerfold.protocol.reasons import Reason, Refusal
 from tests.aggregator.phones import until
+from tests.simulation.loop import VirtualLoop
 
 TOO_LARGE_FOR_MEMORY = os.urandom(3 << 20)
 
@@ -65,3 +69,68 @@ async def test_a_stalled_disk_refuses_only_the_uploads_that_need_it_and_says_so(
 
     await until(is_sound)
     await receive(bodies, TOO_LARGE_FOR_MEMORY)
+
+
+class Trickle:
+    """Gives a few bytes, and then waits to be told how the upload ends."""
+
+    def __init__(self, ending):
+        self.ending, self.space_bytes, self._has_begun = ending, 0, False
+
+    async def read_into(self, space, patience_s=None):
+        self.space_bytes, has_begun, self._has_begun = len(space), self._has_begun, True
+        if has_begun:
+            raise Refusal(await self.ending, "it ends")
+        return 100
+
+
+async def trickle(bodies, number, reader):
+    with pytest.raises(Refusal, match="it ends"):
+        async with bodies.receive(reader, (1, f"acme/{number}", "digest"), 0, 100 << 20):
+            pass
+
+
+def with_settings(tmp_path, *more, **settings):
+    return Bodies(
+        AggregatorSettings(storage=["unused"], **settings), scratch.ScratchDisk(tmp_path), bool, *more
+    )
+
+
+async def test_the_chunks_of_slow_uploads_stay_within_memory_mb(tmp_path):
+    bodies, ending = with_settings(tmp_path, memory_mb=64), asyncio.Future()
+    readers = [Trickle(ending) for _ in range(200)]
+    receiving = asyncio.gather(*(trickle(bodies, *one) for one in enumerate(readers)))
+    await asyncio.sleep(0)
+    ending.set_result(Reason.SHORT_BODY)
+    await receiving
+    assert sum(reader.space_bytes for reader in readers) <= (64 << 20) / 10 + 200 * (64 << 10)
+
+
+@pytest.mark.parametrize(("reason", "kept"), [(Reason.SHORT_BODY, 5), (Reason.ROUND_CLOSING, 0)])
+async def test_cut_uploads_keep_no_more_files_than_allowed_and_late_ones_none(tmp_path, reason, kept):
+    bodies, ending = with_settings(tmp_path, 5, memory_mb=1), asyncio.Future()
+    ending.set_result(reason)
+    for number in range(12):
+        await trickle(bodies, number, Trickle(ending))
+    offsets = [bodies.spools.offset((1, f"acme/{number}", "digest")) for number in range(12)]
+    assert offsets == [0] * (12 - kept) + [100] * kept
+
+
+async def test_a_silent_body_is_timed_from_its_last_byte():
+    async def receive(space, following_bytes, wait_s):
+        await asyncio.sleep(wait_s)
+        return counts.pop() if counts else 0
+
+    async def story():
+        began_s = now_s()
+        connection = Mock(
+            receive=receive, has_ended=False, take_over=bytes, silent_s=lambda: now_s() - began_s
+        )
+        reader = BodyReader(BodyStart(99, False, bytes, Mock()), connection, 30, Mock(), lambda: True, Mock())
+        with pytest.raises(Refusal, match="idle_timeout"):
+            while True:
+                await reader.read_into(memoryview(bytearray(50)))
+        assert 30 <= now_s() - began_s < 31.5
+
+    counts = [1]
+    await asyncio.to_thread(VirtualLoop(random.Random(0)).run, story())

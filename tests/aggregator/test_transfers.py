@@ -301,3 +301,19 @@ async def test_a_phone_has_one_upload_open(phones):
         assert second.result().reason == "in_progress"
         await first.send(upload.body[sent_bytes:])
         await phones.check_alone_in_its_round(upload, await first.answer())
+
+
+async def test_a_request_that_is_framed_wrongly_gets_no_final_word_on_a_sound_update(phones):
+    [upload] = await phones.cohort(LARGE)
+
+    async def offer(method, headers):
+        async with connect(phones) as connection:
+            await connection.head(method, upload.path, upload.ticket, headers)
+            return await connection.answer()
+
+    resumed = {"Upload-Offset": len(upload.body) - 1, "Content-Length": len(upload.body)}
+    assert (await offer("PATCH", resumed)).reason == "offset_mismatch"
+    receipt = (await phones.deliver(upload)).receipt
+    assert (await offer("PUT", {"Transfer-Encoding": "chunked"})).receipt == receipt
+    assert (await offer("PATCH", resumed | {"Upload-Offset": "half"})).receipt == receipt
+    await phones.published(receipt.round)

@@ -5,6 +5,7 @@ import contextlib
 import socket
 
 import numpy as np
+from aiohttp import web
 
 from layerfold.aggregator.http.door import Door
 from layerfold.aggregator.load import Load
@@ -16,6 +17,7 @@ from layerfold.support.wire.connection import Connection
 from tests.aggregator.conftest import AGGREGATOR, LAYOUT, SETTINGS
 from tests.aggregator.connection import begun, connect
 from tests.aggregator.phones import Phones, until
+from tests.aggregator.test_door import ask
 
 ROOM_FOR_ONE = AGGREGATOR | {"memory_mb": 2, "idle_s": 60}
 
@@ -70,3 +72,34 @@ async def test_a_body_that_a_thread_has_read_is_unread_until_the_next_batch_tell
         assert not receiving.done() and connection.has_unread()
         assert await receiving == 4 and not connection.has_unread()
         connection.close()
+
+
+async def test_the_door_can_hand_over_every_upload_before_its_batch_is_due():
+    async def note(request):
+        heard.append(request.path)
+        return web.Response()
+
+    door = Door(settings := AggregatorSettings(storage=["unused"]), Load(settings), 1000)
+    heard, server = [], web.Server(note)
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        address = free.getsockname()
+    door.listen(*address, server)
+    door.batch(1e12)
+    phones = [ask(address, f"PUT /v1/updates/{number}") for number in range(40)]
+
+    async def have_spoken():
+        return door.greetings.figures().moved_bytes >= sum(
+            len(f"PUT /v1/updates/{n} HTTP/1.1\r\nHost: a\r\n\r\n") for n in range(40)
+        )
+
+    try:
+        await until(have_spoken)
+        assert not heard
+        await door.hear_uploads()
+        assert len(heard) == 40
+    finally:
+        for phone in phones:
+            phone.close()
+        door.stop_listening()
+        await server.shutdown(0.1)
+        door.close()

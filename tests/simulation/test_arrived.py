@@ -223,3 +223,48 @@ async def test_an_outage_of_the_ledger_does_not_use_up_the_wait_for_a_commit(wor
     other.link.refuses = lambda label: False
     await storing.release()
     assert isinstance(await sending, Receipt)
+
+
+@simulated
+async def test_an_aggregator_that_reaches_no_storage_node_soon_lets_a_close_go_on(world):
+    leader, other = await world.start(goal=1)
+    other.link.refuses, storing = lambda label: label in ("put", "health"), other.link.trap("put")
+    update = world.update("arrived")
+    sending = watched(other.upload(update))
+    await storing.sprung.wait()
+    await close_round(world, leader)
+    began_s = now_s()
+    assert await sending == "unavailable"
+    await counted(leader, update)
+    assert (await world.published(1)).round.phones == 2 and now_s() - began_s < 15
+
+
+@simulated
+async def test_an_aggregator_that_could_not_store_holds_no_more_closes(world):
+    other, sound = await world.start(goal=1)
+    other.link.refuses = lambda label: label == "put"
+    await other.upload(world.update("lost"))
+    await asyncio.sleep(30)
+    for number in (1, 2, 3):
+        assert "store" in other.core.trouble
+        assert await other.upload(world.update("refused"), patience_s=3) == "unavailable"
+        await counted(sound, world.update("a", (0, 1, 2)))
+        await world.published(number, within_s=4)
+    other.link.refuses = lambda label: False
+    await counted(other, world.update("b"))
+
+
+@simulated
+async def test_a_request_that_waited_for_its_batch_is_in_time(world):
+    leader, other = await world.start(goal=1)
+    update, sending = world.update("arrived"), []
+
+    async def hear_all():
+        await asyncio.sleep(0.001)
+        sending.append(send(other, update))
+        await asyncio.sleep(0)
+
+    other.core.uploads.hear_all = hear_all
+    await close_round(world, leader)
+    assert (await world.published(1)).round.phones == 2
+    assert isinstance(await sending[0], Receipt)

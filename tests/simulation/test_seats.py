@@ -114,3 +114,12 @@ async def test_a_retry_that_loses_its_claim_leaves_the_last_seat_to_another_serv
     await claiming.release()
     await retry
     assert isinstance(await first.upload(world.update("b")), Receipt)
+
+
+@simulated
+async def test_seats_that_were_used_without_a_limit_do_not_overload_a_server_when_one_begins(world):
+    [server] = await world.start(servers=1, makers=MAKERS, goal=400, max_maker_share=0.5, phone_s=0)
+    await counted(server, world.update("first"))
+    await asyncio.gather(*(counted(server, world.update(f"p{number}")) for number in range(195)))
+    await counted(server, world.update("newcomer", maker=MAKERS[1]))
+    assert isinstance(await server.upload(world.update("next")), Receipt)

@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from layerfold.aggregator import polling
+from layerfold.aggregator import polling, reach
 from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.admission.intake import Intake
@@ -77,6 +77,7 @@ class Aggregator:
         self.archive = Archive(self._ledger, blobs)
         self.notary = Notary(self.tracker, seal_key)
         self.uploads = Uploads(self.tracker, self.archive, self._tally_for, seal_key, settings.flush_s)
+        self.uploads.on_all_heard = self._tell_the_leader
         self.load = Load(settings)
         window_s = self._presence.beat_s + 2 * settings.poll_s
         self.admission = Admission(process, window_s, self.load, self.supervisor)
@@ -136,8 +137,8 @@ class Aggregator:
             raise Refusal(Reason.DRAINING, "this server is stopping; use another", 0)
         if self.me is None or self.me.retired.is_set() or self.me.is_fenced(view):
             raise Refusal(Reason.UNAVAILABLE, "this server has not joined the cluster")
-        if self.load.trouble:
-            raise Refusal(Reason.UNAVAILABLE, self.load.trouble)
+        if why := self.load.cannot_store or self.load.trouble:
+            raise Refusal(Reason.UNAVAILABLE, why)
 
     def _report(self, trouble: str | None) -> None:
         if trouble != self.trouble:
@@ -157,6 +158,11 @@ class Aggregator:
                     self._close(me, closer),
                     closer.replayer.run(self.settings.poll_s, self._losses),
                     keep("greeting other aggregators", lambda: exchange.greet_forever(self.settings.poll_s)),
+                    keep(
+                        "watching storage",
+                        lambda: reach.step_aside_if_cut_off(self.tracker, me, self.settings),
+                    ),
+                    self._prove_a_write(me),
                     keep("retention", lambda: self._prune(me)),
                 )
                 loops = list(map(group.create_task, work))
@@ -166,6 +172,7 @@ class Aggregator:
                     await asyncio.wait(loops, timeout=self.settings.poll_s)
         finally:
             me.retired.set()
+            self.load.cannot_store = reach.CANNOT_STORE if me.has_given_up else self.load.cannot_store
             self.trouble = "joining the cluster again"
             self._closing = None
             self._end_tally()
@@ -209,7 +216,7 @@ class Aggregator:
                 # A read that another caller asks for sooner serves as the poll.
                 state = await self.tracker.fresh(spacing_s)
                 self._react(me, state)
-                await self._presence.police(me, state.view, may_lead=not self.draining)
+                await self._presence.police(me, state.view, may_lead=self._may_lead(state.view))
                 spacing_s = polling.spacing_s(self.settings, state, state.view.leader == me.id, now_s())
                 if self._closing and self._closing[1].is_reducing:
                     spacing_s = max(spacing_s, self.settings.poll_s)
@@ -220,12 +227,17 @@ class Aggregator:
                 spacing_s = self.settings.poll_s
         me.retire(GONE_BACK)
 
+    def _may_lead(self, view: View) -> bool:
+        """If nobody can store, someone must still apply the retention that may make room."""
+        is_as_fit_as_any = not self.load.cannot_store or all(beat.trouble for beat in view.beats.values())
+        return is_as_fit_as_any and not self.draining
+
     def _react(self, me: Incarnation, state: State) -> None:
         view = state.view
         if me.is_fenced(view):
             return me.retire("fenced by another aggregator")
         _keep_time(state)
-        self._report(None)
+        self._report(self.load.cannot_store)
         self._news.set()
         tally = self._tally_for(state)
         if tally:
@@ -234,8 +246,16 @@ class Aggregator:
             tally.hurry()
         if tally and view.round.phase == "sealed":
             tally.task.cancel()
-        if view.round.phase == "closing":
-            said, now = view.beats.get(me.id, records.Beat()), self._with_flushing(records.Beat(), state)
+        self._tell_the_leader()
+
+    def _tell_the_leader(self) -> None:
+        """At once, if a close is waiting for something that has changed."""
+        me, state = self.me, self.tracker.state
+        if me and state and state.view.round.phase == "closing":
+            said, now = (
+                state.view.beats.get(me.id, records.Beat()),
+                self._with_flushing(records.Beat(), state),
+            )
             if _for_the_leader(said) != _for_the_leader(now):
                 self._presence.beat_now.set()
 
@@ -267,7 +287,7 @@ class Aggregator:
             failing=tuple(self.supervisor.failing),
             open_uploads=self.uploads.open,
             refusals=self.refusals,
-            trouble=self.load.trouble or "",
+            trouble=self.load.cannot_store or self.load.trouble or "",
             date=time.time(),
         )
 
@@ -284,6 +304,11 @@ class Aggregator:
                         if await self._losses.noting(state.book.number, closer.step(state)):
                             self._react(me, await self.tracker.fresh())
                         break
+
+    async def _prove_a_write(self, me: Incarnation) -> None:
+        if self.load.cannot_store:
+            await reach.until_a_write_lands(self.tracker, me, 2 * self.settings.poll_s)
+            self.load.cannot_store = None
 
     async def _prune(self, me: Incarnation) -> None:
         pruner, swept_round = Pruner(self.tracker.ledger), 0

@@ -101,12 +101,17 @@ def _scratch_folder(settings: AggregatorSettings) -> Path:
     return folder
 
 
+def _most_uploads(open_files: int) -> int:
+    """Each may have a connection and a file. Cut ones keep their files while open ones leave room."""
+    return open_files * 2 // 5
+
+
 def _fitted(settings: AggregatorSettings, port: int, open_files: int) -> AggregatorSettings:
-    """Fill in the name, and admit no more uploads than there are descriptors for, at two each."""
+    """Fill in the name, and admit no more uploads than there are descriptors for."""
     return msgspec.structs.replace(
         settings,
         name=settings.name or f"{socket.gethostname()}:{port}",
-        max_open_uploads=min(settings.max_open_uploads, open_files * 2 // 5),
+        max_open_uploads=min(settings.max_open_uploads, _most_uploads(open_files)),
     )
 
 
@@ -154,7 +159,9 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
         _fitted(settings, port, open_files), cluster.ledger, cluster.blobs, peers, _seal_key(settings)
     )
     door = Door(settings, aggregator.load, open_files)
-    bodies = Bodies(settings, ScratchDisk(_scratch_folder(settings)), lambda: door.upload_share() > 0.1)
+    aggregator.uploads.hear_all = door.hear_uploads
+    scratch = ScratchDisk(_scratch_folder(settings))
+    bodies = Bodies(settings, scratch, lambda: door.upload_share() > 0.1, _most_uploads(open_files))
     uploads, downloads = UploadRoutes(aggregator, door, bodies), Downloads(aggregator, door)
     runner = web.AppRunner(
         make_app(aggregator, uploads, downloads),

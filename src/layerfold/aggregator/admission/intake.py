@@ -39,6 +39,8 @@ class Intake:
 
         def let_in() -> Body:
             nonlocal upload
+            if self._load.cannot_store:
+                raise Refusal(Reason.UNAVAILABLE, self._load.cannot_store)
             if not self._load.has_room_for_upload(ticket.invited_s or 0.0, was_begun, now_s()):
                 raise Refusal(Reason.OVERLOADED, "this server is saving the updates that it has taken", 1)
             receiving, upload = receive(), self._load.let_upload_in(size_bytes - (offset_bytes or 0))

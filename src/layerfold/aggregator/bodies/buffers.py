@@ -16,8 +16,8 @@ _RECONSIDER_S = 0.5
 class BufferPool:
     """Waiters are served in order."""
 
-    def __init__(self, budget_bytes: int) -> None:
-        pages.keep_room_for("bodies", budget_bytes)
+    def __init__(self, budget_bytes: int, purpose: str = "bodies") -> None:
+        pages.keep_room_for(purpose, budget_bytes)
         self._budget_bytes, self._lent_bytes = budget_bytes, 0
         self._waiters: deque[tuple[int, asyncio.Future[None]]] = deque()
 
@@ -26,12 +26,15 @@ class BufferPool:
         return 1 - self._lent_bytes / self._budget_bytes
 
     @contextlib.asynccontextmanager
-    async def lend(self, size_bytes: int, is_worth_waiting: Callable[[], bool]) -> AsyncIterator[memoryview]:
-        """The buffer is empty if there is none to be had."""
+    async def lend(
+        self, size_bytes: int, is_worth_waiting: Callable[[], bool], of_any_size: bool = False
+    ) -> AsyncIterator[memoryview]:
+        """The buffer is empty if there is none to be had. `of_any_size` lends one over the budget, alone."""
+        charged_bytes = min(size_bytes, self._budget_bytes) if of_any_size else size_bytes
         granted: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         try:
-            if size_bytes <= self._budget_bytes:
-                self._waiters.append((size_bytes, granted))
+            if charged_bytes <= self._budget_bytes:
+                self._waiters.append((charged_bytes, granted))
                 self._serve()
                 while not granted.done() and is_worth_waiting():
                     await asyncio.wait([granted], timeout=_RECONSIDER_S)
@@ -45,7 +48,7 @@ class BufferPool:
         finally:
             granted.cancel()
             if not granted.cancelled():
-                self._lent_bytes -= size_bytes
+                self._lent_bytes -= charged_bytes
             self._serve()
 
     def _serve(self) -> None:

@@ -65,16 +65,20 @@ class BodyReader:
             self._connection.write(b"HTTP/1.1 100 Continue\r\n\r\n")
         count = min(len(space), len(self._early))
         space[:count], self._early = self._early[:count], self._early[count:] or memoryview(b"")
+        heard_s = now_s()
         if count < len(space):
             if not count:
                 self._require_alive()
-            following_bytes, wait_s = self._unread_bytes - len(space), min(patience_s, self._idle_s / 3)
+            left_s = self._idle_s if count else self._heard_s + self._idle_s - now_s()
+            wait_s = min(patience_s, self._idle_s / 3, max(left_s, self._idle_s / 30))
+            following_bytes = self._unread_bytes - len(space)
             self.upload.note(True, now_s())
             count += await self._connection.receive(space[count:], following_bytes, wait_s)
             self.upload.note(False, now_s())
+            heard_s = max(heard_s, now_s() - self._connection.silent_s()) if count < len(space) else now_s()
         self._unread_bytes -= count
         if count:
-            self._heard_s = now_s()
+            self._heard_s = heard_s
         elif now_s() - self._heard_s > self._idle_s:
             raise Refusal(Reason.IDLE_TIMEOUT, f"no byte of the body came for {self._idle_s} s")
         if not self._unread_bytes:

@@ -10,20 +10,19 @@ from collections.abc import AsyncIterator, Callable
 from layerfold.aggregator.bodies.buffers import BufferPool
 from layerfold.aggregator.bodies.headers import HeaderRation
 from layerfold.aggregator.bodies.reader import BodyReader
-from layerfold.aggregator.bodies.scratch import ScratchDisk
+from layerfold.aggregator.bodies.scratch import ScratchDisk, stalled
 from layerfold.aggregator.bodies.spool import Spool, Spools, UploadKey
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol.reasons import Reason, Refusal
-from layerfold.support.pages import huge_buffer, recycled_buffer
+from layerfold.support.pages import recycled_buffer
 
 _BUFFER_PATIENCE_S = 2.0
 _JUDGE_AFTER_S = 1.0
 _SMALL_BYTES = 64 << 10
 _CHUNK_BYTES = 2 << 20
-_CHUNKS_BUDGET_BYTES = 320 << 20
-_OUTSIDE_THE_POOL = 4
-"""How many bodies at once may be read back from files into memory of their own."""
+_FOR_FILES = 0.1
+"""Of `memory_mb`, for chunks on their way to files. As much again is kept for reading whole bodies back."""
 
 
 def longest_in_memory_s(spare_share: float) -> float:
@@ -37,17 +36,22 @@ def longest_in_memory_s(spare_share: float) -> float:
 
 class Bodies:
     def __init__(
-        self, settings: AggregatorSettings, disk: ScratchDisk, is_lagging: Callable[[], bool]
+        self,
+        settings: AggregatorSettings,
+        disk: ScratchDisk,
+        is_lagging: Callable[[], bool],
+        most_files: int = 1000,
     ) -> None:
         """`is_lagging` says whether this server is what holds uploads back."""
-        self.spools = Spools(disk, settings.spool_mb << 20, settings.resume_s)
-        self._pool = BufferPool((settings.memory_mb << 20) - 2 * settings.kernel_bytes)
+        self.spools = Spools(disk, settings.spool_mb << 20, settings.resume_s, most_files)
+        self._for_files_bytes = kept_bytes = int(_FOR_FILES * (settings.memory_mb << 20))
+        self._pool = BufferPool((settings.memory_mb << 20) - 2 * settings.kernel_bytes - 2 * kept_bytes)
+        self._reserve = BufferPool(kept_bytes, "bodies read back")
         self._is_lagging = is_lagging
         self.disk, self._headers = disk, HeaderRation()
         self._chunks_bytes = 0
         self._slow_share = 0.0
         """Of the last few uploads that had memory."""
-        self._outside_the_pool = asyncio.Semaphore(_OUTSIDE_THE_POOL)
 
     @contextlib.asynccontextmanager
     async def receive(
@@ -55,6 +59,7 @@ class Bodies:
     ) -> AsyncIterator[memoryview]:
         """The whole body, not yet hashed, until the block ends. The start of a cut one is kept."""
         spool: Spool | None = None
+        is_too_late = False
         try:
             if offset_bytes:
                 spool = self.spools.resume(key, offset_bytes, total_bytes)
@@ -72,8 +77,11 @@ class Bodies:
             async with self._read_back(spool) as buffer:
                 await self._headers.wait_for_turn(buffer)
                 yield buffer
+        except Refusal as refusal:
+            is_too_late = refusal.reason is Reason.ROUND_CLOSING
+            raise
         finally:
-            if spool and 0 < spool.held_bytes < total_bytes:
+            if spool and 0 < spool.held_bytes < total_bytes and not is_too_late:
                 self.spools.park(key, spool)
             elif spool:
                 self.spools.discard(spool)
@@ -121,7 +129,7 @@ class Bodies:
 
     async def _to_file(self, reader: BodyReader, spool: Spool) -> None:
         # Small chunks cost more a byte, so they shrink only gradually as uploads crowd in.
-        chunk_bytes = max(_SMALL_BYTES, min(_CHUNK_BYTES, (_CHUNKS_BUDGET_BYTES - self._chunks_bytes) // 128))
+        chunk_bytes = max(_SMALL_BYTES, min(_CHUNK_BYTES, (self._for_files_bytes - self._chunks_bytes) // 64))
         self._chunks_bytes += chunk_bytes
         try:
             chunk = recycled_buffer(min(chunk_bytes, spool.total_bytes))
@@ -136,15 +144,18 @@ class Bodies:
         deadline_s = now_s() + _BUFFER_PATIENCE_S
         async with contextlib.AsyncExitStack() as stack:
             lending = self._pool.lend(spool.total_bytes, lambda: now_s() < deadline_s)
-            if pooled := await stack.enter_async_context(lending):
-                buffer = pooled
-            else:
-                await stack.enter_async_context(self._outside_the_pool)
-                buffer = huge_buffer(spool.total_bytes)
+            buffer = await stack.enter_async_context(lending)
+            if not buffer:
+                lending = self._reserve.lend(
+                    spool.total_bytes, lambda: not self.disk.trouble, of_any_size=True
+                )
+                buffer = await stack.enter_async_context(lending)
+            if len(buffer) < spool.total_bytes:
+                raise stalled()
             try:
                 await spool.read_into(buffer)
             except (Refusal, asyncio.CancelledError):
-                if pooled:  # A read that overran may still write to it, so it cannot be lent again yet.
-                    self.disk.when_sound(stack.pop_all().aclose)
+                # A read that overran may still write to it, so it cannot be lent again yet.
+                self.disk.when_sound(stack.pop_all().aclose)
                 raise
             yield buffer

@@ -19,6 +19,10 @@ _THREADS = 8
 PATIENCE_S = 5.0
 
 
+def stalled() -> Refusal:
+    return Refusal(Reason.OVERLOADED, "this server's scratch disk has stalled", 1)
+
+
 class ScratchDisk:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
@@ -51,7 +55,7 @@ class ScratchDisk:
                 if not self._overdue:
                     logs.event(logger, "scratch_disk_stalled", logging.WARNING, folder=self.folder)
                 self._overdue.append(call)
-        raise Refusal(Reason.OVERLOADED, "this server's scratch disk has stalled", 1)
+        raise stalled()
 
     def when_sound(self, then: Callable[[], Awaitable[None]]) -> None:
         async def wait() -> None:

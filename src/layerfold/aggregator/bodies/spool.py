@@ -14,8 +14,6 @@ from layerfold.protocol.reasons import Reason, Refusal
 UploadKey = tuple[int, str, str]
 """A round, a phone and a digest."""
 
-_MAX_PARKED = 2000
-
 
 class Spool:
     def __init__(self, disk: ScratchDisk, total_bytes: int) -> None:
@@ -61,26 +59,28 @@ class Spool:
 class Spools:
     """Each spool reserves its whole size, so that an upload which has begun can finish."""
 
-    def __init__(self, disk: ScratchDisk, budget_bytes: int, resume_s: float) -> None:
+    def __init__(self, disk: ScratchDisk, budget_bytes: int, resume_s: float, most_files: int) -> None:
+        self._free_files = most_files
         self._disk, self._free_bytes, self._resume_s = disk, budget_bytes, resume_s
         self._parked: dict[UploadKey, tuple[Spool, asyncio.TimerHandle]] = {}
 
     def open(self, total_bytes: int) -> Spool:
-        while self._free_bytes < total_bytes and self._parked:
+        def is_full() -> bool:
+            return self._free_bytes < total_bytes or not self._free_files
+
+        while is_full() and self._parked:
             self.forget(next(iter(self._parked)))
-        if self._free_bytes < total_bytes:
+        if is_full():
             raise Refusal(Reason.OVERLOADED, "this server has no room for another slow upload", 5)
-        self._free_bytes -= total_bytes
+        self._free_bytes, self._free_files = self._free_bytes - total_bytes, self._free_files - 1
         return Spool(self._disk, total_bytes)
 
     def discard(self, spool: Spool) -> None:
-        self._free_bytes += spool.total_bytes
+        self._free_bytes, self._free_files = self._free_bytes + spool.total_bytes, self._free_files + 1
         spool.close()
 
     def park(self, key: UploadKey, spool: Spool) -> None:
         self.forget(key)
-        if len(self._parked) >= _MAX_PARKED:
-            self.forget(next(iter(self._parked)))
         self._parked[key] = spool, asyncio.get_running_loop().call_later(self._resume_s, self.forget, key)
 
     def offset(self, key: UploadKey) -> int:

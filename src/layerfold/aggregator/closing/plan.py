@@ -19,18 +19,19 @@ _LEAST_EXCESS = 2
 
 
 def reducers(view: View, book: Book) -> tuple[str, ...]:
-    """The fastest first. A slow member must still send its sums, but need fetch none.
+    """The fastest first. A slow or troubled member must still send its sums, but need fetch none.
 
     The leader is left out too if there are more members than layers.
     """
     told = {one: beat.stores_bytes_per_s for one, beat in view.beats.items() if beat.stores_bytes_per_s}
     usual = statistics.median(told.values() or [1])
-    speeds = {one: told.get(one, usual) / usual for one in view.members}
+    well = [one for one in view.members if one not in view.beats or not view.beats[one].trouble]
+    speeds = {one: told.get(one, usual) / usual for one in well or view.members}
     slow = sorted((one for one in speeds if speeds[one] < _SLOW_SHARE), key=speeds.__getitem__)
     chosen = speeds.keys() - slow[: len(speeds) // _MEMBERS_A_SPARED]
     if len(chosen) > len(book.by_layer):
         chosen -= {view.leader}
-    if view.leader in told:
+    if view.leader in told and view.leader in speeds:
         speeds[view.leader] *= _LEADERS_SHARE
     return tuple(sorted(chosen, key=lambda one: (-speeds[one], one)))
 

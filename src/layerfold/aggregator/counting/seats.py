@@ -66,7 +66,8 @@ class Seats:
         return state.book is self._book and state.view.round.phase != "sealed"
 
     async def _ask_for_block(self, maker: str, limit: int) -> None:
-        ledger, held = self._tracker.ledger, self._held[maker]
+        """The request also covers the seats that were used while the maker had no limit."""
+        ledger, held = self._tracker.ledger, max(self._held[maker], self._used[maker])
         requests, key = under(_prefix(maker)), self._key(maker)
         view, book = state = await self._tracker.recent()
         before = await ledger.read(requests, *(() if view.is_booked else [records.SEATED]))

@@ -7,7 +7,7 @@ change: the round is sealed without the phone, or other bytes of its were commit
 import asyncio
 import contextlib
 import itertools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from contextlib import AbstractAsyncContextManager, AbstractContextManager
 from typing import NamedTuple
 
@@ -33,6 +33,10 @@ from layerfold.support.sharing import spawn, wait_for_event
 from layerfold.trust.seal import SealKey, sealed_bytes
 
 RECEIPT_WAIT_S = 30.0
+"""From a body's last byte."""
+_LAST_LOOK_S = 10.0
+_WITHOUT_LOOKING = (Reason.MAKER_FULL, Reason.ROUND_CLOSING)
+"""Seats and the body's reader give these, and know nothing of the phone's other attempts."""
 _RETRY_WAIT_S = 2.0
 """A retry waits this long for the first attempt's commit, which comes sooner than its next try would."""
 _OF_THE_UPDATE = (Reason.DIGEST_MISMATCH, Reason.MAKER_FULL, Reason.KEY_REVOKED)
@@ -88,7 +92,11 @@ class Uploads:
     ) -> None:
         self._key, self._flush_s, self._finder = key, flush_s, Finder(tracker)
         self._tracker, self._archive, self._tally_for = tracker, archive, tally_for
-        self._arrived = 0, Arrived(flush_s)
+        self._arrived: dict[int, Arrived] = {}
+        self.hear_all: Callable[[], Coroutine[None, None, None]] | None = None
+        """Hands over every upload that has reached this machine and waits for its batch or its turn."""
+        self._hearing: tuple[int, asyncio.Task[None]] | None = None
+        self.on_all_heard: Callable[[], None] = lambda: None
         self._underway = Underway(flush_s)
         self._search: asyncio.Task[None] | None = None
         self.open = 0
@@ -99,8 +107,29 @@ class Uploads:
     def coming(self, has_unread: Callable[[], bool]) -> AbstractContextManager[Coming]:
         """Around a request, from its headers on. `has_unread` says whether its bytes wait for this server."""
         state = self._tracker.state
-        first_round = state.book.number + (state.view.round.phase != "open") if state else 0
+        is_late = state is not None and state.view.round.phase != "open" and self._has_heard_all(state)
+        first_round = state.book.number + is_late if state else 0
         return self._underway.during(Coming(first_round, has_unread, now_s()))
+
+    def _has_heard_all(self, state: State) -> bool:
+        """Of the uploads that had come when this process learned that the round is closing."""
+        if self.hear_all is None or state.view.round.phase != "closing":
+            return True
+        if self._hearing is None or self._hearing[0] != state.book.number:
+            self._hearing = state.book.number, spawn(self.hear_all())
+            self._hearing[1].add_done_callback(lambda _: self.on_all_heard())
+        return self._hearing[1].done()
+
+    def is_saving(self, ticket: Ticket) -> bool:
+        state = self._tracker.state
+        return bool(state and self._settling(state, ticket))
+
+    def expect_again(self, upload: Coming, ticket: Ticket) -> None:
+        """For an upload that is told to try again unread, though its whole body may be here."""
+        arrived, phone = self._arrived_in(ticket.round), _phone(ticket)
+        if ticket.round >= upload.first_round and phone not in arrived:
+            arrived.came(phone, 0.0, now_s())
+            arrived.let_go(phone, None, now_s())
 
     def identify(self, upload: Coming, ticket: Ticket) -> None:
         self._underway.identify(upload, ticket.round, _phone(ticket))
@@ -120,21 +149,21 @@ class Uploads:
                     metrics.upload_bytes.inc(size_bytes)
                     await self._fold(ticket, digest, body)
                     del body  # its memory is free while the commit is awaited
-            receipt = await self._outcome(ticket, digest)
+            receipt = await self._outcome(ticket, digest, received_s)
             metrics.receipt_seconds.observe(now_s() - received_s)
             return receipt
         except Refusal as refusal:
-            if refusal.reason is Reason.MAKER_FULL and (receipt := await self._despite_cap(ticket, digest)):
+            if refusal.reason in _WITHOUT_LOOKING and (receipt := await self._despite(ticket, digest)):
                 return receipt
             raise
         finally:
             self.open -= 1
             self.received -= received_s is not None
 
-    async def _despite_cap(self, ticket: Ticket, digest: str) -> Receipt | None:
-        """Seats know nothing of phones, and this one may have been counted by another server."""
+    async def _despite(self, ticket: Ticket, digest: str) -> Receipt | None:
+        """Another server may have counted this phone, and the round may have been published."""
         try:
-            return await self.look_up(ticket, digest)
+            return await self._look_up_in_time(ticket, digest)
         except Refusal as refusal:
             if refusal.reason is not Reason.ROUND_CLOSING:  # That would say that the body came too late.
                 raise
@@ -222,6 +251,7 @@ class Uploads:
         if lost and view.round.phase == "closing" and not (self._search and not self._search.done()):
             self._search = spawn(self._forget_the_counted(state, lost))
         has_unread = view.round.phase == "closing" and self._underway.are_awaited(book.number, now_s())
+        has_unread |= not self._has_heard_all(state)
         waited_s = max(arrived.longest_wait_s(now_s()), self._underway.longest_wait_s(book.number, now_s()))
         return Unsaved(arrived.phones(), waited_s, lost, has_unread)
 
@@ -233,11 +263,12 @@ class Uploads:
             arrived.decided(phone)
 
     def _arrived_in(self, round_number: int) -> Arrived:
-        """Nothing is kept of any round but the one that this server knows as the open one."""
-        state = self._tracker.state
-        if state and state.book.number != self._arrived[0]:
-            self._arrived = state.book.number, Arrived(self._flush_s)
-        return self._arrived[1] if round_number == self._arrived[0] else Arrived(self._flush_s)
+        """Nothing is kept of a round that this server knows to be published."""
+        if round_number not in self._arrived:
+            known = self._tracker.state.book.number if self._tracker.state else 0
+            self._arrived = {number: kept for number, kept in self._arrived.items() if number >= known}
+            self._arrived[round_number] = Arrived(self._flush_s)
+        return self._arrived[round_number]
 
     def _is_in_time(self, state: State, ticket: Ticket) -> bool:
         """A phone that must send again may come to any server, and none but the first knows it."""
@@ -275,13 +306,20 @@ class Uploads:
             if not (tally.settling(_phone(ticket)) or tally.task.done() or tally.me.retired.is_set()):
                 self._arrived_in(ticket.round).decided(_phone(ticket))  # another server has it
 
-    async def _outcome(self, ticket: Ticket, digest: str) -> Receipt:
+    async def _look_up_in_time(self, ticket: Ticket, digest: str) -> Receipt | None:
+        try:
+            async with asyncio.timeout(_LAST_LOOK_S):
+                return await self.look_up(ticket, digest)
+        except TimeoutError:
+            raise Refusal(Reason.UNAVAILABLE, "this server is waiting for storage") from None
+
+    async def _outcome(self, ticket: Ticket, digest: str, received_s: float) -> Receipt:
         state = await self._tracker.recent()
         if settled := self._settling(state, ticket):
-            await wait_for_event(settled, RECEIPT_WAIT_S)
+            await wait_for_event(settled, received_s + RECEIPT_WAIT_S - now_s())
             if state.book.is_due(now_s()):  # perhaps by this very commit, and then the close can begin
                 self._tracker.fresh.hasten()
-        if receipt := await self.look_up(ticket, digest):
+        if receipt := await self._look_up_in_time(ticket, digest):
             return receipt
         raise Refusal(Reason.IN_PROGRESS, "an attempt by this phone is not decided yet")
 

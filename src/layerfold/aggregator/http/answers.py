@@ -38,6 +38,10 @@ class NotReceived(Refusal):
         self.held_bytes = held_bytes
 
 
+class Late(Refusal):
+    """`Patience` ran out."""
+
+
 def json_answer(message: object, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(message), status=status, headers=JSON_HEADERS)
 
@@ -99,21 +103,33 @@ class Patience:
     """
 
     def __init__(self, late: Reason) -> None:
-        self._late, self._waiting = late, 0
+        self._late, self._waiting = late, set[asyncio.Timeout]()
 
     async def run(self, aggregator: Aggregator, work: Callable[[], Awaitable[T]]) -> T:
-        if self._waiting >= _MAX_WAITING:
+        return await self.run_until_lifted(aggregator, lambda _: work())
+
+    async def run_until_lifted(
+        self, aggregator: Aggregator, work: Callable[[Callable[[], None]], Awaitable[T]]
+    ) -> T:
+        """`work` is given a function that ends the time limit."""
+        if len(self._waiting) >= _MAX_WAITING:
             raise Refusal(Reason.OVERLOADED, "this server has too many requests", 2)
-        self._waiting += 1
-        began_s = now_s()
+        began_s, limit = now_s(), asyncio.timeout(aggregator.settings.answer_s)
+
+        def lift() -> None:
+            self._waiting.discard(limit)
+            if not limit.expired():
+                limit.reschedule(None)
+
+        self._waiting.add(limit)
         try:
-            async with asyncio.timeout(aggregator.settings.answer_s):
-                return await work()
+            async with limit:
+                return await work(lift)
         except TimeoutError:
             reason = self._late if aggregator.tracker.read_at_s > began_s else Reason.UNAVAILABLE
-            raise Refusal(reason, aggregator.trouble or "this server is waiting for storage") from None
+            raise Late(reason, aggregator.trouble or "this server is waiting for storage") from None
         finally:
-            self._waiting -= 1
+            self._waiting.discard(limit)
 
 
 def promptly(

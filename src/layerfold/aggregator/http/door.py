@@ -40,6 +40,8 @@ _KINDS = {
 QUEUE_LIMIT = 4096
 """Of each kind. For check-ins that is about half a second's work."""
 _A_TURN = 16
+_TURNS_TO_A_HANDLER = 8
+"""Of the loop. aiohttp takes three."""
 _DIRECT_EVERY_S = 0.001
 """On a quiet server a request skips the queue, which saves a turn of the loop."""
 _TRANSFER_BATCHES = 2.5
@@ -145,18 +147,33 @@ class Door:
             asyncio.get_running_loop().call_soon(self._admit)
 
     def _admit(self) -> None:
-        self._is_admitting, take_greeted = False, self.greetings.native.take_greeted
-        for kind, queue in enumerate(self._queues):
-            for _ in range(_A_TURN):
-                if greeted := take_greeted(kind):
-                    link, opening, since_s = greeted
-                    self._welcome(Connection(link, opening, self), time.monotonic() - since_s)
-                if queue:
-                    queue.popleft().deliver()
-                elif not greeted:
-                    break
-            else:
+        self._is_admitting = False
+        for kind in range(len(self._queues)):
+            if self._admit_some(kind):
                 self._admit_soon()
+
+    def _admit_some(self, kind: int) -> bool:
+        """Whether more may be waiting."""
+        queue, take_greeted = self._queues[kind], self.greetings.native.take_greeted
+        for _ in range(_A_TURN):
+            if greeted := take_greeted(kind):
+                link, opening, since_s = greeted
+                self._welcome(Connection(link, opening, self), time.monotonic() - since_s)
+            if queue:
+                queue.popleft().deliver()
+            elif not greeted:
+                return False
+        return True
+
+    async def hear_uploads(self) -> None:
+        """Return once every upload that has spoken has reached its handler."""
+        self.hearing.hear_all()
+        for _ in range(QUEUE_LIMIT // _A_TURN):
+            if not self._admit_some(_KINDS[b"PUT /v1/updates"]):
+                break
+            await asyncio.sleep(0)
+        for _ in range(_TURNS_TO_A_HANDLER):
+            await asyncio.sleep(0)
 
     def _welcome(self, connection: Connection, waited_s: float) -> None:
         if waited_s > _LONG_WAIT_S:

@@ -4,7 +4,7 @@ import contextlib
 import functools
 import re
 from collections import Counter
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import AbstractAsyncContextManager
 
 from aiohttp import web
@@ -16,6 +16,7 @@ from layerfold.aggregator.bodies.spool import UploadKey
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.counting.underway import Coming
 from layerfold.aggregator.http.answers import (
+    Late,
     NotReceived,
     Patience,
     bearer,
@@ -35,10 +36,20 @@ _RATE_WINDOW_S = 10.0
 _BODIES_A_WINDOW = 10
 
 
+def _extent(offset: str | None, size_bytes: int | None, most_bytes: int) -> tuple[int, int]:
+    """Where the request's bytes begin in the update, and the update's size."""
+    if size_bytes is None:
+        raise Refusal(Reason.BAD_REQUEST, "an upload needs a Content-Length")
+    offset_bytes = 0 if offset is None else whole_number(offset, "Upload-Offset")
+    if offset_bytes and offset_bytes + size_bytes > most_bytes:
+        raise Refusal(Reason.OFFSET_MISMATCH, f"no update has {size_bytes} bytes after {offset_bytes}", 0)
+    return offset_bytes, offset_bytes + size_bytes
+
+
 class UploadRoutes:
     def __init__(self, aggregator: Aggregator, door: Door, bodies: Bodies) -> None:
         self._aggregator, self._uploads, self._bodies = aggregator, aggregator.uploads, bodies
-        self._door, self._patience = door, Patience(Reason.IN_PROGRESS)
+        self._door, self._patience = door, Patience(Reason.UNAVAILABLE)
         self._arrivals = Arrivals()
         self._window_ends_s = 0.0
         self._bodies_by_phone: Counter[tuple[int, str]] = Counter()
@@ -54,19 +65,47 @@ class UploadRoutes:
     async def look_up(self, token: str, digest: str) -> Receipt:
         async def find() -> Receipt:
             ticket, key = await self._identify(token, digest)
+            known.append(ticket)
             receipt = await self._make_way(ticket, digest, key) or await self._uploads.look_up(ticket, digest)
             if receipt is None:
                 raise NotReceived(self._bodies.spools.offset(key))
             return self._aggregator.notary.receipt(receipt)
 
-        return await self._patience.run(self._aggregator, find)
+        with self._explaining_lateness() as known:
+            return await self._patience.run(self._aggregator, find)
+
+    @contextlib.contextmanager
+    def _explaining_lateness(self) -> Iterator[list[tickets.Ticket]]:
+        """Put the ticket in the list once it is known. Only an attempt that is being saved is in progress."""
+        known = list[tickets.Ticket]()
+        try:
+            yield known
+        except Late:
+            if any(map(self._uploads.is_saving, known)):
+                raise Refusal(Reason.IN_PROGRESS, "an attempt by this phone is being saved") from None
+            raise
 
     async def take(
         self, token: str, digest: str, offset: str | None, start: BodyStart, connection: Connection | None
     ) -> Receipt:
         """`offset` is given if the upload is resumed. `connection` is None if the phone has gone."""
-        with self._uploads.coming(connection.has_unread if connection else bool) as upload:
-            return await self._take(token, digest, offset, start, connection, upload)
+
+        async def screen_and_take(on_let_in: Callable[[], None]) -> Receipt:
+            ticket, key = await self._identify(token, digest)
+            known.append(ticket)
+            self._uploads.identify(upload, ticket)
+            return await self._take(ticket, key, offset, start, connection, upload, on_let_in)
+
+        with (
+            self._uploads.coming(connection.has_unread if connection else bool) as upload,
+            self._explaining_lateness() as known,
+        ):
+            try:
+                return await self._patience.run_until_lifted(self._aggregator, screen_and_take)
+            except Late:
+                if not start.awaits_continue and (ticket := self._aggregator.notary.signed_ticket(token)):
+                    self._uploads.expect_again(upload, ticket)
+                raise
 
     async def _identify(self, token: str, digest: str) -> tuple[tickets.Ticket, UploadKey]:
         ticket = await self._aggregator.notary.ticket(token)
@@ -76,19 +115,21 @@ class UploadRoutes:
 
     async def _take(
         self,
-        token: str,
-        digest: str,
+        ticket: tickets.Ticket,
+        key: UploadKey,
         offset: str | None,
         start: BodyStart,
         connection: Connection | None,
         upload: Coming,
+        on_let_in: Callable[[], None],
     ) -> Receipt:
-        ticket, key = await self._identify(token, digest)
-        self._uploads.identify(upload, ticket)
-        if start.size_bytes is None:
-            raise Refusal(Reason.BAD_REQUEST, "an upload needs a Content-Length")
-        offset_bytes = 0 if offset is None else whole_number(offset, "Upload-Offset")
-        total_bytes = offset_bytes + start.size_bytes
+        digest, most_bytes = key[2], (await self._aggregator.tracker.recent()).book.format.max_bytes
+        try:
+            offset_bytes, total_bytes = _extent(offset, start.size_bytes, most_bytes)
+        except Refusal:  # It is about this request, and an earlier one may have been counted.
+            if receipt := await self._uploads.look_up(ticket, digest):
+                return self._aggregator.notary.receipt(receipt)
+            raise
 
         @contextlib.asynccontextmanager
         async def take_body() -> AsyncIterator[memoryview]:
@@ -107,6 +148,7 @@ class UploadRoutes:
 
         def receive() -> AbstractAsyncContextManager[memoryview]:
             self._make_room(key)
+            on_let_in()
             return take_body()
 
         receipt = await self._make_way(ticket, digest, key)

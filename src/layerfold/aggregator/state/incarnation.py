@@ -25,6 +25,8 @@ class Incarnation:
     revision: int
     give_up_s: float
     retired: asyncio.Event = field(default_factory=asyncio.Event)
+    has_given_up: bool = False
+    """It retired because a claim, a commit or a close would not finish."""
 
     @property
     def guard(self) -> dict[str, int]:
@@ -52,6 +54,7 @@ class Incarnation:
             if not attempt or stage() != began_at:
                 deadline_s = now_s() + self.give_up_s
             if now_s() > deadline_s:
+                self.has_given_up = True
                 self.retire(f"could not finish a {what} in {self.give_up_s} s")
             await asyncio.sleep(min(0.25, 0.02 * attempt))
             attempt += 1

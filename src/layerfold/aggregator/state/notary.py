@@ -1,5 +1,6 @@
 """Signs what goes out to phones and makers. Nothing is stored, so a new key needs no record rewritten."""
 
+import contextlib
 import functools
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -58,6 +59,12 @@ class Notary:
         except Refusal:
             # The refusal may be final, and another aggregator may have seen a new key or round first.
             return self._verified(text, await self._tracker.fresh_soon())
+
+    def signed_ticket(self, text: str) -> tickets.Ticket | None:
+        """With no read, so its round may be unknown here. That is not enough to count an update."""
+        with contextlib.suppress(Refusal):
+            return self._tracker.state and tickets.verify_any(text, self._tracker.state.view.secrets)
+        return None
 
     def _verified(self, text: str, state: State) -> tickets.Ticket:
         view, book = state

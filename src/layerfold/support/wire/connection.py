@@ -25,6 +25,8 @@ _MAX_HELD_BYTES = 64 << 10
 _DIRECT_BYTES = 128 << 10
 """The most that the loop encrypts at once."""
 _SLOWEST_BYTES_S = 4096
+_LOOKS = 6
+"""At a send, in each `idle_s`."""
 _LINGER_S, _LINGER_SILENCE_S = 10.0, 2.0
 _LAST_DATA_MS, _ACKNOWLEDGED_BYTES = struct.Struct("52xI"), struct.Struct("120xQ")
 """`tcpi_last_data_recv` and `tcpi_bytes_acked` in Linux's `tcp_info`."""
@@ -170,14 +172,20 @@ class Connection(asyncio.Transport):
         await self._send(parts, is_wanted)
 
     async def _send(self, parts: Parts, is_wanted: Callable[[], bool] = lambda: True) -> None:
-        idle_s, acknowledged_bytes = self._owner.idle_s, 0
+        lane, idle_s, acknowledged_bytes, moved_s = (
+            self._owner.downloads,
+            self._owner.idle_s,
+            0,
+            self._loop.time(),
+        )
         deadline_s = self._loop.time() + idle_s + sum(map(len, parts)) / _SLOWEST_BYTES_S
-        while parts := after(parts, count := await self._run(self._owner.downloads, Job.SEND, parts, idle_s)):
+        while parts := after(parts, count := await self._run(lane, Job.SEND, parts, idle_s / _LOOKS)):
             if not self._has_descriptor or self._link.error or self._loop.time() > deadline_s:
                 return self.abort()
             # The kernel may take nothing more until the peer has read a megabyte of what it holds.
             before_bytes, acknowledged_bytes = acknowledged_bytes, self._ask_kernel(_ACKNOWLEDGED_BYTES)
-            if not (count or acknowledged_bytes > before_bytes) or not is_wanted():
+            moved_s = self._loop.time() if count or acknowledged_bytes > before_bytes else moved_s
+            if not is_wanted() or self._loop.time() - moved_s >= idle_s:
                 return self.abort()
 
     async def _run(

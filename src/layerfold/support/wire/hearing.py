@@ -12,6 +12,7 @@ from layerfold.support.sharing import next_tick_s
 
 _MOST_EVENTS = 128
 """In one turn of the loop. With so many the caches are warm anyway, so batches end."""
+_MOST_TURNS = 32
 
 
 class Hearing:
@@ -46,6 +47,12 @@ class Hearing:
             self._next_batch = None
             self._loop.add_reader(self._poller, self._hear)
 
+    def hear_all(self) -> None:
+        """Now, whatever batch is due."""
+        for _ in range(_MOST_TURNS):
+            if self._tell(self._poller.poll(0, _MOST_EVENTS)) < _MOST_EVENTS:
+                return
+
     def close(self) -> None:
         self.batch(0)
         self._callbacks.clear()
@@ -58,6 +65,10 @@ class Hearing:
             self._next_batch = self._loop.call_at(next_tick_s(self._every_s), self._hear)
             if len(events) == _MOST_EVENTS:
                 self.batch(0)
+        self._tell(events)
+
+    def _tell(self, events: list[tuple[int, int]]) -> int:
         for fd, _ in events:
             if on_readable := self._callbacks.get(fd):
                 on_readable()
+        return len(events)

@@ -1,0 +1,92 @@
+"""The upload routes on a simulated aggregator: each answer comes in time, and has the true reason."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from layerfold.aggregator.bodies.reader import BodyStart
+from layerfold.aggregator.counting.seats import Seats
+from layerfold.aggregator.http.upload_routes import UploadRoutes
+from layerfold.aggregator.state.tracker import now_s
+from layerfold.protocol import records, tickets
+from layerfold.protocol.reasons import Refusal
+from tests.simulation.loop import watched
+from tests.simulation.world import counted, simulated
+
+
+async def ask(world, server, update, method):
+    """The reason of the refusal, and how long it took."""
+    routes, began_s = UploadRoutes(server.core, mock.Mock(), mock.Mock()), now_s()
+    token = tickets.issue(update.ticket, world.ledger.get(records.SECRETS, records.Secrets).ticket_key)
+    with pytest.raises(Refusal) as refused:
+        if method == "GET":
+            await routes.look_up(token, update.digest)
+        else:
+            await routes.take(
+                token, update.digest, None, BodyStart(len(update.body), False, bytes, bool), None
+            )
+    return refused.value.reason.value, now_s() - began_s
+
+
+@pytest.mark.parametrize("method", ["GET", "PUT"])
+@simulated
+async def test_a_server_that_cannot_read_old_receipts_says_unavailable_in_time(world, method):
+    [server] = await world.start(servers=1, goal=1)
+    await counted(server, update := world.update("a"))
+    await world.published(1)
+    await asyncio.sleep(2)
+    reading = server.link.trap("get")
+    asyncio.get_running_loop().call_later(20, reading._released.set)
+    reason, took_s = await ask(world, server, update, method)
+    assert reason == "unavailable" and took_s < 3
+
+
+@simulated
+async def test_a_close_waits_for_a_body_that_was_turned_away_unread_by_a_server_that_was_behind(world):
+    leader, behind = await world.start(goal=1)
+    opening = behind.link.trap("get", matches=lambda name: name.startswith("v1") and "learning" in name)
+    await counted(leader, world.update("first"))
+    await opening.sprung.wait()
+    update = world.update("arrived")
+    assert (await ask(world, behind, update, "PUT"))[0] == "unavailable"
+    await opening.release()
+    await asyncio.sleep(2)
+    await counted(leader, world.update("reaches the goal"))
+    await asyncio.sleep(3)
+    await counted(leader, update)
+    assert (await world.published(2)).round.phones == 2
+
+
+@simulated
+async def test_an_upload_that_waited_for_a_seat_until_its_round_was_published_is_stale(world):
+    leader, other = await world.start(goal=2, makers=("acme", "other"), max_maker_share=0.5)
+    asking, ask_for_block = asyncio.Event(), Seats._ask_for_block
+
+    async def late(seats, *arguments):
+        if seats._me is other.core.me:
+            await asking.wait()
+        await ask_for_block(seats, *arguments)
+
+    with mock.patch.object(Seats, "_ask_for_block", late):
+        sending = watched(other.upload(world.update("late"), patience_s=200))
+        await asyncio.sleep(1)
+        other.pause()
+        for maker in ("acme", "other"):
+            await counted(leader, world.update(f"of-{maker}", maker=maker))
+        await world.published(1)
+        other.resume()
+        await asyncio.sleep(5)
+        asking.set()
+        assert await sending == "stale"
+
+
+@simulated
+async def test_a_body_is_answered_within_a_minute_whatever_storage_does(world):
+    [server] = await world.start(servers=1)
+    server.link.trap("put")
+    sending = watched(server.upload(world.update("a")))
+    await asyncio.sleep(29)
+    for _ in range(5):
+        server.link.trap("read")
+    assert await sending in ("unavailable", "in_progress")
