@@ -67,5 +67,4 @@ independent series, which gives about one fault every 4 s, and overlaps that nob
 One CI run passed `--plant zombie_live_sum` with no violation. Forty more runs were all caught, so the cause is inferred and was not seen. The plant counted as felt once it had dropped a commit. But the total is still
 right if the dropped updates are zero in every layer that the ledger lists for that aggregator, and one layer in fifty is sent as zeros. It is also right if the close takes that share from storage.
 
-Running the test again until it fails would hide a checker that misses the bug half of the time. So the plant now counts as felt only when a sum that is really wrong has been handed to a close, and the run makes
-a new zombie each round until then, five at most. The checker must still catch that one sum.
+Running the test again until it fails would hide a checker that misses the bug half of the time. So the run makes a new zombie each round until a wrong sum [is in a published total](bugs/zombie-plant-could-do-nothing.md). The checker must still catch that one sum.

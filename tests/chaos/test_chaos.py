@@ -10,6 +10,7 @@ import pytest
 
 from layerfold.sim.chaos import network
 from layerfold.sim.chaos.launch import launch
+from layerfold.sim.chaos.node import LATE_LIVE_SUMS
 from layerfold.sim.chaos.plan import Plan
 from layerfold.sim.chaos.planted import BUGS
 
@@ -42,6 +43,12 @@ async def test_the_checker_catches_a_planted_bug(bug, tmp_path):
     report = await launch(False, plan, tmp_path)
     assert BUGS[bug] in report.promises_broken, report
     assert not report.passed
+
+
+async def test_a_zombie_is_caught_though_the_first_closes_take_its_shares_from_storage(tmp_path):
+    (tmp_path / "switches").mkdir()
+    (tmp_path / "switches" / LATE_LIVE_SUMS).write_text("3")
+    await test_the_checker_catches_a_planted_bug("zombie_live_sum", tmp_path)
 
 
 async def test_a_planted_piece_too_few_is_caught(tmp_path):

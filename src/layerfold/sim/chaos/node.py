@@ -31,6 +31,8 @@ _WHOLE_BYTES = 100
 """So that nearly all of the tiny model's blobs are cut into pieces."""
 _DELAYS_S = (0.02, 0.1, 0.5, 3.0)
 FAILED_SYNC = "failed_sync"
+LATE_LIVE_SUMS = "late_live_sums"
+"""Its value is the last round in which every live sum is sent, and comes too late."""
 
 
 def lose_from_cache(hole: str) -> None:
@@ -44,6 +46,7 @@ class Wrapper:
     def __init__(self, name: str, board: switches.Switches) -> None:
         self.name = name
         self.read, self.take = partial(board.read, node=name), partial(board.take, node=name)
+        self.mark = board.mark
         self._late_writes: set[asyncio.Task[None]] = set()
 
     def spring(self, point: str) -> str | None:
@@ -113,9 +116,10 @@ class Wrapper:
 
     def _wrap_peers(self) -> None:
         from layerfold.aggregator.closing.closer import Closer
+        from layerfold.aggregator.closing.shares import Shares
         from layerfold.aggregator.peers.exchange import Exchange
 
-        real_ask, real_answer = Exchange.ask, Closer.answer
+        real_ask, real_answer, real_live = Exchange.ask, Closer.answer, Shares._live
         kinds = {"Live": "live", "Logs": "replay"}
 
         async def ask(exchange: Exchange, member: str, asks: Any, is_late: Any) -> Any:
@@ -126,6 +130,11 @@ class Wrapper:
             step = f"answer_{kinds.get(type(asks).__name__, 'other')}"
             return await self.step(step, partial(real_answer, closer, asks))
 
+        async def live(shares: Shares, owner: str, layer: int) -> Any:
+            found = await real_live(shares, owner, layer)
+            return None if shares.book.number <= int(self.read(LATE_LIVE_SUMS) or 0) else found
+
+        patch.object(Shares, "_live", live).start()
         patch.object(Exchange, "ask", ask).start()
         patch.object(Closer, "answer", answer).start()
 
@@ -143,7 +152,7 @@ class Wrapper:
             ).start()
 
         async def serve(settings: Any, cluster: Cluster) -> None:
-            plant(cluster.ledger, self.read, self.take)
+            plant(cluster.ledger, self.read, self.take, self.mark)
             real_read, real_write, real_put = cluster.ledger.read, cluster.ledger.write, cluster.blobs.put
 
             async def write(transaction: Transaction) -> int | None:

@@ -8,10 +8,10 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
+from layerfold.aggregator.closing.holdings import Holding
+from layerfold.aggregator.closing.shares import Shares
 from layerfold.aggregator.counting import log
-from layerfold.aggregator.counting.layer_sums import Sums
 from layerfold.aggregator.counting.tally import Tally
-from layerfold.aggregator.peers.messages import Tagged
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.sums import RunningSum
 from layerfold.protocol import records, tickets
@@ -34,12 +34,14 @@ PIECE_TOO_FEW = "piece_too_few"
 """No answer shows this one until disks are lost, and the run then stops at the blob that is gone."""
 LOST_COMMIT = "lost_commit"
 """The switch that makes a zombie."""
+WRONG, FROM_STORAGE = "wrong_share-", "stored_share-"
+"""Marks, each followed by a round, an owner and a layer."""
 
 
-def plant(ledger: Ledger, is_on: Switch, once: Switch) -> None:
+def plant(ledger: Ledger, is_on: Switch, once: Switch, mark: Callable[[str], None]) -> None:
     _miscount_one_layer(once)
     _replay_twice(is_on)
-    _serve_uncommitted_updates(is_on, once)
+    _serve_uncommitted_updates(is_on, once, mark)
     _misread_the_round(ledger, is_on)
     _cache_latest(is_on)
     _store_a_piece_too_few(is_on)
@@ -72,31 +74,33 @@ def _replay_twice(is_on: Switch) -> None:
     patch.object(log, "read", read).start()
 
 
-def _serve_uncommitted_updates(is_on: Switch, once: Switch) -> None:
+def _serve_uncommitted_updates(is_on: Switch, once: Switch, mark: Callable[[str], None]) -> None:
     """One commit never lands, and the live sums that hold its updates are tagged as of the one before.
 
-    The bug has been felt only once a sum that is wrong has been handed to a close. The lost updates may be
-    all zero, or lie in layers of which the ledger lists nothing.
+    That spoils a total only if the lost updates do not round to zero, the ledger lists others in their layer,
+    and the close does not take the share from storage, as it may at any time. The marks tell the run.
     """
-    real_commit, real_freeze, wrong = Tally._commit, Sums.freeze, set[tuple[Sums, int]]()
+    real_commit, real_from_storage = Tally._commit, Shares._from_storage
 
     async def commit(self: Tally) -> bool:
-        counted = self._committer._counted
+        counted, layers = self._committer._counted, self.book.base.layout.layers
         async with self._sums_lock:
-            lost = [one for receipt in self._drafts[0].receipts for one in receipt.layers if one.norm]
-            if (layers := [one.layer for one in lost if counted[one.layer].phones]) and once(LOST_COMMIT):
-                wrong.update((self.sums, layer) for layer in layers)
+            lost = [one for receipt in self._drafts[0].receipts for one in receipt.layers]
+            felt = (one.layer for one in lost if (one.norm * one.multiplier) ** 2 >= layers[one.layer].size)
+            if (wrong := {layer for layer in felt if counted[layer].phones}) and once(LOST_COMMIT):
+                for layer in wrong:
+                    mark(f"{WRONG}{self.book.number}-{self.me.id}-{layer}")
                 self.sums.counts, self.sums.is_frozen = list(counted), True
                 return False
         return await real_commit(self)
 
-    def freeze(self: Sums, layer: int) -> Tagged:
-        if (self, layer) in wrong:
-            is_on("zombie_live_sum")
-        return real_freeze(self, layer)
+    async def from_storage(self: Shares, holding: Holding, layer: int, *more: Any) -> None:
+        if is_on("zombie_live_sum"):
+            mark(f"{FROM_STORAGE}{self.book.number}-{holding.owner}-{layer}")
+        await real_from_storage(self, holding, layer, *more)
 
     patch.object(Tally, "_commit", commit).start()
-    patch.object(Sums, "freeze", freeze).start()
+    patch.object(Shares, "_from_storage", from_storage).start()
 
 
 def _store_a_piece_too_few(is_on: Switch) -> None:

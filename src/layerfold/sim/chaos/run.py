@@ -26,7 +26,7 @@ from layerfold.storage import connect
 from layerfold.trust.keys import load_key
 
 _MAX_DETAILS = 20
-_MAX_ZOMBIES = 5
+_MAX_ZOMBIES = 20
 
 
 def judge(directory: Path, report: Report) -> Report:
@@ -110,15 +110,16 @@ async def _running(load: Load, plan: Plan, report: Report) -> AsyncIterator[None
     report.longest_gap_s = round(load.longest_gap_s, 2)
 
 
-async def _make_zombies(stage: Stage, bug: str) -> None:
-    """One a round, until a close has read one. A close may rightly take a share from storage instead."""
+async def _make_zombies(stage: Stage) -> None:
+    """One a round, until a published total holds a wrong live sum."""
     switches, load = stage.switches, stage.load
     for _ in range(_MAX_ZOMBIES):
         with switches.on(planted.LOST_COMMIT, "planted"):
             await load.until(lambda: switches.felt_by(planted.LOST_COMMIT), "no commit was lost")
         await load.progress()
-        if switches.felt_by(bug):
+        if switches.marks(planted.WRONG) - switches.marks(planted.FROM_STORAGE):
             return
+    raise Stall("every close took the zombie's shares from storage")
 
 
 async def run_local(isolated: bool, plan: Plan, directory: Path) -> Report:
@@ -137,8 +138,9 @@ async def run_local(isolated: bool, plan: Plan, directory: Path) -> Report:
                 if bug == "double_replay":
                     await cause_replays(stage, Random(plan.seed), bug)
                 if bug == "zombie_live_sum":
-                    await _make_zombies(stage, bug)
-                await stage.load.until(lambda: stage.switches.felt_by(bug), f"{bug} did not run")
+                    await _make_zombies(stage)
+                else:
+                    await stage.load.until(lambda: stage.switches.felt_by(bug), f"{bug} did not run")
                 await stage.load.progress()
                 await stage.load.progress()
                 if bug == planted.PIECE_TOO_FEW:

@@ -43,3 +43,11 @@ class Switches:
             return (self.directory / name).rename(self.directory / f"{name}@{node}").read_text()
         except FileNotFoundError:
             return None
+
+    def mark(self, name: str) -> None:
+        """For a node: tell the run that something happened."""
+        (self.directory / name).touch()
+
+    def marks(self, prefix: str) -> set[str]:
+        """The rest of each."""
+        return {path.name.removeprefix(prefix) for path in self.directory.glob(f"{prefix}*")}

@@ -4,6 +4,7 @@ import asyncio
 import base64
 import os
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -18,8 +19,8 @@ from layerfold.sim.chaos.stage import Fault, Stage
 from layerfold.storage import connect
 
 _MANIFEST = b"-manifest."
-_STATE = 3
-"""The type of the record in etcd's log that has a member's term, vote and commit index."""
+_CHECKSUM_RECORD = b"\x08\x04"
+"""The start of a record in etcd's log that only repeats the checksum so far."""
 
 
 async def _freeze(stage: Stage, node: Node) -> None:
@@ -58,12 +59,22 @@ async def _flip_record(stage: Stage, rng: Random) -> bool:
     raise Stall(f"the damaged records of {node.name} were not replaced")
 
 
-def _last_state(log: Path) -> tuple[int, int] | None:
-    """Where the log's last record is, if that is one whose loss takes nothing that was acknowledged."""
-    data, start, end = log.read_bytes(), 0, 0
+def _append_unacknowledged(log: Path) -> str:
+    """Add a record that nobody was told of, and return it as a hole."""
+    data, last, end = log.read_bytes(), 0, 0
     while size := int.from_bytes(data[end : end + 7], "little"):
-        start, end = end, end + 8 + size + (data[end + 7] & 7)
-    return (start, end - start) if end and data[start + 9] == _STATE else None
+        last, end = end, end + 8 + size + (data[end + 7] & 7)
+    checksum_end = next(place for place in range(last + 11, end) if data[place] < 128) + 1
+    record = _CHECKSUM_RECORD + data[last + 10 : checksum_end]
+    padding = -len(record) % 8
+    frame = len(record).to_bytes(7, "little") + bytes([padding and 128 | padding]) + record + bytes(padding)
+    with log.open("r+b") as file:
+        os.pwrite(file.fileno(), frame, end)
+    return f"{end} {len(frame)} {log}"
+
+
+def _is_dead(process: psutil.Process) -> bool:
+    return process.status() == psutil.STATUS_ZOMBIE  # Its parent is frozen.
 
 
 async def _fail_syncs(stage: Stage, rng: Random) -> bool:
@@ -75,19 +86,16 @@ async def _fail_syncs(stage: Stage, rng: Random) -> bool:
     holes = {}
     with ExitStack() as cached:
         for node in rng.sample(stage.groups[-1], len(stage.groups[-1])):
-            for _ in range(20):
-                await _freeze(stage, node)
-                logs = sorted(node.data_dir.glob("etcd/member/wal/*.wal"))
-                if logs and (place := _last_state(logs[-1])):
-                    stage.note("fail a sync of", [node])
-                    hole = holes[f"{FAILED_SYNC}-{node.name}"] = f"{place[0]} {place[1]} {logs[-1]}"
-                    cached.enter_context(stage.switches.on(f"{FAILED_SYNC}-{node.name}", hole))
-                    for etcd in psutil.Process(node.pid).children():
-                        etcd.kill()
-                node.resume()
-                await asyncio.sleep(0.5)
-                if f"{FAILED_SYNC}-{node.name}" in holes:
-                    break
+            stage.note("fail a sync of", [node])
+            await _freeze(stage, node)
+            for etcd in psutil.Process(node.pid).children():
+                etcd.kill()
+                await stage.load.until(partial(_is_dead, etcd), f"the etcd of {node.name} did not die")
+            switch, logs = f"{FAILED_SYNC}-{node.name}", node.data_dir.glob("etcd/member/wal/*.wal")
+            holes[switch] = _append_unacknowledged(max(logs))
+            cached.enter_context(stage.switches.on(switch, holes[switch]))
+            node.resume()
+            await asyncio.sleep(0.5)
             await stage.ready([node])
         await stage.load.progress()
         fired = await stage.kill(stage.aggregators + stage.storage)
@@ -95,7 +103,7 @@ async def _fail_syncs(stage: Stage, rng: Random) -> bool:
             if not stage.switches.felt_by(switch):
                 lose_from_cache(hole)
     await start_one_by_one(stage, rng, stage.aggregators + stage.storage)
-    return fired and bool(holes)
+    return fired
 
 
 FAULTS = (
