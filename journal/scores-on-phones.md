@@ -62,7 +62,7 @@ A phone's row is its presence, three centred scores and the loss's square, weigh
 held-out text depends on the text. For the same reason the metadata and the sealed report have one length. The centre is the maker's last published point, which halves the range and so the noise.
 The spread of the accuracies is bounded, not measured, so their intervals are too wide.
 
-If the last round's file is lost between two attempts to publish, the second uses another centre and draws other noise. Only one is published, but a storage disk may briefly hold both.
+A publisher that cannot read the last round's file releases no scores, since it would use another centre and draw other noise.
 
 ## On a cluster
 

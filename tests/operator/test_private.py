@@ -311,6 +311,22 @@ async def test_only_the_last_choice_before_resume_counts_and_a_saved_file_is_non
     assert (await cluster.status()).round.settings.budget
 
 
+@pytest.mark.parametrize("budgets", [[], ["off"], ["off", BUDGET], [BUDGET]])
+async def test_a_model_takes_its_rounds_without_privacy_into_a_new_cluster(
+    cli, start_cluster, tiny_settings, budgets
+):
+    cli.use(await start_cluster(replace(tiny_settings, privacy=[*budgets, "off"][0])))
+    await cli.text("settings", *SET_BUDGET)
+    for _ in budgets:
+        await cli.text("end-round")
+    await cli.text("export", "out")
+    cli.use(cluster := await start_cluster(checkpoint=None))
+    await cli.text("init", "out", *SET_BUDGET)
+    await cluster.ready()
+    await cli.text("end-round")
+    assert (await cluster.status()).unprotected == ((0, 0),) * ("off" in budgets)
+
+
 async def test_a_model_takes_what_it_spent_into_a_new_cluster(cli, start_cluster, tiny_settings):
     cli.use(cluster := await start_cluster(replace(tiny_settings, privacy=BUDGET)))
     await cli.text("end-round")

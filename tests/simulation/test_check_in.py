@@ -5,9 +5,10 @@ from collections import Counter
 
 import pytest
 
+from layerfold.aggregator.admission.recall import Recall
 from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import records
-from layerfold.protocol.messages import CheckIn, Invitation
+from layerfold.protocol.messages import CheckIn, Invitation, Profile
 from layerfold.protocol.reasons import Refusal
 from tests.simulation.test_admission import PACED, Crowd
 from tests.simulation.world import PROFILE, SEAL_KEY, counted, simulate, token
@@ -109,5 +110,24 @@ def test_a_server_that_was_fenced_unawares_invites_nobody():
         second.link.refuses = lambda label: label == "join"
         second.resume()
         assert await second.check_in("phone") == "unavailable"
+
+    simulate(main)
+
+
+def test_a_forged_token_learns_neither_of_a_visit_nor_of_the_phones_wait():
+    async def main(world):
+        [server] = await world.start(servers=1)
+        world.configure(paused=True)
+        await server.core.tracker.fresh()
+        admission, request = server.core.admission, CheckIn(Profile(2, reach=0))
+        await server.check_in("anyone")
+        # As in a large fleet, where few phones reach layer 0.
+        admission._round.rare_reach, admission._rare_places = 0, 100
+        admission._returns.recall = Recall(usual_s=10_000, round_s=10)
+        genuine = token("deep", "acme")
+        forged = genuine.rpartition(".")[0] + "." + token("other", "acme").rpartition(".")[2]
+        before, own, after = (server.core.desk.check_in(one, request) for one in (forged, genuine, forged))
+        assert own.after_s < 20 < before.after_s == after.after_s
+        assert before.after_s != pytest.approx(1000 * own.after_s, rel=2e-4)
 
     simulate(main)

@@ -19,6 +19,7 @@ from layerfold.protocol.privacy import BudgetSettings
 from layerfold.storage import garbage
 from layerfold.storage.interfaces import under
 from tests.simulation.loop import watched
+from tests.simulation.peers import PeerLink
 from tests.simulation.world import counted, simulate, simulated, why_late
 
 
@@ -387,3 +388,21 @@ async def test_an_answer_that_is_no_sum_only_sends_the_close_by_storage(world, r
 
     servers[2].link._answer = answer
     await close(world, 6)
+
+
+@simulated
+async def test_an_answer_to_another_question_is_not_taken(world):
+    """Two layers with the same phones have the same count, so only the seal can tell their sums apart."""
+    real_call, first_answers = PeerLink.call, {}
+
+    async def swapping(link, member, request):
+        frames = await real_call(link, member, request)
+        is_live = isinstance(messages.decode_request(request, link._seal).asks, messages.Live)
+        return first_answers.setdefault(member.name, frames) if is_live else frames
+
+    with mock.patch.object(PeerLink, "call", swapping):
+        for number, server in enumerate(await world.start(layers=4)):
+            update = world.update(f"p{number}", deltas=dict(enumerate(np.eye(4, dtype=np.float32))))
+            await counted(server, update)
+        await world.published(1)  # The history checks every total.
+    assert first_answers

@@ -10,18 +10,19 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from layerfold.aggregator.closing.summarise import summarise
 from layerfold.aggregator.http import operator_routes
 from layerfold.aggregator.peers import messages
 from layerfold.learning.state import initial_state
 from layerfold.operator.restore import renumbered
-from layerfold.privacy import noised_scores
+from layerfold.privacy import gaussian, noised_scores
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.privacy.turns import Turns
 from layerfold.protocol import names, records, tickets
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.privacy import UNCHOSEN, BudgetSettings
 from layerfold.protocol.reasons import Refusal
-from layerfold.protocol.scores import BASE, Estimate, Figures, Score
+from layerfold.protocol.scores import BASE, Estimate, Figures, RoundScores, Score
 from layerfold.protocol.update import encode_update
 from layerfold.storage import garbage, transactions
 from layerfold.storage.interfaces import under
@@ -322,3 +323,39 @@ async def test_the_first_budget_is_not_stored_for_a_round_that_has_been_publishe
         await operator_routes.OperatorRoutes(server.core).settings(None)
     await world.published(1)
     assert state.book.number == 1 and world.ledger.write(built[0]) is None
+
+
+def test_a_new_seal_key_takes_back_no_noise_that_it_did_not_draw():
+    async def main(world):
+        [server] = await world.start(servers=1, goal=1, privacy=BUDGET)
+        await play(world, server, "a")
+        private = (await server.core.tracker.fresh()).book.private
+        for key, takes_back in (
+            (worlds.SEAL_KEY, True),
+            (SealKey(b"another key of thirty-two bytes."), False),
+        ):
+            own = gaussian.draw(key.derive("noise id 0"), 4)
+            assert (private.noise(key, "id", 0) != own).any() == takes_back
+
+    simulate(main)
+
+
+def test_every_attempt_to_publish_puts_the_same_noise_on_the_scores():
+    """A cluster can begin to wait for a choice of privacy between two attempts."""
+
+    async def main(world):
+        [server] = await world.start(servers=1, privacy=BUDGET)
+        await counted(server, world.update("a"))
+        drawn = []
+
+        def figures(reports, comparison, within, quorum, noised):
+            drawn.append(noised(np.zeros(5, np.int64), 99)[0].tolist())
+            return [None]
+
+        with mock.patch.object(noised_scores, "figures", figures):
+            for loss in (None, UNCHOSEN):
+                world.configure(loss=loss)
+                summarise(*await server.core.tracker.fresh(), worlds.SEAL_KEY, RoundScores())
+        assert drawn == [drawn[0]] * 2
+
+    simulate(main)

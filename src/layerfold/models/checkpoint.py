@@ -38,6 +38,8 @@ class Checkpoint:
     """The privacy that it had spent, if a cluster exported it."""
     constants: frozenset[str] = frozenset()
     """Frozen tensors that are buffers by their values, or by the operator's word."""
+    is_unprotected: bool = False
+    """A cluster exported it, and may have trained it without privacy."""
 
     def check(self, max_layers: int) -> None:
         """Raise unless a cluster can train this model with updates of `max_layers` layers."""

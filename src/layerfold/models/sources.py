@@ -56,7 +56,8 @@ def open_checkpoint(
     if not path.exists():
         path, on_hub = _download(source, more_files)
     folder, file = (path, _weights_in(path)) if path.is_dir() else (path.parent, path)
-    tensors, aliases, spent_rho = _open_index(folder, file) if file.suffix == ".json" else _open_single(file)
+    stored = _open_index(folder, file) if file.suffix == ".json" else _open_single(file)
+    tensors, aliases, spent_rho, is_unprotected = stored
     if not tensors:
         raise LayerfoldError(f"{path} holds no tensors")
     is_usual = bool(_FOLDERS_OWN.fullmatch(file.name))
@@ -79,7 +80,7 @@ def open_checkpoint(
     by_word = {spec.name for spec in matching(patterns.freeze, layout.frozen, tied) if not is_weight(spec)}
     taken = [*files, *(os.path.relpath(each, folder) for each in own)]
     left = _left_behind(path, on_hub, taken) if path.is_dir() else ()
-    return Checkpoint(layout, tensors, files, left, spent_rho, frozenset(masks | by_word))
+    return Checkpoint(layout, tensors, files, left, spent_rho, frozenset(masks | by_word), is_unprotected)
 
 
 def _left_behind(folder: Path, on_hub: Sequence[str], taken: Sequence[str]) -> tuple[str, ...]:
@@ -146,7 +147,10 @@ def _open_shards(paths: Sequence[Path]) -> Stored:
             raise LayerfoldError(f"{min(twice)} is in {path} and in another shard")
         whole.tensors.update(shard.tensors)
         whole.aliases.update(shard.aliases)
-        whole = whole._replace(spent_rho=max(whole.spent_rho, shard.spent_rho))
+        whole = whole._replace(
+            spent_rho=max(whole.spent_rho, shard.spent_rho),
+            is_unprotected=whole.is_unprotected or shard.is_unprotected,
+        )
     return whole
 
 

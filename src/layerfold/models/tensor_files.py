@@ -42,6 +42,7 @@ _LIMITS = Limits(DTYPES, header_bytes=100_000_000, tensors=1_000_000)
 
 
 RHO_NOTE = "layerfold_privacy_rho"
+VERSION_NOTE, UNPROTECTED_NOTE = "layerfold_version", "layerfold_unprotected"
 
 
 class Stored(NamedTuple):
@@ -50,6 +51,8 @@ class Stored(NamedTuple):
     """Tied tensors that `safetensors.torch.save_model` left out, and noted in the metadata."""
     spent_rho: float = 0.0
     """The privacy that an exported model had spent."""
+    is_unprotected: bool = False
+    """It was exported after rounds that had no budget, or by a release that did not say."""
 
 
 def encode(tensors: Mapping[str, Tensor]) -> bytes:
@@ -89,6 +92,7 @@ def open_file(path: Path) -> Stored:
         tensors,
         {key: name for key, name in notes.items() if name in tensors and key not in tensors},
         spent_rho,
+        notes.get(UNPROTECTED_NOTE, notes.get(VERSION_NOTE, "0")) != "0",
     )
 
 

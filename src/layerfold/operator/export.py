@@ -19,6 +19,7 @@ from layerfold.models import assets, tensor_files
 from layerfold.models.checkpoint import all_specs
 from layerfold.models.sources import ADAPTER, INDEX, WEIGHTS, config_of
 from layerfold.models.tensor_files import Tensor
+from layerfold.privacy.record import unprotected
 from layerfold.protocol import names
 from layerfold.protocol.layout import Layer, Layout
 from layerfold.protocol.messages import FileRef, Manifest
@@ -150,7 +151,8 @@ async def _write_weights(
     )
     # `safetensors.torch.save_model` notes the names that it leaves out in this way.
     metadata = {alias: layout.tied[alias] for alias in layout.unwritten}
-    metadata |= {"format": "pt", "layerfold_version": str(manifest.version)}
+    metadata |= {"format": "pt", tensor_files.VERSION_NOTE: str(manifest.version)}
+    metadata[tensor_files.UNPROTECTED_NOTE] = str(int(bool(unprotected(manifest))))
     if manifest.privacy:
         metadata[tensor_files.RHO_NOTE] = repr(manifest.privacy.rho)
     copies = {alias: name for alias, name in layout.tied.items() if alias not in layout.unwritten}

@@ -90,4 +90,5 @@ async def write_version_0(blobs: Blobs, storage: records.StorageMap, checkpoint:
         learning=await write("learning", msgspec.json.encode(initial_state(layout))),
         round=None,
         privacy=first_spending(checkpoint),
+        began_unprotected=checkpoint.is_unprotected,
     )

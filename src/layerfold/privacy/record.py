@@ -16,7 +16,8 @@ def unprotected(manifest: Manifest) -> Runs:
     if spent and spent.unprotected is not None:
         return spent.unprotected
     last = spent.private_since - 1 if spent and spent.private_since else manifest.version
-    return ((1, last),) if last else ()
+    first = 0 if manifest.began_unprotected else 1
+    return ((first, last),) if first <= last else ()
 
 
 def dearest(manifests: Iterable[Manifest]) -> Manifest:

@@ -62,6 +62,7 @@ class PrivateRound:
         going_on = spent if spent and period and spent.period == period else None
         self.place = going_on.rounds if going_on else 0
         self._last_noise_id = going_on.noise_id if going_on else ""
+        self._last_noise_key = going_on.noise_key if going_on else ""
         self.turns = Turns(going_on.turns if going_on else (), turns, period.gap if period else 1, self.place)
         self.layers = range(period.first_layer if period else 0, len(base.layers))
         self._optimiser = f"private from {period.first_version}" if period else learning.optimiser
@@ -102,7 +103,8 @@ class PrivateRound:
 
         assert self.period
         noise = drawn(noise_id)
-        if self._last_noise_id and self.period.decay:
+        # What another seal key drew cannot be taken back.
+        if self._last_noise_id and self.period.decay and self._last_noise_key in ("", key.fingerprint):
             noise -= drawn(self._last_noise_id) * self.period.decay // accounting.DECAY_ONE
         return noise
 
@@ -144,7 +146,7 @@ class PrivateRound:
             paces=dict(sorted(found.items())),
         )
 
-    def spending(self, receipts: Sequence[Receipt]) -> tuple[Spending, dict[str, bytes]]:
+    def spending(self, receipts: Sequence[Receipt], noise_key: str = "") -> tuple[Spending, dict[str, bytes]]:
         """For the round's manifest, with the new files that it names."""
         spent, period, delta = self._base.privacy, self.period, self.budget.delta
         since = spent.private_since if spent and spent.private_since else self._number
@@ -154,5 +156,5 @@ class PrivateRound:
             [phone_key(each.maker, each.phone) for each in receipts], self._number
         )
         spending = accounting.spending(accounting.spent_rho(period, self.place + 1), delta, since)
-        noise_id = self.noise_id(receipts)
-        return replace(spending, period=period, rounds=self.place + 1, noise_id=noise_id, turns=turns), blobs
+        spending = replace(spending, noise_id=self.noise_id(receipts), noise_key=noise_key)
+        return replace(spending, period=period, rounds=self.place + 1, turns=turns), blobs

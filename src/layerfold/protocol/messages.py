@@ -210,6 +210,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     """None until the first private round."""
     salt: str = ""
     """Drawn whenever weights are loaded or restored, so that no two histories share noise or blinding."""
+    began_unprotected: bool = False
+    """Version 0 came from another cluster's rounds without privacy. They are listed as round 0."""
 
     @property
     def is_private(self) -> bool:

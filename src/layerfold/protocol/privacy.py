@@ -81,6 +81,8 @@ class Spending(Struct, frozen=True, kw_only=True):
     """How many of the period's are done."""
     noise_id: str = ""
     """With the seal key, this gives the noise that the round drew."""
+    noise_key: str = ""
+    """That key's fingerprint. Empty if release 0.3.0 or an earlier one wrote this."""
     turns: tuple[TurnFile, ...] = ()
     """Never served to phones."""
     unprotected: Runs | None = None

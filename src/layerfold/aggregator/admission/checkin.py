@@ -92,7 +92,7 @@ class Desk:
         if self._round != book.number:
             self._round, self._proven = book.number, set()
         applicant, at_s = (
-            Applicant.of(view, *claim, request.profile, hash(token) in self._proven),
+            Applicant.of(view, *claim, request.profile, hash(token) in self._proven, token),
             now_s(),
         )
         caller = self._prove(state, token) if admission.arrived(applicant, at_s) else None
@@ -132,7 +132,9 @@ class Desk:
         if caller is None or caller.key_id not in view.config.makers.get(caller.maker, ()):
             caller = authenticate(state, token, "phone")
         require_version(state, request.seen_version)
-        applicant = Applicant.of(view, caller.maker, caller.subject, request.profile, is_proven=True)
+        applicant = Applicant.of(
+            view, caller.maker, caller.subject, request.profile, is_proven=True, token=token
+        )
         resting_rounds = book.private.turns.rounds_to_wait(applicant.phone) if book.private else 0
         reason: ComeBackReason | None
         if resting_rounds:

@@ -143,11 +143,10 @@ class Admission:
         """When this phone should check in next, whether or not it was invited just now."""
         current = self._follow(view, book, now_s)
         has_room = len(current.rare_recalled) < _RECALLED_A_PLACE * self._rare_places
-        if applicant.reach <= current.rare_reach and has_room and is_genuine():
+        is_rare = applicant.reach <= current.rare_reach and is_genuine()
+        if is_needed := is_rare and (has_room or applicant.mark in current.rare_recalled):
             current.rare_recalled.add(applicant.mark)
-        return self._returns.send_away_s(
-            applicant, applicant.mark in current.rare_recalled, is_genuine, now_s
-        )
+        return self._returns.send_away_s(applicant, is_needed, is_genuine, now_s)
 
     def rounds_s(self, rounds: int) -> float:
         """About how long so many rounds take."""

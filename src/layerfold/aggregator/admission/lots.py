@@ -1,4 +1,4 @@
-"""A phone's luck. It follows from who the phone is and a key of the cluster's, so no token changes it."""
+"""A phone's luck. Its lot follows from who it is and a key of the cluster's, so no token changes it."""
 
 import base64
 import struct
@@ -32,7 +32,10 @@ def claimed(token: str) -> tuple[str, str] | None:
 
 
 class Luck(NamedTuple):
-    """Three numbers from 0 to 1, fixed for one phone and one round."""
+    """Three numbers from 0 to 1, fixed for one round.
+
+    The last two show in an answer that a forger can get, so they go by the token and not by its name.
+    """
 
     lot: float
     recall: float
@@ -44,8 +47,10 @@ def _words(key: bytes, text: str) -> tuple[int, ...]:
     return _WORDS.unpack(blake3(text.encode(errors="replace"), key=key).digest(_WORDS.size))
 
 
-def luck(key: bytes, round_number: int, phone: str) -> Luck:
+def luck(key: bytes, round_number: int, phone: str, token: str = "") -> Luck:
     lot, recall, wait = _words(key, f"round {round_number} {phone}")
+    if token:
+        _, recall, wait = _words(key, f"token {round_number} {token}")
     return Luck(lot / _RANGE, recall / _RANGE, wait / _RANGE)
 
 
@@ -67,9 +72,14 @@ class Applicant(NamedTuple):
 
     @classmethod
     def of(
-        cls, view: View, maker: str, subject: str, profile: Profile, is_proven: bool = False
+        cls, view: View, maker: str, subject: str, profile: Profile, is_proven: bool = False, token: str = ""
     ) -> "Applicant":
         key, phone = view.secrets.ticket_key, phone_key(maker, subject)
         return cls(
-            maker, phone, profile.reach, luck(key, view.round.number, phone), mark(key, phone), is_proven
+            maker,
+            phone,
+            profile.reach,
+            luck(key, view.round.number, phone, token),
+            mark(key, phone),
+            is_proven,
         )

@@ -86,7 +86,7 @@ def version_files(
     )
     spent = None
     if book.private:
-        spent, turns = book.private.spending(list(book.receipts.values()))
+        spent, turns = book.private.spending(list(book.receipts.values()), view.seal or "")
         blobs |= turns
     learning = book.learning
     if listing.learning:

@@ -54,7 +54,8 @@ def summarise(view: View, book: Book, key: SealKey, before: RoundScores) -> Roun
             continue
         if book.private:
             # If the round ran before with other phones, equal figures would show that those had no scores.
-            again = book.private.noise_id(book.receipts.values()) if view.config.loss else ""
+            is_again = view.config.loss and view.config.loss.repeats_numbers
+            again = book.private.noise_id(book.receipts.values()) if is_again else ""
             noised = partial(book.private.noised_sums, key, label=maker + again)
             within = private_scores.base_range(known.get(maker))
             found = private_scores.figures(reports, comparison, within, quorum, noised)

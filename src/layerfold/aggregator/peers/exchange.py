@@ -19,7 +19,7 @@ from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import Count, Member
 from layerfold.support import logs
 from layerfold.support.sharing import spawn, tick
-from layerfold.trust.seal import Seal, SealKey
+from layerfold.trust.seal import SealKey
 
 logger = logging.getLogger(__name__)
 
@@ -101,7 +101,8 @@ class Exchange:
                     raise Unavailable(f"no answer in {now_s() - began_s:.1f} s")
             frames = call.result()
             size_bytes = sum(map(len, frames))
-            return await compute(self._me, size_bytes, messages.decode_answer, frames, self._seal(asks))
+            seals = messages.seals_of_answer(request, self._key)
+            return await compute(self._me, size_bytes, messages.decode_answer, frames, seals)
         # `Lost` too, from another seal key: it says nothing of storage. The others are bytes that are no sum.
         except (Unavailable, ValueError, msgspec.DecodeError) as error:
             kind = OutOfReach if isinstance(error, OutOfReach) else Unavailable
@@ -115,16 +116,13 @@ class Exchange:
             request = messages.decode_request(data, self._requests)
         except (Lost, ValueError, msgspec.DecodeError):
             return []
-        asks, seal = request.asks, self._seal(request.asks)
+        asks, seals = request.asks, messages.seals_of_answer(data, self._key)
         if request.receiver != self._me.id:
-            return messages.encode_refusal("another incarnation answers at that address", seal)
+            return messages.encode_refusal("another incarnation answers at that address", seals)
         self._greeted_by[request.sender] = now_s() + GREET_EVERY_S + 3 * GREET_AGAIN_S
         try:
             found = Tagged(Count(), []) if isinstance(asks, Greeting) else await find(asks)
             size_bytes = sum(len(part.data) for part in found.parts)
-            return await compute(self._me, size_bytes, messages.encode_answer, found, seal)
+            return await compute(self._me, size_bytes, messages.encode_answer, found, seals)
         except Unavailable as error:
-            return messages.encode_refusal(str(error), seal)
-
-    def _seal(self, asks: Greeting | Question) -> Seal:
-        return self._requests if isinstance(asks, Greeting) else self._key.for_round(asks.round)
+            return messages.encode_refusal(str(error), seals)

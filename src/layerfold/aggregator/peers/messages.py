@@ -1,10 +1,13 @@
 """What one aggregator asks of another, and the answer. Both travel sealed."""
 
+from collections.abc import Callable
+
 import msgspec
 from msgspec import Struct
 
 from layerfold.errors import Unavailable
 from layerfold.learning.sums import Dtype, SumPart, squeezed, unsqueezed
+from layerfold.protocol import names
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import Count
 from layerfold.support.pages import recycled_buffer
@@ -40,6 +43,8 @@ class Logs(Struct, frozen=True, tag=True):
 
 
 Question = Live | Group | Logs
+Seals = Callable[[int], Seal]
+"""For each frame of an answer."""
 
 
 class Request(Struct, frozen=True):
@@ -67,6 +72,12 @@ def seal_of_requests(key: SealKey) -> Seal:
     return Seal(key.derive("requests between aggregators"))
 
 
+def seals_of_answer(request: Bytes, key: SealKey) -> Seals:
+    """A sealed request is unique, so no frame can pass for another, or for part of another answer."""
+    asked = names.digest(request)
+    return lambda frame: Seal(key.derive(f"answer {asked} {frame}"))
+
+
 def _closed(seal: Seal, plain: Bytes) -> memoryview:
     sealed = recycled_buffer(sealed_bytes(len(plain)))
     seal.close(plain, sealed)
@@ -81,27 +92,27 @@ def decode_request(data: Bytes, seal: Seal) -> Request:
     return msgspec.json.decode(seal.open(data), type=Request)
 
 
-def encode_answer(answer: Tagged, seal: Seal) -> list[Bytes]:
+def encode_answer(answer: Tagged, seals: Seals) -> list[Bytes]:
     forms, frames = [], list[Bytes]()
     for data, dtype, shift in answer.parts:
         plain_bytes = len(data) if answer.may_squeeze and dtype == "<i4" else 0
         forms.append((dtype, shift, plain_bytes))
-        frames.append(_closed(seal, squeezed(data) if plain_bytes else data))
-    return [_closed(seal, msgspec.json.encode(_Head(answer.count, forms))), *frames]
+        frames.append(_closed(seals(len(forms)), squeezed(data) if plain_bytes else data))
+    return [_closed(seals(0), msgspec.json.encode(_Head(answer.count, forms))), *frames]
 
 
-def encode_refusal(why: str, seal: Seal) -> list[Bytes]:
-    return [_closed(seal, msgspec.json.encode(_Head(Count(), [], why)))]
+def encode_refusal(why: str, seals: Seals) -> list[Bytes]:
+    return [_closed(seals(0), msgspec.json.encode(_Head(Count(), [], why)))]
 
 
-def decode_answer(frames: list[Bytes], seal: Seal) -> Tagged:
+def decode_answer(frames: list[Bytes], seals: Seals) -> Tagged:
     if not frames:
         raise Unavailable("it is not serving, or has another seal key")
-    head = msgspec.json.decode(seal.open(frames[0]), type=_Head)
+    head = msgspec.json.decode(seals(0).open(frames[0]), type=_Head)
     if head.refusal:
         raise Unavailable(head.refusal)
-    parts = []
+    parts: list[SumPart] = []
     for frame, (dtype, shift, plain_bytes) in zip(frames[1:], head.parts, strict=True):
-        data = seal.open(frame)
+        data = seals(1 + len(parts)).open(frame)
         parts.append(SumPart(unsqueezed(data, plain_bytes) if plain_bytes else data, dtype, shift))
     return Tagged(head.count, parts)
