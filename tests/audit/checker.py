@@ -74,7 +74,13 @@ class History:
         for event in events:
             self.ops[event["op"]].append(event)
         self.reading_at, self.retention_at = self.time_of("reading"), self.time_of("retention")
-        self.forgets_at = min(self.retention_at, self.time_of("most_lost"), self.time_of("seal_key_replaced"))
+        self.forgets_at = min(self.retention_at, self.time_of("most_lost"))
+        self.resealed_at = self.time_of("seal_key_replaced")
+        self.sealed_rounds = {
+            event["reply"]["round"]
+            for event in self.answered("check_in")
+            if event["reply"].get("private_layers") and event["end"] < self.resealed_at
+        }
         self.last = max((event["version"] for event in self.ops["last_version"]), default=0)
         self.references = [
             *((event, event["reply"]) for event in self.answered("latest") + self.answered("version")),
@@ -141,7 +147,9 @@ def check_answers(history, report):
             replaced = any(command["start"] < event["end"] for command in history.commands("keys"))
             report.require(replaced, "clear_answers", "no key was replaced:", event)
         report.require(code not in FINAL or code in allowed.get(event["op"], ()), "clear_answers", event)
-        report.require(code != "no_longer_known" or event["end"] > history.forgets_at, "kept", event)
+        was_sealed = event["op"] == "update" and event["round"] in history.sealed_rounds
+        forgets_at = min(history.forgets_at, history.resealed_at) if was_sealed else history.forgets_at
+        report.require(code != "no_longer_known" or event["end"] > forgets_at, "kept", event)
     for event in history.answered("private"):
         report.require(False, "private", event)
     for event in history.answered("check_in"):
