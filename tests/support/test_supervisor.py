@@ -19,12 +19,12 @@ def test_a_loop_that_fails_is_logged_shown_and_started_again(caplog):
             starts.append(None)
             if len(starts) < 4:
                 async with asyncio.TaskGroup() as group:
-                    group.create_task(fail(OSError("no \ud800\n")))
+                    group.create_task(fail(OSError("no \x1b\n")))
             await asyncio.Event().wait()
 
         task = asyncio.create_task(supervisor.keep("the scrub", loop, is_vital=True))
         await asyncio.sleep(5)
-        assert len(starts) == 4 and supervisor.trouble == r"the scrub failed with OSError: no \ud800\n"
+        assert len(starts) == 4 and supervisor.trouble == r"the scrub failed with OSError: no \x1b\n"
         await asyncio.sleep(SHOWN_S)
         assert (supervisor.trouble, supervisor.failing) == (None, [])
         task.cancel()
