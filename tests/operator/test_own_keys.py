@@ -14,6 +14,8 @@ from layerfold import storage
 from layerfold.operator import settings
 from layerfold.protocol import records
 from layerfold.storage.interfaces import Transaction
+from layerfold.trust.keys import trusted
+from tests.aggregator.phones import until
 
 
 async def test_a_public_key_is_not_overwritten_when_its_private_one_is_away(cli):
@@ -68,3 +70,18 @@ async def test_the_config_of_an_older_release_is_not_rewritten(cli, start_cluste
     await cli.text("keys", "generate", "new.key")
     shutil.copy("new.key", ours.key_path)
     assert "has not been upgraded" in await cli.error("keys", "adopt")
+
+
+async def test_a_key_that_is_written_straight_to_the_ledger_is_logged(cli, start_cluster):
+    cli.use(cluster := await start_cluster())
+    old, new = min(trusted(cluster.operator_key)), (await cli.json("keys", "generate", "new.key"))["key_id"]
+    shutil.copy("new.key", settings.load(cluster.config_path).key_path)
+    await cli.text("keys", "adopt")
+
+    async def is_logged():
+        lines = map(json.decode, cluster.aggregators[0].log_path.read_bytes().splitlines())
+        return any(
+            line.get("changes") == {"cluster.operators": {"from": [old], "to": [new]}} for line in lines
+        )
+
+    await until(is_logged)

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from layerfold.aggregator.closing.summarise import summarise
 from layerfold.aggregator.http import operator_routes
 from layerfold.aggregator.peers import messages
+from layerfold.aggregator.state.notary import Notary
 from layerfold.learning.state import initial_state
 from layerfold.operator.restore import renumbered
 from layerfold.privacy import gaussian, noised_scores
@@ -357,5 +358,35 @@ def test_every_attempt_to_publish_puts_the_same_noise_on_the_scores():
                 world.configure(loss=loss)
                 summarise(*await server.core.tracker.fresh(), worlds.SEAL_KEY, RoundScores())
         assert drawn == [drawn[0]] * 2
+
+    simulate(main)
+
+
+def test_a_private_round_that_is_listed_as_unprotected_answers_no_guess():
+    """Release 0.2.0 kept no list, and a lost round is listed if it may have had no budget."""
+
+    async def main(world):
+        [server] = await world.start(servers=1, goal=1, privacy=BUDGET)
+        await counted(server, update := world.update("a"))
+        await world.published(1)
+        view, _ = await server.core.tracker.fresh()
+        with mock.patch("layerfold.privacy.proofs.unprotected", return_value=((1, 1),)):
+            forged = await server.core.notary.ticket(tickets.issue(update.ticket, view.secrets.ticket_key))
+            real = await server.core.notary.ticket(server.core.notary.issue(view, update.ticket))
+        assert await server.core.uploads.look_up(real, update.digest)
+        for guess in (update.digest, "0" * 64):
+            with pytest.raises(Refusal, match="no_longer_known"):
+                await server.core.uploads.look_up(forged, guess)
+
+    simulate(main)
+
+
+def test_a_ticket_from_before_a_new_seal_key_gets_no_final_refusal():
+    async def main(world):
+        [server] = await world.start(servers=1, privacy=BUDGET)
+        await counted(server, update := world.update("a"))
+        text = server.core.notary.issue(server.core.tracker.state.view, update.ticket)
+        with pytest.raises(Refusal, match="no_longer_known"):
+            await Notary(server.core.tracker, SealKey(b"another key of thirty-two bytes.")).ticket(text)
 
     simulate(main)

@@ -5,7 +5,11 @@ import ssl
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from msgspec.structs import replace
 
+from layerfold.aggregator.server import require_safe
+from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.errors import LayerfoldError
 from layerfold.support import tls
 from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.stream import Stream
@@ -47,3 +51,11 @@ def test_the_phones_first_choice_is_taken(identity, first):
     context.maximum_version = ssl.TLSVersion.TLSv1_2
     context.set_ciphers(f"{first}:ECDHE-ECDSA-AES256-GCM-SHA384")
     assert agreed_cipher(identity, context) == first
+
+
+def test_a_peer_port_off_loopback_needs_tls():
+    settings = AggregatorSettings(storage=["http://127.0.0.1:7400"], peer_address="aggregator.test:9443")
+    with pytest.raises(LayerfoldError, match="peer_address"):
+        require_safe(settings)
+    require_safe(replace(settings, private_network=True))
+    require_safe(replace(settings, peer_address="127.0.0.1:9443"))

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from layerfold.aggregator import metrics
+from layerfold.aggregator.in_force import InForce
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import State, Tracker, now_s
@@ -78,6 +79,7 @@ class Presence:
         self.next_look_s = math.inf
         """How soon a member that is silent now could be fenced."""
         self._former_ids: list[str] = []
+        self._in_force = InForce()
         self._silences = Silences(settings.poll_s)
         self._leads_after_s = self._led_s = 0.0
         self._beaten_s, self._said = 0.0, records.Beat()
@@ -150,6 +152,7 @@ class Presence:
 
     async def police(self, me: Incarnation, view: View, may_lead: bool) -> None:
         """Fence the silent, and lead if nobody does."""
+        self._in_force.note(view)
         ledger = self._tracker.ledger
         silences = self._silences.observe(view, now_s(), self._tracker.spacing_s)
         left_s = {

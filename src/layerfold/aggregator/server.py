@@ -65,6 +65,13 @@ def require_safe(settings: AggregatorSettings) -> None:
             f"{settings.listen} is not on loopback, so phones need TLS. Set [tls] (see `layerfold certs`), "
             "or state proxy_ends_tls = true or private_network = true"
         )
+    if settings.peer_address and not (
+        settings.cluster_tls or tls.is_loopback(_address(settings.peer_address)[0])
+    ):
+        raise LayerfoldError(
+            f"peer_address {settings.peer_address} is not on loopback, so it needs [cluster_tls] "
+            "(see `layerfold certs`), or private_network = true"
+        )
     for url in settings.storage:
         if not (tls.is_loopback(_address(url)[0]) or (settings.cluster_tls and url.startswith("https://"))):
             raise LayerfoldError(

@@ -5,37 +5,60 @@ whether a guessed update was the one counted. The proof needs the seal key.
 """
 
 import hmac
-from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from layerfold.privacy.record import unprotected
-from layerfold.protocol.messages import Manifest
+from layerfold.protocol.messages import Manifest, Receipt
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.tickets import Ticket
 from layerfold.trust.seal import SealKey
 
+_DIGITS = 32
+_UNPROVEN = "unproven"
+
 
 def proof(ticket: Ticket, key: SealKey, salt: str) -> str:
-    return key.derive(f"ticket{salt} {ticket.round} {ticket.maker} {ticket.phone}")[:16].hex()
+    """It ends by naming the key."""
+    keyed = key.derive(f"ticket{salt} {ticket.round} {ticket.maker} {ticket.phone}")
+    return keyed.hex()[:_DIGITS] + key.fingerprint
 
 
-def check(
-    ticket: Ticket, expected: Callable[[], str], base: Manifest, is_private: bool, proofs_from: int | None
-) -> None:
+def _is_proven(ticket: Ticket, key: SealKey, salt: str, proofs_from: int | None) -> bool:
+    if ticket.proof:
+        return hmac.compare_digest(
+            ticket.proof[:_DIGITS].encode(), proof(ticket, key, salt)[:_DIGITS].encode()
+        )
+    # Release 0.2.0 gave no proofs. Its tickets pass until their key is retired, which blanks `key_id`.
+    return bool(ticket.key_id) and ticket.round < (proofs_from or ticket.round + 1)
+
+
+def _unknown(ticket: Ticket) -> Refusal:
+    return Refusal(Reason.NO_LONGER_KNOWN, f"round {ticket.round} was lost, or its keys have been replaced")
+
+
+def checked(
+    ticket: Ticket, key: SealKey, salt: str, base: Manifest, is_private: bool, proofs_from: int | None
+) -> Ticket:
     """`base` and `is_private` are of the open round. No refusal here depends on what the phone sent."""
     if ticket.round > base.version + 1:
         raise Refusal(Reason.BEHIND, f"this server has not seen round {ticket.round}")
     is_open = ticket.round > base.version
-    if not is_open:
-        is_private = not any(first <= ticket.round <= last for first, last in unprotected(base))
-    if not is_private:
-        if is_open and ticket.layers:  # The ledger went back, and this round's number is in use again.
+    if is_open and not is_private:
+        if ticket.layers:  # The ledger went back, and this round's number is in use again.
             raise Refusal(Reason.BAD_TICKET, "the ticket is for a private round, and this one is not")
-        return
-    if hmac.compare_digest(ticket.proof.encode(), expected().encode()):
-        return
-    # Release 0.2.0 gave no proofs. Its tickets pass until their key is retired, which blanks `key_id`.
-    if not ticket.proof and ticket.key_id and ticket.round < (proofs_from or ticket.round + 1):
-        return
-    if is_open:
+        return ticket
+    if _is_proven(ticket, key, salt, proofs_from):
+        return ticket
+    if not is_open and any(first <= ticket.round <= last for first, last in unprotected(base)):
+        return replace(ticket, proof=_UNPROVEN)
+    # Under an earlier seal key its update may have been counted.
+    if is_open and (len(ticket.proof) < _DIGITS or ticket.proof.endswith(key.fingerprint)):
         raise Refusal(Reason.BAD_TICKET, "the ticket was not issued under this cluster's seal key")
-    raise Refusal(Reason.NO_LONGER_KNOWN, f"round {ticket.round} was lost, or its keys have been replaced")
+    raise _unknown(ticket)
+
+
+def require_for(stored: Receipt, ticket: Ticket) -> None:
+    """The list of unprotected rounds errs on the long side, so the receipt has the last word."""
+    if stored.blinded and ticket.proof == _UNPROVEN:
+        raise _unknown(ticket)

@@ -129,3 +129,10 @@ def load(kind: type[T], path: Path | None, flags: Mapping[str, Any]) -> T:
     given = {key: value for key, value in flags.items() if value is not None}
     written = _anchored(read_toml(path), path.absolute().parent) if path else {}
     return convert(merged(written, given), kind, str(path or "settings"))
+
+
+def differences(old: Any, new: Any, path: str) -> dict[str, dict[str, Any]]:
+    if isinstance(old, dict) and isinstance(new, dict):
+        parts = (differences(old.get(key), new.get(key), f"{path}.{key}") for key in old | new)
+        return {name: change for part in parts for name, change in part.items()}
+    return {} if old == new else {path: {"from": old, "to": new}}

@@ -24,7 +24,7 @@ from layerfold.aggregator.state.archive import Archive
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.tracker import State, Tracker, now_s
 from layerfold.learning.fixed_point import Scaled
-from layerfold.privacy import blinding, losses
+from layerfold.privacy import blinding, losses, proofs
 from layerfold.protocol import names
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal
@@ -340,6 +340,7 @@ class Uploads:
 
     def _answer(self, receipt: Receipt, ticket: Ticket, digest: str) -> Receipt:
         self._arrived_in(ticket.round).decided(_phone(ticket))
+        proofs.require_for(receipt, ticket)
         receipt = blinding.to_answer(receipt, digest, self._key)
         if receipt.digest != digest:
             raise Refusal(

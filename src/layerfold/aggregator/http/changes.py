@@ -53,13 +53,6 @@ def patched(old: S, changes: dict[str, Any]) -> S:
         return config.convert(config.merged(msgspec.to_builtins(old), changes), type(old), "not changed")
 
 
-def differences(old: Any, new: Any, path: str) -> dict[str, dict[str, Any]]:
-    if isinstance(old, dict) and isinstance(new, dict):
-        parts = (differences(old.get(key), new.get(key), f"{path}.{key}") for key in old | new)
-        return {name: change for part in parts for name, change in part.items()}
-    return {} if old == new else {path: {"from": old, "to": new}}
-
-
 def _values(state: State, transaction: Transaction) -> dict[str, dict[str, Any]]:
     """Only of the records that hold nothing secret."""
     found: dict[str, dict[str, Any]] = {}
@@ -69,7 +62,7 @@ def _values(state: State, transaction: Transaction) -> dict[str, dict[str, Any]]
     ):
         if key in transaction.puts:
             before, after = map(msgspec.json.decode, (msgspec.json.encode(old), transaction.puts[key]))
-            found |= differences(before, after, name)
+            found |= config.differences(before, after, name)
     return {path: change for path, change in found.items() if not path.endswith((".history", ".signature"))}
 
 

@@ -68,10 +68,10 @@ class Notary:
 
     def _verified(self, text: str, state: State) -> tickets.Ticket:
         view, book = state
-        ticket = tickets.verify_any(text, view.secrets)
-        expected = functools.partial(proofs.proof, ticket, self._seal_key, view.secrets.salt)
-        proofs.check(ticket, expected, book.base, book.private is not None, view.config.proofs_from)
-        return ticket
+        ticket, salt = tickets.verify_any(text, view.secrets), view.secrets.salt
+        return proofs.checked(
+            ticket, self._seal_key, salt, book.base, bool(book.private), view.config.proofs_from
+        )
 
     async def _sign_manifest(self, wanted: tuple[str, bytes]) -> str:
         name, key = wanted
