@@ -190,6 +190,23 @@ def test_a_server_that_restarts_after_it_was_fenced_knows_how_many_were_invited_
     simulate(main)
 
 
+def test_invitations_are_remembered_when_the_only_aggregator_is_restarted():
+    async def main(world):
+        [server] = await world.start(servers=1, **ROUND)
+        crowd = Crowd(world)
+        await asyncio.sleep(30)
+        server.stop()
+        invited = crowd.invited[1]
+        await asyncio.sleep(2)
+        restarted = world.new_server(0)
+        await asyncio.sleep(5)
+        assert (
+            restarted.core.admission.invited(*await restarted.core.tracker.fresh(), now_s()) >= 0.9 * invited
+        )
+
+    simulate(main)
+
+
 SMALL = RoundSettings(goal=1000, quorum=4, deadline_s=300, invite_s=180, phone_s=90, quorum_wait_s=30)
 
 
@@ -265,6 +282,16 @@ def test_behind_a_jammed_cdn_even_a_small_first_round_counts_most_of_what_it_car
         vars(cluster := Cluster(SMALL, 2, seed)).update(sizes_mb=LEAN, slowness=0.5)
         cluster.capacity_per_s = {"cdn": (per_s := 1000 / 180 / 3)}
         assert min(one.counted for one in play(cluster, [WalkIns(cluster, 16)], 2)) >= 0.75 * per_s * 275
+
+
+@pytest.mark.parametrize("calm_rounds", [0, 1])
+def test_behind_a_cdn_with_a_tenth_of_what_is_needed_a_round_closes_on_time(calm_rounds):
+    cluster, crowds = model(capacity_per_s={"cdn": 1000})
+    for _ in range(calm_rounds):
+        play(cluster, crowds, 1)
+    cluster.capacity_per_s = {"cdn": (per_s := 1000 / 180 / 10)}
+    [jammed] = play(cluster, crowds, 1)
+    assert jammed.seconds < 310 and jammed.counted >= 0.7 * per_s * 275
 
 
 def test_behind_a_jammed_cache_that_the_servers_know_nothing_of_the_next_round_is_smaller_and_counts_more():

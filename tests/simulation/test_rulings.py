@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import records
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.messages import Invitation, Release
@@ -231,3 +232,17 @@ async def test_the_wait_for_a_quorum_does_not_start_again(world, upset):
     await asyncio.sleep(5)
     assert world.history.round.phase == "open"
     await world.published(1, within_s=10)
+
+
+@simulated
+async def test_a_beat_that_lands_late_does_not_move_the_deadline(world):
+    server, _ = await world.start(goal=9, deadline_s=40)
+    await counted(server, world.update("a"))
+    await asyncio.sleep(5)
+    late = world.ledger.get(records.CLOCK, records.Clock)
+    await asyncio.sleep(28)
+    for _ in range(20):  # so that a read finds it before the next beat replaces it
+        world.ledger.set(records.CLOCK, late, "beat")
+        await asyncio.sleep(0.1)
+    assert [one.core.tracker.state.book.elapsed_s(now_s()) > 33 for one in world.servers] == [True, True]
+    await world.published(1, within_s=8)

@@ -105,6 +105,35 @@ def test_small_records_and_frequent_key_updates_are_served(identity):
             assert filled.result() == b"a" * 64 * 30_000
 
 
+def test_a_peer_may_ask_for_new_keys_while_records_wait_for_the_socket(identity):
+    credentials = Credentials.server(tls.Identity(identity.cert, identity.key), require_peer=False)
+    piece, inbox, sent_bytes = b"p" * 1000, bytearray(1), 0
+
+    def greet():
+        (peer := ByHand(listener.getsockname())).socket.sendall(peer.record(b"a"))
+        return peer
+
+    def read_all():
+        got = bytearray()
+        while len(got) < sent_bytes + len(piece) and (more := peer.read()):
+            got += more
+        return got
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(1) as pool:
+        greeting, own = pool.submit(greet), listener.accept()[0]
+        own.setblocking(False)
+        link = Link(own.fileno(), credentials.context(), True)
+        assert link.receive([inbox], 1, 60) == 1
+        with own, (peer := greeting.result()).socket:
+            while link.send([piece], 0):
+                sent_bytes += len(piece)
+            peer.socket.sendall(b"".join(peer.key_update(True) + peer.record(b"b") for _ in range(3)))
+            assert [link.receive([inbox], 1, 60) for _ in range(3)] == [1, 1, 1] and not link.error
+            reading = pool.submit(read_all)
+            assert link.send([piece], 60) == len(piece)
+            assert reading.result() == b"p" * (sent_bytes + len(piece))
+
+
 def test_a_trickle_without_a_certificate_does_not_keep_a_thread(identity, monkeypatch):
     monkeypatch.setattr(streams, "STRANGER_S", 0.3)
     with filling(identity, BODY_BYTES) as (address, filled):

@@ -195,7 +195,7 @@ class Presence:
             return transactions.beat(me.guard, me.id, self._said, None)
         book = state.book
         due_at_s = None if book.due_for_s(now_s()) is None else book.due_at_s
-        clock = records.Clock(book.number, book.elapsed_s(now_s()), due_at_s)
+        clock = records.Clock(book.number, book.elapsed_s(now_s()), due_at_s, state.view.revision)
         return transactions.beat(me.guard, me.id, self._said, clock, self._tracker.digests(state))
 
     async def beat(self, me: Incarnation) -> None:

@@ -247,6 +247,8 @@ class Clock(Struct, frozen=True):
     age_s: float
     due_at_s: float | None = None
     """Its age when it reached its goal or its deadline."""
+    read_at: int = 0
+    """The ledger's revision that its writer had seen. A beat can land late, over a newer one."""
 
 
 class Plan(Struct, frozen=True):

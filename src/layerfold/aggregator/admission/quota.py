@@ -91,9 +91,13 @@ class Quota:
         self._due_s = (self._due_s or now_s) if book.is_due(now_s) else None
         # Once it is due, only phones invited since were steered to the layers that lack some.
         since_s = math.inf if self._due_s is None else now_s - self._due_s
+        patience_s = settings.phone_s
+        if self._flight and max(book.by_layer) < settings.quorum:
+            # If hardly anyone is back, a jam is likelier than that all have vanished. More would lengthen it.
+            since_s, patience_s = math.inf, max(settings.phone_s, settings.deadline_s)
         heard_s = trip_s and trip_s + self._window_s  # The count of receipts is about that late.
         for maker, (ages_s, counts) in by_maker.items():
-            out = timetable.still_busy(ages_s, heard_s, settings.phone_s) * (ages_s <= since_s)
+            out = timetable.still_busy(ages_s, heard_s, patience_s) * (ages_s <= since_s)
             self._busy[maker] = float(counts @ out)
             self._open[maker] = int(counts @ (ages_s < settings.phone_s))
         busy, elapsed_s = sum(self._busy.values()) + invitations.unheard, book.elapsed_s(now_s)

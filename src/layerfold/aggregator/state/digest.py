@@ -36,7 +36,7 @@ class Digest(Struct, frozen=True):
     pooled: Others
     """Of every process."""
     gone: dict[str, int] = {}
-    """Process/maker -> its invitations, for the processes that no longer beat."""
+    """Process/maker -> its invitations, of processes that no longer beat, or in a small cluster of all."""
     awaits_resends: bool = False
 
 

@@ -45,12 +45,12 @@ class Pooling:
         said = (beat for revision, beat in reversed(self._said) if revision <= view.digest.revision)
         return _without(view.digest.pooled, pool([next(said, Beat())], self._round, _NOBODY))
 
-    def digest(self, view: View, counts: Counts) -> Digest:
+    def digest(self, view: View, counts: Counts, keeps_all: bool) -> Digest:
         """`view` must be whole, and the last that `others` was given."""
-        pooled = self._pooled(view, _NOBODY)
-        return Digest(self._round, view.revision, counts, pooled, self.gone(view), view.awaits_resends)
+        pooled, kept = self._pooled(view, _NOBODY), dict(self._invited) if keeps_all else self._gone(view)
+        return Digest(self._round, view.revision, counts, pooled, kept, view.awaits_resends)
 
-    def gone(self, view: View) -> dict[str, int]:
+    def _gone(self, view: View) -> dict[str, int]:
         """The invitations that no beat tells of any more, which a process that starts now must be told."""
         speaking = {beat.process for beat in view.beats.values()}
         return {key: n for key, n in self._invited.items() if key.partition("/")[0] not in speaking}

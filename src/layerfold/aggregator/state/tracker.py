@@ -137,12 +137,17 @@ class Tracker:
         return State(view, state.book)
 
     def digests(self, state: State) -> dict[str, bytes]:
-        """What the leader writes with its beat, by key. Even a bookkeeper needs it if a beat has gone."""
+        """What the leader writes with its beat, by key.
+
+        Among bookkeepers it only keeps the invitations, for the time when every beat has gone.
+        """
         view, book = state
-        if len(view.members) <= self._settings.bookkeepers and not self._pooling.gone(view):
+        is_small = len(view.members) <= self._settings.bookkeepers
+        told = self._pooling.digest(view, book.counts, keeps_all=is_small)
+        if is_small and told.gone == (view.digest.gone if view.digest else {}):
             return {}
-        written = {records.DIGEST: digest.encode(self._pooling.digest(view, book.counts))}
-        if view.is_booked and book.settings.max_maker_share < 1:
+        written = {records.DIGEST: digest.encode(told)}
+        if not is_small and view.is_booked and book.settings.max_maker_share < 1:
             written[records.SEATED] = digest.encode(book.seated(view))
         return written
 
@@ -213,6 +218,8 @@ class Tracker:
                 reply = await self._call(None, whole=True)
                 view = self._keep_roster(View(reply.snapshot), reply.snapshot)
             self.blobs.use(view.storage)
+            if self.state:
+                view.keep_newer_clock(self.state.view)
             same_round = self.state and self.state.book.number == view.round.number
             book = self.state.book if self.state and same_round else await self._open(view)
             if self.is_bookkeeper(view) and not await self._catch_up(book, view, reply.snapshot.entries):

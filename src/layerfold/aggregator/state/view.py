@@ -58,8 +58,9 @@ class View:
             self.awaits_resends |= self.digest.awaits_resends
         self.seal = snapshot.decoded(records.SEAL, str)
         clock = snapshot.decoded(records.CLOCK, records.Clock)
-        clock = clock if clock and clock.round == self.round.number else records.Clock(self.round.number, 0.0)
-        self.round_age_s, self.due_at_s = clock.age_s, clock.due_at_s
+        self._clock = (
+            clock if clock and clock.round == self.round.number else records.Clock(self.round.number, 0.0)
+        )
         plan, now = snapshot.decoded(records.PLAN, records.Plan), self.revision_of(records.ROSTER)
         is_current = plan and (plan.round, plan.roster_revision) == (self.round.number, now)
         self.reducers = self.round.reducers or (plan.reducers if plan and is_current else ())
@@ -69,6 +70,18 @@ class View:
         self.comparison = asked if asked and asked.round == self.round.number else None
         leader = snapshot.decoded(records.LEADER, str)
         self.leader = leader if leader in self.members else None
+
+    def keep_newer_clock(self, earlier: "View") -> None:
+        if earlier._clock.round == self._clock.round and earlier._clock.read_at > self._clock.read_at:
+            self._clock = earlier._clock
+
+    @property
+    def round_age_s(self) -> float:
+        return self._clock.age_s
+
+    @property
+    def due_at_s(self) -> float | None:
+        return self._clock.due_at_s
 
     @functools.cached_property
     def seniors(self) -> list[str]:

@@ -189,13 +189,21 @@ static Progress send_records(Link *link, char *records, Py_ssize_t size, Py_ssiz
 }
 
 /* What OpenSSL wrote of its own accord: a handshake, an alert, or its answer to a request for new keys. After the
- * handshake, a peer that asks for answers and reads none is cut off. */
+ * handshake an answer may wait in line for the next send, and a peer that lets too many wait is cut off. */
 static Progress send_answers(Link *link, void *answers, char *space) {
     int size = ssl.read_bio(answers, space, BATCH_BYTES);
     if (size <= 0) return YIELDED;
-    if (link->unsent || size == BATCH_BYTES) return end(link, ENOBUFS);
+    if (size == BATCH_BYTES) return end(link, ENOBUFS);
+    if (link->unsent) {
+        if (!link->is_open || link->unsent_bytes + size > SENT_BYTES + 2 * RECORD_BYTES) return end(link, ENOBUFS);
+        char *longer = realloc(link->unsent, link->unsent_bytes + size);
+        if (!longer) return end(link, ENOMEM);
+        memcpy(longer + link->unsent_bytes, space, size);
+        link->unsent = longer, link->unsent_bytes += size;
+        return YIELDED;
+    }
     Progress why = send_records(link, space, size, 0);
-    return why == WANTS_WRITE && link->is_open && link->job != SEND ? end(link, ENOBUFS) : why;
+    return why == WANTS_WRITE && link->is_open && link->job != SEND ? YIELDED : why;
 }
 
 /* Key updates, empty records, padding and records of a few bytes all cost time and bring next to no data. So data
