@@ -17,8 +17,10 @@ import time
 from pathlib import Path
 
 import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from layerfold.client import Client
+from layerfold.protocol import receipts, tokens
 from layerfold.protocol.messages import Profile, Receipt
 from layerfold.sim import shapes
 from layerfold.sim.phones.connector import open_session
@@ -29,6 +31,7 @@ from layerfold.sim.phones.population import Population, skewed_layers
 
 SECONDS, SENDERS = 5, 8
 NOWHERE = bytearray(8 << 20)
+KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
 
 
 class Sink(socketserver.BaseRequestHandler):
@@ -39,7 +42,7 @@ class Sink(socketserver.BaseRequestHandler):
         while left and (got := self.request.recv_into(NOWHERE, min(left, len(NOWHERE)), socket.MSG_TRUNC)):
             left -= got
         digest = head.split()[1].rpartition("/")[2]
-        receipt = msgspec.json.encode(Receipt(1, "", "", digest, 1, Profile(1), ()))
+        receipt = msgspec.json.encode(receipts.sign(Receipt(1, "", "", digest, 1, Profile(1), ()), KEY))
         self.request.sendall(b"HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n" + receipt)
 
 
@@ -57,7 +60,10 @@ async def send(pool, url):
         return sent_bytes
 
     with open_pool(Path(pool)) as source:
-        async with open_session(Dialler(None)) as session, Client(url, "token", session=session) as client:
+        async with (
+            open_session(Dialler(None)) as session,
+            Client(url, "token", manifest_key=tokens.public_hex(KEY), session=session) as client,
+        ):
             gb = sum(await asyncio.gather(*(sender() for _ in range(SENDERS)))) / 1e9
     print(gb, time.monotonic() - started, time.process_time() - started_cpu)
 

@@ -1,3 +1,4 @@
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -8,6 +9,11 @@ import java.util.stream.Collectors;
 
 /** A JSON value: a Map, List, String, Number, Boolean or null. A missing field reads as null. */
 record Json(Object value) {
+    /** A field is missing, or has another type. */
+    static final class Malformed extends IllegalArgumentException {
+        Malformed(String message) { super(message); }
+    }
+
     /** Throws IllegalArgumentException if the bytes are not JSON. */
     static Json parse(byte[] bytes) {
         try {
@@ -17,14 +23,28 @@ record Json(Object value) {
         }
     }
 
+    /** An answer that is not JSON comes from something in between, such as a proxy, and is worth a retry. */
+    static Json answer(byte[] body) throws IOException {
+        try {
+            return parse(body);
+        } catch (IllegalArgumentException notJson) {
+            throw new IOException("an answer that is not JSON", notJson);
+        }
+    }
+
     Json get(String field) { return new Json(value instanceof Map<?, ?> map ? map.get(field) : null); }
-    List<Json> items() { return ((List<?>) value).stream().map(Json::new).toList(); }
-    String text() { return (String) value; }
-    long whole() { return ((Number) value).longValue(); }
+    List<Json> items() { return ((List<?>) as(List.class)).stream().map(Json::new).toList(); }
+    String text() { return as(String.class); }
+    long whole() { return as(Number.class).longValue(); }
     int integer() { return Math.toIntExact(whole()); }
-    double number() { return ((Number) value).doubleValue(); }
+    double number() { return as(Number.class).doubleValue(); }
     boolean isNull() { return value == null; }
     byte[] bytes() { return toString().getBytes(StandardCharsets.UTF_8); }
+
+    private <T> T as(Class<T> type) {
+        if (!type.isInstance(value)) throw new Malformed("expected a " + type.getSimpleName() + ", and got " + this);
+        return type.cast(value);
+    }
 
     @Override
     public String toString() {

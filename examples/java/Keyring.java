@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.Signature;
+import java.security.SignatureException;
 import java.security.cert.X509Certificate;
 import java.security.spec.X509EncodedKeySpec;
 import java.time.Duration;
@@ -18,52 +19,72 @@ import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 
 /** The root key's word on which key signs manifests, and on who signs the servers' certificates. */
-record Keyring(long number, String manifestKey, String authorities) {
+record Keyring(long number, String manifestKey, String authorities, List<Json> earlierKeys) {
     /** The DER prefix that turns the protocol's 32-byte Ed25519 key into the form that Java reads. */
     private static final String ED25519_PREFIX = "302a300506032b6570032100";
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    /** An app saves `number`, and passes it as `seen`, so that a keyring with a leaked key cannot come back. */
-    static Keyring fetch(List<URI> servers, String rootKey, long seen)
-            throws IOException, InterruptedException, GeneralSecurityException {
-        // The keyring proves itself and the request holds no credential, so any certificate will do here.
+    /** One server's /v1/info. A keyring proves itself and the request holds no credential, so any certificate will do. */
+    static Json info(URI server) throws IOException, InterruptedException, GeneralSecurityException {
         SSLContext unchecked = SSLContext.getInstance("TLS");
         unchecked.init(null, new TrustManager[] {new Anyone()}, null);
         HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(unchecked)
                 .connectTimeout(PATIENCE).build();
-        Exception last = null;
-        for (URI server : servers) {
-            try {
-                var request = HttpRequest.newBuilder(server.resolve("/v1/info")).timeout(PATIENCE).build();
-                var transfer = new Transfer(http, request);
-                byte[] body = transfer.body();
-                if (transfer.response.statusCode() != 200) throw new IOException("status " + transfer.response.statusCode());
-                return verified(Json.parse(body).get("keyring"), rootKey, seen);
-            } catch (IOException | IllegalArgumentException | GeneralSecurityException failure) {
-                last = failure; // Such as an older keyring, from a server that is behind.
-            }
-        }
-        throw new IOException("no server gave a keyring: " + last);
+        var transfer = new Transfer(http, HttpRequest.newBuilder(server.resolve("/v1/info")).timeout(PATIENCE).build());
+        byte[] body = transfer.body();
+        if (transfer.response.statusCode() != 200) throw new IOException("status " + transfer.response.statusCode() + " for the keyring");
+        return Json.answer(body);
     }
 
-    private static Keyring verified(Json signed, String rootKey, long seen) throws GeneralSecurityException {
+    /** An app saves `number`, and passes it as `seen`, so that a keyring with a leaked key cannot come back. */
+    static Keyring verified(Json signed, String rootKey, long seen) throws GeneralSecurityException {
         if (signed.isNull()) throw new GeneralSecurityException("the cluster has no keyring");
-        String text = signed.get("text").text();
-        if (!isSigned(rootKey, signed.get("signature").text(), ("layerfold keyring\n" + text).getBytes(StandardCharsets.UTF_8))) {
+        if (!isSigned(rootKey, signed.get("signature"), "layerfold keyring\n" + signed.get("text").value())) {
             throw new GeneralSecurityException("the keyring was not signed with the root key");
         }
-        Json ring = Json.parse(text.getBytes(StandardCharsets.UTF_8));
-        if (ring.get("format").integer() != 1) throw new GeneralSecurityException("unknown keyring format");
-        if (ring.get("number").whole() < seen) throw new GeneralSecurityException("the keyring has been replaced");
-        return new Keyring(ring.get("number").whole(), ring.get("manifest_key").text(), ring.get("authorities").text());
+        Keyring ring = read(signed);
+        if (ring.number < seen) throw new GeneralSecurityException("the keyring has been replaced");
+        return ring;
     }
 
-    static boolean isSigned(String keyHex, String signatureHex, byte[] data) throws GeneralSecurityException {
+    /** For a phone that pins a manifest key: that key vouches for the ones before it. */
+    static Keyring pinned(Json info, String manifestKey) throws GeneralSecurityException {
+        if (!manifestKey.equalsIgnoreCase(String.valueOf(info.get("manifest_key").value()))) {
+            throw new GeneralSecurityException("the server's answers are not signed with the manifest key");
+        }
+        Json signed = info.get("keyring");
+        boolean vouches = isSigned(manifestKey, info.get("countersignature"), "layerfold earlier keys\n" + signed.get("text").value());
+        return new Keyring(0, manifestKey, "", vouches ? read(signed).earlierKeys : List.of());
+    }
+
+    private static Keyring read(Json signed) throws GeneralSecurityException {
+        Json ring = Json.parse(signed.get("text").text().getBytes(StandardCharsets.UTF_8));
+        if (ring.get("format").integer() != 1) throw new GeneralSecurityException("unknown keyring format");
+        return new Keyring(ring.get("number").whole(), ring.get("manifest_key").text(), ring.get("authorities").text(),
+                ring.get("earlier_keys").items());
+    }
+
+    /** A round's receipts are signed with the key that it opened with. */
+    String receiptKey(long round) {
+        return earlierKeys.stream().filter(old -> round <= old.get("last_round").whole()).findFirst()
+                .map(old -> old.get("key").text()).orElse(manifestKey);
+    }
+
+    static boolean isSigned(String keyHex, Json signature, String text) throws GeneralSecurityException {
+        return isSigned(keyHex, signature, text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    static boolean isSigned(String keyHex, Json signature, byte[] data) throws GeneralSecurityException {
+        if (!(signature.value() instanceof String hex && hex.matches("[0-9a-f]{128}"))) return false;
         Signature check = Signature.getInstance("Ed25519");
         byte[] key = HexFormat.of().parseHex(ED25519_PREFIX + keyHex);
         check.initVerify(KeyFactory.getInstance("Ed25519").generatePublic(new X509EncodedKeySpec(key)));
         check.update(data);
-        return check.verify(HexFormat.of().parseHex(signatureHex));
+        try {
+            return check.verify(HexFormat.of().parseHex(hex));
+        } catch (SignatureException notOnTheCurve) {
+            return false;
+        }
     }
 
     private static final class Anyone extends X509ExtendedTrustManager {

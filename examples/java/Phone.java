@@ -23,7 +23,7 @@ public final class Phone {
         }
         try {
             List<URI> servers = Arrays.stream(args[0].split(",")).map(URI::create).toList();
-            var trust = new Trust(servers, args[1], args.length == 3 ? Files.readString(Path.of(args[2])) : null);
+            var trust = new Trust(args[1], args.length == 3 ? Files.readString(Path.of(args[2])) : null);
             System.out.println(takePart(new Client(servers, token.strip(), trust, BUDGET_LAYERS)));
         } catch (Client.Refusal | IOException | GeneralSecurityException failure) {
             System.err.println(failure);
@@ -36,7 +36,7 @@ public final class Phone {
         Json invitation = client.invitation();
         System.err.println("the next check-in is due at " + client.nextCheckIn);
         requirePrivacy(invitation.get("budget"));
-        Json manifest = client.manifest(invitation);
+        Json manifest = client.manifest;
         System.err.println("training version " + manifest.get("version").whole());
         List<Safetensors.Tensor> deltas = new ArrayList<>();
         Json recipe = invitation.get("recipe");

@@ -22,30 +22,25 @@ final class Trust {
     HttpClient http, files;
     /** Null if a manifest key is pinned instead. */
     final String rootKey;
-    private final List<URI> servers;
     private final String pinnedAuthorities;
-    private Keyring ring;
+    /** With a root key, null until the first `refresh`. */
+    Keyring ring;
 
     /** `key` is "root:" and the root key, or a manifest key. `pinnedAuthorities` is PEM, or null. */
-    Trust(List<URI> servers, String key, String pinnedAuthorities) throws IOException, InterruptedException, GeneralSecurityException {
-        this.servers = servers;
+    Trust(String key, String pinnedAuthorities) throws IOException, GeneralSecurityException {
         this.pinnedAuthorities = pinnedAuthorities;
         rootKey = key.startsWith(ROOT) ? key.substring(ROOT.length()) : null;
-        adopt(rootKey == null ? new Keyring(0, key, "") : Keyring.fetch(servers, rootKey, 0));
+        if (rootKey == null) adopt(new Keyring(0, key, "", List.of()));
     }
 
-    boolean believes(String signatureHex, byte[] data) throws IOException, InterruptedException, GeneralSecurityException {
-        return Keyring.isSigned(ring.manifestKey(), signatureHex, data)
-                || refresh() && Keyring.isSigned(ring.manifestKey(), signatureHex, data);
-    }
-
-    /** Fetches the keyring again, and says whether it has changed. */
-    boolean refresh() throws IOException, InterruptedException, GeneralSecurityException {
-        Keyring newest = rootKey == null ? ring : Keyring.fetch(servers, rootKey, ring.number());
-        if (newest.equals(ring)) return false;
-        System.err.println("following keyring " + newest.number());
+    /** Takes this server's keyring. It throws if the server is behind, or is another cluster's. */
+    void refresh(URI server) throws IOException, InterruptedException, GeneralSecurityException {
+        Json info = Keyring.info(server);
+        Keyring newest = rootKey == null ? Keyring.pinned(info, ring.manifestKey())
+                : Keyring.verified(info.get("keyring"), rootKey, ring == null ? 0 : ring.number());
+        if (newest.equals(ring)) return;
+        if (ring != null && rootKey != null) System.err.println("following keyring " + newest.number());
         adopt(newest);
-        return true;
     }
 
     private void adopt(Keyring newest) throws IOException, GeneralSecurityException {

@@ -6,14 +6,19 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
-from layerfold.protocol import names, tokens, weights
-from layerfold.protocol.messages import FileRef, Manifest, Profile, Receipt, Release, ServerInfo
+from layerfold.protocol import names, receipts, tickets, tokens, weights
+from layerfold.protocol.messages import FileRef, Invitation, Manifest, Profile, Receipt, Release, ServerInfo
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.records import Secrets
 from layerfold.sim import shapes
 
 SECRETS = Secrets(b"t" * 32, b"m" * 32)
 MANIFEST_KEY = tokens.public_hex(weights.signing_key(SECRETS))
+
+
+def signed_receipt(digest, round_number=2, **more):
+    receipt = Receipt(round_number, "acme", "p", digest, 1, Profile(2), (), **more)
+    return receipts.sign(receipt, weights.signing_key(SECRETS))
 
 
 def answer(message, status=200, headers=None):
@@ -31,7 +36,9 @@ class FakeAggregator:
         self.files, self.layers, self.receipts = {}, {}, {}
         self.faults = {"bundle": [], "file": [], "headers": [], "body": []}
         self.requests, self.held, self.body_bytes = [], bytearray(), 0
-        self.release_number = 1
+        self.release_number, self.info = 1, ServerInfo(1, MANIFEST_KEY)
+        self.hook = None
+        """`await hook(request, handler)` then makes every answer."""
         self.is_frozen, self.thawed = False, asyncio.Event()
         self.publish(1)
 
@@ -75,16 +82,31 @@ class FakeAggregator:
 
             return handler
 
-        app = web.Application(client_max_size=1 << 26)
+        @web.middleware
+        async def hooked(request, handler):
+            return await (self.hook(request, handler) if self.hook else handler(request))
+
+        app = web.Application(client_max_size=1 << 26, middlewares=[hooked])
         app.on_response_prepare.append(record)
-        app.router.add_get("/v1/info", fixed(lambda: ServerInfo(1, MANIFEST_KEY)))
+        app.router.add_get("/v1/info", fixed(lambda: self.info))
+        app.router.add_post("/v1/check-in", fixed(self.invitation))
         app.router.add_get("/v1/versions/latest", fixed(lambda: self.ref))
+        app.router.add_get("/v1/versions/{number}", fixed(lambda: self.ref))
         app.router.add_get("/v1/release", fixed(self._release))
         app.router.add_get("/v1/files/{name}", self._file)
         app.router.add_get("/v1/updates/{digest}", self._look_up)
         for method in ("PUT", "PATCH"):
             app.router.add_route(method, "/v1/updates/{digest}", self._update, expect_handler=self._expect)
         return app
+
+    def invitation(self, private_layers=(), **more):
+        number = self.ref.version + 1
+        ticket = tickets.issue(
+            tickets.Ticket(number, "acme", "p", "", Profile(2), private_layers), SECRETS.ticket_key
+        )
+        return Invitation(
+            ticket, number, self.ref, 60, [0, 0], 2, "/v1/files/", private_layers=private_layers, **more
+        )
 
     def _release(self):
         statement = Release(self.release_number, self.ref).statement("token")
@@ -98,6 +120,8 @@ class FakeAggregator:
         is_bundle = name.endswith(("float32", "bfloat16"))
         fault = self._fault("bundle") if is_bundle else self._fault("file") if "weights" in name else None
         if fault == "absent":
+            return refuse(Reason.NOT_FOUND)
+        if name not in self.files:
             return refuse(Reason.NOT_FOUND)
         start = request.http_range.start or 0
         if fault == "ignore_range":
@@ -152,7 +176,7 @@ class FakeAggregator:
         self.held += data
         self.body_bytes += len(data)
         if names.matches(digest, self.held):
-            self.receipts[digest] = Receipt(2, "acme", "p", digest, 1, Profile(2), ())
+            self.receipts[digest] = signed_receipt(digest)
         if fault == "silence":
             await asyncio.sleep(3)
         if fault:

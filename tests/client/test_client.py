@@ -3,14 +3,12 @@ import errno
 import socket
 import subprocess
 import sys
-from contextlib import AsyncExitStack
 from itertools import count
 from types import SimpleNamespace
 
 import ml_dtypes
 import numpy as np
 import pytest
-from aiohttp.test_utils import TestServer as Server
 from msgspec.structs import replace
 from xxhash import xxh3_128_hexdigest
 
@@ -20,43 +18,11 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support import files
 from layerfold.trust.authority import Authority
-from tests.client.fake_aggregator import MANIFEST_KEY, FakeAggregator
+from tests.client.fake_aggregator import MANIFEST_KEY
 from tests.support.python_tls import server_context
 
 BODY = np.random.default_rng(0).bytes(3_000_000)
 IMPATIENT = Timeouts(call_patience_s=0, transfer_patience_s=0)
-
-
-@pytest.fixture
-async def serve():
-    async with AsyncExitStack() as stack:
-
-        async def start(ssl=None):
-            fake = FakeAggregator()
-            server = Server(fake.app())
-            await server.start_server(ssl=ssl)
-            stack.push_async_callback(server.close)
-            fake.url = str(server.make_url(""))
-            return fake
-
-        yield start
-
-
-@pytest.fixture
-async def fake(serve):
-    return await serve()
-
-
-@pytest.fixture
-def dead_url():
-    with socket.socket() as reserved:
-        reserved.bind(("127.0.0.1", 0))
-        yield f"http://127.0.0.1:{reserved.getsockname()[1]}"
-
-
-@pytest.fixture
-def in_order(monkeypatch):
-    monkeypatch.setattr("layerfold.client.servers.random.sample", lambda urls, _: urls)
 
 
 def weight_requests(fake):

@@ -48,13 +48,14 @@ async def test_calls_go_through_the_proxy_except_to_loopback(proxy, monkeypatch)
     # The certificate is for loopback, which is never proxied, so loopback passes for a far host here.
     monkeypatch.setattr("layerfold.client.servers.is_loopback", lambda host: False)
     assert (await phone.upload()).phone == "p"
-    assert len(heads) == 1 and heads[0].startswith("CONNECT 127.0.0.1:")
+    assert len(heads) == 2  # The upload, and the key that checks its receipt.
+    assert all(head.startswith("CONNECT 127.0.0.1:") for head in heads)
     assert (await cluster.operator.version()).version == 0
-    assert len(heads) == 2 and not any("Bearer" in head for head in heads)
+    assert len(heads) == 3 and not any("Bearer" in head for head in heads)
 
     monkeypatch.setenv("https_proxy", os.environ["https_proxy"].removeprefix("u:p@"))
     async with Client(cluster.urls, phone.token, timeouts=Timeouts(call_patience_s=0)) as client:
         with pytest.raises(Unavailable, match=r"web proxy failed \(Who are you\).*no_proxy"):
             await client.latest()
     monkeypatch.setenv("no_proxy", "example.com, 127.0.0.1")
-    assert (await cluster.operator.version()).version == 0 and len(heads) == 3
+    assert (await cluster.operator.version()).version == 0 and len(heads) == 4

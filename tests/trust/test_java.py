@@ -26,9 +26,12 @@ from layerfold.operator import rekey
 from layerfold.protocol import tensors, tokens
 from layerfold.protocol.codes import encode_factored, encode_int4
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
+from layerfold.protocol.messages import Profile, Receipt
+from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.recipe import RecipeSettings
 from layerfold.trust.authority import Authority
 from layerfold.trust.keys import create_key
+from tests.client.front_end import front_end
 from tests.learning.test_codes import documented
 from tests.trust.callers import call, layerfold, model_of, published, run
 from tests.trust.test_renewal import sign_again
@@ -370,3 +373,56 @@ async def test_java_downloads_from_a_public_cdn_that_stalls_and_then_redirects(
         await cdn.close()
     assert done.returncode == 0 and json.loads(done.stdout)["round"] == 1, done.stderr
     assert "went silent" in done.stderr and ranges[:2] == [None, "bytes=100-"]
+
+
+async def test_java_takes_no_false_answer_for_its_update(classes, start_cluster, tiny_settings, checkpoint):
+    """It gets a forged receipt, and once it is counted a bare 404 and the refusal of a spoiled request."""
+    cluster = await start_cluster(replace(tiny_settings, goal=1, quorum=1), checkpoint)
+    lies = ["forged", "bare", "spoiled"]
+
+    async def lie(request, forward):
+        if request.method == "PUT" and lies[:1] == ["forged"]:
+            lies.pop(0)
+            await request.read()
+            receipt = Receipt(
+                1, "maker-0", "java", request.path.rpartition("/")[2], 12, Profile(2), (), "0" * 128
+            )
+            return web.json_response(msgspec.to_builtins(receipt))
+        answer = await forward()
+        if lies and answer.status == 200 and request.path.startswith("/v1/updates/"):
+            return (
+                web.Response(status=404) if lies.pop(0) == "bare" else await forward(Authorization="Bearer x")
+            )
+        return answer
+
+    async with front_end(cluster.urls[0], lie) as url:
+        done = await java_phone(classes, cluster, [url, url])  # With one address, two lies in a row end it.
+    assert not lies
+    await check_round(cluster, checkpoint, done)
+
+
+async def test_java_waits_out_a_busy_keyring_a_drain_and_a_balancer(
+    classes, start_cluster, tiny_settings, checkpoint, tmp_path
+):
+    cluster = await start_cluster(replace(tiny_settings, goal=1, quorum=1), checkpoint)
+    root, asked, drained_at_s = create_key(tmp_path / "root"), [], []
+    async with storage.connect(cluster.storage_urls) as nodes:
+        await rekey.endorse(nodes.ledger, root, "", new_keys=False)
+
+    async def hinder(request, forward):
+        asked.append(request.path)
+        if len(asked) == 1:
+            return web.Response(status=503)
+        if request.path == "/v1/check-in" and len(drained_at_s) < 3:
+            drained_at_s.append(time.monotonic())
+            problem = msgspec.to_builtins(Refusal(Reason.DRAINING, "on cue", 0).problem)
+            return web.json_response(problem, status=503, headers={"Layerfold-Reason": "draining"})
+        answer = await forward()
+        if "Upload-Offset" in answer.headers:  # As if another server held the start.
+            answer.headers["Upload-Offset"] = "100"
+        return answer
+
+    async with front_end(cluster.urls[0], hinder) as url, asyncio.timeout(100):
+        done = await java_phone(classes, cluster, [url], f"root:{tokens.public_hex(root)}")
+    await check_round(cluster, checkpoint, done)
+    assert drained_at_s[2] - drained_at_s[0] >= 0.6

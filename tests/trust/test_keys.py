@@ -126,11 +126,11 @@ async def release_to(client, info, *releases):
     """No request is sent: these are the answers."""
     releases = itertools.cycle(releases)
 
-    async def answer(path, *_, **__):
-        return info if path == "/v1/info" else next(releases)
+    async def answer(url, *_):
+        return info if url.endswith("/v1/info") else next(releases)
 
     async with client:
-        client._servers.call = answer
+        client._servers.ask = answer
         return await client.release()
 
 

@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 from collections.abc import Callable
+from functools import partial
 
 from layerfold.client.phone import Client, Model
+from layerfold.client.threads import in_thread
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.messages import Invitation
 from layerfold.protocol.scores import Score
@@ -27,6 +29,6 @@ async def compare(
         with contextlib.suppress(LayerfoldError, TimeoutError):
             for ref in asked.versions:
                 model = await asyncio.wait_for(client.download(ref, asked.known_precision), patience_s)
-                found[ref.version] = await asyncio.to_thread(scorer, model)
+                found[ref.version] = await in_thread(partial(scorer, model))
                 del model
     return found

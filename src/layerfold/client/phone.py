@@ -1,10 +1,10 @@
 """The calls that a phone makes in a round."""
 
 import asyncio
-import functools
 import random
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
@@ -13,12 +13,13 @@ from numpy.typing import NDArray
 
 from layerfold.client import fetching, upload
 from layerfold.client.body import Body, Piece
-from layerfold.client.retry import Timeouts
+from layerfold.client.retry import Setback, Timeouts
 from layerfold.client.servers import Trust
 from layerfold.client.trust import Anchor
-from layerfold.errors import LayerfoldError
+from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.models.tensor_files import decode as decode_tensors
-from layerfold.protocol import names, weights
+from layerfold.protocol import names, tickets, weights
+from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import (
     CheckIn,
     ComeBack,
@@ -33,13 +34,18 @@ from layerfold.protocol.messages import (
     VersionRef,
 )
 from layerfold.protocol.privacy import DEFAULT_DELTA, Bound
-from layerfold.protocol.reasons import Refusal
+from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.scores import BASE, Score
 from layerfold.protocol.update import encode_update, for_private_round
 from layerfold.protocol.weights import Floats, decode_manifest
+from layerfold.support import tasks
 
 _LONGEST_MANIFEST_BYTES = 64 << 20
 _FILES_AT_ONCE = 4
+_MANIFESTS_KEPT = 4
+"""A base, a release and two compared versions."""
+_TIMES_ASKED_AGAIN = 2
+_NO_DIGEST = "0" * 32
 _LONGEST_WAIT_S = 8 * 86_400
 """Longer than any server asks for. The phone's date may have been wrong when it was told."""
 
@@ -95,7 +101,7 @@ class Client:
             raise LayerfoldError(f"expected addresses that start with http:// or https://, got {urls!r}")
         if session and ca:
             raise LayerfoldError("a shared session brings its own trust: pass `ca` to `open_session`")
-        self.token, self.seen_version, self.seen_release = token.strip(), seen_version, seen_release
+        self.token, self.seen_version, self.seen_release = token, seen_version, seen_release
         self._anchor = Anchor(self._urls, root_key, manifest_key, keyring)
         self._cache = fetching.Cache(Path(cache_dir)) if cache_dir is not None else None
         self._ca, self._shared_session, self._timeouts = ca, session, timeouts or Timeouts()
@@ -104,7 +110,7 @@ class Client:
         self._files_source: fetching.Source | None = None
         self.next_check_in_at = next_check_in_at
         """The Unix time at which the phone is wanted next, often hours away. Save it too."""
-        self._last_manifest: tuple[VersionRef, Manifest] | None = None
+        self._manifests: dict[VersionRef, Manifest] = {}
         self._released: VersionRef | None = None
         self._profile: Profile | None = None
 
@@ -116,20 +122,30 @@ class Client:
         await self._anchor.close()
 
     @property
+    def token(self) -> str:
+        return self._token
+
+    @token.setter
+    def token(self, token: str) -> None:
+        self._token = token.strip()
+
+    @property
     def keyring(self) -> str | None:
         """The newest that `root_key` has signed, as text to save."""
         return self._anchor.saved
 
     async def check_in(self, profile: Profile) -> Invitation | ComeBack:
+        async def check(got: Invitation | ComeBack) -> None:
+            if isinstance(got, Invitation):
+                ticket = tickets.peek(got.ticket)
+                if {got.round, ticket.round if ticket else got.round} != {got.base.version + 1}:
+                    raise LayerfoldError(f"the invitation is not for the round after {got.base.version}")
+                await self._check_newest(got, got.base.version)
+
         answer: Invitation | ComeBack = await self._servers.call(
-            "/v1/check-in",
-            Invitation | ComeBack,
-            self.token,
-            CheckIn(profile, self.seen_version),
-            is_behind=lambda got: isinstance(got, Invitation) and got.base.version < self.seen_version,
+            "/v1/check-in", Invitation | ComeBack, self.token, CheckIn(profile, self.seen_version), check
         )
         if isinstance(answer, Invitation):
-            self._saw(answer.base)
             self._profile = profile
         self.next_check_in_at = time.time() + told_wait_s(answer)
         self._require_privacy(answer)
@@ -155,49 +171,76 @@ class Client:
                 return answer
 
     async def latest(self) -> VersionRef:
-        ref = await self._servers.call(
+        ref: VersionRef = await self._servers.call(
             f"/v1/versions/latest?seen={self.seen_version}",
             VersionRef,
             self.token,
-            is_behind=lambda got: got.version < self.seen_version,
+            check=lambda got: self._check_newest(got, got.version),
         )
-        return self._saw(ref)
+        return ref
+
+    async def _check_newest(self, source: Invitation | VersionRef, version: int) -> None:
+        if version >= self.seen_version:
+            await self.manifest(source)
+        _require_no_older(version, self.seen_version)
 
     async def version(self, number: int) -> VersionRef:
-        return self._saw(await self._servers.call(f"/v1/versions/{number}", VersionRef, self.token))
+        async def check(got: VersionRef) -> None:
+            if got.version != number:
+                raise LayerfoldError(f"version {got.version} came in place of {number}")
+            await self.manifest(got)
+
+        ref: VersionRef = await self._servers.call(
+            f"/v1/versions/{number}", VersionRef, self.token, check=check
+        )
+        return ref
 
     async def release(self) -> Release:
         """The version that the operator wants phones to use. Raises `not_found` before the first."""
+        token = self.token
 
-        async def ask() -> Release:
-            answer: Release = await self._servers.call(
-                "/v1/release", Release, self.token, is_behind=lambda got: got.number < self.seen_release
-            )
-            return answer
+        async def check(got: Release) -> None:
+            if not await self._anchor.believes(got.signature, got.statement(token)):
+                raise LayerfoldError(f"release {got.number} is not signed by manifest_key")
+            _require_no_older(got.number, self.seen_release)
 
-        first = await ask()
-        if not (release := await self._anchor.believed(first, lambda got: got.statement(self.token), ask)):
-            raise LayerfoldError(f"release {first.number} is not signed by manifest_key")
-        self._files_source = fetching.Source.of(release)
-        self.seen_release = max(self.seen_release, release.number)
-        self._released = self._saw(release.target)
+        release: Release = await self._servers.call("/v1/release", Release, token, check=check)
+        self._files_source, self._released = fetching.Source.of(release), release.target
+        self.seen_release, self.seen_version = release.number, max(self.seen_version, release.target.version)
         return release
 
     async def manifest(self, source: Invitation | VersionRef) -> Manifest:
         """Fetch a version's manifest and check its signature."""
-        ref, origin = await self._locate(source)
-        if self._last_manifest and self._last_manifest[0] == ref:
-            return self._last_manifest[1]
-        data = await fetching.fetch(self._servers, self._cache, origin, ref.manifest, _LONGEST_MANIFEST_BYTES)
-        if not await self._anchor.believed(ref, lambda _: data, lambda: self._signed_anew(ref)):
-            raise LayerfoldError(f"version {ref.version}'s manifest is not signed by manifest_key")
+        ref = signed = _ref(source)
+        if ref in self._manifests:
+            return self._manifests[ref]
+        self._anchor.require_key()
+        data, asks_left = await self._unchecked(source), 0 if self._anchor.is_pinned else _TIMES_ASKED_AGAIN
+        while not await self._anchor.believes(signed.signature, data):
+            if not asks_left:
+                raise LayerfoldError(f"version {ref.version}'s manifest is not signed by manifest_key")
+            # A sound signature fails once its key is replaced.
+            signed, asks_left = await self._signed_anew(ref), asks_left - 1
         manifest = decode_manifest(data)
         if manifest.version != ref.version:
             raise LayerfoldError(
                 f"version {ref.version} came with the manifest of version {manifest.version}"
             )
-        self._last_manifest = ref, manifest
+        self._manifests = dict([*self._manifests.items(), (ref, manifest)][-_MANIFESTS_KEPT:])
+        self.seen_version = max(self.seen_version, ref.version)
         return manifest
+
+    async def _unchecked(self, source: Invitation | VersionRef) -> memoryview:
+        """A manifest's bytes. Small calls wait for them, so they get a small call's patience."""
+        name, origin = _ref(source).manifest, await self._origin(source)
+        patience_s = self._timeouts.call_patience_s
+        try:
+            return await fetching.fetch(
+                self._servers, self._cache, origin, name, _LONGEST_MANIFEST_BYTES, patience_s=patience_s
+            )
+        except LayerfoldError:
+            self._files_source = None  # Nothing signs it, so it may have been spoiled.
+            raise
 
     async def _signed_anew(self, ref: VersionRef) -> VersionRef:
         try:
@@ -214,7 +257,7 @@ class Client:
         if precision is None and isinstance(source, Invitation):
             precision = source.recipe.known_precision
         precision = precision or ("average" if source == self._released else "float32")
-        (ref, origin), manifest = await self._locate(source), await self.manifest(source)
+        ref, manifest, origin = _ref(source), await self.manifest(source), await self._origin(source)
         if precision == "average" and not any(layer.average for layer in manifest.layers):
             precision = "float32"  # The same files, under a bundle's name that every server knows.
         layers = manifest.layer_files(precision)
@@ -226,39 +269,41 @@ class Client:
         if self._cache:
             wanted = {file.name for file in (*layers, manifest.frozen, *manifest.assets.values()) if file}
             await asyncio.to_thread(self._cache.make_room, wanted, ref.version)
-        left = dict(zip(layers, manifest.layout.layers, strict=True))
+        starts = {file: asyncio.Future[fetching.Begun | None]() for file in layers}
+
+        async def read_bundle() -> None:
+            if self._cache is None or not await asyncio.to_thread(self._cache.has_any, layers):
+                bundle = origin.address(names.Bundle(ref.manifest, precision).name)
+                await fetching.begin_all(self._servers, bundle, layers, begin)
+            for file in layers:
+                begin(file, None)
+
+        def begin(file: FileRef, begun: fetching.Begun | None) -> None:
+            if file in starts and not starts[file].done():
+                starts[file].set_result(begun)
 
         # Each file is decoded as it arrives, and then its bytes are freed.
-        async def take(
-            file: FileRef,
-            decode: Callable[[memoryview], Any],
-            into: dict[str, Any],
-            begun: fetching.Begun | None = None,
-        ) -> None:
+        async def take(file: FileRef, decode: Callable[[memoryview], Any], into: dict[str, Any]) -> None:
+            begun = await starts[file] if file in starts else None
+            starts.pop(file, None)
             async with slots:
                 data = await fetching.fetch(
                     self._servers, self._cache, origin, file.name, file.size_bytes, begun
                 )
                 into.update(await asyncio.to_thread(decode, data))
 
-        def take_layer(file: FileRef, begun: fetching.Begun | None = None) -> None:
-            if layer := left.pop(file, None):
-                decode = functools.partial(weights.decode_tensors, layer)
-                group.create_task(take(file, decode, model.tensors, begun))
-
+        jobs: list[Callable[[], Awaitable[None]]] = [read_bundle]
+        if manifest.frozen:
+            jobs.append(partial(take, manifest.frozen, decode_tensors, model.tensors))
+        for name, file in manifest.assets.items():
+            jobs.append(partial(take, file, partial(_decode_asset, name), model.assets))
+        for file, layer in zip(layers, manifest.layout.layers, strict=True):
+            jobs.append(partial(take, file, partial(weights.decode_tensors, layer), model.tensors))
         try:
-            async with asyncio.TaskGroup() as group:
-                if manifest.frozen:
-                    group.create_task(take(manifest.frozen, decode_tensors, model.tensors))
-                for name, file in manifest.assets.items():
-                    group.create_task(take(file, functools.partial(_decode_asset, name), model.assets))
-                if self._cache is None or not await asyncio.to_thread(self._cache.has_any, layers):
-                    bundle = origin.address(names.Bundle(ref.manifest, precision).name)
-                    await fetching.begin_all(self._servers, bundle, layers, take_layer)
-                for file in list(left):
-                    take_layer(file)
-        except ExceptionGroup as errors:
-            raise errors.exceptions[0] from None
+            await tasks.each(jobs, lambda job: job(), len(jobs))
+        except LayerfoldError:
+            self._files_source = None
+            raise
         model.tensors.update({alias: model.tensors[name] for alias, name in manifest.layout.tied.items()})
         return model
 
@@ -270,15 +315,48 @@ class Client:
         scores: Mapping[int, Score | None] | None = None,
     ) -> Receipt:
         """Encode deltas as the invitation's recipe says, and `upload` them. Calling it again is safe."""
-        layout, wire = (await self.manifest(invitation)).layout, invitation.recipe.known_wire
-        if asked := invitation.private_layers:
-            if not set(deltas) <= set(asked):
-                raise LayerfoldError(f"the round is private, and asked for layers {list(asked)}")
-            deltas, examples = for_private_round(layout, asked, deltas), 1
-            compared = invitation.compare.versions if invitation.compare else ()
-            scores = {key: (scores or {}).get(key) for key in (BASE, *(ref.version for ref in compared))}
-        body = await asyncio.to_thread(encode_update, layout, deltas, examples, wire, scores)
-        return await self.upload(invitation, body)
+        encode = partial(_encode, invitation, deltas, examples, scores)
+        try:
+            layout = (await self.manifest(invitation)).layout
+        except Unavailable:
+            raise
+        except LayerfoldError as error:
+            return await self._earlier_receipt(invitation, encode, error)
+        return await self.upload(invitation, await asyncio.to_thread(encode, layout))
+
+    async def encode(
+        self,
+        invitation: Invitation,
+        deltas: Mapping[int, Floats],
+        examples: int,
+        scores: Mapping[int, Score | None] | None = None,
+    ) -> bytes:
+        """The body that `submit` would send, to save before it is uploaded."""
+        layout = (await self.manifest(invitation)).layout
+        return await asyncio.to_thread(_encode, invitation, deltas, examples, scores, layout)
+
+    async def _earlier_receipt(
+        self, invitation: Invitation, encode: Callable[[Layout], bytes], why: LayerfoldError
+    ) -> Receipt:
+        """The base is gone, or its key was replaced. An earlier call may still have been counted."""
+        try:
+            body = await asyncio.to_thread(encode, decode_manifest(await self._unchecked(invitation)).layout)
+            digest = Body([Piece(memoryview(body))]).digest
+        except LayerfoldError:
+            digest = _NO_DIGEST
+        try:
+            if receipt := await self.receipt(invitation, digest):
+                return receipt
+        except Refusal as refusal:
+            if refusal.reason is not Reason.CONFLICT:
+                raise
+            raise Unavailable(
+                f"round {invitation.round} counted this phone, but the update cannot be made again to ask "
+                f"for its receipt: {why}"
+            ) from None
+        if isinstance(why, Refusal):
+            raise Unavailable(f"version {invitation.base.version} cannot be fetched: {why}")
+        raise why
 
     async def upload(self, invitation: Invitation | str, body: bytes | Body) -> Receipt:
         """Send an update under an invitation, or under its saved ticket. Calling it again is safe.
@@ -286,10 +364,11 @@ class Client:
         After a `Refusal` that is final, the update was not counted. After `Unavailable` it may have been.
         """
         self._require_privacy(invitation)
+        self._anchor.require_key()
         if not isinstance(body, Body):
             body = await asyncio.to_thread(Body, [Piece(memoryview(body))])
         return await upload.upload(
-            self._servers, _ticket(invitation), body, lambda: self._new_ticket(invitation)
+            self._servers, self._anchor, _ticket(invitation), body, lambda: self._new_ticket(invitation)
         )
 
     async def _new_ticket(self, old: Invitation | str) -> str | None:
@@ -306,24 +385,41 @@ class Client:
 
     async def receipt(self, invitation: Invitation | str, digest: str) -> Receipt | None:
         """Look up an update by its hash. None means that the round is open and does not have it."""
-        known = await self._servers.persist(
-            lambda url: upload.look_up(self._servers, url, _ticket(invitation), digest),
-            self._timeouts.call_patience_s,
-        )
-        return known if isinstance(known, Receipt) else None
+        return await upload.find(self._servers, self._anchor, _ticket(invitation), digest)
 
-    async def _locate(self, source: Invitation | VersionRef) -> tuple[VersionRef, fetching.Source]:
+    async def _origin(self, source: Invitation | VersionRef) -> fetching.Source:
         if not self._use_cdn:
-            return source.base if isinstance(source, Invitation) else source, fetching.SERVERS_OWN
+            return fetching.SERVERS_OWN
         if isinstance(source, Invitation):
-            return source.base, fetching.Source.of(source)
+            return fetching.Source.of(source)
         if self._files_source is None:
             self._files_source = fetching.Source.of(await self._servers.call("/v1/info", ServerInfo))
-        return source, self._files_source
+        return self._files_source
 
-    def _saw(self, ref: VersionRef) -> VersionRef:
-        self.seen_version = max(self.seen_version, ref.version)
-        return ref
+
+def _encode(
+    invitation: Invitation,
+    deltas: Mapping[int, Floats],
+    examples: int,
+    scores: Mapping[int, Score | None] | None,
+    layout: Layout,
+) -> bytes:
+    if asked := invitation.private_layers:
+        if not set(deltas) <= set(asked):
+            raise LayerfoldError(f"the round is private, and asked for layers {list(asked)}")
+        deltas, examples = for_private_round(layout, asked, deltas), 1
+        compared = invitation.compare.versions if invitation.compare else ()
+        scores = {key: (scores or {}).get(key) for key in (BASE, *(ref.version for ref in compared))}
+    return encode_update(layout, deltas, examples, invitation.recipe.known_wire, scores)
+
+
+def _require_no_older(number: int, seen: int) -> None:
+    if number < seen:
+        raise Setback("an answer older than one already seen")
+
+
+def _ref(source: Invitation | VersionRef) -> VersionRef:
+    return source.base if isinstance(source, Invitation) else source
 
 
 def _ticket(invitation: Invitation | str) -> str:

@@ -47,14 +47,17 @@ class Setback(Exception):
         stay: bool = False,
         hopeless: bool = False,
         silent: bool = False,
+        unsound: bool = False,
     ) -> None:
         super().__init__(message)
         self.reason, self.retry_after_s = reason, retry_after_s
         self.stay = stay
         """The same server is the best one to ask next."""
-        self.hopeless = hopeless
+        self.hopeless = hopeless or unsound
         """Waiting will not mend this server: its certificate is wrong, say, or it is no aggregator."""
         self.silent = silent
+        self.unsound = unsound
+        """The answer's signature or format does not hold."""
         self.progressed = False
         """The attempt got further than any before it, so the call's patience starts afresh."""
 
@@ -63,7 +66,10 @@ def judge(status: int, problem: Problem | None) -> Setback | LayerfoldError:
     """Turn an answer that is no success into the exception to raise. Only a `Setback` is retried."""
     if problem is None:
         hopeless = status < 500 and status not in (408, 429)
-        return Setback(f"HTTP status {status} without a reason", hopeless=hopeless)
+        what = (
+            "is a redirect, which a credential does not follow" if status // 100 == 3 else "without a reason"
+        )
+        return Setback(f"HTTP status {status} {what}", hopeless=hopeless)
     text = f"{problem.reason}: {problem.message}"
     if problem.retry_after_s is not None:
         stay = problem.reason not in _ABOUT_ONE_SERVER

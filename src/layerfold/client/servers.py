@@ -80,6 +80,17 @@ def network_setbacks(stay: Callable[[], bool] = lambda: False) -> Iterator[None]
         raise Setback(why, stay=stay(), silent=silent) from None
 
 
+@contextmanager
+def doubting() -> Iterator[None]:
+    """Checks one server's answer. What fails says nothing of the call, which another server may serve."""
+    try:
+        yield
+    except Unavailable as error:
+        raise Setback(str(error)) from None
+    except LayerfoldError as error:
+        raise Setback(str(error), unsound=True) from None
+
+
 async def _read(response: aiohttp.ClientResponse) -> bytearray:
     data = bytearray()
     async for chunk in response.content.iter_any():
@@ -114,14 +125,14 @@ class Failover:
 
     async def persist(self, attempt: Callable[[str], Awaitable[T]], patience_s: float) -> T:
         """Call `attempt(url)` until it raises no `Setback`."""
-        backoff, causes = Backoff(len(self._urls), patience_s), {}
+        backoff, causes, unsound = Backoff(len(self._urls), patience_s), {}, {}
         while self._urls:
             index = self._current
             try:
                 with network_setbacks():
                     return await attempt(self._urls[index])
             except Setback as setback:
-                causes[self._urls[index]] = str(setback)
+                causes[self._urls[index]], unsound[index] = str(setback), setback.unsound
                 if setback.silent:
                     self.silences.add(time.monotonic())
                 step = backoff.after(setback, time.monotonic(), random.random())
@@ -131,6 +142,8 @@ class Failover:
                 self._current = (index + 1) % len(self._urls)
             await asyncio.sleep(step.wait_s)
         told = "; ".join(f"{url} did not serve: {why}" for url, why in causes.items())
+        if unsound and all(unsound.values()):
+            raise LayerfoldError(told)
         raise Unavailable(told or "there is no aggregator to ask")
 
 
@@ -148,30 +161,37 @@ class Servers:
     async def persist(self, attempt: Callable[[str], Awaitable[T]], patience_s: float) -> T:
         return await self._failover.persist(attempt, patience_s)
 
+    async def ask(
+        self, url: str, kind: Any, token: str | None = None, message: msgspec.Struct | None = None
+    ) -> Any:
+        """POST the message, or GET if there is none. A redirect would drop the token."""
+        headers = bearer(token) if token else {}
+        data = None
+        if message is not None:
+            data, headers["Content-Type"] = msgspec.json.encode(message), "application/json"
+        async with (
+            asyncio.timeout(self.limit_s(self.timeouts.answer_s)),
+            self.session.request(
+                "POST" if data else "GET", url, data=data, headers=headers, allow_redirects=not token
+            ) as got,
+        ):
+            return await read_answer(got, kind)
+
     async def call(
         self,
         path: str,
         kind: Any,
         token: str | None = None,
         message: msgspec.Struct | None = None,
-        is_behind: Callable[[Any], bool] = lambda _: False,
+        check: Callable[[Any], Awaitable[None]] | None = None,
     ) -> Any:
-        """POST the message, or GET if there is none. An answer that `is_behind` is asked for elsewhere."""
-        headers = bearer(token) if token else {}
-        data = None
-        if message is not None:
-            data, headers["Content-Type"] = msgspec.json.encode(message), "application/json"
+        """`ask` until an answer passes `check`. No other task runs between that and the return."""
 
         async def attempt(url: str) -> Any:
-            async with (
-                asyncio.timeout(self.limit_s(self.timeouts.answer_s)),
-                self.session.request(
-                    "POST" if data else "GET", url + path, data=data, headers=headers
-                ) as got,
-            ):
-                answer = await read_answer(got, kind)
-            if is_behind(answer):
-                raise Setback("an answer older than one already seen")
+            answer = await self.ask(url + path, kind, token, message)
+            if check:
+                with doubting():
+                    await check(answer)
             return answer
 
         return await self.persist(attempt, self.timeouts.call_patience_s)

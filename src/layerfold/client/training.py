@@ -2,10 +2,12 @@
 
 import math
 import os
+import threading
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any, Generic, TypeVar
+from weakref import WeakKeyDictionary
 
 import numpy as np
 import torch
@@ -13,6 +15,7 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.utils.checkpoint import checkpoint
 
+from layerfold.client.threads import stop_if_cancelled
 from layerfold.client.training_gradients import Forward
 from layerfold.client.training_names import Binding
 from layerfold.errors import LayerfoldError
@@ -26,10 +29,18 @@ Batch = TypeVar("Batch")
 Deltas = dict[int, NDArray[np.float32]]
 """Layer -> trained weights minus downloaded weights, flat, as `encode_update` takes them."""
 
+_locks: WeakKeyDictionary[nn.Module, threading.RLock] = WeakKeyDictionary()
+
+
+def _lock_of(module: nn.Module) -> threading.RLock:
+    """A thread trains on when its caller is cancelled, and must not do so under the next call."""
+    return _locks.setdefault(module, threading.RLock())
+
 
 def load_weights(module: nn.Module, layout: Layout, tensors: Mapping[str, NDArray[Any]]) -> None:
     """Copy a downloaded model into `module`, in the module's own types. A mismatch changes nothing."""
-    Binding(module, layout).load(tensors)
+    with _lock_of(module):
+        Binding(module, layout).load(tensors)
 
 
 class _Diverged(LayerfoldError):
@@ -42,7 +53,7 @@ class Trainer(Generic[Batch]):
     `loss(batch)` runs the module and returns a scalar. The module may be float32 or bfloat16: the
     steps add up in float32 either way. With `recompute`, a block keeps only its input and runs again
     on the way back, which lets a small memory reach deep layers. `rate` holds until `follow` brings
-    the operator's. Use from one thread at a time.
+    the operator's. Calls on one module wait for each other. Hold `lock` to keep several together.
     """
 
     def __init__(
@@ -59,12 +70,15 @@ class Trainer(Generic[Batch]):
         self.loss = loss
         self.rate = Recipe().rate if rate is None else rate
         self.recompute = recompute
-        self._binding, self._forward = Binding(module, layout), Forward(module)
-        self.parameters = self._binding.parameters()
-        module.requires_grad_(False)
+        self.lock = _lock_of(module)
+        with self.lock:
+            self._binding, self._forward = Binding(module, layout), Forward(module)
+            self.parameters = self._binding.parameters()
+            module.requires_grad_(False)
 
     def load(self, tensors: Mapping[str, NDArray[Any]]) -> None:
-        self._binding.load(tensors)
+        with self.lock:
+            self._binding.load(tensors)
 
     def follow(
         self,
@@ -74,12 +88,15 @@ class Trainer(Generic[Batch]):
         rng: np.random.Generator | None = None,
     ) -> Deltas:
         """Choose layers by the invitation's prices, and train them with its recipe's rate and steps."""
-        self.rate = invitation.recipe.rate
-        if layers := invitation.private_layers:
-            return self._train_privately(batches[: invitation.recipe.steps], layers)
-        terms = invitation.prices, invitation.max_layers, rng or np.random.default_rng()
         recipe = invitation.recipe
-        return self.choose_and_train(batches[: recipe.steps], profile, *terms, importance=recipe.importance)
+        with self.lock:
+            self.rate = recipe.rate
+            if layers := invitation.private_layers:
+                return self._train_privately(batches[: recipe.steps], layers)
+            terms = invitation.prices, invitation.max_layers, rng or np.random.default_rng()
+            return self.choose_and_train(
+                batches[: recipe.steps], profile, *terms, importance=recipe.importance
+            )
 
     def choose_and_train(
         self,
@@ -144,6 +161,11 @@ class Trainer(Generic[Batch]):
     @contextmanager
     def training(self, layers: Collection[int]) -> Iterator[None]:
         """Inside, only `layers` get gradients, so nothing is kept for the blocks below them."""
+        with self.lock, self._only(layers):
+            yield
+
+    @contextmanager
+    def _only(self, layers: Collection[int]) -> Iterator[None]:
         forwards = {block: block.forward for block in self.blocks().values()} if self.recompute else {}
         try:
             for index in layers:
@@ -268,6 +290,7 @@ class Trainer(Generic[Batch]):
         }
 
     def _backward(self, batch: Batch) -> None:
+        stop_if_cancelled()
         loss = self._forward(partial(self.loss, batch))
         if not loss.isfinite():
             raise _Diverged(f"the loss is {loss.item()}: check the data, or lower the rate {self.rate}")

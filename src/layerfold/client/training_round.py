@@ -1,13 +1,12 @@
 """An invited phone's whole round, with a Hugging Face causal language model."""
 
-import asyncio
-
 import numpy as np
 from torch import Tensor
 
 from layerfold.client.comparing import compare
 from layerfold.client.phone import Client, Model
-from layerfold.client.training import Trainer
+from layerfold.client.threads import in_thread
+from layerfold.client.training import Deltas, Trainer
 from layerfold.client.training_scores import score
 from layerfold.client.training_text import Text
 from layerfold.protocol.messages import Invitation, Profile, Receipt
@@ -21,8 +20,7 @@ async def train_and_submit(
     module, rng = trainer.module, np.random.default_rng()
     held_out, batches = (cut(invitation.recipe, module, rng) for cut in (text.held_out, text.batches))
 
-    def load_and_score(model: Model) -> Score | None:
-        trainer.load(model.tensors)
+    def scored() -> Score | None:
         modes = {part: part.training for part in module.modules()}
         module.eval()
         try:
@@ -31,7 +29,16 @@ async def train_and_submit(
             for part, mode in modes.items():
                 part.training = mode
 
-    report = {BASE: await asyncio.to_thread(load_and_score, await client.download(invitation))}
-    deltas = await asyncio.to_thread(trainer.follow, invitation, profile, batches, rng)
+    def load_and_score(model: Model) -> Score | None:
+        with trainer.lock:
+            trainer.load(model.tensors)
+            return scored()
+
+    def score_and_train() -> tuple[dict[int, Score | None], Deltas]:
+        with trainer.lock:
+            return {BASE: load_and_score(downloaded.pop())}, trainer.follow(invitation, profile, batches, rng)
+
+    downloaded = [await client.download(invitation)]  # In a list, so that it is freed before the training.
+    report, deltas = await in_thread(score_and_train)
     report |= await compare(client, invitation, load_and_score)
     return await client.submit(invitation, deltas, len(batches), report)

@@ -6,6 +6,7 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
+from layerfold.client.threads import stop_if_cancelled
 from layerfold.protocol.scores import Score
 
 _WORST_NATS = 1e6
@@ -17,6 +18,7 @@ def score(logits_of: Callable[[Tensor], Tensor], batches: Iterable[Tensor]) -> S
     sums, count = torch.zeros(3, dtype=torch.float64), 0
     with torch.inference_mode():
         for tokens in batches:
+            stop_if_cancelled()
             logits, wanted = logits_of(tokens[:, :-1]).flatten(0, 1).float(), tokens[:, 1:].flatten()
             nats = functional.cross_entropy(logits, wanted, reduction="none")
             likeliest = logits.topk(min(3, logits.shape[1])).indices

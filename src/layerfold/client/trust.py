@@ -1,31 +1,22 @@
 """Which keys and certificate authorities a phone believes."""
 
+import dataclasses
 import functools
 import re
 import ssl
-from collections.abc import Awaitable, Callable, Sequence
-from typing import Protocol, TypeVar
+from collections.abc import Sequence
 from urllib.parse import urlsplit
 
 import aiohttp
 import msgspec
+from yarl import URL
 
 from layerfold.client.retry import Timeouts
-from layerfold.client.servers import Servers, Trust, open_session
+from layerfold.client.servers import Servers, Trust, doubting, open_session
 from layerfold.errors import LayerfoldError
-from layerfold.protocol import keyring, names
-from layerfold.protocol.messages import PROTOCOL_VERSION, ServerInfo, SignedKeyring
+from layerfold.protocol import keyring, names, receipts
+from layerfold.protocol.messages import PROTOCOL_VERSION, Receipt, ServerInfo, SignedKeyring
 from layerfold.support.tls import is_loopback
-
-_TIMES_ASKED_AGAIN = 2
-
-
-class _Signed(Protocol):
-    @property
-    def signature(self) -> str: ...
-
-
-S = TypeVar("S", bound=_Signed)
 
 
 @functools.lru_cache(2)
@@ -46,7 +37,7 @@ def _trusting_anyone() -> ssl.SSLContext:
 def _checked(name: str, key: str | None) -> str | None:
     if key is not None and not re.fullmatch(r"[0-9a-fA-F]{64}", key.strip()):
         raise LayerfoldError(f"{name} must be 64 hex digits")
-    return key and key.strip()
+    return key and key.strip().lower()
 
 
 class Anchor:
@@ -59,18 +50,18 @@ class Anchor:
         self._root_key, self._pinned = _checked("root_key", root_key), _checked("manifest_key", manifest_key)
         if root_key and manifest_key:
             raise LayerfoldError("give root_key or manifest_key, not both")
-        self._key, self._number, self._authorities = self._pinned, 0, ""
+        self._ring = keyring.Keyring(number=0, manifest_key=self._pinned or "")
         self._own_sessions: list[aiohttp.ClientSession] = []
         self._follows_authorities = False
         self.saved: str | None = None
         if saved and root_key:
             try:
                 signed = msgspec.json.decode(saved, type=SignedKeyring)
-                # One that was saved before the app shipped with a new root says nothing any more.
-                if signed.root_key == root_key.strip().lower():
-                    self._adopt(signed)
             except msgspec.DecodeError as error:
                 raise LayerfoldError(f"the saved keyring is damaged: {error}") from None
+            # One that was saved before the app shipped with a new root says nothing any more.
+            if signed.root_key == self._root_key or keyring.is_of(signed, self._root_key or ""):
+                self._adopt(signed)
 
     def connect(self, ca: Trust, shared: aiohttp.ClientSession | None, timeouts: Timeouts) -> Servers:
         """An app that gives its own `ca` or session has chosen whom to trust."""
@@ -82,27 +73,47 @@ class Anchor:
         while self._own_sessions:
             await self._own_sessions.pop().close()
 
-    async def believed(
-        self, answer: S, signed_bytes: Callable[[S], names.Bytes], ask_again: Callable[[], Awaitable[S]]
-    ) -> S | None:
-        """The first answer whose signature holds. A sound one fails once its key is replaced."""
-        asks_left = 0 if self._pinned else _TIMES_ASKED_AGAIN
-        while not await self._believes(answer.signature, signed_bytes(answer)):
-            if not asks_left:
-                return None
-            answer, asks_left = await ask_again(), asks_left - 1
-        return answer
+    @property
+    def is_pinned(self) -> bool:
+        return self._pinned is not None
 
-    async def _believes(self, signature_hex: str, data: names.Bytes) -> bool:
-        if self._key and keyring.is_signed(self._key, signature_hex, data):
+    def require_key(self) -> None:
+        is_local = all(is_loopback(urlsplit(url).hostname or "") for url in self._urls)
+        if not (self._root_key or self._pinned or is_local):
+            raise LayerfoldError(
+                "off loopback a server's word on its own key is not believed: pass the cluster's root_key"
+            )
+
+    async def believes(self, signature_hex: str, data: names.Bytes, of_round: int | None = None) -> bool:
+        """By today's key, or by the one that signs the receipts `of_round`."""
+
+        def holds() -> bool:
+            key = self._ring.manifest_key if of_round is None else self._ring.receipt_key(of_round)
+            return keyring.is_signed(key, signature_hex, data)
+
+        if holds():
             return True
-        if not self._pinned:
+        if of_round is not None or not self._pinned:
             await self._refresh(self._servers)
-        return bool(self._key and keyring.is_signed(self._key, signature_hex, data))
+        return holds()
+
+    async def check_receipt(self, receipt: Receipt) -> None:
+        if not await self.believes(receipt.signature, receipts.statement(receipt).encode(), receipt.round):
+            raise LayerfoldError(
+                "the receipt is not signed by manifest_key, so the update may or may not have been counted"
+            )
+
+    async def check_server(self, url: str) -> None:
+        """Raises if the address has passed to another cluster."""
+        info: ServerInfo = await self._servers.ask(url + "/v1/info", ServerInfo)
+        if self._root_key:
+            await self._take(info)
+        elif self._pinned not in (None, info.manifest_key):
+            raise LayerfoldError("the server does not sign with manifest_key")
 
     def _open(self, ca: Trust = None) -> aiohttp.ClientSession:
         if self._follows_authorities:
-            trust = _trusting(self._authorities) if self._authorities else None
+            trust = _trusting(self._ring.authorities) if self._ring.authorities else None
             session = open_session(trust, [self._on_unknown_certificate])
         else:
             session = open_session(ca)
@@ -116,31 +127,42 @@ class Anchor:
             return await send(request)
         except aiohttp.ClientConnectorCertificateError:
             if request.session is self._servers.session:
+                # The server that showed the certificate answers for it. Any may do so for a CDN.
+                urls = [url for url in self._urls if URL(url).origin() == request.url.origin()] or self._urls
+                once = dataclasses.replace(self._servers.timeouts, call_patience_s=0)
                 async with open_session(_trusting_anyone()) as session:
-                    await self._refresh(Servers(self._urls, session, self._servers.timeouts))
+                    with doubting():
+                        await self._refresh(Servers(urls, session, once))
             if request.session is self._servers.session:
                 raise
             raise aiohttp.ClientConnectionError("the cluster has a new certificate authority") from None
 
     async def _refresh(self, servers: Servers) -> None:
-        if not (self._root_key or all(is_loopback(urlsplit(url).hostname or "") for url in self._urls)):
-            raise LayerfoldError(
-                "off loopback a server's word on its own key is not believed: pass the cluster's root_key"
-            )
-        info: ServerInfo = await servers.call("/v1/info", ServerInfo)
+        self.require_key()
+        await servers.call("/v1/info", ServerInfo, check=self._take)
+
+    async def _take(self, info: ServerInfo) -> None:
         if info.protocol != PROTOCOL_VERSION:
             raise LayerfoldError(f"the server speaks protocol {info.protocol}, not {PROTOCOL_VERSION}")
-        if not self._root_key:
-            self._key = info.manifest_key
+        if not self._root_key:  # With no key pinned either, this is loopback, and the server's word will do.
+            key, signed = self._pinned or info.manifest_key, info.keyring
+            self._ring = keyring.Keyring(number=0, manifest_key=key)
+            if signed and (
+                not self._pinned
+                or keyring.is_signed(key, info.countersignature, keyring.to_countersign(signed))
+            ):
+                earlier = keyring.verify(signed, signed.root_key).earlier_keys
+                self._ring = msgspec.structs.replace(self._ring, earlier_keys=earlier)
             return
-        before = self._authorities
+        before = self._ring.authorities
         self._adopt(info.keyring)
-        if self._follows_authorities and self._authorities != before:
+        if self._follows_authorities and self._ring.authorities != before:
             self._servers.session = self._open()
 
     def _adopt(self, signed: SignedKeyring | None) -> None:
-        ring = keyring.verify(signed, self._root_key or "")
-        if ring.number < self._number:
-            raise LayerfoldError(f"the server offers keyring {ring.number}, and {self._number} replaced it")
-        self._key, self._number, self._authorities = ring.manifest_key, ring.number, ring.authorities
-        self.saved = msgspec.json.encode(signed).decode()
+        ring, held = keyring.verify(signed, self._root_key or ""), self._ring.number
+        if ring.number < held:
+            raise LayerfoldError(f"the server offers keyring {ring.number}, and {held} replaced it")
+        assert signed
+        self._ring = ring
+        self.saved = msgspec.json.encode(msgspec.structs.replace(signed, root_key=self._root_key)).decode()

@@ -12,12 +12,16 @@ from aiohttp.http_writer import StreamWriter
 
 from layerfold.client.body import Body
 from layerfold.client.retry import Setback, judge
-from layerfold.client.servers import Servers, bearer, network_setbacks, read_answer, read_problem
+from layerfold.client.servers import Servers, bearer, doubting, network_setbacks, read_answer, read_problem
+from layerfold.client.trust import Anchor
+from layerfold.protocol import tickets
 from layerfold.protocol.messages import Receipt
-from layerfold.protocol.reasons import Reason
+from layerfold.protocol.reasons import Reason, Refusal
 
 _CONTINUE_S = 2.0
 """Some proxies drop "100 Continue". After this long the body goes without it."""
+_ABOUT_THE_REQUEST = (Reason.BAD_TICKET, Reason.BAD_REQUEST, Reason.NOT_FOUND, Reason.CONFLICT)
+"""A counted update gets these too, if its request was spoiled on the way or reached another cluster."""
 _LOOKS_IN_A_LIMIT = 8
 _TCP_INFO = struct.Struct("24xI92xQ16xI")
 """Of Linux's `tcp_info`: segments not acknowledged, bytes acknowledged, and bytes not sent."""
@@ -87,11 +91,13 @@ class _Payload(aiohttp.Payload):
             self._deadline.reschedule(self._loop.time() + silence_s)
 
 
-async def look_up(servers: Servers, url: str, ticket: str, digest: str) -> Receipt | int:
+async def _look_up(servers: Servers, url: str, ticket: str, digest: str) -> Receipt | int:
     """Return the receipt, or else how many bytes of the upload this server holds."""
     async with (
         asyncio.timeout(servers.limit_s(servers.timeouts.answer_s)),
-        servers.session.get(f"{url}/v1/updates/{digest}", headers=bearer(ticket)) as response,
+        servers.session.get(
+            f"{url}/v1/updates/{digest}", headers=bearer(ticket), allow_redirects=False
+        ) as response,
     ):
         if response.status == 200:
             return cast(Receipt, await read_answer(response, Receipt))
@@ -137,6 +143,7 @@ async def _send(
                     data=payload,
                     headers=bearer(ticket) | ({} if offset is None else {"Upload-Offset": str(offset)}),
                     expect100=True,
+                    allow_redirects=False,
                     middlewares=(once,),
                 ) as response:
                     return cast(Receipt, await read_answer(response, Receipt))
@@ -146,8 +153,39 @@ async def _send(
                     on_begun()
 
 
+async def _checked(
+    servers: Servers, anchor: Anchor, url: str, ticket: str, digest: str, asking: Awaitable[Receipt | int]
+) -> Receipt | int:
+    """Lets out only a receipt that is signed for this update, and a refusal that is about it."""
+    try:
+        known = await asking
+    except Refusal as refusal:
+        if refusal.reason not in _ABOUT_THE_REQUEST:
+            raise
+        with doubting():
+            await anchor.check_server(url)
+        if isinstance(known := await _look_up(servers, url, ticket, digest), int):
+            raise Setback(f"{refusal}, and then not_received", hopeless=True) from None
+    if isinstance(known, Receipt):
+        # A private round's receipt is signed over a blinded digest, so only these tie it to the update.
+        ours, theirs = tickets.peek(ticket), (known.round, known.maker, known.phone)
+        if known.digest != digest or (ours and (ours.round, ours.maker, ours.phone) != theirs):
+            raise Setback("a receipt for another update", hopeless=True)
+        with doubting():
+            await anchor.check_receipt(known)
+    return known
+
+
+async def find(servers: Servers, anchor: Anchor, ticket: str, digest: str) -> Receipt | None:
+    def attempt(url: str) -> Awaitable[Receipt | int]:
+        return _checked(servers, anchor, url, ticket, digest, _look_up(servers, url, ticket, digest))
+
+    known = await servers.persist(attempt, servers.timeouts.call_patience_s)
+    return known if isinstance(known, Receipt) else None
+
+
 async def upload(
-    servers: Servers, ticket: str, body: Body, new_ticket: Callable[[], Awaitable[str | None]]
+    servers: Servers, anchor: Anchor, ticket: str, body: Body, new_ticket: Callable[[], Awaitable[str | None]]
 ) -> Receipt:
     """The first attempt needs no look-up: with `Expect`, a stale phone is refused before its body.
 
@@ -158,7 +196,7 @@ async def upload(
     async def attempt(url: str) -> Receipt:
         nonlocal ticket, may_renew
         try:
-            return await ask_and_send(url)
+            return await answer(url)
         except Setback as setback:
             if not (may_renew and setback.reason == Reason.KEY_REVOKED.value):
                 raise
@@ -166,17 +204,25 @@ async def upload(
             if not (renewed := await new_ticket()):
                 raise
             ticket = renewed
-        return await ask_and_send(url)
+        return await answer(url)
+
+    async def answer(url: str) -> Receipt:
+        return cast(Receipt, await _checked(servers, anchor, url, ticket, body.digest, ask_and_send(url)))
 
     async def ask_and_send(url: str) -> Receipt:
         nonlocal attempted
-        known = await look_up(servers, url, ticket, body.digest) if attempted else 0
+        known = await _look_up(servers, url, ticket, body.digest) if attempted else 0
         attempted = True
-        if isinstance(known, int):
-            offset = known if 0 < known < body.size_bytes else 0 if begun.is_set() else None
-            known = await _send(servers, url, ticket, body, offset, begun.set)
-        if known.digest != body.digest:
-            raise Setback("a receipt for other bytes", hopeless=True)
-        return known
+        if isinstance(known, Receipt):
+            return known
+        if 0 < known < body.size_bytes:
+            try:
+                return await _send(servers, url, ticket, body, known, begun.set)
+            except Setback as setback:
+                # Behind a balancer, the server that holds the start may never be the one that gets the rest.
+                if setback.reason != Reason.OFFSET_MISMATCH.value:
+                    raise
+                begun.set()
+        return await _send(servers, url, ticket, body, 0 if begun.is_set() else None, begun.set)
 
     return await servers.persist(attempt, servers.timeouts.transfer_patience_s)

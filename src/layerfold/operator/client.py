@@ -224,9 +224,9 @@ class OperatorClient:
 
             async def attempt(url: str) -> bytes:
                 async with session.request(
-                    method, url + path, data=body, ssl=self._ssl_context or True
+                    method, url + path, data=body, ssl=self._ssl_context or True, allow_redirects=False
                 ) as response:
-                    if not response.ok:
+                    if response.status >= 300:
                         raise judge(response.status, await read_problem(response))
                     return await response.read()
 

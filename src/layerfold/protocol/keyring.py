@@ -52,10 +52,18 @@ def sign(keyring: Keyring, root: Ed25519PrivateKey) -> SignedKeyring:
     return SignedKeyring(public_hex(root), data.decode(), root.sign(_PURPOSE + data).hex())
 
 
+def to_countersign(signed: SignedKeyring) -> bytes:
+    return b"layerfold earlier keys\n" + signed.text.encode()
+
+
+def is_of(signed: SignedKeyring, root_key: str) -> bool:
+    """Nothing signs `signed.root_key`, so only the signature tells."""
+    return is_signed(root_key, signed.signature, _PURPOSE + signed.text.encode())
+
+
 def verify(signed: SignedKeyring | None, root_key: str) -> Keyring:
     if signed is None:
         raise LayerfoldError("the cluster has no keyring: its operator must run `layerfold keys endorse`")
-    data = signed.text.encode()
-    if not is_signed(root_key, signed.signature, _PURPOSE + data):
+    if not is_of(signed, root_key):
         raise LayerfoldError("the keyring is not signed by root_key")
-    return formats.decode(data, Keyring, KEYRING_FORMAT, "the keyring")
+    return formats.decode(signed.text.encode(), Keyring, KEYRING_FORMAT, "the keyring")

@@ -252,3 +252,5 @@ class ServerInfo(Struct, frozen=True):
     files_url: str | None = None
     """As in a release."""
     files_suffix: str = ""
+    countersignature: str = ""
+    """`manifest_key`'s, of the keyring. By it a phone that pins that key learns the earlier ones."""

@@ -1,4 +1,4 @@
-"""A ticket is a phone's right to upload in one round. Only aggregators read it."""
+"""A ticket is a phone's right to upload in one round. Only aggregators can check it."""
 
 import base64
 import contextlib
@@ -38,6 +38,14 @@ def _tag(payload: str, key: bytes) -> bytes:
 def issue(ticket: Ticket, key: bytes) -> str:
     payload = base64.urlsafe_b64encode(msgspec.json.encode(ticket)).decode()
     return f"{payload}.{_tag(payload, key).decode()}"
+
+
+def peek(text: str) -> Ticket | None:
+    """What a ticket says, unchecked. None for text that no aggregator would take."""
+    try:
+        return msgspec.json.decode(base64.urlsafe_b64decode(text.partition(".")[0]), type=Ticket)
+    except (ValueError, msgspec.DecodeError):
+        return None
 
 
 def verify(text: str, key: bytes) -> Ticket:

@@ -12,14 +12,15 @@ from typing import NamedTuple
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import Struct, field
 
-from layerfold.client import Client, Timeouts, open_session
+from layerfold.client import Client, Timeouts
 from layerfold.client.phone import told_wait_s
 from layerfold.client.servers import Servers, Trust
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import tokens
-from layerfold.protocol.messages import ComeBack, Invitation, Manifest, Precision, ServerInfo, VersionRef
+from layerfold.protocol.messages import ComeBack, Invitation, Manifest, Precision
 from layerfold.sim.phones import connector
 from layerfold.sim.phones.arrivals import Arrivals
+from layerfold.sim.phones.clients import Clients
 from layerfold.sim.phones.downloads import ColdDownload
 from layerfold.sim.phones.line import Dialler
 from layerfold.sim.phones.links import pause
@@ -88,7 +89,6 @@ class Fleet:
         self._workers, self._open = asyncio.Semaphore(settings.workers), asyncio.Semaphore(settings.most_open)
         self._quota = asyncio.Semaphore(settings.quota if settings.quota is not None else 1 << 62)
         self._logs: dict[int, RoundLog] = {}
-        self._manifests: dict[int, asyncio.Task[Manifest]] = {}
         self._quota_filled = asyncio.Event()
         self.on_published: Callable[[], object] = lambda: None
         self.check_ins = self.counted = 0
@@ -111,18 +111,18 @@ class Fleet:
             await asyncio.wait([runner])
 
     async def _run(self, count: int, report: Callable[[RoundReport], None]) -> None:
-        async with open_session(self._tls) as session:
-            # The operator runs these phones, and knows its servers by their certificates.
-            info = await Servers(self._urls, session, _PATIENT).call("/v1/info", ServerInfo)
-        self._manifest_key: str = info.manifest_key
         self._dialler = Dialler(self._tls)
+        async with connector.open_session(self._dialler) as self._session:
+            self._clients = await Clients.of(self._urls, self._session, _PATIENT)
+            await self._play_rounds(count, report)
+
+    async def _play_rounds(self, count: int, report: Callable[[RoundReport], None]) -> None:
         async with (
-            connector.open_session(self._dialler) as self._session,
             self._client(self._population.phone(0)) as self._observer,
             asyncio.TaskGroup() as self._group,
         ):
             base = await self._observer.latest()
-            self._layout = (await self._manifest(base)).layout
+            self._layout = (await self._observer.manifest(base)).layout
             self._numbers = range(base.version + 1, base.version + 1 + count)
             self._arrivals = self._group.create_task(self._arrive())
             for number in self._numbers:
@@ -132,19 +132,12 @@ class Fleet:
         token = tokens.sign(
             self._keys[phone.maker], "phone", maker=phone.maker, subject=phone.name, valid_s=1e7
         )
-        return Client(
-            self._urls, token, manifest_key=self._manifest_key, session=self._session, timeouts=_PATIENT
-        )
+        return self._clients(token)
 
     def _log(self, number: int) -> RoundLog:
         if number not in self._logs:
             self._logs[number] = RoundLog(self._layout, RunningTotals(self._layout))
         return self._logs[number]
-
-    async def _manifest(self, ref: VersionRef) -> Manifest:
-        if ref.version not in self._manifests:
-            self._manifests[ref.version] = self._group.create_task(self._observer.manifest(ref))
-        return await asyncio.shield(self._manifests[ref.version])
 
     async def _finish(self, number: int) -> RoundReport:
         while (await self._observer.latest()).version < number:
@@ -158,8 +151,7 @@ class Fleet:
             await asyncio.wait(log.visits)
         self._numbers = range(number + 1, self._numbers.stop)
         del self._logs[number]
-        self._manifests.pop(number - 1, None)
-        manifest, problems = await self._manifest(await self._observer.version(number)), []
+        manifest, problems = await self._observer.manifest(await self._observer.version(number)), []
         if self._settings.verify:
             if isinstance(self._source, PayloadSource):
                 hashes = await self._source.total_hashes(receipts_of(log.outcomes))
@@ -255,7 +247,7 @@ class Fleet:
         log, download = self._log(invitation.round), None
         if visit.outcome.fate != "vanish":
             if precision := self._settings.downloads:
-                manifest = await self._manifest(invitation.base)
+                manifest = await self._observer.manifest(invitation.base)
                 servers, throttle = (
                     Servers(self._urls, self._session, _PATIENT),
                     visit.throttle(phone.downlink_bytes_s),
@@ -263,7 +255,7 @@ class Fleet:
                 download = ColdDownload(
                     servers, self._dialler, invitation.base, manifest, precision, throttle, log.published
                 )
-            async with Client(self._urls, client.token, session=self._session, timeouts=_PATIENT) as twin:
+            async with self._clients(client.token) as twin:
                 await visit.play(self._source, client, twin, download, free_worker)
         self.making_s += visit.making_s
         self.counted += visit.outcome.receipt is not None

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from layerfold.aggregator.admission import checkin
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import bearer, caller, json_answer, json_body, whole_number
-from layerfold.protocol import tokens
+from layerfold.protocol import keyring, tokens
 from layerfold.protocol.messages import PROTOCOL_VERSION, CheckIn, Release, ServerInfo, VersionRef
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.weights import signing_key
@@ -19,10 +19,11 @@ class PhoneRoutes:
     async def info(self, request: web.Request) -> web.Response:
         # A phone asks when a signature has failed, so the answer must not be older than that signature.
         view = (await self._aggregator.tracker.fresh_soon()).view
-        key = tokens.public_hex(signing_key(view.secrets))
-        return json_answer(
-            ServerInfo(PROTOCOL_VERSION, key, view.secrets.keyring, *self._aggregator.settings.cdn)
-        )
+        key, ring = signing_key(view.secrets), view.secrets.keyring
+        info = ServerInfo(PROTOCOL_VERSION, tokens.public_hex(key), ring, *self._aggregator.settings.cdn)
+        if ring and view.secrets.retired:
+            info = replace(info, countersignature=key.sign(keyring.to_countersign(ring)).hex())
+        return json_answer(info)
 
     async def check_in(self, request: web.Request) -> web.Response:
         return json_answer(

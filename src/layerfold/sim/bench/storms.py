@@ -12,9 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
 
-import aiohttp
-
-from layerfold.client import Client, open_session
+from layerfold.client import Timeouts, open_session
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.local import LocalCluster
 from layerfold.operator import settings
@@ -26,6 +24,7 @@ from layerfold.sim import shapes
 from layerfold.sim.bench import children, figures, overload, pelter
 from layerfold.sim.bench.meter import Meter
 from layerfold.sim.bench.slices import current_layout
+from layerfold.sim.phones.clients import Clients
 from layerfold.sim.phones.links import Transmission, phone_tls
 from layerfold.sim.phones.payloads import PayloadSource, open_pool, write_pool
 from layerfold.sim.phones.population import Phone, Population
@@ -57,11 +56,9 @@ class _Invited(NamedTuple):
 
 
 class _Crowd:
-    def __init__(
-        self, cluster: settings.OperatorSettings, session: aiohttp.ClientSession, source: PayloadSource
-    ) -> None:
-        self._urls, self._keys = cluster.aggregators, cluster.load_maker_keys()
-        self._session, self._source = session, source
+    def __init__(self, cluster: settings.OperatorSettings, clients: Clients, source: PayloadSource) -> None:
+        self._keys = cluster.load_maker_keys()
+        self._clients, self._source = clients, source
         # Storms from several machines must not share a phone.
         population = Population(layers=len(source.layout.layers))
         self._phones = map(population.phone, itertools.count(random.randrange(1 << 48)))
@@ -79,7 +76,7 @@ class _Crowd:
             taken: list[_Invited] = []
             while len(taken) < len(share):
                 phone = next(self._phones)
-                async with Client(self._urls, self._token(phone), session=self._session) as client:
+                async with self._clients(self._token(phone)) as client:
                     answer = await client.check_in(phone.profile)
                 if isinstance(answer, Invitation):
                     taken.append(_Invited(phone, answer))
@@ -93,7 +90,7 @@ class _Crowd:
     async def upload(self, invited: _Invited, after_s: float = 0) -> tuple[float, float] | None:
         """Return the seconds to the last byte and to the receipt, or None if there was no receipt."""
         await asyncio.sleep(after_s)
-        async with Client(self._urls, self._token(invited.phone), session=self._session) as client:
+        async with self._clients(self._token(invited.phone)) as client:
             update = await self._source.update(*invited, client)
             body, started_at = await asyncio.to_thread(Transmission, update.parts), time.time()
             with suppress(Refusal, Unavailable):
@@ -123,7 +120,7 @@ class _Crowd:
 
     async def _published(self, invited: _Invited) -> None:
         """Wait out the close, whose cost is not the storm's."""
-        async with Client(self._urls, self._token(invited.phone), session=self._session) as client:
+        async with self._clients(self._token(invited.phone)) as client:
             while (await client.latest()).version < invited.invitation.round:
                 await asyncio.sleep(0.1)
 
@@ -163,7 +160,8 @@ async def run(storm: Storm, config: Path, start_meter: Callable[[], Meter] | Non
         pool = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="layerfold-pool-")))
         write_pool(pool, layout, "float32", seed=0)
         session = await stack.enter_async_context(open_session(phone_tls(cluster.ssl_context())))
-        crowd = _Crowd(cluster, session, stack.enter_context(open_pool(pool)))
+        clients = await Clients.of(cluster.aggregators, session, Timeouts())
+        crowd = _Crowd(cluster, clients, stack.enter_context(open_pool(pool)))
         credentials, calm, fast = await _gather_phones(storm, crowd)
         if calm:
             result["fast_phones_before"] = await crowd.time_uploads(calm, 0, storm.seconds / 2)

@@ -1,0 +1,49 @@
+"""Real clients for many simulated phones, which fetch the cluster's keys and each manifest only once."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Any, Self
+
+import aiohttp
+import msgspec
+
+from layerfold.client import Client, Timeouts
+from layerfold.client.servers import Servers
+from layerfold.protocol.messages import Invitation, Manifest, ServerInfo, VersionRef
+
+_MANIFESTS_KEPT = 4
+
+
+class Clients:
+    def __init__(self, urls: Sequence[str], options: dict[str, Any]) -> None:
+        self.urls, self.options = urls, options
+        self.manifests: dict[VersionRef, Manifest] = {}
+        self.fetching = asyncio.Lock()
+
+    @classmethod
+    async def of(cls, urls: Sequence[str], session: aiohttp.ClientSession, timeouts: Timeouts) -> Self:
+        """The operator runs these phones, and knows its servers by their certificates."""
+        info: ServerInfo = await Servers(urls, session, timeouts).call("/v1/info", ServerInfo)
+        pins = {"manifest_key": info.manifest_key}
+        if info.keyring:
+            pins = {"root_key": info.keyring.root_key, "keyring": msgspec.json.encode(info.keyring).decode()}
+        return cls(urls, {"session": session, "timeouts": timeouts, **pins})
+
+    def __call__(self, token: str) -> Client:
+        return _Sharing(self, token)
+
+
+class _Sharing(Client):
+    def __init__(self, shared: Clients, token: str) -> None:
+        super().__init__(shared.urls, token, **shared.options)
+        self._shared = shared
+
+    async def manifest(self, source: Invitation | VersionRef) -> Manifest:
+        shared, ref = self._shared, source.base if isinstance(source, Invitation) else source
+        if ref not in shared.manifests:
+            async with shared.fetching:
+                if ref not in shared.manifests:
+                    newest = ref, await super().manifest(source)
+                    shared.manifests = dict([*shared.manifests.items(), newest][-_MANIFESTS_KEPT:])
+        self.seen_version = max(self.seen_version, ref.version)
+        return shared.manifests[ref]
