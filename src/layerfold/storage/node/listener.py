@@ -11,6 +11,7 @@ import socket
 import ssl
 import threading
 import time
+from collections import OrderedDict
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -23,9 +24,10 @@ log = logging.getLogger(__name__)
 
 MAX_CONNECTIONS = 4096
 """Every aggregator and every other node may keep a dozen."""
-DESCRIPTORS_A_CONNECTION = 4
-"""Its socket, and a share of those for blobs' files, silent callers and the node's own calls."""
-POOL_SHARE = 1 / 8
+DESCRIPTORS_SHARE = 1 / 4
+"""For connections with a thread, and again for silent ones. The rest are for files and its own calls."""
+STRANGERS_SHARE = 1 / 8
+"""Of the threads."""
 LOOK_S = 1.0
 RETRY_S = 0.05
 
@@ -43,8 +45,9 @@ class Listener:
         self, address: tuple[str, int], credentials: Credentials | None, serve: Serve, descriptors: int
     ) -> None:
         self._credentials, self._serve = credentials, serve
-        self._most = min(MAX_CONNECTIONS, descriptors // DESCRIPTORS_A_CONNECTION)
-        self._silent: dict[socket.socket, _Caller] = {}
+        self._most_silent = int(descriptors * DESCRIPTORS_SHARE)
+        self._most = min(MAX_CONNECTIONS, self._most_silent)
+        self._silent = OrderedDict[socket.socket, _Caller]()
         self._strangers: dict[Stream, None] = {}
         self._served: set[Stream] = set()
         self._lock = threading.Lock()
@@ -97,10 +100,7 @@ class Listener:
                 self._silent[connection] = _Caller(address[0], time.monotonic())
         while self._silent:
             oldest, caller = next(iter(self._silent.items()))
-            if (
-                len(self._silent) <= self._most * POOL_SHARE
-                and time.monotonic() < caller.since_s + STRANGER_S
-            ):
+            if len(self._silent) <= self._most_silent and time.monotonic() < caller.since_s + STRANGER_S:
                 break
             self._take(oldest)
             oldest.close()
@@ -119,7 +119,7 @@ class Listener:
             self._served.add(stream)
             if self._credentials:
                 self._strangers[stream] = None
-            if len(self._strangers) > self._most * POOL_SHARE:
+            if len(self._strangers) > self._most * STRANGERS_SHARE:
                 del self._strangers[oldest := next(iter(self._strangers))]
                 _end(oldest)
         try:

@@ -248,7 +248,9 @@ class NodeState:
     def info(self) -> messages.NodeInfo:
         settings, memory = self.settings, self.data.memory
         mending = f"{messages.MENDING} {self.mending_blobs} blobs" if self.mending_blobs else ""
-        obstacle = next(filter(None, [*self._obstacles.values(), self._disk_trouble(), mending]), "")
+        others = (words for part, words in self._obstacles.items() if part != "blobs")
+        # A disk that takes nothing is why a refill does not end.
+        obstacle = next(filter(None, [*others, self._disk_trouble(), self._obstacles["blobs"], mending]), "")
         return messages.NodeInfo(
             name=settings.name,
             url=settings.url,
