@@ -67,7 +67,13 @@ async def reverted(client, version):
         await asyncio.sleep(0.05)
 
 
+BEFORE = {
+    "revoke a key": lambda c: c.add_key("m", KEY),
+    "promote": lambda c: c.release(1, share=0.5),
+    "rollback": lambda c: c.release(1, share=0.5),
+}
 PAIRS = {
+    "end a round": (lambda c: c.end_round(1), lambda c: c.resume()),
     "pause": (lambda c: c.pause(), lambda c: c.resume()),
     "resume": (lambda c: c.resume(), lambda c: c.pause()),
     "settings": (lambda c: c.change_settings({"goal": 7}), lambda c: c.change_settings({"goal": 8})),
@@ -76,6 +82,9 @@ PAIRS = {
         lambda c: c.change_retention({"versions": 8}),
     ),
     "add a key": (lambda c: c.add_key("m", KEY), lambda c: c.revoke_key("m", KEY_ID)),
+    "revoke a key": (lambda c: c.revoke_key("m", KEY_ID), lambda c: c.add_key("m", KEY)),
+    "promote": (lambda c: c.promote(), lambda c: c.roll_back()),
+    "rollback": (lambda c: c.roll_back(), lambda c: c.release(1, share=0.5)),
     "release": (lambda c: c.release(1), lambda c: c.roll_back()),
     "pin": (lambda c: c.pin(1), lambda c: c.unpin(1)),
     "unpin": (lambda c: c.unpin(1), lambda c: c.pin(1)),
@@ -103,6 +112,8 @@ async def test_a_copy_that_arrives_after_a_later_command_changes_nothing(relay):
         held.append(send)
 
     for name, (first, later) in PAIRS.items():
+        if name in BEFORE:
+            await BEFORE[name](cluster.operator)
         relay.on_command = hold
         await first(relay.client)
         await later(cluster.operator)

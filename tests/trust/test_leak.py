@@ -103,3 +103,18 @@ async def test_one_command_replaces_every_secret_and_loses_no_update(
         before = {path: (folder / path).read_bytes() for path in secrets}
         await until(waits_for_the_copy)
         assert [path for path in secrets if (folder / path).read_bytes() == before[path]] == []
+
+
+async def test_notes_that_were_half_deleted_count_for_nothing(tmp_path, request):
+    """No server runs, so the command says at which step it waits."""
+    folder, first = tmp_path / "certs", (ports := Ports()).reserve()
+    request.addfinalizer(ports.release)
+    await layerfold(
+        "certs", folder, "--storage", f"127.0.0.1:{first}", "--aggregator", f"127.0.0.1:{first + 3}"
+    )
+    keys.create_key(tmp_path / "root")
+    (folder / "replacing").mkdir()
+    for name in ("stopped", "written"):
+        (folder / "replacing" / name).touch()
+    done = await layerfold("keys", "replace-all", folder, tmp_path / "root", "--wait", 0)
+    assert "to publish the open round" in done.stderr
