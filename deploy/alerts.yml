@@ -1,5 +1,6 @@
 # Example alert rules for the scrape job in prometheus.yml. The times suit rounds of ten minutes.
-# Every aggregator reports the whole cluster, so the rules take the worst of what they say.
+# Every aggregator reports the whole cluster, so the rules take the worst of what they say. But one that is cut off
+# sees sound nodes as down, so for nodes and stalls they take the best.
 groups:
   - name: layerfold-rounds
     rules:
@@ -78,7 +79,7 @@ groups:
         annotations:
           summary: The aggregator at {{ $labels.instance }} keeps restarting. Its log says why.
       - alert: LayerfoldStorageNodeNotReady
-        expr: min by (node) (layerfold_cluster_storage_ready) == 0
+        expr: max by (node) (layerfold_cluster_storage_ready) == 0
         for: 5m
         labels: {severity: page}
         annotations:

@@ -26,6 +26,15 @@ tests:
     promql_expr_test:
       - {expr: ALERTS, eval_time: 1h}
 
+  - name: one aggregator that is cut off does not page for a sound node
+    interval: 1m
+    input_series:
+      - {series: 'up{job="layerfold"}', values: 1x60}
+      - {series: 'layerfold_cluster_storage_ready{instance="a", node="s"}', values: 0x60}
+      - {series: 'layerfold_cluster_storage_ready{instance="b", node="s"}', values: 1x60}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 1h}
+
   - name: every rule fires
     interval: 1m
     input_series:

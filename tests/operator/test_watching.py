@@ -79,3 +79,25 @@ async def test_settings_with_only_a_token_say_what_they_lack(cli):
     Path("operator.toml").write_text(tomli_w.dumps({"aggregators": ["http://127.0.0.1"], "token_file": "t"}))
     assert "operator_key" in await cli.error("token", "viewer")
     assert "`storage`" in await cli.error("backup", "backups")
+
+
+async def test_an_aggregator_that_took_an_empty_cluster_ends_once_the_real_disk_is_back(cli, start_cluster):
+    cli.use(cluster := await start_cluster())
+    [server], [node] = cluster.aggregators, cluster.storage
+    await asyncio.gather(server.kill(), node.kill())
+    real = node.data_dir.rename(node.directory / "unmounted")
+    await node.start()
+    logged = len(server.log_path.read_text())
+    await server.start(wait=False)
+    async with asyncio.timeout(60):
+        while "no model" not in server.log_path.read_text()[logged:]:
+            await asyncio.sleep(0.1)
+        await node.stop()
+        shutil.rmtree(node.data_dir)
+        real.rename(node.data_dir)
+        await node.start()
+        while server.running:
+            await asyncio.sleep(0.1)
+    await server.start()  # As its unit would.
+    await server.ready()
+    assert (await cli.json("status"))["version"] == 0

@@ -30,6 +30,7 @@ def nodes(*states):
         ("waiting waiting down", "declare-lost c` loses nothing"),
         ("waiting empty empty", "good, run `layerfold nodes declare-lost b c`"),
         ("waiting down stranger", "has the address of c: stop it. Start b, c."),
+        ("stranger stranger stranger", "restart the aggregators"),
         ("down down down", "No storage node answers"),
         ("empty empty down", "wait for the others. Start c."),
         ("ready ready down", "etcd ports"),
@@ -40,6 +41,14 @@ def nodes(*states):
 )
 def test_an_outage_is_named_with_what_helps(states, expected):
     assert expected in outage.no_ledger(nodes(*states.split()))
+
+
+def test_no_disk_is_given_up_on_one_aggregators_view_or_beside_a_stranger_or_a_ledger_that_answers():
+    for states in itertools.product(["ready", "waiting", "down", "empty", "stranger", "disk"], repeat=3):
+        said = [outage.cannot_store(nodes(*states)) or ""]
+        said += [outage.no_ledger(nodes(*states), by_aggregator=True)] if "down" in states else []
+        said += [outage.no_ledger(nodes(*states))] if "stranger" in states else []
+        assert "declare-lost" not in " ".join(said), states
 
 
 def test_a_ledger_node_is_never_called_a_storage_node():

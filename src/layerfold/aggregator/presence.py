@@ -15,12 +15,13 @@ from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import State, Tracker, now_s
 from layerfold.aggregator.state.view import View
-from layerfold.errors import Unavailable
+from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.privacy import choice
 from layerfold.protocol import records
 from layerfold.protocol.operator import Absence
 from layerfold.storage import outage, transactions
 from layerfold.storage.interfaces import Transaction
+from layerfold.storage.messages import STRANGER
 from layerfold.support import logs
 from layerfold.support.sharing import wait_for_event
 
@@ -88,7 +89,7 @@ class Presence:
 
     async def join(self, fingerprint: str, member: records.Member) -> Incarnation:
         """Register a new id and fence the former ones. An id gets one try, whatever its outcome."""
-        settings, view = self._settings, (await self._tracker.fresh()).view
+        settings, view = self._settings, await self._first_view()
         if view.seal not in (None, fingerprint):
             self.barred = (
                 f"its seal key ({fingerprint}) is not the cluster's ({view.seal}). Copy the file "
@@ -123,6 +124,18 @@ class Presence:
             Silences(settings.poll_s),
         )
         return self.me
+
+    async def _first_view(self) -> View:
+        """Nodes that start before their disks are mounted form an empty cluster, which may then go again."""
+        try:
+            return (await self._tracker.fresh()).view
+        except Unavailable as error:
+            is_lost = self._tracker.state is None and STRANGER in str(error)
+            if is_lost and outage.has_changed_hands(await self._tracker.blobs.health()):
+                raise LayerfoldError(
+                    "the storage nodes have become another cluster: start this aggregator again"
+                ) from None
+            raise
 
     async def _make_public(self) -> None:
         """Before this server can invite anyone."""

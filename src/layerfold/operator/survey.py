@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections.abc import Iterator, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -68,14 +69,30 @@ async def _ask_aggregators(settings: OperatorSettings, history: int) -> tuple[St
     refusals = {url: answer for url, answer in answers.items() if isinstance(answer, Refusal)}
     if refusals and not statuses:
         raise next(iter(refusals.values()))
-    newest = max(statuses, key=lambda status: (status.version, status.round.counted), default=None)
     problems = [f"Aggregator {answer}" for answer in answers.values() if isinstance(answer, Unavailable)]
     problems += [
         f"Aggregator {url} alone refused the token: {why.problem.message}" for url, why in refusals.items()
     ]
     ends_at = {holder: end for status in statuses for holder, end in status.certificates.items()}
     own = {"the operator": tls.expires_at(settings.cluster_tls)}
-    return newest, problems + tls.expiry_warnings(ends_at | own, time.time())
+    return merged(statuses) if statuses else None, problems + tls.expiry_warnings(ends_at | own, time.time())
+
+
+def merged(statuses: Sequence[Status]) -> Status:
+    """The status of the aggregator that reaches most, with a warning for each that misses a live node."""
+    best = max(statuses, key=_knowledge)
+    return replace(best, warnings=[*best.warnings, *_partial_views(statuses)])
+
+
+def _knowledge(status: Status) -> tuple[int, int, int]:
+    return -len(outage.unreached(status.storage)), status.version, status.round.counted
+
+
+def _partial_views(statuses: Sequence[Status]) -> Iterator[str]:
+    reached = {node.name for status in statuses for node in status.storage if node.fault != "down"}
+    for status in statuses:
+        if missed := [node.name for node in status.storage if node.fault == "down" and node.name in reached]:
+            yield outage.one_is_cut_off(status.answered_by, missed)
 
 
 async def _ask_storage(settings: OperatorSettings) -> tuple[tuple[str, int | None], list[NodeHealth]]:

@@ -151,6 +151,8 @@ class Status(Struct, frozen=True, kw_only=True):
     absent: list[Absence] = []
     storage: list[NodeHealth]
     backup: LastBackup | None = None
+    answered_by: str = ""
+    """The aggregator's name. Which nodes are down is its own view."""
     date: float = 0.0
     """By the clock of the aggregator that answers."""
     certificates: dict[str, float] = {}

@@ -14,33 +14,76 @@ def kind_of(*nodes: NodeHealth) -> str:
     return "ledger node" if all(node.holds == "ledger" for node in nodes) else "storage node"
 
 
+def unreached(nodes: Sequence[NodeHealth]) -> list[str]:
+    """That a node is down is only the view of whoever asked it. All else is the node's own word."""
+    return _with(nodes, "down", "stranger")
+
+
 def reaches_most(nodes: Sequence[NodeHealth]) -> bool:
     """A full disk counts as reached, since it takes a leader to apply the retention that empties it."""
     storing = [node for node in nodes if node.holds != "ledger"]
-    return len(storing) - len(_with(storing, "down", "stranger")) >= majority(len(storing))
+    return len(storing) - len(unreached(storing)) >= majority(len(storing))
+
+
+def has_changed_hands(nodes: Sequence[NodeHealth]) -> bool:
+    return len(_with(nodes, "stranger")) >= majority(len(nodes))
+
+
+def one_is_cut_off(aggregator: str, nodes: Sequence[str]) -> str:
+    return f"Aggregator {aggregator} cannot reach {', '.join(nodes)}, though others can: mend its network."
 
 
 def cannot_store(nodes: Sequence[NodeHealth]) -> str | None:
     """What stops rounds although the ledger can be read, if anything does."""
+    if why := _cannot_write(nodes):
+        return why
+    if reaches_most(nodes):
+        return None
+    return (
+        "Rounds have stopped, because most storage nodes are out of reach, though the ledger has its "
+        f"majority. Mend the network to {', '.join(unreached(nodes))}, and start any that is down."
+    )
+
+
+def _cannot_write(nodes: Sequence[NodeHealth]) -> str | None:
     if alarmed := [node for node in nodes if node.fault == "ledger_full"]:
         return f"Rounds have stopped, because {alarmed[0].detail}."
     nodes = [node for node in nodes if node.holds != "ledger"]
-    full, gone = _with(nodes, "disk"), _with(nodes, "down", "stranger")
+    full, gone = _with(nodes, "disk"), unreached(nodes)
     if len(nodes) - len(full) - len(gone) >= majority(len(nodes)):
         return None
     if not full and all(node.holds == "blobs" for node in nodes):
-        return f"Rounds have stopped, because most storage nodes are down. Start {', '.join(gone)}."
+        return (
+            f"Rounds have stopped, because most storage nodes are down. Start {', '.join(gone)}, or mend "
+            "the network to them."
+        )
     if not full:
-        return _no_majority(nodes)
+        return None
     return (
         f"Rounds have stopped, because too few storage nodes can write. Make room on {', '.join(full)} or "
         "replace the disk. `layerfold retention --versions N --thin` keeps fewer versions."
     ) + (f" Or start {', '.join(gone)}." if gone else "")
 
 
-def no_ledger(nodes: Sequence[NodeHealth]) -> str:
-    """For when the ledger does not answer."""
-    if why := cannot_store(nodes):
+def no_ledger(nodes: Sequence[NodeHealth], by_aggregator: bool = False) -> str:
+    """For when the ledger does not answer. An aggregator cannot tell whether it alone is cut off."""
+    if has_changed_hands(nodes):
+        return (
+            f"The nodes {', '.join(_with(nodes, 'stranger'))} belong to another cluster than the one that "
+            "this program began with. If they have the right disks, as after a restore, restart the "
+            "aggregators."
+        )
+    if by_aggregator and (down := _with(nodes, "down")):
+        silent = (
+            f"No {kind_of(*nodes)} answers it"
+            if len(down) == len(nodes)
+            else f"It cannot reach {', '.join(down)}"
+        )
+        return (
+            f"This aggregator cannot read the ledger. {silent}. "
+            "Others may be serving: `layerfold status` asks every server, and says what helps."
+        )
+    if why := _cannot_write(nodes):
         return why
     nodes = [node for node in nodes if node.holds != "blobs"]
     if all(node.ready for node in nodes if node.fault != "down") and any(node.ready for node in nodes):
@@ -75,6 +118,9 @@ def _no_majority(nodes: Sequence[NodeHealth]) -> str:
         said.append(f"Start {', '.join(sorted(down + strangers))}.")
     if empty:
         said.append(f"There is no ledger on the disk of {', '.join(empty)}.")
-    first = "start the nodes empty and " if down or strangers else ""
-    said.append(f"If the data is gone for good, {first}run `layerfold nodes declare-lost {' '.join(lost)}`.")
+    if not strangers:  # A stranger may be that very node, with its disk not mounted.
+        first = "start the nodes empty and " if down else ""
+        said.append(
+            f"If the data is gone for good, {first}run `layerfold nodes declare-lost {' '.join(lost)}`."
+        )
     return " ".join(said)

@@ -2,16 +2,20 @@
 
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from layerfold.aggregator.admission import limits
 from layerfold.aggregator.closing.rules import hold, unflushed
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.view import View
 from layerfold.privacy import losses
-from layerfold.protocol.operator import AggregatorHealth, VersionSummary
+from layerfold.protocol.operator import AggregatorHealth, NodeHealth, VersionSummary
+from layerfold.storage import outage
 
 STARVED_ROUNDS = 3
 LOSS_RISE_NATS = 0.01
 _SMOOTHING_VERSIONS = 3
+_LIVE_BEAT_S = 30.0
 
 
 def _listed(names: Sequence[str]) -> str:
@@ -22,6 +26,14 @@ def none_ready(members: Sequence[AggregatorHealth]) -> str | None:
     if members and all(member.trouble for member in members):
         return f"No aggregator is ready. On {members[0].name}, {members[0].trouble}."
     return None
+
+
+def is_cut_off(name: str, members: Sequence[AggregatorHealth], storage: Sequence[NodeHealth]) -> bool:
+    """This aggregator cannot store for want of nodes, while another that beats says that it can."""
+    others = (one for one in members if one.name != name and not one.trouble)
+    answering = [replace(node, fault=None) if node.fault == "down" else node for node in storage]
+    is_for_want_of_nodes = bool(outage.cannot_store(storage)) and not outage.cannot_store(answering)
+    return is_for_want_of_nodes and any(abs(one.clock_ahead_s or 0.0) < _LIVE_BEAT_S for one in others)
 
 
 def _lost_blobs(view: View, book: Book) -> list[str]:

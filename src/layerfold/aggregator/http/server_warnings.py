@@ -11,8 +11,12 @@ WRONG_CLOCK_S = 30.0
 
 
 def warnings(
-    aggregators: Sequence[AggregatorHealth], absent: Sequence[Absence], storage: Sequence[NodeHealth]
+    aggregators: Sequence[AggregatorHealth],
+    absent: Sequence[Absence],
+    storage: Sequence[NodeHealth],
+    cut_off: str | None = None,
 ) -> list[str]:
+    """`cut_off` names the aggregator that answers, if others reach the nodes that it cannot."""
     found = [f"Aggregator {one.name} is not ready: {one.trouble}." for one in aggregators if one.trouble]
     found += [
         f"On aggregator {one.name}, {words}. It is tried again, and the log has the details. "
@@ -25,6 +29,8 @@ def warnings(
         f"If it is gone for good, run `layerfold nodes forget {one.name}`."
         for one in absent
     ]
+    if cut_off:
+        found.append(outage.one_is_cut_off(cut_off, outage.unreached(storage)))
     for node in storage:
         role = outage.kind_of(node).capitalize()
         if node.recent_starts >= RESTARTS:
@@ -32,7 +38,7 @@ def warnings(
                 f"{role} {node.name} keeps restarting: {node.recent_starts} times in ten minutes. Its "
                 "log says why. Stop it until it is mended, or see `layerfold nodes replace --help`."
             )
-        elif not node.ready:
+        elif not node.ready and not (cut_off and node.fault == "down"):
             hint = ". Start it, or see `layerfold nodes replace --help`." if node.fault == "down" else ""
             found.append(f"{role} {node.name} is not ready: {node.detail}{hint}")
     if sum(node.holds == "both" for node in storage) > roles.MOST_WITH_LEDGER:

@@ -115,7 +115,9 @@ class Reporter:
             self._scores.curves([each.version for each in shown]),
         )
         useless = worth.objection(view.config.settings, book.base.privacy, book.base.layout)
-        obstacle = outage.cannot_store(storage) or diagnosis.none_ready(members)
+        name = self._aggregator.settings.name
+        is_cut_off = diagnosis.is_cut_off(name, members, storage)
+        obstacle = None if is_cut_off else outage.cannot_store(storage) or diagnosis.none_ready(members)
         return Status(
             version=book.base.version,
             layers=layers,
@@ -132,7 +134,7 @@ class Reporter:
             ),
             waiting_for=obstacle or diagnosis.waiting_for(view, book, invited, now_s()),
             stalled=bool(obstacle) or diagnosis.is_stalled(view, book, now_s()),
-            warnings=server_warnings.warnings(members, absent, storage)
+            warnings=server_warnings.warnings(members, absent, storage, name if is_cut_off else None)
             + distrust
             + ([useless] if useless else [])
             + diagnosis.warnings(layers, history[-_WARNING_HISTORY:])
@@ -162,6 +164,7 @@ class Reporter:
             backup=notes.decoded(records.BACKUP, LastBackup),
             date=date_s,
             certificates=certificates,
+            answered_by=name,
         )
 
     async def _count_kept(self, key: tuple[Retention, int]) -> int:

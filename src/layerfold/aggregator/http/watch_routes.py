@@ -40,7 +40,7 @@ class WatchRoutes:
         found = await self._survey(request, whole_number(request.query.get("history", "50"), "history"))
         if isinstance(found, Status):
             return json_answer(found)
-        refusal = Refusal(Reason.UNAVAILABLE, outage.no_ledger(found))
+        refusal = Refusal(Reason.UNAVAILABLE, outage.no_ledger(found, by_aggregator=True))
         answer = problem_answer(request, refusal)
         answer.body = msgspec.json.encode(msgspec.structs.asdict(refusal.problem) | {"storage": found})
         return answer
@@ -81,7 +81,9 @@ class WatchRoutes:
         # No token can be checked yet, so this says no more than /readyz does.
         nodes = await self._health()
         is_well = sum(node.ready for node in nodes) >= majority(len(nodes))
-        raise Unavailable(self._aggregator.trouble if is_well else outage.no_ledger(nodes))
+        raise Unavailable(
+            self._aggregator.trouble if is_well else outage.no_ledger(nodes, by_aggregator=True)
+        )
 
     def _set_gauges(self) -> None:
         aggregator, settings = self._aggregator, self._aggregator.settings
