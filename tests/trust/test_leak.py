@@ -101,8 +101,12 @@ async def test_one_command_replaces_every_secret_and_loses_no_update(
         # As if that run had been given up, and finished by hand.
         shutil.copytree(old_notes, folder / "replacing")
         before = {path: (folder / path).read_bytes() for path in secrets}
-        await until(waits_for_the_copy)
-        assert [path for path in secrets if (folder / path).read_bytes() == before[path]] == []
+
+        async def has_begun_again():
+            assert (await replace_all(1)).returncode, "it finished with nothing copied"
+            return all((folder / path).read_bytes() != before[path] for path in secrets)
+
+        await until(has_begun_again)
 
 
 async def test_notes_that_were_half_deleted_count_for_nothing(tmp_path, request):
