@@ -7,6 +7,7 @@ import numpy as np
 
 from tests.audit.checker import History, Report, check_answers
 from tests.audit.cluster import Cluster
+from tests.audit.drills.arrivals import Arrivals
 from tests.audit.drills.budgets import Budgets
 from tests.audit.drills.credentials import Credentials
 from tests.audit.drills.guards import Guards
@@ -24,8 +25,12 @@ from tests.audit.variants import MEDIUM, VARIANTS
 
 DRILL_LIMIT_S = 900
 QUICK = replace(VARIANTS["tiny"], aggregator={"commit_interval_s": 0.05, "poll_s": 0.1})
+CRAMPED = replace(
+    QUICK, tls=False, blocks=MEDIUM, lean_share=0, aggregator=QUICK.aggregator | {"memory_mb": 1}
+)
 DRILLS = {
     "manners": (Manners, VARIANTS["tiny"]),
+    "arrivals": (Arrivals, replace(CRAMPED, sizes=((3, 0, 1),) * 2)),
     "losses": (Losses, replace(VARIANTS["tiny"], sizes=((3, 0, 2), (5, 3, 2)))),
     "learning": (Learning, QUICK),
     "steering": (Steering, QUICK),
