@@ -8,6 +8,7 @@ import pytest
 from layerfold.aggregator.bodies.reader import BodyStart
 from layerfold.aggregator.counting.seats import Seats
 from layerfold.aggregator.http.upload_routes import UploadRoutes
+from layerfold.aggregator.state import archive
 from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import records, tickets
 from layerfold.protocol.reasons import Refusal
@@ -90,3 +91,15 @@ async def test_a_body_is_answered_within_a_minute_whatever_storage_does(world):
     for _ in range(5):
         server.link.trap("read")
     assert await sending in ("unavailable", "in_progress")
+
+
+@simulated
+async def test_the_cache_of_old_receipts_is_bounded_by_bytes(world):
+    [server] = await world.start(servers=1, goal=1)
+    with mock.patch.object(archive, "_CACHED_BYTES", 1, create=True):
+        for number in (1, 2, 3):
+            receipt = await counted(server, update := world.update("a"))
+            await world.published(number)
+            await asyncio.sleep(2)
+            assert await server.look_up(update) == receipt
+    assert len(server.core.archive._shard._results) == 1

@@ -300,6 +300,15 @@ def test_behind_a_jammed_cache_that_the_servers_know_nothing_of_the_next_round_i
     assert second.counted >= max(2 * first.counted, 250)
 
 
+def test_rounds_that_were_cut_grow_back_whatever_phone_s_says():
+    cluster, crowds = model(
+        replace(SMALL, phone_s=0), capacity_per_s={"cdn": 1000 / 180 / 3}, sets_files_url=False
+    )
+    assert play(cluster, crowds, 2)[-1].counted < 300
+    cluster.capacity_per_s = {}
+    assert play(cluster, crowds, 4)[-1].counted >= 950
+
+
 @pytest.mark.parametrize("slowness", [0.5, 1])
 def test_behind_a_sound_cdn_even_the_first_round_is_whole(slowness):
     cluster, crowds = model(capacity_per_s={"cdn": 1000}, slowness=slowness)

@@ -157,6 +157,6 @@ class Memo(Generic[K, T]):
             result = self._results[key] = await self._load(key)
         finally:
             del self._loading[key]
-        if len(self._results) > self.size:
+        while len(self._results) > self.size:
             self._results.popitem(last=False)
         return result

@@ -72,7 +72,8 @@ class Quota:
                 return counted
         if self._was_grounded and counted < _NEARLY * self._aim:
             return max(1, counted)
-        growth = min(1.0, settings.phone_s / 2 / trip_s) ** 2 if trip_s else 1.0
+        room_s = max(settings.phone_s, settings.deadline_s / 4)  # Or a tiny `phone_s` would keep any cut.
+        growth = min(1.0, room_s / 2 / trip_s) ** 2 if trip_s else 1.0
         return self._aim * (1 + growth) if self.is_cut else math.inf
 
     def reckon(self, seen_s: float | None, now_s: float) -> None:

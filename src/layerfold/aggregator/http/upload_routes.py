@@ -50,6 +50,8 @@ class UploadRoutes:
     def __init__(self, aggregator: Aggregator, door: Door, bodies: Bodies) -> None:
         self._aggregator, self._uploads, self._bodies = aggregator, aggregator.uploads, bodies
         self._door, self._patience = door, Patience(Reason.UNAVAILABLE)
+        self._screening = Patience(Reason.UNAVAILABLE)
+        """Apart, so that a crowd of look-ups keeps no upload out."""
         self._arrivals = Arrivals()
         self._window_ends_s = 0.0
         self._bodies_by_phone: Counter[tuple[int, str]] = Counter()
@@ -101,7 +103,7 @@ class UploadRoutes:
             self._explaining_lateness() as known,
         ):
             try:
-                return await self._patience.run_until_lifted(self._aggregator, screen_and_take)
+                return await self._screening.run_until_lifted(self._aggregator, screen_and_take)
             except Late:
                 if not start.awaits_continue and (ticket := self._aggregator.notary.signed_ticket(token)):
                     self._uploads.expect_again(upload, ticket)

@@ -22,6 +22,8 @@ from layerfold.support.tasks import each
 T = TypeVar("T")
 
 RECEIPTS_A_SHARD = 500
+_CACHED_SHARDS, _CACHED_BYTES = 128, 128 << 20
+"""As stored. With receipts of hundreds of layers, one shard has tens of megabytes."""
 
 
 def shard_of(phone: str, shards: int) -> int:
@@ -48,7 +50,7 @@ class Archive:
         self._shards_of = Memo[tuple[int, int], tuple[FileRef, ...]](
             lambda key: self._load_shard_list(key[0]), 64
         )
-        self._shard = Memo(self._load_shard, 128)
+        self._shard = Memo(self._load_shard, _CACHED_SHARDS)
         self._tallies = Memo(self._tally, 64)
 
     async def entry(self, version: int) -> tuple[records.VersionEntry | None, dict[str, int]]:
@@ -143,5 +145,6 @@ class Archive:
         raise Refusal(Reason.NO_LONGER_KNOWN, f"the receipts of round {round_number} are no longer kept")
 
     async def _load_shard(self, name: str) -> dict[str, Receipt]:
-        receipts = _decode(await self._blobs.get(name))
+        receipts = _decode(data := await self._blobs.get(name))
+        self._shard.size = max(1, min(_CACHED_SHARDS, _CACHED_BYTES // len(data)))
         return {phone_key(receipt.maker, receipt.phone): receipt for receipt in receipts}
