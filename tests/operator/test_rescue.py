@@ -206,7 +206,7 @@ async def test_a_rescue_keeps_the_storage_nodes_that_its_ledger_never_heard_of(
     await lose(cluster, lost)
     await lagging.start()
     async with connect([node.url for node in (new, *cluster.ledger_nodes)]) as storage:
-        assert await losses.declare_lost(storage, [node.name for node in lost])
+        assert await losses.declare_lost(storage, [node.name for node in lost], cluster.operator_key)
         seen = await storage.ledger.read(records.STORAGE)
         assert seen.required(records.STORAGE, records.StorageMap).nodes == {new.name: new.url}
         assert (

@@ -10,16 +10,20 @@ import pytest
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
+from layerfold.operator import losses
 from layerfold.operator.backup import back_up
 from layerfold.operator.backup_folder import Backup, Folder
+from layerfold.operator.rekey import with_new_keys
 from layerfold.operator.restore import fresh_number, restored_settings
+from layerfold.privacy.losses import Word
 from layerfold.protocol import records
 from layerfold.protocol.operator import Evaluation
 from layerfold.protocol.scores import Score
 from layerfold.protocol.settings import Retention
 from layerfold.storage import salvage
-from tests.simulation.test_recovery import BUDGET, HOUR_S, Holdings, Operator
-from tests.simulation.world import simulate
+from layerfold.trust.keys import trusted
+from tests.simulation.test_recovery import BUDGET, HOUR_S, OPERATOR, Holdings, Operator
+from tests.simulation.world import counted, simulate
 
 
 def with_operator(test):
@@ -120,6 +124,11 @@ async def test_a_restore_knows_of_an_earlier_one_on_a_clock_that_was_ahead(world
     with pytest.raises(LayerfoldError, match=f"at least {ahead}"):
         fresh_number(backup, world.date_s())
     assert fresh_number(backup, world.date_s(), above=1) > ahead
+    world.date_error_s = 2 * HOUR_S
+    with mock.patch.object(operator, "_resume"):
+        await restored(operator, backup.path)
+    with pytest.raises(LayerfoldError, match="--spent"):
+        await losses.settle(operator.link, operator.link, Word(last_version=1))
 
 
 @with_operator
@@ -210,3 +219,46 @@ async def test_nothing_is_pruned_before_resume(world, operator):
     world.new_server(0)
     await asyncio.sleep(30)
     assert world.ledger.versions() == before
+
+
+@with_operator
+async def test_a_rescue_that_lost_a_file_of_scores_can_be_backed_up(world, operator):
+    world.configure(settings=replace(world.config.settings, privacy="off", goal=8, quorum=2))
+    await operator.train()
+    number = operator.round.number
+    await asyncio.gather(*(counted(operator.server, world.update(f"scoring-{n}")) for n in range(8)))
+    await world.until(lambda: operator.round.number > number)
+    for node in world.storage.nodes:
+        node.disk.pop(operator.latest.round.scores.name, None)
+    with mock.patch.object(operator, "_resume"):
+        await operator.rescue()
+    await Backup(await taken(operator)).verify()
+
+
+@with_operator
+async def test_a_rescue_trusts_its_own_operator_and_no_key_that_the_disks_show_replaced(world, operator):
+    def replace_keys():
+        secrets = world.ledger.get(records.SECRETS, records.Secrets)
+        world.ledger.set(records.SECRETS, with_new_keys(secrets, operator.round.number))
+
+    stale = world.ledger.revision, dict(world.ledger.entries)
+    replace_keys()
+    await asyncio.sleep(5)
+    await operator.train()
+    with mock.patch.object(operator, "_resume"):
+        await operator.rescue(stale)
+    assert world.config.operators == trusted(OPERATOR)
+    with pytest.raises(LayerfoldError, match="keys replace"):
+        await losses.settle(operator.link, operator.link, Word(2))
+    replace_keys()
+    assert await losses.settle(operator.link, operator.link, Word(2))
+
+
+@with_operator
+async def test_resume_refuses_a_budget_that_cannot_teach_real_phones(world, operator):
+    with mock.patch.object(operator, "_resume"):
+        await restored(operator, await taken(operator))
+    world.configure(is_public=True)
+    with pytest.raises(LayerfoldError, match="must suit the fleet"):
+        await losses.settle(operator.link, operator.link, Word(1))
+    assert not world.config.loss.settlement

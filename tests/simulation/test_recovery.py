@@ -7,6 +7,7 @@ from collections import defaultdict
 from unittest import mock
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
@@ -25,10 +26,11 @@ from layerfold.storage.interfaces import under
 from tests.simulation.link import Link, Weather
 from tests.simulation.loop import watched
 from tests.simulation.storage import Storage
-from tests.simulation.world import KEY, counted, simulate
+from tests.simulation.world import counted, simulate
 
 BUDGET = BudgetSettings(epsilon=8, rounds=200, layers=3)
 HOUR_S = 3600
+OPERATOR = Ed25519PrivateKey.from_private_bytes(bytes([1] * 32))
 
 
 class Holdings:
@@ -149,7 +151,7 @@ class Operator:
 
         async def command(above=None):
             if records.ROUND not in self.world.ledger.entries:
-                await restore(self.link, self.link, Backup(path), KEY, above=above)
+                await restore(self.link, self.link, Backup(path), OPERATOR, above=above)
 
         try:
             await self._killed_at_first(command)
@@ -170,7 +172,7 @@ class Operator:
         async def command():
             while not ledger.get(records.RESCUE, records.Rescue).is_finished:
                 seen = ledger.read(under(records.LIVE))
-                await losses.finish(self.link, self.link, Holdings(storage, self.link), seen)
+                await losses.finish(self.link, self.link, Holdings(storage, self.link), seen, OPERATOR)
 
         await self._killed_at_first(command)
         for node in storage.nodes:

@@ -60,6 +60,8 @@ def resume(
         raise LayerfoldError(f"--spent takes an epsilon from 0 to {MAX_EPSILON}")
     word, paid = Word(last_version, spent, without_privacy), None
     if word != Word():
+        # Only an aggregator knows whether real phones can reach the cluster, and it says so as it joins.
+        with_aggregators(config, lambda client: client.status(history=0))
         paid = with_storage(load(config), lambda ledger, blobs: settle(ledger, blobs, word))
 
     async def work(client: "OperatorClient") -> None:

@@ -132,14 +132,19 @@ def declare_lost(
 
     It waits for the ledger to start, and can be run again.
     """
+    from layerfold.cli._operator import load
     from layerfold.operator import losses
+    from layerfold.trust.keys import load_key
+
+    key = load_key(load(config).key_path)
 
     async def declare(cluster: "Cluster") -> None:
-        if await losses.declare_lost(cluster, names) and not json:
+        if await losses.declare_lost(cluster, names, key) and not json:
             print(
                 "The ledger may have gone back, so the cluster is paused and ships nothing. Start the "
-                "aggregators, withdraw again any key that was withdrawn lately, release a version, and see "
-                "`layerfold status`. Today's versions are kept until `layerfold retention` is set again."
+                "aggregators, revoke again any key that was revoked lately, run `layerfold keys replace "
+                "ROOT_KEY`, release a version, and see `layerfold status`. "
+                "Today's versions are kept until `layerfold retention` is set again."
             )
         elif not json:
             print("The ledger is running, and has not gone back.")

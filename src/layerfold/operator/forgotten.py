@@ -43,6 +43,8 @@ class Found(NamedTuple):
     """It has the highest privacy account."""
     highest: int
     """Of all the numbers that show anywhere."""
+    has_newer_key: bool
+    """A later version was signed with a key that the ledger does not have."""
 
 
 async def versions(
@@ -56,7 +58,7 @@ async def versions(
     readable = await source.whole(named | {name for name in markers if number_in(name) > last.version})
     data = dict(await each(sorted(readable), lambda name: _read(source, name), at_once=8))
     manifests = {name: decode_manifest(data[name]) for name in named & readable}
-    said = (msgspec.json.decode(data[name], type=VersionRef) for name in markers & readable)
+    said = {msgspec.json.decode(data[name], type=VersionRef) for name in markers & readable}
     marked = _marked({ref.manifest for ref in said}, manifests, last)
     unmarked, has_rival = _unmarked(manifests, marked[-1] if marked else last.manifest)
 
@@ -79,6 +81,7 @@ async def versions(
         await _checked(source, base, manifests[base.ref.manifest]),
         dearest(manifest for name, manifest in manifests.items() if manifest.round or name in ours),
         max([opened.number, *map(number_in, named | markers)]),
+        any(entry_for(name).ref not in said for name in marked),
     )
 
 
@@ -120,7 +123,7 @@ def _unmarked(manifests: Mapping[str, Manifest], last: str) -> tuple[list[str], 
 
 def _files(entry: records.VersionEntry, manifest: Manifest, *flags: str) -> set[str]:
     """Those that these flags add to what every listed version has."""
-    bare = replace(entry, has_weights=False, has_receipts=False, has_state=False)
+    bare = replace(entry, has_weights=False, has_receipts=False, has_state=False, has_scores=False)
     flagged = replace(bare, **dict.fromkeys(flags, True))
     return set(garbage.version_files(flagged, manifest)).difference(garbage.version_files(bare, manifest))
 
@@ -139,6 +142,7 @@ async def _as_kept(
                 has_weights=entry.has_weights and _files(entry, manifest, "has_weights") <= whole,
                 has_state=entry.has_state and _files(entry, manifest, "has_weights", "has_state") <= whole,
                 has_receipts=entry.has_receipts and _files(entry, manifest, "has_receipts") <= whole,
+                has_scores=entry.has_scores and _files(entry, manifest, "has_scores") <= whole,
             )
             for entry, manifest in some
         ]

@@ -9,6 +9,7 @@ import contextlib
 import time
 from collections.abc import Collection
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import json
 from msgspec.structs import asdict, replace
 
@@ -16,22 +17,24 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator import forgotten
 from layerfold.operator.catalogue import current_round, shipping
 from layerfold.operator.restore import renumbered
-from layerfold.privacy import losses
-from layerfold.protocol import names, numbering, records
+from layerfold.privacy import losses, worth
+from layerfold.protocol import names, numbering, records, tokens
+from layerfold.protocol.maker_keys import require_own_keys
 from layerfold.protocol.messages import Manifest, Receipt, Unhonoured, VersionRef
 from layerfold.protocol.privacy import BudgetSettings, Loss, Settlement
 from layerfold.protocol.settings import RoundSettings
-from layerfold.protocol.weights import decode_manifest, sign_manifest
+from layerfold.protocol.weights import decode_manifest, sign_manifest, signing_key
 from layerfold.storage import Cluster, membership, paging, salvage, transactions
 from layerfold.storage.garbage import number_in
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
+from layerfold.trust.keys import trusted
 
 _ATTEMPTS = 10
 _PATIENCE_S = 120.0
 _KEYS = records.ROUND, records.CONFIG, records.SECRETS, records.STORAGE, records.RELEASE, records.RESCUE
 
 
-async def declare_lost(cluster: Cluster, lost: Collection[str]) -> bool:
+async def declare_lost(cluster: Cluster, lost: Collection[str], operator_key: Ed25519PrivateKey) -> bool:
     """Return once the ledger runs. Says whether the cluster now waits for `resume`."""
     await membership.declare_lost(cluster, lost)
     deadline_s = time.monotonic() + _PATIENCE_S
@@ -45,7 +48,8 @@ async def declare_lost(cluster: Cluster, lost: Collection[str]) -> bool:
                 config = seen.decoded(records.CONFIG, records.Config)
                 return losses.holds_the_round(config.loss if config else None)
             cluster.blobs.use(seen.required(records.STORAGE, records.StorageMap))
-            await finish(cluster.ledger, cluster.blobs, await salvage.Witnesses.of(cluster, lost), seen)
+            source = await salvage.Witnesses.of(cluster, lost)
+            await finish(cluster.ledger, cluster.blobs, source, seen, operator_key)
         except Unavailable as error:
             if time.monotonic() > deadline_s:
                 raise Unavailable(f"{error}. See `layerfold nodes list`, and run this again") from None
@@ -69,7 +73,9 @@ async def _take_newest_nodes(cluster: Cluster, seen: Snapshot, rescue: records.R
     await cluster.ledger.write(transactions.recall(seen, puts))
 
 
-async def finish(ledger: Ledger, blobs: Blobs, source: forgotten.Holdings, seen: Snapshot) -> None:
+async def finish(
+    ledger: Ledger, blobs: Blobs, source: forgotten.Holdings, seen: Snapshot, operator_key: Ed25519PrivateKey
+) -> None:
     """List what is left, and go on from the newest whole version under a new number, unless `seen` is old."""
     rescue = replace(seen.required(records.RESCUE, records.Rescue), has_nodes=True, is_finished=True)
     if records.ROUND not in seen.entries:
@@ -83,6 +89,7 @@ async def finish(ledger: Ledger, blobs: Blobs, source: forgotten.Holdings, seen:
     opened, listed = current_round(seen), await paging.version_entries(ledger)
     config = seen.required(records.CONFIG, records.Config)
     secrets = seen.required(records.SECRETS, records.Secrets)
+    require_own_keys(trusted(operator_key), config.makers, secrets.keyring)
     found = await forgotten.versions(source, listed, opened, secrets)
     changes = {
         records.version_key(version): json.encode(entry)
@@ -101,11 +108,13 @@ async def finish(ledger: Ledger, blobs: Blobs, source: forgotten.Holdings, seen:
     was_published = opened.number in found.entries
     entry = await _store(blobs, seen, found.base, found.weights, found.known, number)
     entry = entry if was_published else await _with_dropped(ledger, blobs, seen, entry)
+    loss = _loss(opened, config, found.known, entry.ref)
     config = replace(
         config,
         settings=_last_settings(opened, config, found.known),
         paused=True,
-        loss=_loss(opened, config, found.known, entry.ref),
+        loss=replace(loss, replaced_key=_manifest_key(secrets)) if found.has_newer_key else loss,
+        operators=trusted(operator_key),
         release_floor=number,
         kept_through=number,
     )
@@ -115,6 +124,10 @@ async def finish(ledger: Ledger, blobs: Blobs, source: forgotten.Holdings, seen:
         records.SECRETS: json.encode(secrets.came_back(opened.number, number)),
     }
     await ledger.write(transactions.jump(seen, entry, _round_after(entry, opened, config), config, more))
+
+
+def _manifest_key(secrets: records.Secrets) -> str:
+    return tokens.public_hex(signing_key(secrets))
 
 
 def _last_settings(opened: records.Round, config: records.Config, known: Manifest) -> RoundSettings:
@@ -197,6 +210,14 @@ async def settle(ledger: Ledger, blobs: Blobs, word: losses.Word) -> Settlement 
             latest = numbering.after_jump(max(said, opened.number, config.release_floor), time.time())
         known = decode_manifest(await blobs.get(loss.manifest or opened.base.manifest))
         paid = losses.settle(loss, known, word, latest + 1, opened.settings.budget, config.settings.budget)
+        secrets = seen.required(records.SECRETS, records.Secrets)
+        if loss.replaced_key == _manifest_key(secrets):
+            raise LayerfoldError(
+                "the ledger's signing key has been replaced since, so it may have leaked, and phones refuse "
+                "it: first run `layerfold keys replace ROOT_KEY`"
+            )
+        if config.is_public and (why := worth.refusal(config.settings, known.privacy, known.layout)):
+            raise LayerfoldError(f"not resumed. {why}")
         after = replace(config, loss=None)
         if paid:
             settled = replace(loss, settlement=paid, repeats_numbers=False)
@@ -206,7 +227,6 @@ async def settle(ledger: Ledger, blobs: Blobs, word: losses.Word) -> Settlement 
             entry = await _store(blobs, seen, opened.base, base, base, latest)
             entry = await _with_dropped(ledger, blobs, seen, entry)
             after = replace(after, release_floor=max(latest, config.release_floor))
-            secrets = seen.required(records.SECRETS, records.Secrets)
             secrets = replace(secrets, lost_rounds=(*secrets.lost_rounds, (opened.number, latest)))
             more = {records.SECRETS: json.encode(secrets)}
             transaction = transactions.jump(seen, entry, _round_after(entry, opened, after), after, more)

@@ -54,6 +54,7 @@ def _lost_rounds(backup: Backup) -> tuple[Manifest, Loss]:
             manifests.append(backup.folder.manifest(index))
     known, newest = record.dearest(manifests), indexes[-1]
     is_unsure = known.version != newest.versions[-1].ref.version or bool(backup.listing.damaged_newer())
+    is_unsure |= max(backup.folder.numbers_under("restored"), default=0) > known.version
     loss = Loss(
         version=newest.versions[-1].ref.version,
         manifest="",

@@ -391,6 +391,8 @@ class VersionEntry(Struct, frozen=True, kw_only=True):
     """The optimiser's state, which goes with the weights or sooner."""
     comparisons: tuple[Comparison, ...] = ()
     """Those in which it was the candidate, oldest first. The last of all is in the config instead."""
+    has_scores: bool = True
+    """Only a rescue clears this, when the file went with the lost disks."""
     unhonoured: FileRef | None = None
     """Of a version that a rescue published: the receipts that it knew in the round that it dropped."""
 

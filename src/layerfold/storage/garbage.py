@@ -77,7 +77,7 @@ def marker(ref: VersionRef) -> tuple[str, bytes]:
 def version_files(entry: records.VersionEntry, manifest: Manifest) -> Iterator[str]:
     yield entry.ref.manifest
     yield marker(entry.ref)[0]
-    if manifest.round and manifest.round.scores:
+    if entry.has_scores and manifest.round and manifest.round.scores:
         yield manifest.round.scores.name
     if entry.has_weights:
         layers = (file for layer in manifest.layers for file in layer.weights())
