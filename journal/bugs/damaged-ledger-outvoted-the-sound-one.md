@@ -14,3 +14,6 @@
 - **Tests.** `test_a_damaged_database_that_was_copied_is_replaced_on_both_nodes` and the two after it, in `tests/storage/test_damage.py`.
 - **Cost.** A starting member reads two witnesses' ledgers and not one. The 10 s comparison is six small calls. A client asks a node every 10 s whether it
   still serves. If a record without a checksum is damaged and no third copy can decide, the ledger waits for an operator.
+- **A bug in the first version of this fix.** A founder's database counted as a copy until all had agreed, and the first two founders often served before the
+  third ran. They then had no vote for six hours, and one damaged old record stopped the ledger. The new test found it, by failing one time in two.
+  Founders now count as originals, and a copy compares again as soon as enough members serve (`test_every_member_comes_to_have_a_vote_on_the_copies`).

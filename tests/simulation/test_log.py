@@ -11,6 +11,7 @@ import pytest
 
 from layerfold.aggregator.closing.replay import Replayer
 from layerfold.aggregator.counting import backlog
+from layerfold.errors import Unavailable
 from layerfold.learning.sums import squeezed
 from layerfold.protocol import records
 from layerfold.protocol.operator import Absence
@@ -195,6 +196,10 @@ async def test_an_aggregator_with_another_seal_key_does_not_join(world):
     await asyncio.sleep(5)
     assert "seal key" in stranger.core.trouble
     assert await stranger.upload(world.update("a")) == "unavailable"
+    tracker = stranger.core.tracker
+    for read in (tracker.fresh_in_time, tracker.fresh_soon, tracker.lately):  # for `latest` and look-ups
+        with pytest.raises(Unavailable, match="seal key"):
+            await read()
 
 
 @simulated

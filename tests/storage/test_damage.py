@@ -1,12 +1,16 @@
 """A bit flips in the database of a running member."""
 
 import asyncio
+import contextlib
+import os
+import re
 
 import pytest
 
 from layerfold.errors import Unavailable
 from layerfold.storage import checksums, gateway
 from layerfold.storage.client.ledger import LedgerClient
+from layerfold.storage.client.peer import Peer
 from layerfold.storage.interfaces import Transaction
 from layerfold.storage.node.etcd.comparison import Copy, Witness, judge
 from tests.storage.rig import Rig, until
@@ -23,6 +27,16 @@ async def flip_a_bit(node, text, database="etcd/member/snap/db"):
         while (start := data.find(text, start + 1)) >= 0:
             file.seek(start + 3)
             file.write(bytes([text[3] ^ 1]))
+
+
+async def until_it_shows(node, shows):
+    """etcd answers from a buffer for a moment after a record has reached its file."""
+    url = (await node.info()).ledger_url + gateway.TXN
+
+    async def has_shown():
+        return shows(*(await node.rig.peers.call(url, gateway.read_request("x"), gateway.Reply, 5)).found)
+
+    await until(has_shown)
 
 
 async def write_as_an_older_release(rig, key, value):
@@ -46,6 +60,7 @@ async def test_a_damaged_record_is_never_served(tmp_path, has_checksum):
         rotten = rig.nodes[0]
         await (rig.set({"x": KEPT}) if has_checksum else write_as_an_older_release(rig, "x", KEPT))
         await flip_a_bit(rotten, KEPT)
+        await until_it_shows(rotten, lambda item: KEPT not in item.value)
         with pytest.raises(Unavailable):
             await LedgerClient(rig.peers, only=rotten.url, deadline_s=0.5).read("x")
         clients = [LedgerClient(rig.peers) for _ in range(12)]
@@ -116,3 +131,43 @@ def test_only_databases_of_their_own_origin_vote():
     assert verdict(right, wrong) == verdict(right, right, wrong, wrong) == "disputed"
     assert verdict(right, wrong, wrong, copied=[2]) == verdict(wrong, wrong, right, copied=[0]) == "disputed"
     assert verdict(right, Copy(7, frozenset([1]))) == "disputed", "a record has vanished"
+
+
+async def misread_a_revision(rig, rotten):
+    """Return the wrong revision that this member gives for "x"."""
+    await rig.set({"x": KEPT})
+    revision, path = (await rig.ledger.read("x")).revision_of("x"), rotten.data / "etcd/member/snap/db"
+    assert revision < 64
+    stored = b"\x0a\x01x\x10%c\x18%c" % (revision, revision)  # the key, and when it was made and changed
+    await until(lambda: stored in path.read_bytes())
+    with path.open("r+b") as file:
+        for found in re.finditer(re.escape(stored), file.read()):
+            os.pwrite(file.fileno(), bytes([revision ^ 64]), found.end() - 1)
+    await until_it_shows(rotten, lambda item: item.mod_revision != revision)
+    return revision ^ 64
+
+
+def preferring(rig, node, monkeypatch):
+    monkeypatch.setattr(Peer, "round_trip_s", property(lambda peer: 0.001 + (peer.url != node.url)))
+    return LedgerClient(rig.peers)
+
+
+async def test_a_write_that_landed_on_one_damaged_member_alone_is_not_confirmed(tmp_path, monkeypatch):
+    async with Rig(tmp_path, 3) as rig:
+        rotten = rig.nodes[0]
+        wrong, client = await misread_a_revision(rig, rotten), preferring(rig, rotten, monkeypatch)
+        with contextlib.suppress(Unavailable):
+            assert not await client.write(Transaction("commit", {"x": wrong}, {"receipt": b"1"}))
+        assert "receipt" not in (await until(lambda: client.read("receipt"))).entries
+        await until(lambda: "ledger_set_aside" in rotten.log.read_text())
+
+
+async def test_every_member_comes_to_have_a_vote_on_the_copies(tmp_path):
+    async def all_are_original():
+        return all([(await node.info()).report.original for node in rig.nodes])
+
+    async with Rig(tmp_path, 5) as rig:
+        assert await all_are_original(), "founders"
+        rig.nodes[0].wipe()
+        await rig.start(rig.nodes[0])
+        await until(all_are_original)

@@ -72,7 +72,7 @@ class Aggregator:
         self._ledger = MonotonicLedger(ledger)
         self.supervisor = Supervisor(fatal=(LayerfoldError,), but_not=(Unavailable, Refusal))
         process = secrets.token_hex(4)
-        self.tracker = Tracker(self._ledger, blobs, settings, process)
+        self.tracker = Tracker(self._ledger, blobs, settings, process, seal_key.fingerprint)
         self._presence = Presence(settings, self.tracker, new_id, self._describe)
         self.archive = Archive(self._ledger, blobs)
         self.notary = Notary(self.tracker, seal_key)

@@ -73,10 +73,15 @@ def now_s() -> float:
 
 class Tracker:
     def __init__(
-        self, ledger: MonotonicLedger, blobs: Blobs, settings: AggregatorSettings, process: str
+        self,
+        ledger: MonotonicLedger,
+        blobs: Blobs,
+        settings: AggregatorSettings,
+        process: str,
+        fingerprint: str,
     ) -> None:
         self.ledger, self.blobs, self._settings = ledger, blobs, settings
-        self._pooling = Pooling(process)
+        self._pooling, self._fingerprint = Pooling(process), fingerprint
         self.my_id = ""
         self.take_beat: Callable[[str], Transaction | None] = lambda label: None
         """Each call goes through the ledger's log anyway, so it carries a beat if this has one."""
@@ -95,7 +100,7 @@ class Tracker:
 
     async def fresh_soon(self) -> State:
         """The same for a request, which can wait `poll_s`, so that any number share it."""
-        return await self.fresh(0.0 if self._take_prompt_read() else self._settings.poll_s)
+        return self._own(await self.fresh(0.0 if self._take_prompt_read() else self._settings.poll_s))
 
     async def fresh_in_time(self, phone: str | None = None) -> State:
         """The same for a phone. In a round that spreads its invitations over minutes, it causes no read.
@@ -105,7 +110,7 @@ class Tracker:
         if phone and self.state and not self.state.view.is_booked:
             self._claims_asked.append(self.state.view.round.claims + phone)
         if self.state and is_paced(self.state.book) and self.spacing_s > self._settings.poll_s:
-            return await self.fresh(self.spacing_s, _PATIENT_CROWD)
+            return self._own(await self.fresh(self.spacing_s, _PATIENT_CROWD))
         return await self.fresh_soon()
 
     def _take_prompt_read(self) -> bool:
@@ -125,7 +130,13 @@ class Tracker:
         The others may have been rescued or restored since, and would contradict it.
         """
         is_old = now_s() - self.read_at_s > self._settings.give_up_s
-        return await (self.fresh() if is_old else self.recent())
+        return self._own(await (self.fresh() if is_old else self.recent()))
+
+    def _own(self, state: State) -> State:
+        """A ledger with another seal key may be another cluster's, so no request is answered from it."""
+        if state.view.seal not in (None, self._fingerprint):
+            raise Unavailable("this server's seal key is not the cluster's")
+        return state
 
     async def with_every_beat(self, state: State) -> State:
         """For an operator's eyes. Nothing that runs all the time may ask for this."""

@@ -13,8 +13,9 @@ from typing import NamedTuple
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
-from layerfold.storage import gateway, messages
+from layerfold.storage import checksums, gateway, messages
 from layerfold.storage.client.peers import Down, Peers, Rejected
+from layerfold.storage.client.second_opinion import SecondOpinion
 from layerfold.storage.interfaces import Snapshot, Span, Transaction, under
 
 DEADLINE_S = 5.0
@@ -63,6 +64,10 @@ class LedgerClient:
         self._vouched: dict[str, _Vouched] = {}
         self._confirmed: set[int] = set()
         """Hashes of records without a checksum that two members have given alike."""
+        self._second_opinion = SecondOpinion(self._call)
+        self._names: dict[str, str] = {}
+        self._barred_until_s: dict[str, float] = {}
+        """Members that may have applied a write which the others refused. A read would find it there."""
         self._recent_s: deque[float] = deque([0.0] * 5, maxlen=5)
 
     async def read(self, *keys: str | Span, after: Transaction | None = None) -> Snapshot:
@@ -71,11 +76,11 @@ class LedgerClient:
         # version is the latest, so their read goes through the log, as part of a write that may be empty.
         if under(records.LIVE) in keys and not (after and after.puts):
             request.success.append(gateway.Operation(request_delete_range=gateway.Range(NEVER_WRITTEN)))
-        return await self._send(request)
+        return await self._send(request, after)
 
     async def write(self, transaction: Transaction) -> int | None:
         copies: list[str] = []
-        reply = await self._send(gateway.write_request(transaction), copies.append)
+        reply = await self._send(gateway.write_request(transaction), transaction, copies.append)
         if reply.applied:
             return reply.revision
         if (key := transaction.witness) and len(copies) > 1:
@@ -84,7 +89,41 @@ class LedgerClient:
                 return found.revision
         return None
 
-    async def _send(self, request: gateway.Request, on_copy: Callable[[str], object] = str) -> Snapshot:
+    async def _send(
+        self, request: gateway.Request, written: Transaction | None, on_copy: Callable[[str], object] = str
+    ) -> Snapshot:
+        url, reply = await self._first_answer(request, on_copy)
+        if reply.applied and written and written.guards and written.puts and written.label != "beat":
+            await self._confirm_write(url, written, reply.revision)
+        return reply
+
+    async def _confirm_write(self, url: str, written: Transaction, revision: int) -> None:
+        """Each member compares the guards with its own disk, so a damaged one can apply a write alone.
+
+        Of fewer than three members none may be lost, and the second may still be joining.
+        """
+        if self._only or len(self._peers.map.voters) < 3:
+            return
+        key, value = min(written.puts.items(), key=lambda put: len(put[1]))
+        item = gateway.KeyValue(key.encode(), revision, checksums.added(key.encode(), value))
+        reads = gateway.reads_at(gateway.read_request(key), revision)
+        others = [other for name, other in self._peers.map.voters.items() if name != self._names.get(url)]
+        try:
+            await self._second_opinion.require(
+                sorted(others, key=self._rank), reads, [item], self._deadline_s / 2
+            )
+        except Unavailable as error:
+            self._barred_until_s[url] = time.monotonic() + REVOUCH_S
+            await self._doubt(url)
+            raise Unavailable(f"the ledger did not confirm a write ({url}: {error})") from None
+
+    async def _doubt(self, url: str) -> None:
+        with contextlib.suppress(Unavailable):
+            await self._peers.call(url + messages.DOUBT, True, bool, PATIENCE_S)
+
+    async def _first_answer(
+        self, request: gateway.Request, on_copy: Callable[[str], object]
+    ) -> tuple[str, Snapshot]:
         urls = [self._only] if self._only else self._nearest_first()
         voters, deadline = self._peers.map.voters, time.monotonic() + self._deadline_s
         asked: dict[asyncio.Task[Snapshot], tuple[str, float]] = {}
@@ -115,7 +154,7 @@ class LedgerClient:
                         self._shunned_until |= dict.fromkeys(passed_over, time.monotonic() + SHUNNED_S)
                         self._shunned_until.pop(url, None)
                         self._waited(time.monotonic() - asked_at)
-                        return reply
+                        return url, reply
                 if done and turn % len(urls) == 0:
                     await asyncio.sleep(PAUSE_S)
         finally:
@@ -132,60 +171,42 @@ class LedgerClient:
 
     def _nearest_first(self) -> list[str]:
         """A near member reaches etcd's leader about as soon as this client could."""
-
-        def rank(url: str) -> tuple[bool, float]:
-            peer = self._peers.at(url)
-            is_bad = peer.is_silent or time.monotonic() < self._shunned_until.get(url, 0.0)
-            if url == self._preferred:
-                return is_bad, peer.round_trip_s / 2 - ALIKE_S
-            return is_bad, peer.round_trip_s + random.uniform(0, ALIKE_S)
-
         self._peers.sound()
         # A single node that has moved can say so only at its new address.
-        return sorted(self._peers.ledger_urls, key=rank) + self._peers.unlisted_urls
+        return sorted(self._peers.ledger_urls, key=self._rank) + self._peers.unlisted_urls
+
+    def _rank(self, url: str) -> tuple[bool, float]:
+        peer = self._peers.at(url)
+        is_bad = peer.is_silent or time.monotonic() < self._shunned_until.get(url, 0.0)
+        if url == self._preferred:
+            return is_bad, peer.round_trip_s / 2 - ALIKE_S
+        return is_bad, peer.round_trip_s + random.uniform(0, ALIKE_S)
 
     def _patience_s(self) -> float:
         """When every node is slow, each copy is one more entry for the log that is already behind."""
         return max(PATIENCE_S, min(3 * statistics.median(self._recent_s), self._deadline_s / 2))
 
     async def _ask(self, url: str, request: gateway.Request) -> Snapshot:
+        if time.monotonic() < self._barred_until_s.get(url, 0.0):
+            raise Unavailable("no second member confirmed its last write")
         reply = await self._call(url, request)
         try:
             return await self._checked(url, request, reply)
         except gateway.Damaged:
-            with contextlib.suppress(Unavailable):
-                await self._peers.call(url + messages.DOUBT, True, bool, PATIENCE_S)
+            await self._doubt(url)
             raise
 
     async def _checked(self, url: str, request: gateway.Request, reply: gateway.Reply) -> Snapshot:
         snapshot, unchecked = reply.opened()
         if unconfirmed := {item for item in unchecked if hash(item) not in self._confirmed}:
-            await self._confirm(url, gateway.reads_at(request, snapshot.revision), unconfirmed)
+            info = await self._peers.info(url, DEADLINE_S)
+            if others := [other for name, other in info.map.voters.items() if name != info.name]:
+                reads = gateway.reads_at(request, snapshot.revision)
+                await self._second_opinion.require(others, reads, unconfirmed, self._deadline_s / 2)
             if len(self._confirmed) > REMEMBERED_RECORDS:
                 self._confirmed.clear()
             self._confirmed.update(map(hash, unchecked))
         return snapshot
-
-    async def _confirm(self, url: str, reads: gateway.Request, items: set[gateway.KeyValue]) -> None:
-        """Return once a second member has given the same, or if the ledger has no second."""
-        info = await self._peers.info(url, DEADLINE_S)
-        voters = info.map.voters
-        if len(voters) == 1:
-            return
-        others = [other for name, other in voters.items() if name != info.name]
-        calls = [asyncio.create_task(self._call(other, reads)) for other in others]
-        failure = Unavailable("no second member confirms its records")
-        try:
-            for call in asyncio.as_completed(calls):
-                with contextlib.suppress(Unavailable):
-                    if items.issubset((await call).found):
-                        return
-                    failure = gateway.Damaged("its records differ from another member's")
-        finally:
-            for task in calls:
-                task.cancel()
-            await asyncio.gather(*calls, return_exceptions=True)
-        raise failure
 
     async def _call(self, url: str, request: gateway.Request) -> gateway.Reply:
         endpoint, until_s, at_most_until_s = self._vouched.get(url, _Vouched())
@@ -199,6 +220,7 @@ class LedgerClient:
                 self._peers.use(records.StorageMap(self._peers.nodes, info.ledger_nodes))  # It has moved.
             if not info.serving:
                 raise Unavailable(info.detail)
+            self._names[url] = info.name
             endpoint, at_most_until_s = info.ledger_url, time.monotonic() + REVOUCH_S
         try:
             reply = await self._peers.call(

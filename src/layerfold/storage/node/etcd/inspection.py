@@ -13,7 +13,7 @@ from layerfold.storage.messages import NodeInfo
 from layerfold.storage.node.etcd import comparison, folder
 from layerfold.storage.node.etcd.admin import EVERYTHING, TIMEOUT_S, EtcdAdmin
 from layerfold.storage.node.etcd.comparison import Witness
-from layerfold.storage.node.etcd.joining import Survey
+from layerfold.storage.node.etcd.joining import Survey, survey
 from layerfold.storage.node.state import NodeState
 
 COPIED = -1
@@ -30,21 +30,34 @@ class Inspection:
         self._state, self._peers, self._data = state, peers, state.data
         self._own = EtcdAdmin(peers, state.settings.etcd_client_url)
 
-    def before_start(self) -> None:
-        found = folder.database_id(self._data)
-        self._data.remember(database_id=(found and (self._data.memory.database_id or found)) or COPIED)
+    def before_start(self, is_founder: bool) -> None:
+        """A founder's database, and one that an older release left, is taken to be the member's own."""
+        if is_founder or not folder.database_id(self._data):
+            self._data.remember(database_id=0 if is_founder else COPIED)
+        self._note_database()
+
+    def _note_database(self) -> int:
+        found, noted = folder.database_id(self._data), self._data.memory.database_id
+        self._data.remember(database_id=found if noted in (0, found) else COPIED)
+        return found
 
     @property
     def has_new_database(self) -> bool:
         return self._data.memory.database_id not in (COPIED, folder.database_id(self._data))
 
+    async def may_become_original(self) -> bool:
+        """Whether it is a copy, and enough members now serve for a comparison to end that."""
+        if self._data.memory.database_id != COPIED:
+            return False
+        serving = [info for info in (await survey(self._state, self._peers)).values() if info.serving]
+        originals = sum(bool(info.report and info.report.original) for info in serving)
+        return originals >= 2 or len(serving) + 1 == len(self._state.map.voters)
+
     async def of_everything(self, others: Survey) -> Finding:
         """Also has the members whose copies differ or are damaged look at their own."""
         state, voters = self._state, self._state.map.voters
         mine = await self._own.copy(EVERYTHING)
-        database_id = folder.database_id(self._data)
-        if self.has_new_database:
-            self._data.remember(database_id=COPIED)
+        database_id = self._note_database()
         me = Witness(mine, self._data.memory.database_id != COPIED)
         state.amend_report(original=me.is_original)
 

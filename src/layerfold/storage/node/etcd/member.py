@@ -175,7 +175,7 @@ class Member:
         state, self._has_joined, self._was_judged = self._state, False, False
         state.metrics.etcd_starts.inc()
         state.say("member", "catching up with the ledger")
-        self._inspection.before_start()
+        self._inspection.before_start(is_founder=bool(launch.founding_token))
         try:
             stop = await self._run_etcd(launch)
         except BaseException:
@@ -337,6 +337,8 @@ class Member:
         for witness in found.values():
             if state.serving and witness.serving and not await self._inspection.agrees_on_live_keys(witness):
                 state.is_doubted = True
+        if state.serving and await self._inspection.may_become_original():
+            state.is_doubted = True
         return None
 
     async def _look_at_peer_ports(self) -> float:
