@@ -10,6 +10,7 @@ from transformers import AutoModelForCausalLM, AutoTokenizer
 from layerfold.client import Client
 from layerfold.client.training import Trainer
 from layerfold.client.training_budget import Device, measure
+from layerfold.client.training_loss import next_token_loss
 from layerfold.client.training_round import train_and_submit
 from layerfold.client.training_text import Text, context_length, text_files
 from layerfold.errors import LayerfoldError
@@ -45,9 +46,6 @@ async def main(options):
         raise LayerfoldError(f"{options.folder} needs at least {PHONES * usual.window} tokens of text")
     module = AutoModelForCausalLM.from_pretrained(options.model)
 
-    def loss(batch):
-        return module(batch, labels=batch, use_cache=False).loss
-
     # An app ships with its root_key. This one runs on the operator's machine, and asks.
     pins = await OperatorClient(cluster.aggregators, cluster.operator_token(), cluster.ssl_context()).pins()
 
@@ -55,11 +53,11 @@ async def main(options):
         # A real phone gets its token from its maker. A local test cluster holds the makers' keys.
         maker = f"maker-{index % 2}"
         token = tokens.sign(cluster.load_maker_keys()[maker], "phone", maker=maker, subject=f"phone-{index}")
-        return Client(cluster.aggregators, token, ca=cluster.ssl_context(), **pins)
+        return Client(cluster.aggregators, token, ca=cluster.ssl_context(), use_cdn=False, **pins)
 
     async with phone(0) as client:
         manifest = await client.manifest(await client.latest())
-    trainer = Trainer(module, manifest.layout, loss)
+    trainer = Trainer(module, manifest.layout, next_token_loss(module))
     largest = text.windows(min(usual.window, context_length(module) or usual.window))[0][None]
     costs = measure(trainer, largest)
 

@@ -4,6 +4,7 @@ import socket
 import subprocess
 import sys
 from itertools import count
+from pathlib import Path
 from types import SimpleNamespace
 
 import ml_dtypes
@@ -16,7 +17,6 @@ from layerfold.client import Body, Client, Timeouts, open_session
 from layerfold.client.body import Piece
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol.reasons import Reason, Refusal
-from layerfold.support import files
 from layerfold.trust.authority import Authority
 from tests.client.fake_aggregator import MANIFEST_KEY
 from tests.support.python_tls import server_context
@@ -118,7 +118,7 @@ async def test_the_cache_spares_unchanged_layers_and_drops_replaced_ones(fake, t
 
 async def test_room_for_one_version_is_enough_and_none_at_all_loses_nothing(fake, tmp_path, monkeypatch):
     layers = {refs.float32.name: refs.float32.size_bytes for refs, _ in fake.layers.values()}
-    room_bytes, write = 1.2 * sum(layers.values()), files.write
+    room_bytes, write = 1.2 * sum(layers.values()), Path.write_bytes
 
     def write_if_room(path, data, **options):
         if sum(each.stat().st_size for each in tmp_path.glob("v*")) + len(data) > room_bytes:
@@ -129,7 +129,7 @@ async def test_room_for_one_version_is_enough_and_none_at_all_loses_nothing(fake
         async with Client(fake.url, "token", cache_dir=cache_dir) as client:
             np.testing.assert_equal((await client.download(fake.ref)).tensors, fake.tensors)
 
-    monkeypatch.setattr(files, "write", write_if_room)
+    monkeypatch.setattr(Path, "write_bytes", write_if_room)
     await download(tmp_path)
     fake.publish(2)
     await download(tmp_path)

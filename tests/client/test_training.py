@@ -1,11 +1,13 @@
 import copy
 import functools
+import warnings
 from types import SimpleNamespace
 
 import ml_dtypes
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 from torch.utils.checkpoint import checkpoint
 
 from benchmarks.standin_phone import peak_bytes
@@ -132,7 +134,9 @@ def test_recomputing_takes_a_small_memory_to_the_bottom_and_the_plan_holds():
 
     device = Device(memory_bytes=roomy.memory_bytes // 2, battery_joules=1e9, flops_per_joule=1e9)
     asked, spared = (
-        costs.plan_for(device, SimpleNamespace(max_layers=8, recipe=Recipe(recompute=each)))
+        costs.plan_for(
+            device, SimpleNamespace(max_layers=8, private_layers=(), recipe=Recipe(recompute=each))
+        )
         for each in (True, False)
     )
     assert asked == small and not spared.recompute and spared.profile.reach > 0
@@ -199,3 +203,45 @@ def test_without_importance_a_phone_goes_by_prices_and_luck_alone():
         luck = np.random.default_rng(int(np.random.default_rng(seed).integers(2**63)))
         chosen = trainer.follow(invitation, profile, BATCHES[:1], np.random.default_rng(seed))
         assert sorted(chosen) == choose(trainer.layout, profile, FREE, None, 8, luck)
+
+
+def test_another_threads_warning_filters_cannot_hide_a_reentrant_checkpoint():
+    model = standin.StandIn(SHAPE)
+    for block in model.blocks:
+        block.forward = functools.partial(checkpoint, block.forward, use_reentrant=True)
+
+    def loss(batch):
+        with warnings.catch_warnings(action="ignore"):  # The filters are the whole process's.
+            return model.loss(batch)
+
+    deltas = Trainer(model, LAYOUT, loss, rate=0.1).train(BATCHES, [7])
+    torch.testing.assert_close(deltas, plain_sgd([7]), atol=1e-6, rtol=0)
+
+
+def test_a_private_rounds_plan_is_for_the_layers_that_it_names():
+    costs = measure(make_trainer(), BATCHES[0])
+    device = Device(memory_bytes=10**9, battery_joules=costs.flops(Profile(8), False, 4), flops_per_joule=1)
+
+    def plan_for(layers, steps):
+        invitation = SimpleNamespace(max_layers=8, private_layers=layers, recipe=Recipe(steps=steps))
+        return costs.plan_for(device, invitation)
+
+    assert plan_for((0, 1), 4).battery_joules == costs.flops(Profile(2), False, 4)
+    assert plan_for((), 6).profile.reach > 0
+    with pytest.raises(LayerfoldError, match=r"asks for layers \[0, 1\]"):
+        plan_for((0, 1), 6)
+
+
+def test_a_plan_holds_when_the_head_is_the_embedding_too():
+    model, batch = standin.StandIn(SHAPE), BATCHES[0]
+    model.embedding.weight = model.head.words.weight
+    frozen = tuple(spec for spec in LAYOUT.frozen if spec.name != "embedding.weight")
+    layout = replace(LAYOUT, frozen=frozen, tied={"embedding.weight": "head.words.weight"})
+    costs = measure(Trainer(model, layout, model.loss), batch)
+    top = Profile(1, 8)
+    for recompute in (False, True):
+        trainer = Trainer(model, layout, model.loss, recompute=recompute)
+        peak = peak_bytes(functools.partial(trainer.train, [batch], [8]))
+        assert costs.weight_bytes + peak <= costs.memory_bytes(top, recompute)
+    small = Device(memory_bytes=costs.memory_bytes(top, True), battery_joules=1e9, flops_per_joule=1e9)
+    assert costs.plan(small, may_recompute=False).recompute

@@ -90,7 +90,8 @@ def _with_makers(config: Path | None, work: Callable[[Makers], Awaitable[Listing
     from layerfold.trust import keys
 
     async def has_no_model(ledger: "Ledger", _: object) -> bool:
-        seen = await asyncio.wait_for(ledger.read(records.ROUND), _STORAGE_PATIENCE_S)
+        async with asyncio.timeout(_STORAGE_PATIENCE_S):
+            seen = await ledger.read(records.ROUND)
         return records.ROUND not in seen.entries
 
     settings, is_early = load(config), False

@@ -1,9 +1,12 @@
 """The bytes of an update, in a form that can be sent again from any offset."""
 
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from typing import NamedTuple
 
 from xxhash import xxh3_128
+
+from layerfold.protocol.tensors import MAX_HEADER_BYTES
+from layerfold.protocol.update import private_header
 
 
 class Piece(NamedTuple):
@@ -17,16 +20,35 @@ class Body:
     """Hashes its parts once. The link must take a piece within each idle time-out."""
 
     def __init__(self, parts: Sequence[Piece], piece_bytes: int = 256 << 10) -> None:
-        self.parts, self.piece_bytes = parts, piece_bytes
-        self.size_bytes = sum(len(part.data) for part in parts)
+        self.piece_bytes = piece_bytes
+        self._take(parts)
+
+    def _take(self, parts: Sequence[Piece]) -> None:
+        self.parts, self.size_bytes = parts, sum(len(part.data) for part in parts)
         hasher = xxh3_128()
         for part in parts:
             hasher.update(part.data)
         self.digest = hasher.hexdigest()
 
+    def make_private(self) -> None:
+        """Give it a header whose size tells nothing of the phone's text, unless it has one."""
+        end = 8 + min(int.from_bytes(self._start(8), "little"), MAX_HEADER_BYTES)
+        if header := private_header(self._start(end)[8:]):
+            self._take(
+                [Piece(memoryview(header)), *(part.cut(at, len(part.data)) for part, at in self._at(end))]
+            )
+
+    def _start(self, size_bytes: int) -> bytes:
+        return b"".join(part.data[:at] for part, at in self._at(size_bytes))
+
+    def _at(self, offset: int) -> Iterator[tuple[Piece, int]]:
+        """Each part, and where in it the bytes from `offset` on begin."""
+        for part in self.parts:
+            yield part, offset
+            offset = max(0, offset - len(part.data))
+
     async def pieces(self, offset: int) -> AsyncIterator[Piece]:
         """One attempt's bytes. Override this to watch progress or to limit the rate."""
-        for part in self.parts:
-            for start in range(offset, len(part.data), self.piece_bytes):
+        for part, at in self._at(offset):
+            for start in range(at, len(part.data), self.piece_bytes):
                 yield part.cut(start, start + self.piece_bytes)
-            offset = max(0, offset - len(part.data))

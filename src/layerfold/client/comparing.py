@@ -11,24 +11,22 @@ from layerfold.errors import LayerfoldError
 from layerfold.protocol.messages import Invitation
 from layerfold.protocol.scores import Score
 
-_LEAST_PATIENCE_S = 10.0
-
 
 async def compare(
     client: Client, invitation: Invitation, scorer: Callable[[Model], Score | None]
 ) -> dict[int, Score | None]:
     """`scorer` must use the same text each time. One model is held at once.
 
-    A comparison must not cost the phone its update. So the downloads share half of the time that the round
-    had left, and a version that fails to come gets no score.
+    A comparison must not cost the phone its update. So it gets half of the time that the round has left now,
+    and a version that is not scored by then gets no score.
     """
-    found: dict[int, Score | None] = {}
-    if asked := invitation.compare:
-        patience_s = max(_LEAST_PATIENCE_S, invitation.deadline_s / 2) / len(asked.versions)
-        found = dict.fromkeys(ref.version for ref in asked.versions)
-        with contextlib.suppress(LayerfoldError, TimeoutError):
+    if not (asked := invitation.compare):
+        return {}
+    found: dict[int, Score | None] = dict.fromkeys(ref.version for ref in asked.versions)
+    with contextlib.suppress(LayerfoldError, TimeoutError):
+        async with asyncio.timeout(client.seconds_left(invitation) / 2):
             for ref in asked.versions:
-                model = await asyncio.wait_for(client.download(ref, asked.known_precision), patience_s)
+                model = await client.download(ref, asked.known_precision, keep=False)
                 found[ref.version] = await in_thread(partial(scorer, model))
                 del model
     return found

@@ -2,28 +2,25 @@
 
 import asyncio
 import contextlib
-import logging
-import os
 import re
-from collections.abc import Callable, Collection, Iterator, Sequence
-from pathlib import Path
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 from urllib.parse import urljoin
 
 import aiohttp
 
+from layerfold.client.cache import Cache
 from layerfold.client.retry import Setback, judge
 from layerfold.client.servers import Servers, network_setbacks, read_problem
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import names
 from layerfold.protocol.messages import FileRef, Invitation, Release, ServerInfo
-from layerfold.support import files
 from layerfold.support.pages import uncleared_buffer
-
-logger = logging.getLogger(__name__)
 
 _PROGRESS_BYTES = 16 << 10
 """A link that gives less than this for each connection is as good as down."""
+_FRESH_STARTS = 3
+"""After this many, going over the same bytes again no longer counts as getting further."""
 
 
 class Source(NamedTuple):
@@ -34,52 +31,15 @@ class Source(NamedTuple):
 
     @classmethod
     def of(cls, answer: Invitation | Release | ServerInfo) -> "Source":
-        return cls((answer.files_url or SERVERS_OWN.url).rstrip("/") + "/", answer.files_suffix)
+        url = (answer.files_url or SERVERS_OWN.url).rstrip("/") + "/"
+        # A server does not know the path under which a front end shows it.
+        return cls(SERVERS_OWN.url if url == "/" + SERVERS_OWN.url else url, answer.files_suffix)
 
     def address(self, name: str) -> str:
         return self.url + name + self.suffix
 
 
 SERVERS_OWN = Source("v1/files/", "")
-
-
-@contextlib.contextmanager
-def _if_the_disk_allows() -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        logger.warning("going on without the cache: %s", error)
-
-
-class Cache:
-    """Holds whole files and the starts of cut ones. Nothing in it is trusted before it is hashed.
-
-    It only saves bytes, so a disk that is full or closed to us fails no download.
-    """
-
-    def __init__(self, directory: Path) -> None:
-        self._directory = directory
-
-    def has_any(self, wanted: Sequence[FileRef]) -> bool:
-        return any(os.path.exists(self._directory / file.name) for file in wanted)
-
-    def read_into(self, name: str, buffer: memoryview) -> int:
-        with contextlib.suppress(OSError), (self._directory / name).open("rb") as file:
-            return file.readinto(buffer)
-        return 0
-
-    def write(self, name: str, data: memoryview) -> None:
-        with _if_the_disk_allows():
-            files.write(self._directory / name, data, synced=False)
-
-    def make_room(self, wanted: Collection[str], version: int) -> None:
-        """Delete the files that `version` replaces, so that room for one version is enough."""
-        with _if_the_disk_allows():
-            for path in self._directory.glob("*"):
-                parsed = names.parse(path.name)
-                older = isinstance(parsed, names.VersionFileName) and parsed.version < version
-                if older and path.name not in wanted:
-                    path.unlink(missing_ok=True)
 
 
 class Begun(NamedTuple):
@@ -100,7 +60,7 @@ class _Download:
     def __init__(self, servers: Servers, source: Source, name: str, begun: Begun) -> None:
         self._servers, self._path, self._name = servers, source.address(name), name
         self.buffer, self.held_bytes = begun
-        self._furthest_bytes = 0
+        self._furthest_bytes, self._fresh_starts = 0, 0
 
     @property
     def held(self) -> memoryview:
@@ -112,7 +72,10 @@ class _Download:
     async def attempt(self, url: str) -> None:
         if self.held_bytes == len(self.buffer):
             self.held_bytes = 0
+        if self.held_bytes < self._furthest_bytes and self._fresh_starts < _FRESH_STARTS:
+            self._furthest_bytes, self._fresh_starts = 0, self._fresh_starts + 1
         self._furthest_bytes = max(self._furthest_bytes, self.held_bytes)
+        has_ended_a_pass = False
         try:
             with network_setbacks():
                 is_to_the_end = await self._get_the_rest(urljoin(url + "/", self._path))
@@ -120,22 +83,30 @@ class _Download:
                 return
             if not is_to_the_end and self.held_bytes < len(self.buffer):
                 raise Setback(f"{self._name} was cut after {self.held_bytes} bytes")
-            self.held_bytes = 0
+            self.held_bytes, has_ended_a_pass = (
+                0,
+                self._fresh_starts < _FRESH_STARTS and self._furthest_bytes > 0,
+            )
             raise Setback(f"the bytes of {self._name} do not match its hash", hopeless=True)
         except Setback as setback:
-            setback.progressed = self.held_bytes >= self._furthest_bytes + _PROGRESS_BYTES
+            setback.progressed = has_ended_a_pass or self.held_bytes >= self._furthest_bytes + _PROGRESS_BYTES
             raise
 
     async def _get_the_rest(self, address: str) -> bool:
         """Whether the answer said that it reached the file's end. One with no length looks whole when cut."""
         headers = {"Range": f"bytes={self.held_bytes}-"} if self.held_bytes else {}
         timeout = _timeout(self._servers)
-        async with self._servers.session.get(address, headers=headers, timeout=timeout) as response:
+        async with self._servers.session.get(
+            address, headers=headers, timeout=timeout, auto_decompress=not headers
+        ) as response:
             if response.status == 416:
                 self.held_bytes = 0
                 raise Setback("the part already held is longer than the file")
             if response.status not in (200, 206):
                 raise judge(response.status, await read_problem(response))
+            if headers and response.headers.get("Content-Encoding", "identity") != "identity":
+                self.held_bytes = 0
+                raise Setback("a file that is kept compressed cannot be resumed", stay=True)
             start, size_bytes = _place(response, self.held_bytes)
             if start > self.held_bytes:
                 self.held_bytes = 0
@@ -190,8 +161,18 @@ async def begin_all(
     servers: Servers, address: str, parts: Sequence[FileRef], on_begun: Callable[[FileRef, Begun], None]
 ) -> None:
     """Read a bundle for as long as all goes well. `fetch` checks each part, and gets whatever is missing."""
+    failures = 0
 
     async def attempt(url: str) -> None:
+        nonlocal failures
+        try:
+            await read(url)
+        except (aiohttp.ClientError, OSError):  # A proxy may drop what is this large, and pass the parts.
+            failures += 1
+            if failures < servers.count:
+                raise
+
+    async def read(url: str) -> None:
         async with servers.session.get(urljoin(url + "/", address), timeout=_timeout(servers)) as response:
             if response.status != 200:
                 problem = await read_problem(response)

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from layerfold.client import fetching, upload
 from layerfold.client.body import Body, Piece
+from layerfold.client.cache import Cache, ReadOnlyCache
 from layerfold.client.retry import Setback, Timeouts
 from layerfold.client.servers import Trust
 from layerfold.client.trust import Anchor
@@ -103,7 +104,8 @@ class Client:
             raise LayerfoldError("a shared session brings its own trust: pass `ca` to `open_session`")
         self.token, self.seen_version, self.seen_release = token, seen_version, seen_release
         self._anchor = Anchor(self._urls, root_key, manifest_key, keyring)
-        self._cache = fetching.Cache(Path(cache_dir)) if cache_dir is not None else None
+        self._cache = Cache(Path(cache_dir)) if cache_dir is not None else None
+        self._read_only_cache = ReadOnlyCache(Path(cache_dir)) if cache_dir is not None else None
         self._ca, self._shared_session, self._timeouts = ca, session, timeouts or Timeouts()
         self._required = None if max_epsilon is None else Bound(max_epsilon, max_delta)
         self._use_cdn = use_cdn
@@ -113,6 +115,8 @@ class Client:
         self._manifests: dict[VersionRef, Manifest] = {}
         self._released: VersionRef | None = None
         self._profile: Profile | None = None
+        self._deadline = "", 0.0
+        """The last invitation's ticket, and the Unix time at which its round is due to close."""
 
     async def __aenter__(self) -> Self:
         self._servers = self._anchor.connect(self._ca, self._shared_session, self._timeouts)
@@ -140,7 +144,9 @@ class Client:
                 ticket = tickets.peek(got.ticket)
                 if {got.round, ticket.round if ticket else got.round} != {got.base.version + 1}:
                     raise LayerfoldError(f"the invitation is not for the round after {got.base.version}")
+                arrived_at = time.time()
                 await self._check_newest(got, got.base.version)
+                self._note_deadline(got, arrived_at)
 
         answer: Invitation | ComeBack = await self._servers.call(
             "/v1/check-in", Invitation | ComeBack, self.token, CheckIn(profile, self.seen_version), check
@@ -151,7 +157,18 @@ class Client:
         self._require_privacy(answer)
         return answer
 
+    def seconds_left(self, invitation: Invitation) -> float:
+        """Until the round's deadline, reckoned from when this client first saw the invitation."""
+        self._note_deadline(invitation, time.time())
+        return self._deadline[1] - time.time()
+
+    def _note_deadline(self, invitation: Invitation, seen_at: float) -> None:
+        if self._deadline[0] != invitation.ticket:
+            self._deadline = invitation.ticket, seen_at + invitation.deadline_s
+
     def _require_privacy(self, given: Invitation | ComeBack | str) -> None:
+        if self._required and isinstance(given, str) and not _is_private(given):
+            raise NotPrivate("the ticket's round has no privacy budget, and this app requires one")
         if not (self._required and isinstance(given, Invitation)):
             return
         most, budget = self._required, given.budget
@@ -249,11 +266,17 @@ class Client:
             return ref
         return anew
 
-    async def download(self, source: Invitation | VersionRef, precision: Precision | None = None) -> Model:
+    async def download(
+        self, source: Invitation | VersionRef, precision: Precision | None = None, *, keep: bool = True
+    ) -> Model:
         """Fetch and verify a whole version: by default as an invitation's recipe says, or else in float32.
 
-        The target of the last `release` comes by default with its averaged weights.
+        The target of the last `release` comes by default with its averaged weights. Without `keep`, the cache
+        is left as it is.
         """
+        cache = self._cache if keep else self._read_only_cache
+        if isinstance(source, Invitation):
+            self._note_deadline(source, time.time())
         if precision is None and isinstance(source, Invitation):
             precision = source.recipe.known_precision
         precision = precision or ("average" if source == self._released else "float32")
@@ -266,13 +289,14 @@ class Client:
             name for pair in pairs for name in weights.rounded_names(*pair, precision)
         )
         model, slots = Model(manifest, tensors, {}), asyncio.Semaphore(_FILES_AT_ONCE)
-        if self._cache:
-            wanted = {file.name for file in (*layers, manifest.frozen, *manifest.assets.values()) if file}
-            await asyncio.to_thread(self._cache.make_room, wanted, ref.version)
+        if cache:
+            own = [manifest.frozen, *manifest.assets.values()]
+            own += (file for layer in manifest.layers for file in layer.weights())
+            await asyncio.to_thread(cache.make_room, {ref.manifest, *(file.name for file in own if file)})
         starts = {file: asyncio.Future[fetching.Begun | None]() for file in layers}
 
         async def read_bundle() -> None:
-            if self._cache is None or not await asyncio.to_thread(self._cache.has_any, layers):
+            if cache is None or not await asyncio.to_thread(cache.has_any, layers):
                 bundle = origin.address(names.Bundle(ref.manifest, precision).name)
                 await fetching.begin_all(self._servers, bundle, layers, begin)
             for file in layers:
@@ -287,9 +311,7 @@ class Client:
             begun = await starts[file] if file in starts else None
             starts.pop(file, None)
             async with slots:
-                data = await fetching.fetch(
-                    self._servers, self._cache, origin, file.name, file.size_bytes, begun
-                )
+                data = await fetching.fetch(self._servers, cache, origin, file.name, file.size_bytes, begun)
                 into.update(await asyncio.to_thread(decode, data))
 
         jobs: list[Callable[[], Awaitable[None]]] = [read_bundle]
@@ -345,7 +367,7 @@ class Client:
         except LayerfoldError:
             digest = _NO_DIGEST
         try:
-            if receipt := await self.receipt(invitation, digest):
+            if receipt := await upload.find(self._servers, self._anchor, invitation.ticket, digest):
                 return receipt
         except Refusal as refusal:
             if refusal.reason is not Reason.CONFLICT:
@@ -367,9 +389,21 @@ class Client:
         self._anchor.require_key()
         if not isinstance(body, Body):
             body = await asyncio.to_thread(Body, [Piece(memoryview(body))])
-        return await upload.upload(
-            self._servers, self._anchor, _ticket(invitation), body, lambda: self._new_ticket(invitation)
-        )
+        ticket, given_digest = _ticket(invitation), body.digest
+        if _is_private(invitation):
+            await asyncio.to_thread(body.make_private)
+        try:
+            return await upload.upload(
+                self._servers, self._anchor, ticket, body, lambda: self._new_ticket(invitation)
+            )
+        except Refusal as refusal:
+            # A release up to 0.3.0 may have sent the body as it was given.
+            may_be_ours = refusal.reason is Reason.CONFLICT and body.digest != given_digest
+            if may_be_ours and (
+                receipt := await upload.find(self._servers, self._anchor, ticket, given_digest)
+            ):
+                return receipt
+            raise
 
     async def _new_ticket(self, old: Invitation | str) -> str | None:
         """One under which the same bytes can count."""
@@ -385,7 +419,15 @@ class Client:
 
     async def receipt(self, invitation: Invitation | str, digest: str) -> Receipt | None:
         """Look up an update by its hash. None means that the round is open and does not have it."""
-        return await upload.find(self._servers, self._anchor, _ticket(invitation), digest)
+        try:
+            return await upload.find(self._servers, self._anchor, _ticket(invitation), digest)
+        except Refusal as refusal:
+            if refusal.reason is not Reason.CONFLICT or not _is_private(invitation):
+                raise
+            raise LayerfoldError(
+                "this phone was counted under another digest. In a private round `upload` changes a body "
+                "that `encode` did not make: upload the body again to get its receipt"
+            ) from None
 
     async def _origin(self, source: Invitation | VersionRef) -> fetching.Source:
         if not self._use_cdn:
@@ -411,6 +453,11 @@ def _encode(
         compared = invitation.compare.versions if invitation.compare else ()
         scores = {key: (scores or {}).get(key) for key in (BASE, *(ref.version for ref in compared))}
     return encode_update(layout, deltas, examples, invitation.recipe.known_wire, scores)
+
+
+def _is_private(invitation: Invitation | str) -> bool:
+    ticket = tickets.peek(_ticket(invitation))
+    return bool(ticket and ticket.layers)
 
 
 def _require_no_older(number: int, seen: int) -> None:

@@ -149,7 +149,9 @@ class Failover:
 
 class Servers:
     def __init__(self, urls: Sequence[str], session: aiohttp.ClientSession, timeouts: Timeouts) -> None:
-        self.session, self.timeouts = session, timeouts
+        self.session, self.timeouts, self.count = session, timeouts, len(urls)
+        self.take_expect = True
+        """False once a proxy has refused `Expect: 100-continue`."""
         # Each phone has its own order, so that a dead server's phones spread over all the others.
         self._failover = Failover(random.sample(list(urls), len(urls)))
 

@@ -161,7 +161,7 @@ class Trainer(Generic[Batch]):
     @contextmanager
     def training(self, layers: Collection[int]) -> Iterator[None]:
         """Inside, only `layers` get gradients, so nothing is kept for the blocks below them."""
-        with self.lock, self._only(layers):
+        with self.lock, self._binding.as_stored(), self._only(layers):
             yield
 
     @contextmanager

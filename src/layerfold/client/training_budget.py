@@ -1,8 +1,9 @@
 """Turns a device's memory and battery into the profile that it checks in with."""
 
 from collections import Counter
+from collections.abc import Iterable
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
@@ -46,6 +47,8 @@ class LayerCost:
     activation_bytes: int
     input_bytes: int
     forward_flops: int
+    feeds: int | None = None
+    """A lower block that runs after some of it, as all do after a head that is the embedding too."""
 
 
 @dataclass(frozen=True)
@@ -57,13 +60,17 @@ class Costs:
     outside_activation_bytes: int
     outside_flops: int
 
+    def _on_the_way_back(self, profile: Profile) -> tuple[LayerCost, ...]:
+        fed = [layer.feeds for layer in self.layers[profile.reach :] if layer.feeds is not None]
+        return self.layers[min([profile.reach, *fed]) :]
+
     def memory_bytes(self, profile: Profile, recompute: bool) -> int:
-        reachable = self.layers[profile.reach :]
+        reachable, passed = self.layers[profile.reach :], self._on_the_way_back(profile)
         trained = sorted((layer.trained_bytes for layer in reachable), reverse=True)
         # The way back through a block, or through the loss, needs as much again as it kept.
-        largest = max(layer.activation_bytes for layer in reachable)
+        largest = max(layer.activation_bytes for layer in passed)
         working = 2 * max(largest, self.outside_activation_bytes)
-        kept = sum(layer.input_bytes if recompute else layer.activation_bytes for layer in reachable)
+        kept = sum(layer.input_bytes if recompute else layer.activation_bytes for layer in passed)
         held = sum(trained[: profile.budget])
         return self.weight_bytes + held + kept + self.outside_activation_bytes + working
 
@@ -71,13 +78,36 @@ class Costs:
         """A gradient with respect to a block's input, or to its weights, costs one forward pass each."""
         reachable = sorted((layer.forward_flops for layer in self.layers[profile.reach :]), reverse=True)
         forward = sum(layer.forward_flops for layer in self.layers)
-        step = forward + (1 + recompute) * sum(reachable) + 3 * self.outside_flops
+        passed = sum(layer.forward_flops for layer in self._on_the_way_back(profile))
+        step = forward + (1 + recompute) * passed + 3 * self.outside_flops
         return steps * step + sum(reachable) + (steps - 1) * sum(reachable[: profile.budget])
 
     def plan_for(self, device: Device, invitation: Invitation) -> Plan:
-        """As the recipe asks. Train with this plan's profile, and check in with it next time."""
-        recipe, max_layers = invitation.recipe, invitation.max_layers
-        return self.plan(device, steps=recipe.steps, max_layers=max_layers, may_recompute=recipe.recompute)
+        """As the recipe asks. Train with this plan's profile, and check in with it next time.
+
+        A private round names its layers by the profile that checked in, and it raises if those do not fit.
+        """
+        recipe, asked = invitation.recipe, invitation.private_layers
+        plan = self.plan(
+            device, steps=recipe.steps, max_layers=invitation.max_layers, may_recompute=recipe.recompute
+        )
+        if not asked:
+            return plan
+        needed = Profile(len(asked), min(asked))
+        if found := self._first_fit(device, recipe.steps, [(needed, False), (needed, True)]):
+            return replace(found, profile=plan.profile)
+        raise LayerfoldError(
+            f"the round is private and asks for layers {list(asked)}, which do not fit the device in "
+            f"{recipe.steps} steps: check in next time with {plan.profile}"
+        )
+
+    def _first_fit(self, device: Device, steps: int, choices: Iterable[tuple[Profile, bool]]) -> Plan | None:
+        for profile, recompute in choices:
+            memory_bytes = self.memory_bytes(profile, recompute)
+            joules = self.flops(profile, recompute, steps) / device.flops_per_joule
+            if memory_bytes <= device.memory_bytes and joules <= device.battery_joules:
+                return Plan(profile, recompute, memory_bytes, joules)
+        return None
 
     def plan(
         self, device: Device, *, steps: int = 4, max_layers: int = 8, may_recompute: bool = True
@@ -85,15 +115,18 @@ class Costs:
         """The deepest reach that fits, then the most layers, and no recomputing unless it helps.
 
         Depth comes first because a layer that only some phones can reach drifts toward their text.
+        Without `may_recompute`, it recomputes only if nothing else fits.
         """
-        for reach in range(len(self.layers)):
-            for budget in range(min(max_layers, len(self.layers) - reach), 0, -1):
-                for recompute in (False, True) if may_recompute else (False,):
-                    profile = Profile(budget, reach, device.device_class)
-                    memory_bytes = self.memory_bytes(profile, recompute)
-                    joules = self.flops(profile, recompute, steps) / device.flops_per_joule
-                    if memory_bytes <= device.memory_bytes and joules <= device.battery_joules:
-                        return Plan(profile, recompute, memory_bytes, joules)
+        profiles = [
+            Profile(budget, reach, device.device_class)
+            for reach in range(len(self.layers))
+            for budget in range(min(max_layers, len(self.layers) - reach), 0, -1)
+        ]
+        choices = [(profile, recompute) for profile in profiles for recompute in (False, True)]
+        if not may_recompute:
+            choices.sort(key=lambda choice: choice[1])
+        if found := self._first_fit(device, steps, choices):
+            return found
         least = Profile(1, len(self.layers) - 1)
         raise LayerfoldError(
             f"the top layer alone needs {self.memory_bytes(least, False):,} bytes and "
@@ -111,6 +144,8 @@ def measure(trainer: Trainer[Batch], batch: Batch) -> Costs:
     input_bytes: Counter[int] = Counter()
     flops: Counter[int] = Counter()
     saved: dict[int, torch.UntypedStorage] = {}
+    has_run: set[int] = set()
+    feeds: dict[int, int] = {}
 
     def keep(tensor: Tensor) -> None:
         storage = tensor.untyped_storage()
@@ -124,7 +159,11 @@ def measure(trainer: Trainer[Batch], batch: Batch) -> Costs:
 
     def enter(index: int, _: nn.Module, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
         book(_OUTSIDE)
+        feeds.update({higher: index for higher in has_run if index < feeds.get(higher, higher)})
         input_bytes[index] += sum(each.nbytes for each in (*args, *kwargs.values()) if torch.is_tensor(each))
+
+    def run(layers: set[int], *_: Any) -> None:
+        has_run.update(layers)
 
     def leave(index: int, *_: Any) -> None:
         book(index)
@@ -134,6 +173,10 @@ def measure(trainer: Trainer[Batch], batch: Batch) -> Costs:
         for index, block in plain.blocks().items():
             stack.enter_context(block.register_forward_pre_hook(partial(enter, index), with_kwargs=True))
             stack.enter_context(block.register_forward_hook(partial(leave, index)))
+        layer_of = {each: index for index, own in enumerate(plain.parameters) for each in own}
+        for part in module.modules():
+            if layers_held := {layer_of[each] for each in part.parameters(recurse=False) if each in layer_of}:
+                stack.enter_context(part.register_forward_pre_hook(partial(run, layers_held)))
         stack.enter_context(plain.training(range(len(plain.parameters))))
         stack.enter_context(counter)
         stack.enter_context(torch.autograd.graph.saved_tensors_hooks(keep, lambda packed: packed))
@@ -146,6 +189,7 @@ def measure(trainer: Trainer[Batch], batch: Batch) -> Costs:
             activation_bytes=activation_bytes[index],
             input_bytes=input_bytes[index],
             forward_flops=flops[index],
+            feeds=feeds.get(index),
         )
         for index, parameters in enumerate(plain.parameters)
     )

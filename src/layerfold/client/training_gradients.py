@@ -1,17 +1,33 @@
 """Takes a loss's gradients, under the PyTorch features that would otherwise lose them without an error."""
 
-import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import ExitStack
+from contextvars import ContextVar
 from typing import Any
 
 import torch
+import torch.utils.checkpoint
 from torch import Tensor, nn
 
 from layerfold.errors import LayerfoldError
 
-_CUT_OFF = "None of the inputs have requires_grad=True"
-"""PyTorch's warning that a reentrant checkpoint will give its weights no gradients."""
+_is_watching = ContextVar("is_watching", default=False)
+_warn_if_cut_off = torch.utils.checkpoint.check_backward_validity
+
+
+class _CutOff(Exception):
+    """A reentrant checkpoint would give its weights no gradients."""
+
+
+def _raise_if_cut_off(inputs: Iterable[Any]) -> None:
+    if not _is_watching.get():
+        _warn_if_cut_off(inputs)
+    elif not any(each.requires_grad for each in inputs if torch.is_tensor(each)):
+        raise _CutOff
+
+
+# PyTorch only warns, and the filter that would raise its warning is one that any thread can take away.
+torch.utils.checkpoint.check_backward_validity = _raise_if_cut_off
 
 
 class Forward:
@@ -25,14 +41,12 @@ class Forward:
         # Autocast keeps its 16-bit copies of the weights until its block ends, and would miss every step.
         torch.clear_autocast_cache()
         try:
-            with warnings.catch_warnings(), ExitStack() as hooks:
-                warnings.filterwarnings("error", _CUT_OFF)
+            with ExitStack() as hooks:
+                hooks.callback(_is_watching.reset, _is_watching.set(True))
                 if self._reentrant:
                     self._track_inputs(hooks)
                 return loss()
-        except UserWarning as warning:
-            if _CUT_OFF not in str(warning):
-                raise
+        except _CutOff:
             if self._reentrant:
                 raise LayerfoldError(
                     "a reentrant checkpoint hides the gradients of its weights: pass use_reentrant=False"

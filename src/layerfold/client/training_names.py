@@ -6,6 +6,7 @@ as it loads them, and PEFT adds the adapter's name. Each library is asked for it
 
 import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from copy import deepcopy
 from dataclasses import dataclass
 from functools import partial
@@ -122,14 +123,26 @@ class Binding:
                     f"{source!r} is a buffer that the module does not hold yet, and it came rounded, as part "
                     "of a layer: load the float32 files once first, or give it to --freeze at `init`"
                 )
-        for part in self._rescaling:  # RWKV divides weights in place to run in `eval`, and only once.
-            was_training, part.training = part.training, True
-            part._rescale_layers()
-            part.training = was_training
+        for part in self._rescaling:
+            _rescale(part, for_inference=False)
         with torch.no_grad():
             for link in links:
                 for name, value in {} if link.sources[0].name in spoiled else values_of(link).items():
                     link.targets[name].copy_(value)
+
+    @contextmanager
+    def as_stored(self) -> Iterator[None]:
+        """Inside, the parameters keep the file's values while the module runs, so gradients are theirs."""
+        before = [(part, part.training, part.layers_are_rescaled) for part in self._rescaling]
+        try:
+            for part in self._rescaling:
+                _rescale(part, for_inference=False)
+                part.training = True
+            yield
+        finally:
+            for part, mode, was_rescaled in before:
+                _rescale(part, for_inference=was_rescaled)
+                part.training = mode
 
     def parameters(self) -> list[list[nn.Parameter]]:
         """Each layer's parameters, once each. A buffer that looked like a weight is left out."""
@@ -179,6 +192,13 @@ class Binding:
 
     def _stored(self, spec: TensorSpec) -> str:
         return self._layout.tied.get(spec.name, spec.name)
+
+
+def _rescale(part: Any, for_inference: bool) -> None:
+    """RWKV divides weights in place when it first runs in `eval`, and remembers that."""
+    mode, part.training = part.training, not for_inference
+    part._rescale_layers()
+    part.training = mode
 
 
 def _rounds_to(exact: Tensor, rounded: Tensor) -> bool:

@@ -7,6 +7,7 @@ from layerfold.client.comparing import compare
 from layerfold.client.phone import Client, Model
 from layerfold.client.threads import in_thread
 from layerfold.client.training import Deltas, Trainer
+from layerfold.client.training_loss import refusing_to_copy
 from layerfold.client.training_scores import score
 from layerfold.client.training_text import Text
 from layerfold.protocol.messages import Invitation, Profile, Receipt
@@ -36,7 +37,9 @@ async def train_and_submit(
 
     def score_and_train() -> tuple[dict[int, Score | None], Deltas]:
         with trainer.lock:
-            return {BASE: load_and_score(downloaded.pop())}, trainer.follow(invitation, profile, batches, rng)
+            base = load_and_score(downloaded.pop())
+            with refusing_to_copy(module):
+                return {BASE: base}, trainer.follow(invitation, profile, batches, rng)
 
     downloaded = [await client.download(invitation)]  # In a list, so that it is freed before the training.
     report, deltas = await in_thread(score_and_train)

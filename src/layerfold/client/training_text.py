@@ -92,7 +92,7 @@ def _window(recipe: Recipe, module: nn.Module) -> int:
 
 def context_length(module: Any) -> int | None:
     """The most tokens that a Hugging Face model reads at once, if it has a limit."""
-    config = module.config.get_text_config()
+    config = getattr(module, "module", module).config.get_text_config()  # `DataParallel` hides it.
     limits = [getattr(config, name, None) or 0 for name in _CONTEXT_NAMES]
     for name, part in module.named_modules():  # RoBERTa's positions start late, and ProphetNet's later.
         if name.endswith("position_embeddings") and getattr(part, "padding_idx", None) is not None:

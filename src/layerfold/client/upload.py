@@ -4,6 +4,7 @@ import asyncio
 import socket
 import struct
 from collections.abc import Awaitable, Callable
+from http import HTTPStatus
 from typing import Any, cast
 
 import aiohttp
@@ -142,10 +143,13 @@ async def _send(
                     f"{url}/v1/updates/{body.digest}",
                     data=payload,
                     headers=bearer(ticket) | ({} if offset is None else {"Upload-Offset": str(offset)}),
-                    expect100=True,
+                    expect100=servers.take_expect,
                     allow_redirects=False,
                     middlewares=(once,),
                 ) as response:
+                    if response.status == HTTPStatus.EXPECTATION_FAILED and servers.take_expect:
+                        servers.take_expect = False
+                        raise Setback("a proxy refuses Expect", stay=True)
                     return cast(Receipt, await read_answer(response, Receipt))
             finally:
                 payload.is_over = True
@@ -194,6 +198,15 @@ async def upload(
     attempted, may_renew, begun = False, True, asyncio.Event()
 
     async def attempt(url: str) -> Receipt:
+        was_begun = begun.is_set()
+        try:
+            return await under_a_live_ticket(url)
+        except Setback as setback:
+            # The long waits of a queue at a full door must not delay a resend, which has precedence.
+            setback.progressed |= begun.is_set() and not was_begun
+            raise
+
+    async def under_a_live_ticket(url: str) -> Receipt:
         nonlocal ticket, may_renew
         try:
             return await answer(url)

@@ -75,10 +75,14 @@ def pieces(
     for name, array in arrays.items():
         header[name] = _Entry(dtype_names[array.dtype], array.shape, (position, position + array.nbytes))
         position += array.nbytes
+    values = (np.ravel(array).view(np.uint8).data for array in arrays.values())
+    return [memoryview(framed(header)), *values]
+
+
+def framed(header: Mapping[str, object]) -> bytes:
     text = msgspec.json.encode(header)
     text += b" " * (-len(text) % 8)
-    values = (np.ravel(array).view(np.uint8).data for array in arrays.values())
-    return [memoryview(len(text).to_bytes(8, "little") + text), *values]
+    return len(text).to_bytes(8, "little") + text
 
 
 def view(data: Bytes, limits: Limits = _OF_AN_UPDATE) -> TensorFile:

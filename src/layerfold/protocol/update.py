@@ -5,6 +5,7 @@ from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 import ml_dtypes
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
@@ -45,11 +46,16 @@ def encode_update(
     wire: Wire = "float32",
     report: Mapping[int, scores.Score | None] | None = None,
 ) -> bytes:
+    """Equal arguments give the same bytes, in whatever order the mappings are."""
     arrays: dict[str, NDArray[np.generic]] = {}
-    metadata = {"examples": str(examples)} | scores.to_metadata(report or {})
+    metadata = {"examples": str(examples)} | scores.to_metadata(dict(sorted((report or {}).items())))
     pack = _PACKERS.get(wire)
-    for index, delta in deltas.items():
-        values = np.ascontiguousarray(delta, np.float32)
+    if unknown := [index for index in deltas if index not in range(len(layout.layers))]:
+        raise LayerfoldError(f"expected layers from 0 to {len(layout.layers) - 1}, got {unknown[0]!r}")
+    for index in sorted(deltas):
+        values = np.ascontiguousarray(deltas[index], np.float32)
+        if values.shape != (size := layout.layers[index].size,):
+            raise LayerfoldError(f"layer {index} needs {size} values in a flat array, got {values.shape}")
         if wire == "int8":
             scale = np.abs(values).max() / np.float32(127)
             if not np.isfinite(scale):
@@ -76,6 +82,17 @@ def for_private_round(
         else np.zeros(layout.layers[index].size, np.float32)
         for index in layers
     }
+
+
+def private_header(text: bytes) -> bytes | None:
+    """A header and its length, with `examples` 1 and a score. None if it has both, or is malformed."""
+    try:
+        header = msgspec.json.decode(text, type=dict[str, msgspec.Raw])
+        given = msgspec.json.decode(header.pop("__metadata__", b"{}"), type=dict[str, str])
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        return None
+    metadata = {"examples": ""} | scores.to_metadata({scores.BASE: None}) | given | {"examples": "1"}
+    return None if metadata == given else tensors.framed({"__metadata__": metadata, **header})
 
 
 def _not_finite(index: int) -> LayerfoldError:

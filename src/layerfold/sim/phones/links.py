@@ -21,7 +21,8 @@ def phone_tls(trust: ssl.SSLContext | None) -> ssl.SSLContext:
 
 async def pause(seconds: float, unless: asyncio.Event) -> None:
     with suppress(TimeoutError):
-        await asyncio.wait_for(unless.wait(), seconds)
+        async with asyncio.timeout(seconds):
+            await unless.wait()
 
 
 class Throttle:

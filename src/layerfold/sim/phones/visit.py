@@ -137,6 +137,8 @@ class Visit:
             parsed = UpdateFormat(self._log.layout, self._invitation.max_layers).parse(update)
             update = Assembled([Piece(memoryview(update))], tuple(parsed.layers), parsed.examples)
         body, outcome = Transmission(update.parts, self.throttle(self._phone.uplink_bytes_s)), self.outcome
+        if self._invitation.private_layers:
+            body.make_private()  # As `upload` would, after the places to break were chosen.
         outcome.layers, outcome.examples, outcome.size_bytes = update.layers, update.examples, body.size_bytes
         if outcome.fate in ("cut", "vanish_sending"):
             body.break_at = self._rng.randrange(1, body.size_bytes)

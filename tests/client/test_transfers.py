@@ -1,0 +1,144 @@
+"""Downloads and uploads behind awkward proxies, and what they leave in the cache."""
+
+import asyncio
+import gzip
+from itertools import count
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from aiohttp import web
+from msgspec.structs import replace
+
+from layerfold.client import Client, Timeouts
+from layerfold.client.comparing import compare
+from layerfold.client.retry import Backoff, Step
+from layerfold.errors import Unavailable
+from layerfold.protocol.messages import Compare, Profile
+from layerfold.protocol.reasons import Reason
+from layerfold.protocol.scores import Score
+from tests.client.front_end import front_end
+
+SCORE = Score(1, 0, 0)
+
+
+async def assert_downloads(fake, **options):
+    async with Client(fake.url, "token", **options) as client:
+        np.testing.assert_equal((await client.download(fake.ref)).tensors, fake.tensors)
+
+
+async def test_a_bundle_that_is_dropped_before_its_headers_comes_in_parts(fake):
+    async def drop_bundles(request, handler):
+        if request.path.endswith("float32"):
+            request.transport.abort()
+        return await handler(request)
+
+    fake.hook = drop_bundles
+    await assert_downloads(fake, timeouts=Timeouts(transfer_patience_s=2))
+
+
+@pytest.mark.parametrize("spoiled_passes", [1, 100])
+async def test_a_second_pass_gets_further_too_but_passes_do_not_go_on_for_ever(
+    fake, monkeypatch, spoiled_passes
+):
+    monkeypatch.setattr("layerfold.client.servers.time", SimpleNamespace(monotonic=count(0, 600).__next__))
+    name, passes = fake.layers[0][0].float32.name, count()
+    sound = fake.files[name]
+
+    async def spoil(request, handler):
+        if request.path.endswith(name) and "Range" not in request.headers:
+            fake.files[name] = b"?" + sound[1:] if next(passes) < spoiled_passes else sound
+        return await handler(request)
+
+    fake.hook = spoil
+    fake.faults |= {"bundle": ["absent"], "file": ["cut_unseen"] * 10_000}
+    if spoiled_passes == 1:
+        await assert_downloads(fake)
+    else:
+        with pytest.raises(Unavailable):
+            await assert_downloads(fake)
+
+
+async def test_a_cut_file_that_is_kept_gzipped_is_fetched_afresh(fake):
+    name, cuts = fake.layers[0][0].float32.name, [True]
+    packed = gzip.compress(fake.files[name])
+
+    async def store(request, handler):
+        if not request.path.endswith(name):
+            return await handler(request)
+        start = request.http_range.start or 0
+        response = web.StreamResponse(status=206 if start else 200, headers={"Content-Encoding": "gzip"})
+        response.content_length = len(packed) - start
+        await response.prepare(request)
+        await response.write(packed[: len(packed) // 2] if cuts else packed[start:])
+        if cuts and cuts.pop():
+            await asyncio.sleep(0.2)
+            request.transport.close()
+        return response
+
+    fake.hook, fake.faults["bundle"] = store, ["absent"]
+    await assert_downloads(fake, timeouts=Timeouts(transfer_patience_s=5))
+
+
+async def test_the_cache_holds_one_version_after_a_kill_and_a_rollback(fake, tmp_path):
+    old, old_files = fake.ref, {refs.float32.name for refs, _ in fake.layers.values()}
+    fake.publish(2)
+    (draft := tmp_path / "tmpab12_xyz").mkdir()
+    (draft / min(old_files)).write_bytes(b"cut short")
+    (tmp_path / "tmpofanapp").mkdir()
+    async with Client(fake.url, "token", cache_dir=tmp_path) as client:
+        await client.download(fake.ref)
+        await client.download(old)
+    assert {path.name for path in tmp_path.iterdir()} == {old.manifest, *old_files, "tmpofanapp"}
+
+
+async def test_a_comparison_leaves_the_bases_files_in_the_cache(fake, tmp_path):
+    invitation = fake.invitation()
+    fake.publish(2, has_average=True)
+    async with Client(fake.url, "token", cache_dir=tmp_path) as client:
+        await client.download(invitation)
+        held = set(tmp_path.glob("*-weights.*"))
+        asking = replace(invitation, compare=Compare((fake.ref,), "average"))
+        assert await compare(client, asking, lambda _: SCORE) == {2: SCORE}
+    assert set(tmp_path.glob("*-weights.*")) == held
+
+
+async def test_a_comparison_is_dropped_once_training_has_used_the_rounds_time(fake, monkeypatch):
+    clock = SimpleNamespace(time=lambda: 1000.0)
+    monkeypatch.setattr("layerfold.client.phone.time", clock)
+    async with Client(fake.url, "token") as client:
+        invitation = replace(await client.check_in(Profile(2)), compare=Compare((fake.ref,), "float32"))
+        assert await compare(client, invitation, lambda _: SCORE) == {1: SCORE}
+        clock.time = lambda: 1000.0 + invitation.deadline_s
+        assert await compare(client, invitation, lambda _: SCORE) == {1: None}
+
+
+async def test_an_upload_goes_without_expect_if_a_proxy_refuses_it(fake):
+    async def refuse_expect(request, forward):
+        return web.Response(status=417) if "Expect" in request.headers else await forward()
+
+    async with front_end(fake.url, refuse_expect) as url, Client(url, "token") as client:
+        assert (await client.upload("ticket", b"an update")).digest in fake.receipts
+
+
+async def test_an_invitations_files_come_from_under_the_servers_path(fake):
+    async def under_a_path(request, forward):
+        rest = request.path_qs.removeprefix("/fold")
+        return await forward(rest) if rest != request.path_qs else web.Response(status=404)
+
+    async with front_end(fake.url, under_a_path) as url, Client(url + "/fold", "token") as client:
+        np.testing.assert_equal((await client.download(fake.invitation())).tensors, fake.tensors)
+
+
+async def test_a_phone_that_queued_long_resends_a_cut_body_at_once(fake, monkeypatch):
+    waits_s, after = [], Backoff.after
+
+    def longest(backoff, setback, now_s, _):
+        waits_s.append(after(backoff, setback, now_s, 1.0).wait_s - setback.retry_after_s)
+        return Step(0, move=False)
+
+    monkeypatch.setattr(Backoff, "after", longest)
+    fake.faults |= {"headers": [Reason.OVERLOADED] * 8, "body": ["cut", "cut"]}
+    async with Client(fake.url, "token") as client:
+        await client.upload("ticket", bytes(500_000))
+    assert waits_s[-3:] == pytest.approx([4, 0.1, 0.2])
