@@ -6,7 +6,9 @@
 
 **Cause.** The noise's key depended on whether the config held any wait for an operator, which can change between two attempts to publish. Each attempt stores its file.
 
-**Fix.** It depends only on whether the round's number is being used again, which is fixed before the round can close.
+**Fix.** A wait for a choice of privacy, which can begin at any moment, no longer counts. A real loss is recorded before its round can close.
+
+**What did not work.** Going by `repeats_numbers` alone. It was too narrow for the existing test of a round that runs again after a loss.
 
 **Test.** `test_every_attempt_to_publish_puts_the_same_noise_on_the_scores` in `tests/simulation/test_privacy.py`.
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from layerfold.privacy import losses, worth
 from layerfold.protocol.messages import Manifest
-from layerfold.protocol.privacy import UNCHOSEN
+from layerfold.protocol.privacy import UNCHOSEN, Loss
 from layerfold.protocol.records import Config, Round
 from layerfold.protocol.settings import RoundSettings
 
@@ -50,11 +50,16 @@ def is_awaited(config: Config) -> bool:
     return config.loss == UNCHOSEN
 
 
+def is_about_choice(loss: Loss) -> bool:
+    """Nothing was lost: the cluster waits for a choice, or for the round that one has ended."""
+    return replace(loss, settlement=None) == UNCHOSEN
+
+
 def after_change(config: Config, opened: Round, base: Manifest, names_privacy: bool) -> Config:
     """`config` has the new settings, and those of a public cluster have been judged."""
     if is_awaited(config) and not (names_privacy or config.settings.budget):
         return config
-    if replace(config.loss, settlement=None) == UNCHOSEN if config.loss else config.privacy_choice == "fresh":
+    if is_about_choice(config.loss) if config.loss else config.privacy_choice == "fresh":
         return _made(config, opened, base)
     is_first = names_privacy and config.privacy_choice == "none"
     return replace(config, privacy_choice="unjudged") if is_first else config

@@ -14,6 +14,7 @@ from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost, Missing
 from layerfold.learning import scoring, trends
+from layerfold.privacy import choice
 from layerfold.privacy import noised_scores as private_scores
 from layerfold.protocol import scores
 from layerfold.protocol.messages import RoundRecord
@@ -54,7 +55,7 @@ def summarise(view: View, book: Book, key: SealKey, before: RoundScores) -> Roun
             continue
         if book.private:
             # If the round ran before with other phones, equal figures would show that those had no scores.
-            is_again = view.config.loss and view.config.loss.repeats_numbers
+            is_again = view.config.loss and not choice.is_about_choice(view.config.loss)
             again = book.private.noise_id(book.receipts.values()) if is_again else ""
             noised = partial(book.private.noised_sums, key, label=maker + again)
             within = private_scores.base_range(known.get(maker))
