@@ -262,6 +262,7 @@ class Cluster:
             return
         if not server.is_lost and server.load.has_room_for_upload(visit.invited_s, was_begun, self.now_s):
             visit.upload = server.load.let_upload_in(10**6)
+            visit.backoff = visit.backoff if was_begun else None
             self._outside_s.append(self.now_s - visit.ready_s)
             server.uploads.add(visit, visit.needs_s[2])
         else:

@@ -239,6 +239,17 @@ def test_phones_that_must_send_again_go_ahead_of_the_line():
     assert sum(visit.is_over for visit in line) < len(line) / 2
 
 
+def test_a_resend_does_not_keep_the_waits_of_the_line_that_it_stood_in():
+    for seed in range(14):
+        vars(cluster := Cluster(SMALL, 3, seed)).update(sizes_mb=LEAN, slowness=0.5)
+        cluster.capacity_per_s = {"storage": 1000 / 180 / 2}
+        play(cluster, crowds := [WalkIns(cluster, 16)], seconds=100)
+        resending = [*cluster.servers[0].waiting, *cluster.servers[0].batch]
+        cluster.lose_server(with_its_phones=False)
+        play(cluster, crowds, seconds=10)
+        assert all(visit.is_over for visit in resending), seed
+
+
 def test_a_restarted_server_does_not_repeat_invitations_before_it_hears_of_its_last_life():
     cluster, crowds = model()
     play(cluster, crowds, seconds=100)
