@@ -9,7 +9,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: No aggregator can read the ledger, so rounds have stopped. `layerfold status` says what helps.
+          summary: No aggregator can read a round from the ledger, so rounds have stopped. `layerfold status` says what helps.
       - alert: LayerfoldRoundStalled
         expr: min(layerfold_cluster_stalled) == 1
         for: 2m
@@ -100,7 +100,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: Storage node {{ $labels.node }} has {{ $value | humanize }}B left.
+          summary: Node {{ $labels.node }} has {{ $value | humanize }}B left.
       - alert: LayerfoldCertificateExpiring
         expr: min by (holder) (layerfold_cluster_certificate_expiry_seconds) - time() < 60 * 86400
         labels: {severity: ticket}

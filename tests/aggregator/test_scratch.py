@@ -1,6 +1,7 @@
 """A scratch disk that loses bytes or stalls."""
 
 import asyncio
+import errno
 import os
 import random
 import threading
@@ -68,6 +69,26 @@ async def test_a_stalled_disk_refuses_only_the_uploads_that_need_it_and_says_so(
         return bodies.disk.trouble is None
 
     await until(is_sound)
+    await receive(bodies, TOO_LARGE_FOR_MEMORY)
+
+
+async def test_a_full_disk_is_trouble_until_it_takes_a_write_again(bodies, monkeypatch, caplog):
+    monkeypatch.setattr(scratch, "PATIENCE_S", 1.0)
+    with monkeypatch.context() as full:
+        full.setattr(os, "pwrite", Mock(side_effect=OSError(errno.ENOSPC, "No space left")))
+        with pytest.raises(Refusal, match="scratch disk"):
+            await receive(bodies, TOO_LARGE_FOR_MEMORY)
+        await asyncio.sleep(1.5)
+        assert str(bodies.disk.folder) in bodies.disk.trouble and "disk_failed" in caplog.text
+
+    async def is_sound():
+        return bodies.disk.trouble is None
+
+    await until(is_sound)
+
+
+async def test_a_folder_that_a_cleaner_removed_is_made_again(bodies):
+    bodies.disk.folder.rmdir()
     await receive(bodies, TOO_LARGE_FOR_MEMORY)
 
 

@@ -80,7 +80,7 @@ async def test_a_restore_costs_what_the_lost_rounds_did_and_training_goes_on(cli
     await cli.text("end-round")
     manifest = await private_round(cluster, key, "abcd")
     assert [layer.steps for layer in manifest.layers] == [0, 0, 1, 1]
-    assert "Rounds without privacy: 1." in await cli.text("status")
+    assert "Rounds that had, or may have had, no privacy: 1." in await cli.text("status")
     await cli.text("backup", "safe")
     await private_round(cluster, key, "efgh")
     await cli.text("end-round")

@@ -11,6 +11,8 @@ import pytest
 import tomli_w
 from prometheus_client.parser import text_string_to_metric_families
 
+from layerfold.operator import survey
+from layerfold.operator.settings import load
 from layerfold.protocol import tokens
 from tests.operator.test_stuck import status_says
 
@@ -101,3 +103,26 @@ async def test_an_aggregator_that_took_an_empty_cluster_ends_once_the_real_disk_
     await server.start()  # As its unit would.
     await server.ready()
     assert (await cli.json("status"))["version"] == 0
+
+
+async def test_status_does_not_wait_for_an_aggregator_that_the_cluster_has_given_up(
+    cli, start_cluster, monkeypatch
+):
+    cli.use(cluster := await start_cluster(aggregators=2))
+    cluster.aggregators[0].pause()
+    await status_says(cli, "GONE since")
+    monkeypatch.setattr(survey, "_ANSWER_S", 3600)
+    async with asyncio.timeout(60):
+        found = await survey.diagnose(load(cluster.config_path), 1)
+    assert f"Aggregator {cluster.urls[0]} has not answered" in found.warnings
+
+
+async def test_a_revert_is_listed_after_its_version_has_left_the_history(cli, start_cluster, train_round):
+    cli.use(cluster := await start_cluster())
+    await train_round(cluster)
+    first = await cluster.operator.revert(0)
+    await status_says(cli, f"Version {first}\n")
+    second = await cluster.operator.revert(1)
+    await status_says(cli, f"Version {second}\n")
+    status = await cluster.operator.status(1)
+    assert [(each.version, each.reverted_to) for each in status.reverts] == [(first, 0), (second, 1)]

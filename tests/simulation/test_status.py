@@ -2,11 +2,18 @@
 
 import asyncio
 
+import pytest
 from msgspec.structs import replace
 
+from layerfold.aggregator.http.counts import with_counts
 from layerfold.aggregator.http.status import Reporter
+from layerfold.aggregator.state.tracker import now_s
 from layerfold.operator import survey
-from tests.simulation.world import simulated
+from layerfold.protocol import records
+from layerfold.protocol.privacy import UNCHOSEN, BudgetSettings
+from layerfold.protocol.settings import Retention
+from tests.simulation.test_scores import scored
+from tests.simulation.world import counted, simulated
 
 
 async def status_of(server):
@@ -40,3 +47,112 @@ async def test_one_aggregator_that_is_cut_off_does_not_say_that_rounds_have_stop
     await asyncio.sleep(40)
     alone = await status_of(first)
     assert alone.stalled and "Mend the network to b, c" in alone.waiting_for
+
+
+@simulated
+async def test_a_round_that_waits_for_a_command_is_stalled(world):
+    [server] = await world.start(servers=1)
+    for changes, is_stalled in (
+        ({"paused": True}, False),
+        ({"loss": UNCHOSEN}, True),
+        ({"paused": False, "loss": None}, False),
+        ({"makers": {}}, True),
+    ):
+        world.configure(**changes)
+        assert (await status_of(server)).stalled == is_stalled
+
+
+@simulated
+async def test_counts_do_not_fall_when_every_aggregator_restarts(world):
+    servers = await world.start(servers=4, goal=100)
+    await asyncio.sleep(3)
+    await asyncio.gather(*(counted(servers[i % 4], world.update(f"p{i}")) for i in range(8)))
+    for server in servers:
+        server.crash()
+    await asyncio.sleep(20)
+
+    async def first_count(server):
+        await world.until(lambda: server.core.tracker.state)
+        return (await with_counts(server.core.tracker, await server.core.tracker.fresh())).book.counted
+
+    assert await asyncio.gather(*(first_count(world.new_server(i)) for i in range(4))) == [8] * 4
+
+
+@simulated
+async def test_silent_storage_nodes_cost_a_status_only_its_history(world):
+    [server] = await world.start(servers=1)
+    await asyncio.gather(*(counted(server, world.update(phone)) for phone in "ab"))
+    await world.until(lambda: server.core.tracker.state.book.number == 2)
+    hide_nodes(server, *"abc")
+    server.link.get = lambda name: asyncio.sleep(15)
+    began_s, status = now_s(), await status_of(server)
+    assert now_s() - began_s < 2 and status.stalled and "history is incomplete" in status.warnings[-1]
+
+
+async def play(world, server, **losses):
+    number = world.history.round.number
+    for maker, loss in losses.items():
+        for i in range(2):
+            await counted(server, scored(world, f"{maker}{i}", loss and loss + i / 1e4, maker))
+    await world.published(number)
+    return await status_of(server)
+
+
+@simulated
+async def test_the_median_does_not_improve_because_a_maker_is_missing(world):
+    [server] = await world.start(1, makers=tuple("abcd"), goal=8, quorum=2)
+    await play(world, server, a=4.0, b=4.2, c=4.4, d=4.6)
+    await play(world, server, a=None, b=4.2, c=4.4, d=4.6)
+    status = await play(world, server, a=4.05, b=4.25, c=4.45, d=None)
+    first, partial, last = (each.median for each in status.scores)
+    assert last.loss - first.loss == pytest.approx(0.05, abs=1e-3) and partial is None
+    assert status.baseline.scores.median == first
+
+
+@simulated
+async def test_no_change_is_given_across_a_change_of_the_window(world):
+    [server] = await world.start(1, quorum=2)
+    settings = world.config.settings
+    world.configure(settings=replace(settings, recipe=replace(settings.recipe, window=16)))
+    assert (await play(world, server, acme=4)).baseline.scores
+    assert (await play(world, server, acme=5)).baseline.scores is None
+
+
+@simulated
+async def test_a_revert_is_not_advised_again_until_phones_have_scored_what_it_published(world):
+    [server] = await world.start(1, quorum=2)
+    for loss in (4, 9, 9, 9):
+        status = await play(world, server, acme=loss)
+    assert "`layerfold revert 0`" in " ".join(status.warnings)
+    world.configure(ended_round=5, revert=records.Revert("id", 5, world.ledger.versions()[0].ref))
+    await world.published(5)
+    for status in (await status_of(server), await play(world, server, acme=None)):
+        assert not status.rises and "revert" not in " ".join(status.warnings)
+    assert (await play(world, server, acme=9)).rises
+
+
+@simulated
+async def test_the_forecast_counts_receipts_until_they_expire(world):
+    [server] = await world.start(1)
+    health = server.link.health
+
+    async def nearly_full():
+        return [replace(node, free_bytes=10**6) for node in await health()]
+
+    server.link.health = nearly_full
+    world.configure(retention=Retention(versions=2))
+    for _ in range(3):
+        status = await play(world, server, acme=4)
+    assert 0 < status.disks_full_in_s < 86_400
+    world.configure(retention=Retention(versions=2, receipt_days=0))
+    assert (await status_of(server)).disks_full_in_s is None
+
+
+@simulated
+async def test_layers_that_privacy_never_trains_stay_out_once_the_budget_is_spent(world):
+    [server] = await world.start(1, goal=6, quorum=2, privacy=BudgetSettings(epsilon=8, rounds=1, layers=1))
+    assert (await status_of(server)).round.first_layer == 2
+    await asyncio.gather(*(counted(server, scored(world, f"p{i}", 4)) for i in range(6)))
+    await world.published(1)
+    status = await status_of(server)
+    assert "budget is spent" in status.waiting_for and status.round.first_layer == 2

@@ -37,6 +37,7 @@ async def test_the_ledger_moves_to_its_own_machines_and_a_minority_of_each_kind_
         await rig.ready()
         rig.blobs.use(await rig.storage())
         assert [node.holds for node in await rig.blobs.health()] == ["blobs"] * 3 + ["ledger"] * 3
+        assert all(node.free_bytes for node in await rig.blobs.health())
         assert not any((node.data / "etcd").exists() for node in storing)
         assert (await sleeper.ledger.read("a")).entries["a"].value == b"before"
 

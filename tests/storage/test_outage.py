@@ -51,6 +51,14 @@ def test_no_disk_is_given_up_on_one_aggregators_view_or_beside_a_stranger_or_a_l
         assert "declare-lost" not in " ".join(said), states
 
 
+def test_the_full_disks_of_ledger_nodes_are_named_before_and_after_they_stop_the_ledger():
+    storing = NodeHealth("s", "", True, "", holds="blobs")
+    full = [replace(node, holds="ledger") for node in nodes("disk", "disk", "waiting")]
+    assert "Make room on a, b" in outage.no_ledger([storing, *full])
+    [warning] = server_warnings.warnings([], [], [storing, replace(full[0], ready=True)])
+    assert "ledger node a is nearly full" in warning
+
+
 def test_a_ledger_node_is_never_called_a_storage_node():
     for states in itertools.product(["ready", "waiting", "down", "empty", "stranger"], repeat=3):
         ledger = [replace(node, holds="ledger") for node in nodes(*states)]

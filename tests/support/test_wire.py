@@ -299,3 +299,17 @@ def test_new_files_are_taken_up_once_they_are_sound(identity, tmp_path, monkeypa
 def test_a_missing_file_is_named(tmp_path):
     with pytest.raises(LayerfoldError, match=r"none\.pem.*cannot be read"):
         Credentials.server(tls.Identity(str(tmp_path / "none.pem"), "key.pem"))
+
+
+@pytest.mark.parametrize("spoil", SPOILERS.values(), ids=SPOILERS)
+def test_the_end_that_is_reported_is_that_of_the_certificate_in_use(identity, monkeypatch, spoil):
+    monkeypatch.setattr(tls, "LOOK_EVERY_S", 0)
+    server, served_until, key = Credentials.server(identity), tls.expires_at(identity), Path(identity.key)
+    sound_key, first = key.read_bytes(), server.context()
+    date_the_certificate(-0.5)(identity)
+    renewed = Path(identity.cert).read_bytes()
+    spoil(identity)
+    assert tls.expires_at(identity) == served_until and server.context() == first
+    key.write_bytes(sound_key)
+    Path(identity.cert).write_bytes(renewed)
+    assert tls.expires_at(identity) < served_until and server.context() != first

@@ -167,3 +167,47 @@ async def test_the_page_asks_for_a_token_and_keeps_text_as_text(start_cluster, p
     await page.get_by_role("button", name="Forget token").click()
     await page.reload()
     await expect(page.locator("#sign-in")).to_be_visible()
+
+
+async def test_the_page_says_nothing_false_of_deleted_versions_reverts_pauses_or_a_proxys_error(
+    start_cluster, page
+):
+    cluster = await start_cluster()
+
+    async def with_a_past(route):
+        status = await (await route.fetch()).json()
+        first, score = status["history"][0], {"loss": 4, "top1": 0, "top3": 0}
+        status["history"] = [
+            first | {"version": version, "by_layer": [4] * 4, "rates": [0.01] * 4}
+            for version in (70, 71, 104, 105, 106)
+        ]
+        status["history"][0]["evaluation"] = {"version": 70, "overall": score, "makers": {}}
+        status["history"][-1]["reverted_to"] = 71
+        pair = {"candidate": {"version": 105}, "against": {"version": 70}}
+        status |= {"paused": True, "comparison": {"comparison": pair, "verdict": None}}
+        status["reverts"] = [
+            {"version": 24, "reverted_to": 16, "at": 1},
+            {"version": 106, "reverted_to": 71, "at": 2},
+        ]
+        await route.fulfill(json=status)
+
+    await page.route("**/v1/admin/status*", with_a_past)
+    await page.goto(f"{cluster.urls[0]}/#token={cluster.operator_token}")
+    await expect(page.locator("#loss-age")).to_contain_text("36 versions ago")
+    assert await page.locator("#rate polyline").evaluate_all("all => all.map(one => one.points.length)") == [
+        2,
+        3,
+    ]
+    await expect(page.locator("#changes tr")).to_contain_text(
+        ["106 has the weights of 71", "24 has the weights of 16"]
+    )
+    await expect(page.locator("#comparison")).to_contain_text("waits for the rounds to resume")
+    await expect(page.locator('#coverage .closed[data-round="106"]').first).to_contain_text(
+        "dropped by a revert"
+    )
+
+    await page.route(
+        "**/v1/admin/status*", lambda route: route.fulfill(status=503, json={"error": "no upstream"})
+    )
+    await expect(page.get_by_role("alert")).to_contain_text("answered 503")
+    await expect(page.locator("main.old")).to_be_visible()

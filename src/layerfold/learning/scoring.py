@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import astuple
@@ -50,6 +50,13 @@ def version_scores(version: int, makers: dict[str, Figures]) -> VersionScores | 
     if not means:
         return None
     return VersionScores(version, makers, Score(*map(statistics.median, zip(*means, strict=True))))
+
+
+def on_same_makers(scores: VersionScores, makers: Collection[str]) -> VersionScores:
+    """With the median of just these makers, or none. Medians of different makers cannot be compared."""
+    theirs = {maker: scores.makers[maker] for maker in makers if maker in scores.makers}
+    restated = version_scores(scores.version, theirs) if len(theirs) == len(makers) else None
+    return VersionScores(scores.version, scores.makers, restated.median if restated else None)
 
 
 def is_majority(votes: int, voters: int, members: int) -> bool:

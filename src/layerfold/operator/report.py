@@ -104,7 +104,7 @@ def _privacy(status: Status) -> list[str]:
         lines.append(f"From round {status.round.number + 1}, privacy changes: {changes or 'off'}.")
     if status.unprotected:
         runs = (str(first) if first == last else f"{first} to {last}" for first, last in status.unprotected)
-        lines.append(f"Rounds without privacy: {', '.join(runs)}.")
+        lines.append(f"Rounds that had, or may have had, no privacy: {', '.join(runs)}.")
     return lines
 
 

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -19,7 +19,8 @@ from layerfold.storage import connect, outage, transactions
 from layerfold.storage.interfaces import Ledger, Snapshot, under
 from layerfold.support import tls
 
-_ANSWER_S = 8.0
+_ANSWER_S, _LAST_ANSWER_S = 8.0, 0.5
+Answer = Status | LayerfoldError
 
 
 class Outage(Struct, frozen=True):
@@ -29,6 +30,7 @@ class Outage(Struct, frozen=True):
     version: int | None
     aggregator_errors: list[str]
     storage: list[NodeHealth]
+    stalled: bool = True
 
 
 async def diagnose(settings: OperatorSettings, history: int) -> Status | Outage:
@@ -55,16 +57,14 @@ async def _ask_aggregators(settings: OperatorSettings, history: int) -> tuple[St
     """Asks all of them: one that is down is missing from the others' status, and is worth a warning."""
     token, context = settings.operator_token(), settings.ssl_context()
 
-    async def ask(url: str) -> Status | LayerfoldError:
+    async def ask(url: str) -> Answer:
         client = OperatorClient([url], token, context, patience_s=0, timeout_s=_ANSWER_S)
         try:
             return await client.status(history)
         except (Unavailable, Refusal) as error:
             return error
 
-    answers = dict(
-        zip(settings.aggregators, await asyncio.gather(*map(ask, settings.aggregators)), strict=True)
-    )
+    answers = await _enough_answers({url: asyncio.create_task(ask(url)) for url in settings.aggregators})
     statuses = [answer for answer in answers.values() if isinstance(answer, Status)]
     refusals = {url: answer for url, answer in answers.items() if isinstance(answer, Refusal)}
     if refusals and not statuses:
@@ -76,6 +76,32 @@ async def _ask_aggregators(settings: OperatorSettings, history: int) -> tuple[St
     ends_at = {holder: end for status in statuses for holder, end in status.certificates.items()}
     own = {"the operator": tls.expires_at(settings.cluster_tls)}
     return merged(statuses) if statuses else None, problems + tls.expiry_warnings(ends_at | own, time.time())
+
+
+async def _enough_answers(asked: Mapping[str, asyncio.Task[Answer]]) -> dict[str, Answer]:
+    """Once every aggregator that the cluster counts on has answered, the rest have only a moment."""
+    pending, statuses = set(asked.values()), list[Status]()
+    try:
+        while pending and not _have_all_spoken(statuses):
+            done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            statuses += (answer for task in done if isinstance(answer := task.result(), Status))
+        if pending:
+            await asyncio.wait(pending, timeout=_LAST_ANSWER_S)
+        return {
+            url: task.result() if task.done() else Unavailable(f"{url} has not answered")
+            for url, task in asked.items()
+        }
+    finally:
+        for task in pending:
+            task.cancel()
+        await asyncio.gather(*pending, return_exceptions=True)
+
+
+def _have_all_spoken(statuses: Sequence[Status]) -> bool:
+    heard = {status.answered_by for status in statuses}
+    return any(
+        status.aggregators and heard >= {one.name for one in status.aggregators} for status in statuses
+    )
 
 
 def merged(statuses: Sequence[Status]) -> Status:

@@ -36,7 +36,7 @@ class NodeHealth(Struct, frozen=True):
     ledger_format: int = 0
     """The newest that it reads. 0 if it did not answer."""
     free_bytes: int | None = None
-    """What is left for blobs."""
+    """What is left, beyond the reserve for etcd."""
     certificate_expires_at: float | None = None
     fault: Fault | None = None
     clock_ahead_s: float | None = None
@@ -73,6 +73,12 @@ class LastBackup(Struct, frozen=True):
     version: int
 
 
+class Reverted(Struct, frozen=True):
+    version: int
+    reverted_to: int
+    at: float
+
+
 class RoundStatus(Struct, frozen=True, kw_only=True):
     number: int
     phase: Literal["open", "closing", "sealed"]
@@ -100,6 +106,8 @@ class VersionSummary(Struct, frozen=True, kw_only=True):
     """What the optimiser stepped each layer with. 0 for a layer that carried over."""
     new_bytes: int = 0
     """What its weights added to each storage node."""
+    record_bytes: int = 0
+    """What its receipts, scores and manifest added."""
 
 
 class Baseline(Struct, frozen=True):
@@ -131,6 +139,8 @@ class Status(Struct, frozen=True, kw_only=True):
     retention: Retention
     release: Release | None
     shipping: Shipping = Shipping()
+    reverts: list[Reverted] = []
+    """The last few, oldest first, however long ago."""
     disks_full_in_s: float | None = None
     """At the recent pace. None if the retention prevents it, or it is too soon to say."""
     makers: dict[str, list[str]]
@@ -138,7 +148,10 @@ class Status(Struct, frozen=True, kw_only=True):
     history: list[VersionSummary]
     """The newest versions, oldest first."""
     scores: list[VersionScores] = []
-    """From the phones, oldest first. A version is scored by the round that trains from it."""
+    """From the phones, oldest first. A version is scored by the round that trains from it.
+
+    Each median, and the baseline's, is of the makers of the newest. There is none where one is missing.
+    """
     baseline: Baseline | None = None
     rises: list[Rise] = []
     comparison: ComparisonResult | None = None

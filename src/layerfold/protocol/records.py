@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from layerfold.protocol import formats
 from layerfold.protocol.messages import FileRef, LayerFiles, Receipt, SignedKeyring, VersionRef
+from layerfold.protocol.operator import Reverted
 from layerfold.protocol.pace import Pace
 from layerfold.protocol.privacy import Loss, Runs
 from layerfold.protocol.scores import Comparison
@@ -141,6 +142,8 @@ class Revert(Struct, frozen=True):
     """Chosen by the caller, so that a retry does not revert a second round."""
     round: int
     target: VersionRef
+    last: tuple[Reverted, ...] = ()
+    """The last few, ending with this one, for operators to see."""
 
 
 class Config(Struct, frozen=True, kw_only=True):

@@ -128,7 +128,7 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     ledger_format: int = 1
     """The newest that it reads."""
     free_bytes: int | None = None
-    """What is left for blobs."""
+    """What is left, beyond the reserve for etcd."""
     certificate_expires_at: float | None = None
     fault: Fault | None = None
     date: float | None = None

@@ -25,6 +25,11 @@ def reaches_most(nodes: Sequence[NodeHealth]) -> bool:
     return len(storing) - len(unreached(storing)) >= majority(len(storing))
 
 
+def ledger_runs(nodes: Sequence[NodeHealth]) -> bool:
+    voters = [node for node in nodes if node.holds != "blobs"]
+    return sum(node.ready for node in voters) >= majority(len(voters))
+
+
 def has_changed_hands(nodes: Sequence[NodeHealth]) -> bool:
     return len(_with(nodes, "stranger")) >= majority(len(nodes))
 
@@ -86,6 +91,11 @@ def no_ledger(nodes: Sequence[NodeHealth], by_aggregator: bool = False) -> str:
     if why := _cannot_write(nodes):
         return why
     nodes = [node for node in nodes if node.holds != "blobs"]
+    if (full := _with(nodes, "disk")) and len(nodes) - len(full + unreached(nodes)) < majority(len(nodes)):
+        return (
+            f"Rounds have stopped, because too few {kind_of(*nodes)}s can write. Make room on "
+            f"{', '.join(full)} or replace the disk."
+        )
     if all(node.ready for node in nodes if node.fault != "down") and any(node.ready for node in nodes):
         return (
             f"The ledger does not answer, though its {kind_of(*nodes)}s say that they are ready. "
@@ -118,7 +128,9 @@ def _no_majority(nodes: Sequence[NodeHealth]) -> str:
         said.append(f"Start {', '.join(sorted(down + strangers))}.")
     if empty:
         said.append(f"There is no ledger on the disk of {', '.join(empty)}.")
-    if not strangers:  # A stranger may be that very node, with its disk not mounted.
+    if full := _with(nodes, "disk"):
+        said.append(f"Make room on {', '.join(full)}.")
+    if not (strangers or full):  # Either may have a sound ledger, on a disk that is unmounted or full.
         first = "start the nodes empty and " if down else ""
         said.append(
             f"If the data is gone for good, {first}run `layerfold nodes declare-lost {' '.join(lost)}`."

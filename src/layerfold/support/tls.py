@@ -7,10 +7,11 @@ import logging
 import os
 import ssl
 import time
+import weakref
 from collections.abc import Callable, Mapping
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, NamedTuple, TypeVar
 
 from msgspec import Struct
 
@@ -34,6 +35,32 @@ class Identity(Struct, frozen=True, forbid_unknown_fields=True):
     ca: str | None = None
 
 
+class _Public(NamedTuple):
+    """An identity's certificates, in PEM."""
+
+    chain: bytes
+    authorities: bytes | None
+
+
+def _read_public(identity: Identity) -> _Public | None:
+    with contextlib.suppress(OSError):
+        return _Public(
+            Path(identity.cert).read_bytes(), Path(identity.ca).read_bytes() if identity.ca else None
+        )
+    return None
+
+
+_FOLLOWED: "weakref.WeakValueDictionary[int, Following[Any]]" = weakref.WeakValueDictionary()
+
+
+def _in_use(identity: Identity) -> list[_Public]:
+    """What this process has loaded, which a failed renewal leaves as it was. Or else what it would load."""
+    users = [user for ref in _FOLLOWED.valuerefs() if (user := ref()) and user.identity == identity]
+    for user in users:
+        user.current()
+    return list(filter(None, {user.public for user in users} or [_read_public(identity)]))
+
+
 class Following(Generic[T]):
     """What `load` makes of an identity's files, made again when they change. The one place that reloads.
 
@@ -41,22 +68,25 @@ class Following(Generic[T]):
     """
 
     def __init__(self, identity: Identity, load: Callable[[Identity], T]) -> None:
-        self._identity, self._load = identity, load
+        self.identity, self._load = identity, load
         self._stamps, self._look_at_s = _stamps(identity), time.monotonic() + LOOK_EVERY_S
         self._failed_stamps: object = None
         """Those files are tried again, since the cause may be a lack of descriptors, but logged once."""
+        self.public = _read_public(identity)
         self._loaded = [load(identity)]
         """Older ones stay, because a native thread may be about to use one."""
+        _FOLLOWED[id(self)] = self
 
     def current(self) -> T:
         if time.monotonic() >= self._look_at_s:
             self._look_at_s = time.monotonic() + LOOK_EVERY_S
-            if (stamps := _stamps(self._identity)) != self._stamps:
+            if (stamps := _stamps(self.identity)) != self._stamps:
                 try:
-                    _require_in_date(self._identity)
-                    self._loaded.append(self._load(self._identity))
-                    self._stamps = stamps
-                    logs.event(logger, "certificate_reloaded", file=self._identity.cert)
+                    _require_in_date(self.identity)
+                    public = _read_public(self.identity)
+                    self._loaded.append(self._load(self.identity))
+                    self._stamps, self.public = stamps, public
+                    logs.event(logger, "certificate_reloaded", file=self.identity.cert)
                 except LayerfoldError as error:
                     if stamps != self._failed_stamps:
                         logs.event(logger, "certificate_not_reloaded", logging.WARNING, why=str(error))
@@ -124,18 +154,18 @@ def _stamps(identity: Identity) -> list[tuple[int, int, int]]:
 
 
 def expires_at(*identities: Identity | None) -> float | None:
-    """When the first of their certificates runs out, in Unix seconds. An authority file's last one counts."""
+    """When the first certificate in use runs out, in Unix seconds. An authority file's last one counts."""
     from cryptography import x509
 
-    def ends(path: str) -> list[float]:
-        found = x509.load_pem_x509_certificates(Path(path).read_bytes())
+    def ends(pem: bytes) -> list[float]:
+        found = x509.load_pem_x509_certificates(pem)
         return [certificate.not_valid_after_utc.timestamp() for certificate in found]
 
     known: list[float] = []
-    for identity in filter(None, identities):
-        with contextlib.suppress(OSError, ValueError):  # They are being replaced.
-            known += ends(identity.cert)
-            known += [max(ends(identity.ca))] if identity.ca else []
+    for chain, authorities in itertools.chain.from_iterable(map(_in_use, filter(None, identities))):
+        with contextlib.suppress(ValueError):  # They are being replaced.
+            known += ends(chain)
+            known += [max(ends(authorities))] if authorities else []
     return min(known, default=None)
 
 
@@ -145,9 +175,9 @@ def is_from_others(identity: Identity, authorities: str) -> bool:
     from cryptography.exceptions import InvalidSignature
 
     try:
-        chain = x509.load_pem_x509_certificates(Path(identity.cert).read_bytes())
+        chain = x509.load_pem_x509_certificates(b"".join(each.chain for each in _in_use(identity)))
         issuers = x509.load_pem_x509_certificates(authorities.encode())
-    except (OSError, ValueError):  # It is being replaced.
+    except ValueError:  # It is being replaced.
         return False
     for certificate, issuer in itertools.product(chain, issuers):
         with contextlib.suppress(ValueError, TypeError, InvalidSignature):
@@ -160,7 +190,8 @@ def expiry_warnings(ends_at: Mapping[str, float | None], date_s: float) -> list[
     """`ends_at` is by holder, such as "storage node a"."""
     return [
         f"A certificate of {holder} {'ran' if end <= date_s else 'runs'} out on "
-        f"{datetime.fromtimestamp(end, UTC):%Y-%m-%d}: run `layerfold certs`, and copy the new files to it."
+        f"{datetime.fromtimestamp(end, UTC):%Y-%m-%d}: run `layerfold certs`, and copy the new files to it. "
+        "If they are there, its log's `certificate_not_reloaded` says what is wrong with them."
         for holder, end in ends_at.items()
         if end is not None and end - date_s < WARN_WITHIN_S
     ]

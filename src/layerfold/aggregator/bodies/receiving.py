@@ -147,7 +147,7 @@ class Bodies:
             buffer = await stack.enter_async_context(lending)
             if not buffer:
                 lending = self._reserve.lend(
-                    spool.total_bytes, lambda: not self.disk.trouble, of_any_size=True
+                    spool.total_bytes, lambda: not self.disk.is_stalled, of_any_size=True
                 )
                 buffer = await stack.enter_async_context(lending)
             if len(buffer) < spool.total_bytes:

@@ -1,11 +1,15 @@
 """Every touch of the scratch disk. It has its own threads and a time limit, so a stall stops nothing else."""
 
 import asyncio
+import contextlib
+import errno
 import logging
-from collections.abc import Awaitable, Callable
+import os
+import tempfile
+from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import IO, Any, TypeVar
 
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support import logs
@@ -17,6 +21,8 @@ T = TypeVar("T")
 
 _THREADS = 8
 PATIENCE_S = 5.0
+_PROBE_BYTES = 4 << 20
+_NOT_THE_DISKS = (errno.EMFILE, errno.ENFILE)
 
 
 def stalled() -> Refusal:
@@ -29,18 +35,29 @@ class ScratchDisk:
         self._threads = ThreadPoolExecutor(_THREADS, "scratch")
         self._overdue: list[Future[Any]] = []
         self._waiting: set[asyncio.Task[None]] = set()
+        self._failure: str | None = None
+        """It lasts until a trial write succeeds."""
+
+    @property
+    def is_stalled(self) -> bool:
+        """It lasts until every call that overran has come back."""
+        self._overdue = [call for call in self._overdue if not call.done()]
+        return bool(self._overdue)
 
     @property
     def trouble(self) -> str | None:
-        """It lasts until every call that overran has come back."""
-        self._overdue = [call for call in self._overdue if not call.done()]
-        if not self._overdue:
+        if not (what := "has stalled" if self.is_stalled else self._failure):
             return None
-        return f"its scratch disk has stalled: mend {self.folder}, or restart it with another scratch_dir"
+        return f"its scratch disk {what}: mend {self.folder}, or restart it with another scratch_dir"
+
+    def new_file(self) -> IO[bytes]:
+        """Call this within `run`. The folder always looks empty, so a cleaner may have removed it."""
+        self.folder.mkdir(parents=True, exist_ok=True)
+        return tempfile.TemporaryFile(dir=self.folder, buffering=0)
 
     async def run(self, work: Callable[[], T]) -> T:
-        """After a refusal or a cancellation `work` may still be running, which is `trouble`."""
-        if not self.trouble:
+        """After a refusal or a cancellation `work` may still be running, which is a stall."""
+        if not self.is_stalled:
             call = self._threads.submit(work)
             try:
                 async with asyncio.timeout(PATIENCE_S) as limit:
@@ -50,6 +67,7 @@ class ScratchDisk:
                 raise
             except OSError as error:
                 if not limit.expired():
+                    self._note(error)
                     why = f"this server's scratch disk failed: {error.strerror}"
                     raise Refusal(Reason.OVERLOADED, why, 5) from None
                 if not self._overdue:
@@ -59,12 +77,38 @@ class ScratchDisk:
 
     def when_sound(self, then: Callable[[], Awaitable[None]]) -> None:
         async def wait() -> None:
-            while self.trouble:
+            while self.is_stalled:
                 await asyncio.sleep(PATIENCE_S / 10)
             await then()
 
-        self._waiting.add(task := spawn(wait()))
-        task.add_done_callback(self._waiting.discard)
+        self._start(wait())
 
     def run_later(self, work: Callable[[], object]) -> None:
         self._threads.submit(work)
+
+    def _start(self, chore: Coroutine[Any, Any, None]) -> None:
+        self._waiting.add(task := spawn(chore))
+        task.add_done_callback(self._waiting.discard)
+
+    def _note(self, error: OSError) -> None:
+        if error.errno in _NOT_THE_DISKS:
+            return
+        if not self._failure:
+            logs.event(logger, "disk_failed", logging.WARNING, scratch_dir=self.folder, why=str(error))
+            self._start(self._probe_until_mended())
+        self._failure = f"failed ({error.strerror})"
+
+    async def _probe_until_mended(self) -> None:
+        """No phone is sent to a server that is not ready, so no upload would show that it is."""
+
+        def probe() -> None:
+            with self.new_file() as file:
+                left = memoryview(bytes(_PROBE_BYTES))
+                while left:
+                    left = left[os.pwrite(file.fileno(), left, _PROBE_BYTES - len(left)) :]
+
+        while self._failure:
+            await asyncio.sleep(PATIENCE_S)
+            with contextlib.suppress(Refusal):
+                await self.run(probe)
+                self._failure = None

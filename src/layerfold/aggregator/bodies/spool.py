@@ -3,7 +3,6 @@
 import asyncio
 import functools
 import os
-import tempfile
 import threading
 from typing import IO
 
@@ -39,7 +38,7 @@ class Spool:
 
     def _write(self, piece: memoryview, offset: int) -> None:
         with self._lock:
-            self._file = self._file or tempfile.TemporaryFile(dir=self._disk.folder, buffering=0)  # noqa: SIM115
+            self._file = self._file or self._disk.new_file()
             while piece:
                 count = os.pwrite(self._file.fileno(), piece, offset)
                 piece, offset = piece[count:], offset + count

@@ -28,9 +28,9 @@ class ClusterMetrics:
 
     def collect(self) -> Iterator[Metric]:
         nodes = self._storage
-        yield _gauge("ledger_up", "1 if this aggregator can read the ledger.", self._status is not None)
+        yield _gauge("ledger_up", "1 if this aggregator can read a round.", self._status is not None)
         yield _by("node", "storage_ready", "1 if it is ready.", {n.name: n.ready for n in nodes})
-        yield _by("node", "storage_free_bytes", "Left for blobs.", {n.name: n.free_bytes for n in nodes})
+        yield _by("node", "storage_free_bytes", "Beyond the reserve.", {n.name: n.free_bytes for n in nodes})
         if self._status:
             yield from _servers(self._status)
             yield from _learning(self._status)

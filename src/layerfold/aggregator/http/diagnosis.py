@@ -48,6 +48,8 @@ def _failed_steps(view: View, book: Book) -> list[str]:
 
 def is_stalled(view: View, book: Book, now_s: float) -> bool:
     held = hold(view, book, 0.0 if book.is_due(now_s) else None) if view.round.phase == "open" else None
+    if view.config.loss or (held == "phones" and not view.config.makers):
+        return True
     return held in ("spent", "any_quorum") or bool(_lost_blobs(view, book) or _failed_steps(view, book))
 
 

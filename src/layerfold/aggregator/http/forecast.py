@@ -1,8 +1,10 @@
-"""When the versions will have filled a storage node's disk. No I/O."""
+"""When versions and receipts will have filled a storage node's disk. No I/O."""
 
+import bisect
 import math
 from collections.abc import Sequence
 from itertools import pairwise
+from statistics import fmean
 
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.operator import NodeHealth, VersionSummary
@@ -15,31 +17,55 @@ _HORIZON_S = 3650 * DAY_S
 
 
 def new_bytes(manifest: Manifest) -> int:
-    """Optimiser state and receipts are left out, because old ones go as new ones come."""
+    """Optimiser state is left out, because the old goes as the new comes."""
     files = [file for layer in manifest.layers for file in layer.weights()]
     return sum(file.size_bytes for file in files if number_in(file.name) == manifest.version)
 
 
+def record_bytes(manifest: Manifest, manifest_bytes: int) -> int:
+    record = manifest.round
+    files = [*record.receipts, record.scores, record.unhonoured] if record else []
+    return manifest_bytes + sum(file.size_bytes for file in files if file)
+
+
+def _versions_after(rounds: float, retention: Retention) -> float:
+    """Thinning adds half of N with each doubling."""
+    if retention.versions is None or rounds <= retention.versions:
+        return rounds
+    return retention.versions * (1 + retention.thin * math.log2(rounds / retention.versions) / 2)
+
+
 def _rounds_until(count: float, retention: Retention) -> float:
-    """How many rounds it takes to have this many versions. Thinning adds half of N with each doubling."""
+    """The inverse of `_versions_after`."""
     if retention.versions is None or count <= retention.versions:
         return count
-    doublings = 2 * (count / retention.versions - 1)
-    return retention.versions * math.exp2(doublings) if retention.thin and doublings < 64 else math.inf
+    return retention.versions * math.exp2(min(64, 2 * (count / retention.versions - 1)))
 
 
 def full_in_s(
-    history: Sequence[VersionSummary], storage: Sequence[NodeHealth], retention: Retention, kept: int
+    history: Sequence[VersionSummary],
+    storage: Sequence[NodeHealth],
+    retention: Retention,
+    kept: int,
+    with_receipts: int = 0,
 ) -> float | None:
-    """`kept` is how many versions the retention keeps now."""
+    """`kept` is how many versions the retention keeps now, and `with_receipts` how many still have those."""
     steps = [(old, new) for old, new in pairwise(history) if new.version == old.version + 1 and new.new_bytes]
-    free_bytes = min((node.free_bytes for node in storage if node.free_bytes is not None), default=None)
-    if not steps or free_bytes is None:
+    rooms = [node.free_bytes for node in storage if node.free_bytes is not None and node.holds != "ledger"]
+    if not steps or not rooms:
         return None
-    room = free_bytes * len(steps) / sum(new.new_bytes for _, new in steps)
-    round_s = sum(max(0.0, new.published_at - old.published_at) for old, new in steps) / len(steps)
-    seconds = round_s * (_rounds_until(kept + room, retention) - _rounds_until(kept, retention))
-    return seconds if seconds < _HORIZON_S else None
+    weights, record = fmean(new.new_bytes for _, new in steps), fmean(new.record_bytes for _, new in steps)
+    round_s = max(1e-3, fmean(max(0.0, new.published_at - old.published_at) for old, new in steps))
+    age = _rounds_until(kept, retention)
+    more_records = max(0.0, retention.receipt_days * DAY_S / round_s - with_receipts)
+
+    def added_bytes(seconds: int) -> float:
+        rounds = seconds / round_s
+        more_versions = _versions_after(age + rounds, retention) - _versions_after(age, retention)
+        return weights * more_versions + record * min(rounds, more_records)
+
+    seconds = bisect.bisect_left(range(_HORIZON_S), float(min(rooms)), key=added_bytes)
+    return float(seconds) if seconds < _HORIZON_S else None
 
 
 def warnings(seconds: float | None) -> list[str]:
@@ -47,5 +73,5 @@ def warnings(seconds: float | None) -> list[str]:
         return []
     return [
         f"A storage disk will be full within {_WARN_S // DAY_S} days. "
-        "`layerfold retention --versions N --thin` keeps fewer versions."
+        "`layerfold retention --versions N --thin` keeps fewer versions, and `--receipt-days` fewer receipts."
     ]

@@ -6,6 +6,7 @@ from aiohttp import web
 
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import caller, json_answer, whole_number
+from layerfold.aggregator.http.counts import with_counts
 from layerfold.aggregator.http.score_reports import ScoreReports
 from layerfold.aggregator.state.notary import sign_receipt
 from layerfold.aggregator.state.tracker import State
@@ -68,7 +69,7 @@ class MakerRoutes:
 
     async def figures(self, request: web.Request) -> web.Response:
         state, who = await caller(request, "maker")
-        view, book = state
+        view, book = state = await with_counts(self._tracker, state)
         maker, entries = who.maker, await self._archive.last_entries(book.number, _ROUNDS_SHOWN)
         numbers = [entry.ref.version for entry in entries]
         snapshot = await self._tracker.ledger.read(

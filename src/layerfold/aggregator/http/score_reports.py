@@ -1,12 +1,14 @@
 """Reads the phones' scores back, for operators and makers."""
 
 import asyncio
-from collections.abc import Sequence
-from typing import NamedTuple
+import copy
+import math
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple, Self
 
 import msgspec
 
-from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.tracker import State, Tracker, now_s
 from layerfold.errors import Missing, Unavailable
 from layerfold.learning import scoring, trends
 from layerfold.protocol import records
@@ -32,21 +34,43 @@ class ScoreReports:
         """Unless it `insists`, it does without what storage cannot give now, as the rest of a status must."""
         self._tracker, self._insists, self._turns = tracker, insists, asyncio.Semaphore(_READS_AT_ONCE)
         self._file, self._kept = Memo(self._load, _KEPT), Memo(self._load_kept, 1)
+        self._until_s = math.inf
+
+    def until(self, at_s: float) -> Self:
+        """The same reports, for a request that can wait for storage only so long in all."""
+        bounded = copy.copy(self)
+        bounded._until_s = at_s
+        return bounded
 
     async def curves(self, versions: Sequence[int]) -> list[VersionScores]:
         """`versions` are in rising order, with none left out. Each holds the scores of the one before it."""
+        return [each.base for each in await self._scored(versions) if each.base]
+
+    async def from_baseline(
+        self, state: State, versions: Sequence[int]
+    ) -> tuple[list[VersionScores], Baseline]:
+        """Every median is of the makers of the newest scores, so that any two can be compared."""
+        version = target.version if (target := state.view.shipping.target) else 0
+        key = records.version_key(version, records.EVALUATION)
+        rounds, first, found = await asyncio.gather(
+            self._scored(versions), self._scored([version + 1]), self._tracker.ledger.read(key)
+        )
+        newest = (rounds or first or [RoundScores()])[-1]
+
+        def restated(some: Iterable[RoundScores]) -> list[VersionScores]:
+            makers = newest.base.makers if newest.base else {}
+            return [scoring.on_same_makers(each.base, makers) for each in some if each.base]
+
+        base = restated(each for each in first if each.basis == newest.basis)
+        return restated(rounds), Baseline(version, base[0] if base else None, found.decoded(key, Evaluation))
+
+    async def _scored(self, versions: Sequence[int]) -> list[RoundScores]:
         if not versions:
             return []
         span = Span(records.version_key(versions[0]), records.version_key(versions[-1] + 1))
         entries = (await self._tracker.ledger.read(span)).decoded_under(records.VERSION, records.VersionEntry)
         found = await asyncio.gather(*(self._of(entries[key].ref.manifest) for key in sorted(entries)))
-        return [each.base for each in found if each and each.base]
-
-    async def baseline(self, state: State) -> Baseline:
-        version = target.version if (target := state.view.shipping.target) else 0
-        key = records.version_key(version, records.EVALUATION)
-        curves, found = await asyncio.gather(self.curves([version + 1]), self._tracker.ledger.read(key))
-        return Baseline(version, curves[0] if curves else None, found.decoded(key, Evaluation))
+        return [each for each in found if each and each.base]
 
     async def alerts(self, state: State) -> Alerts:
         view, book = state
@@ -55,7 +79,12 @@ class ScoreReports:
                 [], ["The phones' last scores cannot be read, so a rise in their loss would not show."]
             )
         known = trends.reporting(last.trends, book.base.version)
-        rises = trends.rises({maker: trend for maker, trend in known.items() if maker in view.config.makers})
+        # Scores from before a revert are of weights that have been given up.
+        since = view.config.revert.round if view.config.revert else 0
+        current = {maker: trend for maker, trend in known.items() if trend.recent[-1].version >= since}
+        rises = trends.rises(
+            {maker: trend for maker, trend in current.items() if maker in view.config.makers}
+        )
         kept = await self._kept((book.number, view.revision_of(records.PRUNED))) if rises else []
         if scoring.is_majority(len(rises), len(known), len(view.config.makers)):
             return Alerts(rises, [_shared_rise(rises, len(known), kept)])
@@ -77,7 +106,7 @@ class ScoreReports:
     async def _of(self, manifest: str) -> RoundScores | None:
         """None if it cannot be read."""
         try:
-            async with asyncio.timeout(_PATIENCE_S):
+            async with asyncio.timeout_at(min(self._until_s, now_s() + _PATIENCE_S)):
                 return await self._file(manifest)
         except Missing:
             return None

@@ -41,6 +41,10 @@ def warnings(
         elif not node.ready and not (cut_off and node.fault == "down"):
             hint = ". Start it, or see `layerfold nodes replace --help`." if node.fault == "down" else ""
             found.append(f"{role} {node.name} is not ready: {node.detail}{hint}")
+        elif node.fault == "disk":
+            found.append(
+                f"The disk of {role.lower()} {node.name} is nearly full. Make room, or its etcd will stop."
+            )
     if sum(node.holds == "both" for node in storage) > roles.MOST_WITH_LEDGER:
         found.append(
             "So many storage nodes slow the ledger down. Give it machines of its own: "

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections import Counter
 from typing import NamedTuple
@@ -21,7 +22,7 @@ from layerfold.errors import Unavailable
 from layerfold.privacy import accounting, worth
 from layerfold.privacy.record import unprotected
 from layerfold.protocol import records
-from layerfold.protocol.messages import RoundRecord
+from layerfold.protocol.messages import Manifest, RoundRecord
 from layerfold.protocol.operator import (
     AggregatorHealth,
     Evaluation,
@@ -35,7 +36,6 @@ from layerfold.protocol.privacy import Spending
 from layerfold.protocol.settings import Retention
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import outage, paging
-from layerfold.storage.garbage import number_in
 from layerfold.storage.interfaces import Snapshot, Span, under
 from layerfold.support.sharing import Memo
 
@@ -43,14 +43,15 @@ MAX_HISTORY = 500
 _WARNING_HISTORY = 20
 _READS_AT_ONCE = 16
 _RECENT_S = 600
+_FILES_S, _FILES_IN_OUTAGE_S = 6.0, 0.5
+_INCOMPLETE = "Storage has not given every recent version's record, so the history is incomplete."
 
 
 class _Origin(NamedTuple):
     round: RoundRecord | None
-    previous: int
-    """The number of the version before, or -1."""
     reverted_to: int | None
     new_bytes: int
+    record_bytes: int
     first_layer: int
 
 
@@ -68,6 +69,11 @@ def _with_starts(node: NodeHealth, notes: Snapshot, date_s: float) -> NodeHealth
     own_date_s = date_s + (node.clock_ahead_s or 0.0)
     starts = notes.decoded(records.STARTS + node.name, list[float]) or ()
     return replace(node, recent_starts=sum(abs(own_date_s - start) < _RECENT_S for start in starts))
+
+
+def _first_layer(manifest: Manifest) -> int:
+    """The lowest that its period of privacy trains."""
+    return manifest.privacy.period.first_layer if manifest.privacy and manifest.privacy.period else 0
 
 
 def _spending(book: Book) -> Spending | None:
@@ -89,15 +95,15 @@ class Reporter:
         self._kept = Memo(self._count_kept, 1)
         self._turns = asyncio.Semaphore(_READS_AT_ONCE)
 
-    async def status(self, state: State, history_length: int) -> Status:
+    async def status(self, state: State, history_length: int, until_s: float = math.inf) -> Status:
+        """It does without the files that storage has not given by `until_s`."""
         view, book = state = await self._tracker.with_every_beat(state)
         history_length, date_s = min(history_length, MAX_HISTORY), time.time()
         notes = await self._tracker.ledger.read(absences.KEYS, under(records.STARTS), records.BACKUP)
         members, absent = _members(view, date_s), absences.current(notes, view, date_s)
-        history, storage = await asyncio.gather(
-            self._history(book.number, max(history_length, _WARNING_HISTORY)), self._tracker.blobs.health()
-        )
-        storage = [_with_starts(node, notes, date_s) for node in storage]
+        storage = [_with_starts(node, notes, date_s) for node in await self._tracker.blobs.health()]
+        until_s = min(until_s, now_s() + (_FILES_S if outage.reaches_most(storage) else _FILES_IN_OUTAGE_S))
+        history, is_whole = await self._history(book.number, max(history_length, _WARNING_HISTORY), until_s)
         invited, me = self._aggregator.admission.invited(view, book, now_s()), self._aggregator.me
         layers = [layer.name for layer in book.base.layout.layers]
         refusals = Counter(self._aggregator.refusals)
@@ -105,17 +111,17 @@ class Reporter:
             if me is None or incarnation != me.id:
                 refusals.update(beat.refusals)
         rule, shown = view.config.retention, history[max(0, len(history) - history_length) :]
-        kept = await self._kept((rule, book.number)) if rule.versions else 0
-        full_in_s = forecast.full_in_s(history, storage, rule, kept)
+        full_in_s = forecast.full_in_s(history, storage, rule, *await self._kept((rule, book.number)))
         certificates = trust_warnings.certificates(self._aggregator.settings, storage)
         distrust = trust_warnings.warnings(view, self._aggregator.settings, certificates, date_s)
-        alerts, comparison, curves = await asyncio.gather(
-            self._scores.alerts(state),
-            self._scores.comparison(state),
-            self._scores.curves([each.version for each in shown]),
+        scores = self._scores.until(until_s)
+        alerts, comparison, (curves, baseline) = await asyncio.gather(
+            scores.alerts(state),
+            scores.comparison(state),
+            scores.from_baseline(state, [each.version for each in shown]),
         )
         useless = worth.objection(view.config.settings, book.base.privacy, book.base.layout)
-        name = self._aggregator.settings.name
+        name, revert = self._aggregator.settings.name, view.config.revert
         is_cut_off = diagnosis.is_cut_off(name, members, storage)
         obstacle = None if is_cut_off else outage.cannot_store(storage) or diagnosis.none_ready(members)
         return Status(
@@ -130,7 +136,7 @@ class Reporter:
                 by_layer=book.by_layer,
                 by_maker=dict(book.by_maker),
                 settings=book.settings,
-                first_layer=book.open_layers.start,
+                first_layer=_first_layer(book.base) if book.is_spent else book.open_layers.start,
             ),
             waiting_for=obstacle or diagnosis.waiting_for(view, book, invited, now_s()),
             stalled=bool(obstacle) or diagnosis.is_stalled(view, book, now_s()),
@@ -141,17 +147,19 @@ class Reporter:
             + alerts.warnings
             + limits.warnings(view)
             + learning_warnings.warnings(book.policy.concerns(), layers)
-            + forecast.warnings(full_in_s),
+            + forecast.warnings(full_in_s)
+            + ([] if is_whole else [_INCOMPLETE]),
             paused=view.config.paused,
             next_settings=view.config.settings,
             retention=view.config.retention,
             release=view.release,
             shipping=view.shipping,
+            reverts=[each for each in (revert.last if revert else ()) if each.version < book.number],
             disks_full_in_s=full_in_s,
             makers={maker: sorted(keys) for maker, keys in view.config.makers.items()},
             history=shown,
             scores=curves,
-            baseline=await self._scores.baseline(state) if shown else None,
+            baseline=baseline if shown else None,
             rises=alerts.rises,
             comparison=comparison,
             privacy=_spending(book),
@@ -167,38 +175,39 @@ class Reporter:
             answered_by=name,
         )
 
-    async def _count_kept(self, key: tuple[Retention, int]) -> int:
-        """The key also has the round's number, so that this is counted once a round."""
+    async def _count_kept(self, key: tuple[Retention, int]) -> tuple[int, int]:
+        """Those with weights, and with receipts. The round's number in the key renews the count."""
         entries = await paging.version_entries(self._tracker.ledger)
-        return sum(entries[version].has_weights for version in retention.within(list(entries), key[0]))
+        kept = sum(entries[version].has_weights for version in retention.within(list(entries), key[0]))
+        return kept, sum(entry.has_receipts for entry in entries.values())
 
-    async def _history(self, end: int, length: int) -> list[VersionSummary]:
-        """The last `length` versions below `end`. A restore's manifest says where its number jumped from."""
-        history: list[VersionSummary] = []
-        while end and len(history) < length and (run := await self._run(end, length - len(history))):
-            history = [summary for summary, _ in run] + history
-            end = run[0][1].previous + 1
-        return history
-
-    async def _run(self, end: int, length: int) -> list[tuple[VersionSummary, _Origin]]:
-        spans = [
-            Span(records.version_key(max(0, end - length), prefix), records.version_key(end, prefix))
-            for prefix in (records.VERSION, records.EVALUATION)
-        ]
-        snapshot = await self._tracker.ledger.read(*spans)
-        scores = snapshot.decoded_under(records.EVALUATION, Evaluation)
-        entries = sorted(snapshot.decoded_under(records.VERSION, records.VersionEntry).items())
-        summaries = await asyncio.gather(*(self._summary(entry, scores.get(key)) for key, entry in entries))
-        return [summary for summary in summaries if summary]
+    async def _history(self, end: int, length: int, until_s: float) -> tuple[list[VersionSummary], bool]:
+        """Those that can be read of the last `length` versions below `end`, and whether that is all."""
+        try:
+            async with asyncio.timeout_at(until_s):
+                entries = await self._aggregator.archive.last_entries(end, length)
+        except (Unavailable, TimeoutError):
+            return [], False
+        first = entries[0].ref.version if entries else end
+        span = Span(
+            records.version_key(first, records.EVALUATION), records.version_key(end, records.EVALUATION)
+        )
+        scores = (await self._tracker.ledger.read(span)).decoded_under(records.EVALUATION, Evaluation)
+        by_version = {each.version: each for each in scores.values()}
+        found = await asyncio.gather(
+            *(self._summary(entry, by_version.get(entry.ref.version), until_s) for entry in entries)
+        )
+        return [summary for summary in found if summary], all(found)
 
     async def _summary(
-        self, entry: records.VersionEntry, evaluation: Evaluation | None
-    ) -> tuple[VersionSummary, _Origin] | None:
+        self, entry: records.VersionEntry, evaluation: Evaluation | None, until_s: float
+    ) -> VersionSummary | None:
         """None if its manifest cannot be read now: the rest of the status matters most when that is so."""
-        with contextlib.suppress(Unavailable):
-            origin = await self._origin(entry.ref.manifest)
+        with contextlib.suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout_at(until_s):
+                origin = await self._origin(entry.ref.manifest)
             record = origin.round
-            summary = VersionSummary(
+            return VersionSummary(
                 version=entry.ref.version,
                 published_at=entry.published_at,
                 close_s=entry.close_s,
@@ -210,14 +219,13 @@ class Reporter:
                 rates=[outcome.rate for outcome in record.layers] if record else [],
                 reverted_to=origin.reverted_to,
                 new_bytes=origin.new_bytes,
+                record_bytes=origin.record_bytes,
             )
-            return summary, origin
         return None
 
     async def _load_origin(self, name: str) -> _Origin:
         async with self._turns:
-            manifest = decode_manifest(await self._tracker.blobs.get(name))
-        previous = number_in(manifest.previous) if manifest.previous else -1
-        period = manifest.privacy.period if manifest.privacy and manifest.is_private else None
-        new_bytes, first_layer = forecast.new_bytes(manifest), period.first_layer if period else 0
-        return _Origin(manifest.round, previous, manifest.reverted_to, new_bytes, first_layer)
+            manifest = decode_manifest(data := await self._tracker.blobs.get(name))
+        sizes = forecast.new_bytes(manifest), forecast.record_bytes(manifest, len(data))
+        first_layer = _first_layer(manifest) if manifest.is_private else 0
+        return _Origin(manifest.round, manifest.reverted_to, *sizes, first_layer)

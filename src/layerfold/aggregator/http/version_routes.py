@@ -20,7 +20,7 @@ from layerfold.errors import LayerfoldError
 from layerfold.privacy import losses
 from layerfold.protocol import records, scored
 from layerfold.protocol.messages import Release, VersionRef
-from layerfold.protocol.operator import Deletions
+from layerfold.protocol.operator import Deletions, Reverted
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.recipe import Precision
 from layerfold.protocol.scores import Comparison
@@ -42,6 +42,9 @@ class _Release(Audience, frozen=True, kw_only=True):
 class _Follows(Struct, forbid_unknown_fields=True):
     number: int
     """The release that the operator looked at. Without it, a retry would roll back twice."""
+
+
+_REVERTS_SHOWN = 6
 
 
 class _Revert(Struct, forbid_unknown_fields=True):
@@ -166,7 +169,8 @@ class VersionRoutes:
                 return None, {"version": last.round, "reverted_to": asked.version}
             losses.require_that_round_may_end(view.config.loss, view.config.settings.budget)
             entry, kept = await self._archive.kept(asked.version)
-            wanted = records.Revert(asked.id, view.round.number, entry.ref)
+            shown = (*(last.last if last else ()), Reverted(view.round.number, asked.version, time.time()))
+            wanted = records.Revert(asked.id, view.round.number, entry.ref, shown[-_REVERTS_SHOWN:])
             answer = {"version": wanted.round, "reverted_to": asked.version}
             return transactions.revert(view, kept, view.config, wanted), answer
 

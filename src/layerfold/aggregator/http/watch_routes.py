@@ -13,20 +13,21 @@ from layerfold.aggregator.admission.checkin import authenticate
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import bearer, caller, json_answer, problem_answer, whole_number
 from layerfold.aggregator.http.cluster_metrics import ClusterMetrics
+from layerfold.aggregator.http.counts import with_counts
 from layerfold.aggregator.http.status import Reporter
-from layerfold.aggregator.state.tracker import State, now_s
+from layerfold.aggregator.state.tracker import now_s
 from layerfold.errors import Unavailable
 from layerfold.protocol import tokens
 from layerfold.protocol.operator import NodeHealth, Status
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.storage import outage
-from layerfold.storage.messages import majority
 from layerfold.support import tls
 from layerfold.support.sharing import SharedRead
 
 _ROLES: tuple[tokens.Role, ...] = ("operator", "scorer", "viewer")
-_PATIENCE_S = 5.0
-"""With the nodes' health after it, this is within the patience of the page, `status` and Prometheus."""
+_PATIENCE_S, _WHOLE_S = 5.0, 7.5
+"""For the token's read, and for all. With the nodes' health after either, Prometheus is still waiting."""
+_AFTER_BLOBS_S = 1.5
 _METRICS_HISTORY = 20
 
 
@@ -50,40 +51,38 @@ class WatchRoutes:
         text = b""
         if request.headers.get("Authorization", "").startswith("Bearer "):  # Not a proxy's password.
             status, storage = None, []
-            with contextlib.suppress(Unavailable):
+            try:
                 found = await self._survey(request, _METRICS_HISTORY)
                 status, storage = (found, found.storage) if isinstance(found, Status) else (None, found)
+            except (Unavailable, Refusal) as error:
+                if isinstance(error, Refusal) and error.reason != Reason.UNAVAILABLE:
+                    raise
             text = generate_latest(ClusterMetrics(status, storage))
         self._set_gauges()
         text += generate_latest(metrics.registry)
         return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
-    async def _with_counts(self, state: State) -> State:
-        """A server that starts beside dead bookkeepers knows of no commit until those are fenced."""
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(2 * _PATIENCE_S):
-                while not state.book.is_informed:
-                    state = await self._tracker.fresh_soon()
-        return state
-
     async def _survey(self, request: web.Request, history: int) -> Status | list[NodeHealth]:
         """Without the ledger there is only the nodes' health, for a token that the last read accepts."""
         if why := self._aggregator.barred:  # It fences nobody, so the members that it reads may all be dead.
             raise Unavailable(f"This aggregator cannot join: {why}.")
-        try:
+        state, until_s = None, now_s() + _WHOLE_S
+        with contextlib.suppress(Unavailable, TimeoutError):
             async with asyncio.timeout(_PATIENCE_S):
                 state, _ = await caller(request, *_ROLES)
-            return await self._reporter.status(await self._with_counts(state), history)
-        except (Unavailable, TimeoutError):
-            if self._tracker.state:
-                authenticate(self._tracker.state, bearer(request), *_ROLES)
-                return await self._health()
-        # No token can be checked yet, so this says no more than /readyz does.
+            async with asyncio.timeout_at(until_s):
+                counted = await with_counts(self._tracker, state)
+                return await self._reporter.status(counted, history, until_s - _AFTER_BLOBS_S)
+        if last := self._tracker.state:
+            authenticate(last, bearer(request), *_ROLES)
         nodes = await self._health()
-        is_well = sum(node.ready for node in nodes) >= majority(len(nodes))
-        raise Unavailable(
-            self._aggregator.trouble if is_well else outage.no_ledger(nodes, by_aggregator=True)
-        )
+        # A ledger that runs without this server may have revoked the token's key since.
+        if state or (last and not outage.ledger_runs(nodes)):
+            return nodes
+        # The token could not be checked, so this says no more than /readyz does.
+        if outage.ledger_runs(nodes):
+            raise Unavailable(self._aggregator.trouble or "This aggregator cannot read the round.")
+        raise Unavailable(outage.no_ledger(nodes, by_aggregator=True))
 
     def _set_gauges(self) -> None:
         aggregator, settings = self._aggregator, self._aggregator.settings

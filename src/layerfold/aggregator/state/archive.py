@@ -52,6 +52,7 @@ class Archive:
         )
         self._shard = Memo(self._load_shard, _CACHED_SHARDS)
         self._tallies = Memo(self._tally, 64)
+        self._previous = Memo(self._load_previous, 64)
 
     async def entry(self, version: int) -> tuple[records.VersionEntry | None, dict[str, int]]:
         key = records.version_key(version)
@@ -81,10 +82,13 @@ class Archive:
             found[:0] = (run[key] for key in sorted(run))
             if not run or (oldest := found[0].ref).version == first:
                 return found
-            previous = decode_manifest(await self._blobs.get(oldest.manifest)).previous
+            previous = await self._previous(oldest.manifest)
             if previous is None or number_in(previous) == oldest.version - 1:
                 return found
             end, count = number_in(previous) + 1, count - (end - oldest.version)
+
+    async def _load_previous(self, manifest: str) -> str | None:
+        return decode_manifest(await self._blobs.get(manifest)).previous
 
     async def receipt(self, view: View, round_number: int, phone: str) -> Receipt | None:
         """None is certain: the round was published without this phone."""

@@ -55,7 +55,9 @@ class Book:
             [0] * len(base.layers), [0] * len(base.layers), 0, Counter(), Counter()
         )
         self.is_informed = False
-        """The counts have been the whole cluster's at some time."""
+        """The counts have been the whole cluster's at some time since this book was opened."""
+        self._first_digest: int | None = None
+        """The revision of the one that was there then, or 0. Its leader may have died long before."""
         self.final: Final | None = None
         self.is_in_doubt = False
         """A commit was recorded only in part."""
@@ -88,8 +90,11 @@ class Book:
     def hear(self, digest: Digest | None, final: Final | None) -> None:
         if final and final.round == self.number:
             self.final = self.final or final
+        revision = digest.revision if digest else 0
+        if self._first_digest is None:
+            self._first_digest = revision
+        self.is_informed |= bool(self.final) or revision > self._first_digest
         for counts in [told.counts for told in (digest, self.final) if told]:
-            self.is_informed = True
             if counts.phones > self.counted:
                 self._told = replace(
                     counts, by_maker=Counter(counts.by_maker), by_reach=Counter(counts.by_reach)

@@ -273,7 +273,7 @@ class NodeState:
             report=self.report,
             certificate_expires_at=tls.expires_at(settings.cluster_tls),
             ledger_format=records.LEDGER_FORMAT,
-            free_bytes=self._room_bytes() if self.holds_blobs or not self.is_voter else None,
+            free_bytes=self._room_bytes(),
             fault=self._fault(),
             date=time.time(),
             rescues=memory.rescues,

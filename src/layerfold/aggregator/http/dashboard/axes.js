@@ -10,6 +10,15 @@ export const text = (x, y, anchor, content) => svg("text", { x, y, "text-anchor"
 // A restore raises the version's number to 13 digits.
 export const brief = (version) => (version < 1e6 ? `${version}` : `…${`${version}`.slice(-4)}`);
 
+const isJump = (before, version) => version > before + 1e6;
+
+// Version -> how many came before it in `history`, with those that retention has deleted. A jump is one step.
+export function positions(history) {
+  let position = 0;
+  const step = (before, version) => (isJump(before, version) ? 1 : version - before);
+  return new Map(history.map(({ version }, i) => [version, (position += i && step(history[i - 1].version, version))]));
+}
+
 export function figure(value, decimals) {
   const size = Math.abs(value);
   if (size >= 1e4 || (decimals === undefined && size && size < 1e-3)) return value.toExponential(1).replace(/\.0|\+/g, "");
@@ -27,7 +36,7 @@ export function versionAxis(history, x, top, bottom, right) {
       parts.push(text(x(i), bottom + 14, "middle", brief(version)));
       labelsEnd = x(i) + labelPx / 2;
     }
-    const jumps = i > 0 && version > history[i - 1].version + 1e6;
+    const jumps = i > 0 && isJump(history[i - 1].version, version);
     if (jumps || reverted_to != null) {
       const at = (x(i) + x(i - 1)) / 2;
       parts.push(svg("line", { class: "mark", x1: at, x2: at, y1: top, y2: bottom }));
@@ -76,7 +85,7 @@ export function lines(label, series, history, width, height) {
   const y = (value) => bottom - 8 - Math.max(0, share(value)) * (bottom - 14 - top);
 
   // A line joins only versions that follow each other, so that one with no value leaves a gap.
-  const order = new Map(history.map(({ version }, i) => [version, i]));
+  const order = positions(history);
   const runsOf = (points) =>
     points.reduce((runs, point, i) => {
       if (i && order.get(point.version) === order.get(points[i - 1].version) + 1) runs.at(-1).push(point);

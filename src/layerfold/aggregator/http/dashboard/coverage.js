@@ -49,14 +49,14 @@ export function drawCoverage({ layers, round, history }) {
   const bottom = top + row * layers.length;
   const y = (layer) => bottom - row * (layer + 1);
 
-  const column = (number, { by_layer, first_layer }, quorum, x, size, open) =>
+  const column = (number, { by_layer, first_layer, reverted_to }, quorum, x, size, open) =>
     by_layer.map((phones, layer) => {
       const box = { x, y: y(layer), width: size - Math.min(1.5, size / 6), height: row - 1.5, rx: Math.min(2, size / 4) };
-      const closed = layer < first_layer;
-      const said = closed ? "not trained under privacy" : `${count(phones)} phones, Q = ${count(quorum)}`;
+      const unused = reverted_to != null ? "dropped by a revert" : layer < first_layer && "not trained under privacy";
+      const said = unused || `${count(phones)} phones, Q = ${count(quorum)}`;
       return svg(
         "rect",
-        { ...box, class: closed ? "closed" : level(phones, quorum, open), "data-round": number, "data-layer": layer },
+        { ...box, class: unused ? "closed" : level(phones, quorum, open), "data-round": number, "data-layer": layer },
         svg("title", {}, `Round ${number}, ${layers[layer]}: ${said}`),
       );
     });

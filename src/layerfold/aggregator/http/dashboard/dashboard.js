@@ -61,15 +61,15 @@ async function poll(token, mine) {
   if (mine !== generation) return;
   const { code, body } = await ask(token);
   if (mine !== generation) return;
-  if (code === 401 || code === 403) return signOut(`The server refused the token: ${body.message}`);
+  if (code === 401 || code === 403) return signOut(`The server refused the token: ${body?.message ?? code}`);
   setTimeout(poll, POLL_MS, token, mine);
-  if (code === 200) {
+  if (code === 200 && body?.round) {
     shown = { status: body, at: new Date() };
     const [colour, link] = verdict(body);
     show({ link, colour });
     draw(body);
   } else if (code) {
-    show({ link: "unavailable", trouble: body.message, storage: body.storage });
+    show({ link: "unavailable", trouble: body?.message || `The server answered ${code}, with no status.`, storage: body?.storage ?? [] });
   } else {
     show({ link: "unreachable", trouble: "This aggregator does not answer. Any other one serves the same page, and `layerfold status` asks them all." });
   }

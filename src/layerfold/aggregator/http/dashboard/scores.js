@@ -1,6 +1,6 @@
 // How learning goes: each maker's loss, from the phones and from `layerfold evaluate`, and the server's rate.
 
-import { brief, figure, lines } from "./axes.js";
+import { brief, figure, lines, positions } from "./axes.js";
 import { byId, count, fill, heading, html, pill, row, widthOf } from "./dom.js";
 
 const COLOURS = 9;
@@ -32,7 +32,8 @@ export function drawScores(status) {
 }
 
 function drawCard({ history, round, rises, shipping }, id, names, versions, base, pointOf, [summaryName, summaryOf]) {
-  const ages = new Map(history.map(({ version }, i) => [version, history.length - 1 - i]));
+  const order = positions(history);
+  const ages = new Map([...order].map(([version, position]) => [version, order.get(history.at(-1).version) - position]));
   const line = (name, colour, counted, pointIn) => {
     const points = versions.map((each) => ({ version: each.version, ...pointIn(each) }));
     return { name, colour, counted, from: base ? pointIn(base) : undefined, points: points.filter((p) => Number.isFinite(p.value) && ages.has(p.version)) };

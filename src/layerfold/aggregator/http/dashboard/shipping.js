@@ -5,7 +5,7 @@ import { date, fill, html, pill, row } from "./dom.js";
 const MOST_ROWS = 6;
 const VERDICTS = { better: "good", worse: "bad", unclear: "warn" };
 
-export function drawShipping({ shipping, history, comparison }) {
+export function drawShipping({ shipping, history, comparison, reverts, paused }) {
   const { target, trial, pins } = shipping;
   const said = [target ? `Phones use version ${target.version}.` : "No version is released to every phone."];
   if (trial) {
@@ -15,17 +15,18 @@ export function drawShipping({ shipping, history, comparison }) {
   }
   if (pins.length) said.push(`Pinned: ${pins.join(", ")}.`);
   fill("shipped", said.join(" "));
-  fill("comparison", comparison ? compared(comparison) : []);
+  fill("comparison", comparison ? compared(comparison, paused) : []);
 
   const changes = shipping.history.map(({ at, action, version }) => [at, action, version === null ? "nothing shipped" : `version ${version}`]);
-  const reverts = history
-    .filter((each) => each.reverted_to !== null)
-    .map((each) => [each.published_at, "revert", `version ${each.version} has the weights of ${each.reverted_to}`]);
-  const newest = [...changes, ...reverts].sort((a, b) => b[0] - a[0]).slice(0, MOST_ROWS);
+  // A restore forgets the list of reverts, and keeps the versions that tell of them.
+  const known = [...reverts, ...history.filter((each) => each.reverted_to !== null).map((each) => ({ ...each, at: each.published_at }))];
+  const undone = new Map(known.map(({ version, reverted_to, at }) => [version, [at, "revert", `version ${version} has the weights of ${reverted_to}`]]));
+  const newest = [...changes, ...undone.values()].sort((a, b) => b[0] - a[0]).slice(0, MOST_ROWS);
   fill("changes", newest.map(([at, action, what]) => row(html("b", {}, action), what, date(at))));
 }
 
-function compared({ comparison: { candidate, against }, verdict }) {
-  const result = verdict ? pill(VERDICTS[verdict], verdict) : pill("", "phones are scoring");
+function compared({ comparison: { candidate, against }, verdict, unreadable }, paused) {
+  const without = unreadable ? pill("warn", "the result cannot be read") : pill("", paused ? "waits for the rounds to resume" : "phones are scoring");
+  const result = verdict ? pill(VERDICTS[verdict], verdict) : without;
   return [`Version ${candidate.version} against ${against.version}: `, result];
 }

@@ -46,7 +46,7 @@ export function verdict({ aggregators, absent, storage, warnings, round, paused,
 
 function drawRound({ round, paused, stalled, waiting_for }) {
   const { goal, quorum, deadline_s } = round.settings;
-  const atQuorum = round.by_layer.filter((phones) => phones >= quorum).length;
+  const atQuorum = round.by_layer.slice(round.first_layer).filter((phones) => phones >= quorum).length;
   const meter = (label, value, max, format, late = false) =>
     html(
       "label",
@@ -82,7 +82,7 @@ function privacyFact({ privacy, round, next_settings, unprotected = [], unsettle
   const cautions = [
     pendingPrivacy(budget, next_settings.privacy),
     unsettled ? "Unsettled since a recovery: more may have been spent" : "",
-    budget !== "off" && bare.length ? `Trained without privacy: rounds ${bare.join(", ")}` : "",
+    budget !== "off" && bare.length ? `Without privacy, or perhaps so: rounds ${bare.join(", ")}` : "",
   ].flatMap((words) => (words ? html("span", { class: "caution warn" }, words) : []));
   if (budget === "off") return ["Off", [privacy ? `earlier private rounds spent ${spent}` : "no noise is added", ...cautions]];
   const rounds = `${count(privacy?.rounds ?? 0)} of ${count(budget.rounds)} rounds, δ = ${budget.delta}`;
@@ -93,7 +93,7 @@ function drawFacts(status) {
   const { backup, certificates, disks_full_in_s, retention, storage } = status;
   const fact = (label, value, note) =>
     html("div", { class: "card" }, html("dt", { class: "quiet" }, label), html("dd", {}, html("b", {}, value), html("span", { class: "quiet" }, note)));
-  const free = storage.flatMap((node) => node.free_bytes ?? []);
+  const free = storage.flatMap((node) => (node.holds === "ledger" ? [] : (node.free_bytes ?? [])));
   const kept = retention.versions ? `${count(retention.versions)} versions kept${retention.thin ? ", then thinned" : ""}` : "every version kept";
   const first = Object.entries(certificates).sort((a, b) => a[1] - b[1])[0];
   fill(

@@ -1,0 +1,19 @@
+"""Keeps counts that may be far behind from whoever asks for them."""
+
+import asyncio
+
+from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.protocol.reasons import Reason, Refusal
+
+_PATIENCE_S = 5.0
+
+
+async def with_counts(tracker: Tracker, state: State) -> State:
+    """A server that starts beside dead bookkeepers knows of few commits until those are fenced."""
+    try:
+        async with asyncio.timeout(_PATIENCE_S):
+            while not state.book.is_informed:
+                state = await tracker.fresh_soon()
+    except TimeoutError:
+        raise Refusal(Reason.UNAVAILABLE, "this server has not heard the round's counts yet", 1) from None
+    return state
