@@ -44,7 +44,7 @@ Only this option was built. The others were ruled out by reasoning:
 | Exit instead of waiting | A replacement host would need starting again once the old one has stopped. |
 | Ask all the time | Every node would pay for it in every round. |
 
-So a copy that starts while the real node is down, or that cannot reach it, is not stopped until its etcd next starts and finds it.
+So a copy that starts while the real node is down, or that cannot reach it, was not stopped. That could lose versions, and [another node now makes the call](bugs/second-host-voted-for-the-first.md).
 
 ## Tests
 

@@ -50,8 +50,30 @@ The rule that stands:
 | 5 | 2 | 3 | 2 | 1,278,250 | safe |
 | 5 | 2 | 2 | 3 | 4,681,574 | safe |
 
-The model leaves out changes of membership, takes each look at the other nodes and each barrier as one step, treats a
-learner's catching up as instant, and checks no liveness.
+That model had only odd sizes and sound disks, and did not ask whether nodes ever start. Four bugs lay in what it left out. It now has even sizes, a node that is
+being added or retired, learners and disks that cannot be read. From every state it also looks for a way to a running quorum with no command.
+
+| Nodes | Case | Terms | Restarts | States | The rule of 0.3.0 |
+|---|---|---|---|---|---|
+| 2 | | 3 | 5 | 3,185 | Not run |
+| 4 | | 2 | 4 | 711,637 | [Waits for ever](bugs/four-nodes-waited-for-each-other.md) after a full stop |
+| 6 | After a full stop | 1 | 2 | 48,991 | The same |
+| 2, 3, 4 | One is being added | 2 | 3 | 466, 2,927, 251,572 | Waits for [a learner](bugs/learner-held-a-place-in-the-majority.md) or [a newcomer](bugs/second-node-blocked-the-firsts-restart.md) |
+| 5 | One is being added | 1 | 3 | 15,294 | Not run |
+| 2, 3, 4 | One is being retired | 2 | 3 | 96, 1,109, 64,514 | Waits, among four |
+| 3 | Disks cannot be read | 2 | 4 | 306,467 | [Overwrites a commit](bugs/read-only-disk-counted-as-empty.md) |
+
+Today's rule passes every row. During a change of the list, a disk may be emptied and not put back, as the manual says. The model takes each look at the other nodes,
+each barrier and each promotion as one step. It treats the catching up of a sound node that becomes a learner as instant. It finds the livelock of 0.3.0 only because it
+is told that a node which tries the barrier without a quorum always says "starting".
+
+On real nodes, `python -m journal.experiments.full_stops 20 2 3 4 5 6 7` makes 20 full stops of each size, by SIGTERM and SIGKILL in turn. All ended ready with no command.
+Two sizes ran at a time on four shared cores, and the times include Python's start.
+
+| Nodes | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|
+| Median, s | 3.2 | 4.0 | 4.4 | 2.9 | 6.3 | 6.2 |
+| Slowest, s | 4.8 | 7.8 | 7.1 | 4.7 | 7.5 | 7.7 |
 
 ## A new cluster, or a lost one?
 
@@ -74,13 +96,12 @@ never starts: the rule starts a bare majority of the list, which is too few of a
 ## What only real etcd showed
 
 - **Its database has no checksums.** With one byte of a value changed in `snap/db`, etcd starts and holds the wrong
-  value. So a member serves only once a hash of its whole ledger matches another's, and is discarded when two others
-  agree against it. We hash a range read, which is the same call in every etcd version.
+  value. So a member serves only once [its copy is found sound](bugs/damaged-ledger-outvoted-the-sound-one.md).
 - **An empty member asks every peer's version with no time limit**, and answers no peer until it is done. Three empty
   members started together never came up, and one beside a paused process was still silent after 60 s. Now they take
   turns, and a node looks for a frozen peer before it gives anything up.
 - **A removed member exits with status 0.** An old disk with a former identity restarted for ever until any exit before
-  serving counted against the folder. But a full disk must not count, or a sound ledger is thrown away.
+  serving counted against the folder. But a full disk must not count, or a sound ledger is thrown away, and [nor must much else](bugs/read-only-disk-counted-as-empty.md).
 - **Asking stale members to restart went round in a circle** on 5 and 7 nodes, for 31 s and 32 s: each restarted node saw
   the others running and asked them. Letting such a node ask nobody ended the circle, and the model then broke it. Now all
   nodes judge alike: a member is stale if any member has stopped since it started, and nobody starts while one runs.

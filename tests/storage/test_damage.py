@@ -4,14 +4,18 @@ import asyncio
 import contextlib
 import os
 import re
+from types import SimpleNamespace
 
 import pytest
 
 from layerfold.errors import Unavailable
+from layerfold.protocol import records
 from layerfold.storage import checksums, gateway
 from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.client.peer import Peer
 from layerfold.storage.interfaces import Transaction
+from layerfold.storage.node.etcd import inspection
+from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.etcd.comparison import Copy, Witness, judge
 from tests.storage.rig import Rig, until
 
@@ -171,3 +175,25 @@ async def test_every_member_comes_to_have_a_vote_on_the_copies(tmp_path):
         rig.nodes[0].wipe()
         await rig.start(rig.nodes[0])
         await until(all_are_original)
+
+
+async def test_ledgers_are_compared_a_page_at_a_time(monkeypatch):
+    keys = [*(f"claim/{n}" for n in range(2500)), *(f"{records.COMMIT}{n}" for n in range(200)), "z"]
+    ledger = {key.encode(): gateway.KeyValue(key.encode(), 1, b"1") for key in sorted(keys)}
+    ledgers = {"own": ledger, "same": ledger, "other": ledger | {b"z": gateway.KeyValue(b"z", 1, b"2")}}
+    pages = []
+
+    async def answer(admin, _, asked, *__):
+        if admin.url not in ledgers:
+            raise Unavailable("no answer")
+        found = [one for key, one in ledgers[admin.url].items() if asked.key <= key < asked.range_end]
+        pages.append(found := found[: asked.limit or None])
+        return SimpleNamespace(header=gateway.Header(7), kvs=found)
+
+    monkeypatch.setattr(EtcdAdmin, "_call", answer)
+    own, *others = (EtcdAdmin(None, url) for url in ("own", "same", "other", "silent"))
+    mine, (same, other, silent) = await inspection.copies(own, others)
+    assert (len(mine.hashes), same, silent) == (len(keys), mine, None)
+    assert not mine.is_confirmed_by(other)
+    assert max(map(len, pages)) <= 1000
+    assert max(sum(one.key.startswith(records.COMMIT.encode()) for one in page) for page in pages) <= 64

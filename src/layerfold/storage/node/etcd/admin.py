@@ -13,16 +13,14 @@ from layerfold.storage import gateway, transactions
 from layerfold.storage.client.ledger import FAIL_WITHOUT_LEADER, NEVER_WRITTEN
 from layerfold.storage.client.peers import Down, Peers, Rejected
 from layerfold.storage.interfaces import Snapshot, Span
-from layerfold.storage.node.etcd.comparison import Copy
 from layerfold.storage.settings import address
 
 T = TypeVar("T")
 
 
 TIMEOUT_S = 3.0
-COPY_TIMEOUT_S = 20.0
+PAGE_TIMEOUT_S = 20.0
 SHRINK_TIMEOUT_S = 120.0
-EVERYTHING = Span("\0", "\0")
 _RANGE = "/v3/kv/range"
 
 
@@ -100,17 +98,18 @@ class EtcdAdmin:
     async def voters(self) -> dict[str, str]:
         return (await self._read(records.STORAGE)).required(records.STORAGE, records.StorageMap).voters
 
-    async def copy(self, span: Span, revision: int = 0) -> Copy:
-        """At a revision, by default the newest."""
-        await self.ping()  # A member that is still starting accepts calls, and holds them.
+    async def page(
+        self, span: Span, revision: int = 0, timeout_s: float = PAGE_TIMEOUT_S
+    ) -> tuple[int, list[gateway.KeyValue]]:
+        """At a revision, by default the newest. Return that revision, or 0 if this member lacks it."""
         asked = replace(gateway.range_of(span), revision=revision)
         try:
-            found = await self._call(_RANGE, asked, _Found, COPY_TIMEOUT_S)
+            found = await self._call(_RANGE, asked, _Found, timeout_s)
         except Rejected as error:
             if "future revision" in str(error):
-                return Copy(0, frozenset())
+                return 0, []
             raise
-        return Copy.of(revision or found.header.revision, found.kvs)
+        return revision or found.header.revision, found.kvs
 
     async def _read(self, key: str) -> Snapshot:
         found = await self._call(_RANGE, gateway.range_of(key), _Found)

@@ -15,7 +15,7 @@ Verdict = Literal["sound", "damaged", "disputed", "unconfirmed"]
 
 
 class Copy(NamedTuple):
-    """One member's records at one revision."""
+    """One member's records, from this revision on."""
 
     revision: int
     hashes: frozenset[int]
@@ -26,6 +26,11 @@ class Copy(NamedTuple):
     def of(cls, revision: int, found: Collection[KeyValue]) -> "Copy":
         kept = [item for item in found if checksums.opened(item.key, item.value)[0] != "damaged"]
         return cls(revision, frozenset(map(hash, kept)), len(found) - len(kept))
+
+    @classmethod
+    def joined(cls, pages: Collection["Copy"]) -> "Copy":
+        hashes = frozenset[int]().union(*(page.hashes for page in pages))
+        return cls(min(page.revision for page in pages), hashes, sum(page.damaged for page in pages))
 
     def is_confirmed_by(self, other: "Copy") -> bool:
         """The other's damaged records say nothing, and the rest of them still do."""

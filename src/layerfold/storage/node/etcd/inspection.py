@@ -1,23 +1,28 @@
 """Reads this member's copy of the ledger and its witnesses', for `comparison.py` to judge."""
 
+import asyncio
 import contextlib
 import random
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.storage import messages
 from layerfold.storage.client.peers import Peers
-from layerfold.storage.interfaces import under
+from layerfold.storage.interfaces import Span, under
 from layerfold.storage.messages import NodeInfo
 from layerfold.storage.node.etcd import comparison, folder
-from layerfold.storage.node.etcd.admin import EVERYTHING, TIMEOUT_S, EtcdAdmin
-from layerfold.storage.node.etcd.comparison import Witness
+from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin
+from layerfold.storage.node.etcd.comparison import Copy, Witness
 from layerfold.storage.node.etcd.joining import Survey, survey
 from layerfold.storage.node.state import NodeState
 
 COPIED = -1
 """As `Memory.database_id`. A later database could have an earlier one's inode."""
+_COMMITS = under(records.COMMIT, 64)
+"""The only large records."""
+_PARTS = Span("\0", _COMMITS.start, 1000), _COMMITS, Span(_COMMITS.end, "\U0010ffff", 1000)
 
 
 class Finding(NamedTuple):
@@ -50,37 +55,72 @@ class Inspection:
         if self._data.memory.database_id != COPIED:
             return False
         serving = [info for info in (await survey(self._state, self._peers)).values() if info.serving]
-        originals = sum(bool(info.report and info.report.original) for info in serving)
+        originals = sum(map(_is_original, serving))
         return originals >= 2 or len(serving) + 1 == len(self._state.map.voters)
 
     async def of_everything(self, others: Survey) -> Finding:
         """Also has the members whose copies differ or are damaged look at their own."""
         state, voters = self._state, self._state.map.voters
-        mine = await self._own.copy(EVERYTHING)
+        running = [info for info in others.values() if info.running]
+        running.sort(key=lambda info: (not info.serving, not _is_original(info), random.random()))
+        for asked in (running[:2], running):
+            mine, theirs = await copies(self._own, [EtcdAdmin(self._peers, one.ledger_url) for one in asked])
+            answers = zip(asked, theirs, strict=True)
+            heard = {info.name: Witness(copy, _is_original(info)) for info, copy in answers if copy}
+            differing = [
+                name for name, one in heard.items() if not (mine.damaged or mine.is_confirmed_by(one.copy))
+            ]
+            originals = sum(one.is_original for one in heard.values())
+            if len(asked) == len(running) or (originals == 2 and not differing):
+                break
         database_id = self._note_database()
         me = Witness(mine, self._data.memory.database_id != COPIED)
         state.amend_report(original=me.is_original)
-
-        heard, differing, originals = dict[str, Witness](), list[str](), 0
-        running = [info for info in others.values() if info.running]
-        for info in sorted(running, key=lambda info: (not info.serving, random.random())):
-            with contextlib.suppress(Unavailable):
-                copy = await EtcdAdmin(self._peers, info.ledger_url).copy(EVERYTHING, mine.revision)
-                heard[info.name] = Witness(copy, bool(info.report and info.report.original))
-                originals += heard[info.name].is_original
-                differing += [] if mine.damaged or mine.is_confirmed_by(copy) else [info.name]
-                if info.serving and (copy.damaged or info.name in differing):
-                    await self._peers.call(voters[info.name] + messages.DOUBT, True, bool, TIMEOUT_S)
-            if originals == 2 and not differing:
-                break
+        for name, witness in heard.items():
+            if others[name].serving and (witness.copy.damaged or name in differing):
+                with contextlib.suppress(Unavailable):
+                    await self._peers.call(voters[name] + messages.DOUBT, True, bool, TIMEOUT_S)
         verdict = comparison.judge(me, heard.values(), len(voters) == 1)
-        if verdict == "sound" and not differing and (originals == 2 or len(heard) + 1 == len(voters)):
+        if verdict == "sound" and not differing and (originals >= 2 or len(heard) + 1 == len(voters)):
             self._data.remember(database_id=database_id)
             state.amend_report(original=True)
         return Finding(verdict, sorted(differing))
 
     async def agrees_on_live_keys(self, witness: NodeInfo) -> bool:
         """A wrong revision makes a guard fail on one member alone, and all its later revisions differ."""
-        mine = await self._own.copy(under(records.LIVE))
-        theirs = await EtcdAdmin(self._peers, witness.ledger_url).copy(under(records.LIVE), mine.revision)
-        return mine == theirs and not mine.damaged
+        revision, mine = await self._own.page(under(records.LIVE), 0, TIMEOUT_S)
+        theirs = await EtcdAdmin(self._peers, witness.ledger_url).page(
+            under(records.LIVE), revision, TIMEOUT_S
+        )
+        return (revision, mine) == theirs and not Copy.of(revision, mine).damaged
+
+
+def _is_original(info: NodeInfo) -> bool:
+    return bool(info.report and info.report.original)
+
+
+async def copies(own: EtcdAdmin, witnesses: Sequence[EtcdAdmin]) -> tuple[Copy, list[Copy | None]]:
+    """None for a witness that fails. Each page has its own revision, since etcd keeps old ones for 30 s."""
+    mine, theirs = list[Copy](), {witness: list[Copy]() for witness in witnesses}
+
+    async def read(witness: EtcdAdmin, span: Span, revision: int) -> None:
+        try:
+            if not theirs[witness]:
+                await witness.ping()  # A member that is still starting accepts calls, and holds them.
+            theirs[witness].append(Copy.of(*await witness.page(span, revision)))
+        except Unavailable:
+            del theirs[witness]
+
+    await own.ping()
+    for span in _PARTS:
+        while True:
+            revision, found = await own.page(span)
+            mine.append(Copy.of(revision, found))
+            await asyncio.gather(*(read(witness, span, revision) for witness in list(theirs)))
+            if len(found) < span.limit:
+                break
+            # A damaged key may be out of order.
+            span = span._replace(
+                start=max(span.start, *(one.key.decode(errors="replace") for one in found)) + "\0"
+            )
+    return Copy.joined(mine), [Copy.joined(theirs[one]) if one in theirs else None for one in witnesses]
