@@ -19,6 +19,8 @@ Only an empty node knows that its vote can take the ledger back, and it cannot w
 waits until each running member shows it. A member that kept serving makes no surveys, and is restarted. A node that was silent gets the id from whichever member confirms its copy.
 Each empty node draws its own id, since an id that it found on a survivor might already be in the old ledger from an earlier rescue. A key for each id keeps a late node from marking it twice.
 
+Each node also remembers the rescues that its log follows. One that starts, and finds a majority of logs following a rescue that its own does not, sets its own aside.
+
 Half of the logs hold every write that a majority had, so with an even number of nodes, the loss of exactly half is no rescue.
 
 ## What lost

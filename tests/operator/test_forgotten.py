@@ -79,7 +79,7 @@ def test_training_goes_on_from_the_newest_that_is_whole_whatever_the_ledger_list
         _, found = await disks.found(replace(opened, base=refs[ledger_has]), secrets, listed)
         assert (found.base, found.weights, found.known) == (refs[2], manifests[2], manifests[3])
         assert [one.has_weights for one in found.entries.values()] == [True, False, True, False]
-        assert all(one.has_receipts for one in found.entries.values())
+        assert all(one.has_receipts for one in found.entries.values()) and found.entries[2].has_state
 
     simulate(main)
 

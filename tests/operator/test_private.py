@@ -188,8 +188,9 @@ async def test_a_ledger_that_went_back_takes_up_the_versions_that_storage_nodes_
     assert [await cluster.operator.version(number) for number in (2, 3, 4)] == refs
     assert "--last-version" in await cli.error("resume")
     await cli.text("resume", "--last-version", 4)
-    assert (await manifest_of(cluster)).layers == manifests[-1].layers
+    assert (settled := await manifest_of(cluster)).layers == manifests[-1].layers
     after = await private_round(cluster, key, "qrst")
+    assert after.version == settled.version + 1 > 6
     assert after.privacy.period.rho_before > manifests[-1].privacy.rho
 
 

@@ -2,20 +2,21 @@
 
 import asyncio
 import shutil
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from layerfold.client import Client
-from layerfold.errors import LayerfoldError
+from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator import losses
 from layerfold.operator.catalogue import find_version
 from layerfold.protocol import names, records, tokens
 from layerfold.protocol.privacy import Loss
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.weights import decode_manifest
-from layerfold.storage import connect, membership, transactions
+from layerfold.storage import connect, membership, messages, salvage, transactions
 from layerfold.storage.interfaces import Transaction
 from tests.operator.test_backup import manifest_of
 from tests.operator.test_stuck import status_says, upload
@@ -228,3 +229,49 @@ async def test_a_ledger_from_before_init_does_not_begin_again_over_published_ver
     assert "the disks hold version 0" in await cli.error("nodes", "declare-lost", "storage-0")
     with pytest.raises(LayerfoldError, match="a rescue has begun"):
         await cluster.init(tiny_checkpoint, tiny_settings)
+
+
+async def test_a_node_that_was_declared_lost_gives_up_its_ledger_when_it_returns(cli, cluster, train_round):
+    cli.use(cluster)
+    lagging, emptied, away = cluster.storage
+    await until(lambda: any(lagging.data_dir.glob("blobs/v0/*-published.*")))
+    await lagging.kill()
+    await train_round(cluster)
+    await asyncio.gather(away.kill(), *(node.kill() for node in cluster.aggregators))
+    await lose(cluster, [emptied])
+    await lagging.start()
+    await cli.text("nodes", "declare-lost", emptied.name, away.name)
+    await away.start()
+    await asyncio.gather(*(node.ready() for node in cluster.storage))
+    assert "ledger_set_aside" in (log := away.log_path.read_text())
+    assert log.count("etcd_started") == 2  # once in each history
+    await emptied.kill()
+    await cluster.aggregators[0].start()
+    await cluster.aggregators[0].ready()
+    assert (await cluster.operator.version()).version > 1
+
+
+@pytest.mark.parametrize(
+    ("disks", "lost", "is_enough"),
+    [
+        ("silent empty empty", "bc", False),
+        ("full empty silent", "b", False),
+        ("full empty silent", "bc", True),
+        ("full full silent", "", True),
+    ],
+)
+async def test_no_version_is_given_up_while_a_silent_node_may_hold_it(disks, lost, is_enough):
+    nodes = {name: f"http://{name}" for name in "abc"}
+    states = dict(zip(nodes.values(), disks.split(), strict=True))
+
+    async def answer(url, *_):
+        if (state := states[url.removesuffix(messages.MANIFESTS)]) == "silent":
+            raise Unavailable("no answer")
+        return {"v0-manifest.0"} if state == "full" else set()
+
+    asking = salvage.Witnesses.of(Mock(peers=Mock(nodes=nodes, urls=list(states), call=answer)), list(lost))
+    if is_enough:
+        assert await (await asking).manifests() == {"v0-manifest.0"}
+    else:
+        with pytest.raises(Unavailable, match="it may hold versions"):
+            await asking

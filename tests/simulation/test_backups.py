@@ -262,3 +262,16 @@ async def test_resume_refuses_a_budget_that_cannot_teach_real_phones(world, oper
     with pytest.raises(LayerfoldError, match="must suit the fleet"):
         await losses.settle(operator.link, operator.link, Word(1))
     assert not world.config.loss.settlement
+
+
+@with_operator
+async def test_a_second_loss_before_resume_keeps_the_first_ones_rounds_in_doubt(world, operator):
+    with mock.patch.object(operator, "_resume"):
+        await operator.rescue()
+        await operator.rescue()
+        assert world.config.loss.version == 1 and world.config.loss.is_repeated
+        await restored(operator, await taken(operator))
+    assert (await losses.settle(operator.link, operator.link, Word(5, 3.0))).in_doubt == ((2, 5),)
+    world.ledger.set(records.RESCUE, records.Rescue("an id"))
+    with pytest.raises(LayerfoldError, match="a rescue has begun"):
+        await taken(operator)

@@ -53,7 +53,11 @@ async def _back_up(ledger: Ledger, blobs: Blobs, folder: Folder, newest: int | N
 
 
 async def _read_ledger(ledger: Ledger, newest: int | None) -> Index:
-    snapshot = await ledger.read(records.ROUND, records.CONFIG, records.SECRETS, records.RELEASE)
+    snapshot = await ledger.read(
+        records.ROUND, records.CONFIG, records.SECRETS, records.RELEASE, records.RESCUE
+    )
+    if records.is_being_rescued(snapshot.decoded(records.RESCUE, records.Rescue)):
+        raise LayerfoldError(records.UNFINISHED_RESCUE)
     current = catalogue.current_round(snapshot)
     release, latest = catalogue.shipping(snapshot), current.base.version
     versions = [

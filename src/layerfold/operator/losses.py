@@ -145,7 +145,7 @@ def _loss(opened: records.Round, config: records.Config, known: Manifest, new: V
     period = known.privacy.period if known.privacy else None
     has_changed = period and not (budget and asdict(period.budget) == asdict(budget))
     return Loss(
-        version=known.version,
+        version=min(known.version, config.loss.version) if config.loss else known.version,
         manifest=new.manifest,
         open_budget=budget if is_later else opened.settings.budget,
         next_budget=budget,

@@ -56,7 +56,7 @@ def _lost_rounds(backup: Backup) -> tuple[Manifest, Loss]:
     is_unsure = known.version != newest.versions[-1].ref.version or bool(backup.listing.damaged_newer())
     is_unsure |= max(backup.folder.numbers_under("restored"), default=0) > known.version
     loss = Loss(
-        version=newest.versions[-1].ref.version,
+        version=newest.config.loss.version if newest.config.loss else newest.versions[-1].ref.version,
         manifest="",
         open_budget=(newest.open_settings or newest.config.settings).budget,
         next_budget=newest.config.settings.budget,

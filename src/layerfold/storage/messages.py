@@ -134,6 +134,7 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     date: float | None = None
     rescues: frozenset[str] = frozenset()
     """Those that it will mark in the ledger before it serves."""
+    follows: frozenset[str] = frozenset()
 
     @property
     def map(self) -> StorageMap:

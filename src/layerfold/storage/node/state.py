@@ -277,4 +277,5 @@ class NodeState:
             fault=self._fault(),
             date=time.time(),
             rescues=memory.rescues,
+            follows=memory.follows,
         )

@@ -6,6 +6,7 @@ import logging
 import random
 import secrets
 import time
+from collections import Counter
 from collections.abc import Mapping
 from typing import NamedTuple
 
@@ -64,8 +65,13 @@ async def survey(state: NodeState, peers: Peers) -> Survey:
         state.learn_nodes(info.map, info.epoch)
     state.require_membership()
     if state.is_voter:
-        state.data.remember(rescues=state.data.memory.rescues.union(*(i.rescues for i in found.values())))
+        _take_part(state, frozenset[str]().union(*(info.rescues for info in found.values())))
     return {name: info for name, info in found.items() if state.map.voters.get(name) == asked[name]}
+
+
+def _take_part(state: NodeState, rescues: frozenset[str]) -> None:
+    memory = state.data.memory
+    state.data.remember(rescues=memory.rescues | rescues, follows=memory.follows | rescues)
 
 
 async def who_answers(state: NodeState, peers: Peers, others: Survey) -> str:
@@ -130,12 +136,23 @@ class Joining:
         try:
             others = await survey(self._state, self._peers)
             self._require_vote()
+            await self._leave_a_lost_history(others)
             launch = await self._by_barrier(others) or await self._by_best_logs(others)
         except BaseException:
             self._say("waiting")
             raise
         self._say("running")
         return launch
+
+    async def _leave_a_lost_history(self, others: Survey) -> None:
+        """A log that was declared lost can share terms with the rescued one, and Raft would splice them."""
+        logged = (i for i in others.values() if i.running or (i.report and i.report.position))
+        held = Counter(rescue for info in logged for rescue in info.follows - self._data.memory.follows)
+        if self._log.position or self._log.unreadable:
+            if max(held.values(), default=0) < majority(len(self._state.map.voters)):
+                return
+            await self._set_folder_aside()
+        self._data.remember(follows=self._data.memory.follows.union(held))
 
     async def _by_barrier(self, others: Survey) -> Launch | None:
         """The first way in. None if the others have no quorum."""
@@ -307,8 +324,8 @@ class Joining:
         reports = [info.report for info in others.values() if info.report]
         if not startup.may_go_back(len(self._state.map.voters), reports):
             return
-        if self._rescue_id not in (known := self._data.memory.rescues):
-            self._data.remember(rescues=known | {self._rescue_id})
+        if self._rescue_id not in self._data.memory.rescues:
+            _take_part(self._state, frozenset([self._rescue_id]))
             raise Unavailable("telling the others that the ledger may go back")
         for info in others.values():
             if (info.running or info.starting) and self._rescue_id not in info.rescues:
