@@ -22,6 +22,7 @@ Each empty node draws its own id, since an id that it found on a survivor might 
 Each node also remembers the rescues that its log follows. One that starts, and finds a majority of logs following a rescue that its own does not, sets its own aside.
 
 Half of the logs hold every write that a majority had, so with an even number of nodes, the loss of exactly half is no rescue.
+A member that has run since the founding shows no log, so it is restarted before the logs are counted. At first only one that was serving was, and a test then once saw a needless rescue. The likely cause is the moment in which it has stopped serving and still runs.
 
 ## What lost
 

@@ -1,6 +1,7 @@
 """Bugs of the rescue that are still open."""
 
 import asyncio
+import signal
 
 import pytest
 
@@ -15,7 +16,7 @@ from tests.storage.rig import Rig, until
 async def test_a_rescue_does_without_a_declared_node_that_is_only_frozen(tmp_path):
     async with Rig(tmp_path, 3) as rig:
         survivor, emptied, frozen = rig.nodes
-        frozen.pause()
+        frozen.signal(signal.SIGSTOP)
         survivor.kill()
         emptied.wipe()
         survivor.start()

@@ -316,11 +316,17 @@ class Joining:
     async def _announce_rescue(self, others: Survey) -> None:
         """If its vote can take the ledger back, no member may serve again before the ledger says so.
 
-        Each takes the id from its next survey. One that is serving makes none, and shows no log.
+        Each takes the id from its next survey. One that has run on may make none, or show no log.
         """
-        if serving := [info for info in others.values() if info.serving]:
-            await asyncio.gather(*map(self._restart, serving))
-            raise Unavailable(f"waiting for {serving[0].name} to restart etcd")
+
+        def has_run_on(info: NodeInfo) -> bool:
+            return info.serving or (
+                info.running and not (info.rescues or (info.report and info.report.position))
+            )
+
+        if stale := list(filter(has_run_on, others.values())):
+            await asyncio.gather(*map(self._restart, stale))
+            raise Unavailable(f"waiting for {stale[0].name} to restart etcd")
         reports = [info.report for info in others.values() if info.report]
         if not startup.may_go_back(len(self._state.map.voters), reports):
             return
