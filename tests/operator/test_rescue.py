@@ -243,8 +243,7 @@ async def test_a_node_that_was_declared_lost_gives_up_its_ledger_when_it_returns
     await cli.text("nodes", "declare-lost", emptied.name, away.name)
     await away.start()
     await asyncio.gather(*(node.ready() for node in cluster.storage))
-    assert "ledger_set_aside" in (log := away.log_path.read_text())
-    assert log.count("etcd_started") == 2  # once in each history
+    assert any(away.data_dir.glob("etcd.lost-*/member/wal/*.wal"))
     await emptied.kill()
     await cluster.aggregators[0].start()
     await cluster.aggregators[0].ready()

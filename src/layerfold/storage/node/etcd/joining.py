@@ -152,6 +152,10 @@ class Joining:
             if max(held.values(), default=0) < majority(len(self._state.map.voters)):
                 return
             await self._set_folder_aside()
+            # Under its usual name it would be put back if the next start failed. `remember` syncs this.
+            await asyncio.to_thread(
+                self._data.etcd_set_aside.rename, self._data.path / f"etcd.lost-{max(held)}"
+            )
         self._data.remember(follows=self._data.memory.follows.union(held))
 
     async def _by_barrier(self, others: Survey) -> Launch | None:
