@@ -53,7 +53,14 @@ async def _keep_noted(peers: Peers, settings: list[str], path: Path) -> None:
         ):
             noted = note
             try:
-                await asyncio.to_thread(files.write, path, msgspec.json.encode(note))
+                await asyncio.to_thread(_store, path, note)
             except OSError as error:
                 logs.event(log, "cluster_not_noted", logging.WARNING, why=str(error))
         await asyncio.sleep(LOOK_EVERY_S)
+
+
+def _store(path: Path, note: _Note) -> None:
+    if len(note.urls) > 1:
+        files.write(path, msgspec.json.encode(note))
+    else:  # There is no other address to count.
+        path.unlink(missing_ok=True)
