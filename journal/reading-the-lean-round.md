@@ -13,7 +13,7 @@ The same retry forgot that two manifests had shared the last number. [Both are m
 
 The test of downloads that nobody reads hung once, for ten minutes. In a loop it stalled twice in 383 runs. A lane's first thread is woken by one edge-triggered event, and a busy second thread polls the same set and could take it.
 The first thread was by then marked as awake, so no later job and no stop woke it, until some socket did or a deadline came. Reading had missed this. A thread that takes the event now sends it again, and 1,250 runs had no stall.
-The cause was read from the code and borne out by that count. No test forces the race.
+The cause was read from the code and borne out by that count. `tests/support/test_stolen_kick.py` forces the race.
 
 ## Suspicions that did not hold
 

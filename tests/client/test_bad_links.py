@@ -125,10 +125,9 @@ async def linked(start_cluster, tiny_settings):
 
 async def counted(cluster):
     """By the maker's lists, once the open round is published."""
-    last = (await cluster.operator.version()).version
-    if (await cluster.status()).round.counted:
-        await cluster.operator.end_round(last := last + 1)
-        await published(cluster.operator, last)
+    last = (await cluster.operator.version()).version + 1
+    await cluster.operator.end_round(last)
+    await published(cluster.operator, last)
     maker = OperatorClient(cluster.urls, tokens.sign(cluster.maker_keys["maker-0"], "maker", maker="maker-0"))
     lists = [await maker.receipts(number) for number in range(1, last + 1)]
     return {(each.round, each.phone): each for receipts in lists for each in receipts}

@@ -134,7 +134,8 @@ async def _ask_storage(settings: OperatorSettings) -> tuple[tuple[str, int | Non
 
 async def _read(ledger: Ledger) -> Snapshot | None:
     with contextlib.suppress(Unavailable, TimeoutError):
-        return await asyncio.wait_for(ledger.read(records.ROUND, records.RESTORE), _ANSWER_S)
+        async with asyncio.timeout(_ANSWER_S):
+            return await ledger.read(records.ROUND, records.RESTORE)
     return None
 
 

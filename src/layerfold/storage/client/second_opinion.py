@@ -26,7 +26,8 @@ class SecondOpinion:
 
         async def ask(url: str, turn: int) -> None:
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(has_failed.wait(), turn * STAGGER_S)
+                async with asyncio.timeout(turn * STAGGER_S):
+                    await has_failed.wait()
             while True:
                 with contextlib.suppress(Unavailable):
                     if set(items).issubset((await self._call(url, reads)).found):
