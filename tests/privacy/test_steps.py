@@ -29,6 +29,17 @@ def test_the_rate_is_found_for_any_scale_of_weights(scale):
     assert np.linalg.norm(weights - best) < 0.3 * np.linalg.norm(best)
 
 
+def test_the_first_steps_do_not_take_a_very_steep_layer_above_its_start():
+    best, distances = np.random.default_rng(1).normal(0, 2e-5, LAYER.size).astype(np.float32), []
+
+    def pull(weights):
+        distances.append(np.linalg.norm(best - weights))
+        return (best - weights) / 2e-5
+
+    train(pull)
+    assert max(distances[1:]) < distances[0]
+
+
 @pytest.mark.parametrize("places", [range(200), range(7, 200, 2)])
 def test_noise_alone_does_not_raise_the_rate(places):
     """Also for a layer that often misses its quorum, whose noise is then not taken back."""

@@ -19,7 +19,8 @@ from layerfold.protocol.privacy import Period
 from layerfold.protocol.weights import Floats
 
 MOMENTUM, TRACE_DECAY, SQUARE_DECAY = 0.9, 0.95, 0.9
-FIRST_RATE, GAIN = 2.5e-4, 0.8
+FIRST_RATE, GAIN = 1.5e-5, 1.0
+"""Feedback sees an overshoot only after it, so the search starts below what any measured layer can bear."""
 SEARCH_ROUNDS = 40
 BOOSTS = {"block": 5.0, "head": 2.0}
 """Feedback finds the best rate for the next few rounds. A period ends by fading, so it can bear more."""
