@@ -111,6 +111,7 @@ def init(
         if checkpoint.left_behind:
             say([f"Left behind, unless --file names them: {', '.join(checkpoint.left_behind)}"])
     result = {"layout": checkpoint.layout, "assets": list(checkpoint.assets), "settings": settings}
+    result |= {"left_behind": checkpoint.left_behind, "notes": told}
     if operator is None:
         checkpoint.check(settings.max_layers)
         show(as_json, result, "The model passes the checks. This was a dry run, so nothing was loaded.")
