@@ -1,0 +1,36 @@
+"""Open bugs in learning. The README lists them."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.admission_model import Cluster, Fleet, play
+from tests.learning.test_makers import ANY, Crowd
+from tests.simulation.test_recall import QUICK
+
+
+@pytest.mark.xfail(reason="a push of under 1% of the clip looks like honest text", strict=True)
+def test_a_maker_that_pushes_faintly_is_named():
+    crowd = Crowd()
+    crowd.play(30, push=0.003)
+    assert [concern.maker for concern in crowd.server.policy.concerns()] == ["m0"]
+
+
+@pytest.mark.xfail(reason="leans that change sign in every round cancel in their memory", strict=True)
+def test_a_maker_that_pushes_to_and_fro_is_named():
+    server, rng = Crowd().server, np.random.default_rng(0)
+    push = rng.standard_normal(1024, np.float32)
+    for sign in (1, -1) * 15:
+        deltas = 0.1 + rng.standard_normal((180, 1024), np.float32)
+        deltas[:20] += 0.3 * sign * push
+        server.close([server.count(f"m{i // 20}", ANY, 1, {0: each}) for i, each in enumerate(deltas)])
+    assert [concern.maker for concern in server.policy.concerns()] == ["m0"]
+
+
+@pytest.mark.xfail(reason="rare phones are recalled only once they have come by themselves")
+def test_one_phone_in_a_thousand_keeps_the_low_layers_fed_from_the_third_round():
+    cluster = Cluster(replace(QUICK, goal=150, quorum=4), servers=2)
+    cluster.slowness = 0.03
+    fleet = [Fleet(cluster, 20_000, rare=0.001)]
+    play(cluster, fleet, 2)
+    assert not any(one.starved for one in play(cluster, fleet, 60))
