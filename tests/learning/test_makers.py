@@ -2,9 +2,11 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.server import Server
 from layerfold.aggregator.http.learning_warnings import warnings
+from layerfold.learning.policy import Policy
 from layerfold.learning.votes import Concern
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.learning_settings import LearningSettings
@@ -159,3 +161,22 @@ def test_outsized_norms_hold_no_rate_for_good_where_no_weight_is_cut():
     crowd = Crowd(weights="examples")
     crowd.play(10, noise=1500)
     assert crowd.server.rates[0] > 1.5 * Crowd().server.policy.rules([])[0].pace.rate
+
+
+def test_a_maker_is_not_cut_for_leaning_on_a_block_that_reach_holds_back():
+    def weight(reach):
+        """One phone in four of each maker reaches the bottom block, or all do. m0's lean there."""
+        server, profile = Story(2).server, Profile(2, reach)
+        receipts = [
+            Receipt(1, f"m{maker}", "", "", 1, ANY if layer == THIN else profile, (counted,))
+            for maker in range(9)
+            for layer in (THIN, 1, 2, 2) * 25
+            for counted in [CountedLayer(layer, 0.03, 256, 0.0, 0, 10 + 1000 * (maker == layer == 0))]
+        ]
+        state = replace(server.state, makers={}, coverage={})
+        for _ in range(20):
+            state = Policy(state, LAYOUT, server.settings).advance(receipts, {})
+        policy = Policy(state, LAYOUT, server.settings)
+        return policy.weight("m0", ANY, 2, 1) / policy.weight("m1", ANY, 2, 1)
+
+    assert weight(reach=0) < 0.5 and weight(reach=1) == 1

@@ -1,3 +1,4 @@
+import dataclasses
 import random
 
 import msgspec
@@ -59,7 +60,7 @@ def test_after_the_search_a_rate_has_a_floor_that_few_phones_lower_and_the_reach
 
     def next_rates(receipts, examples=0):
         deciding = policy(msgspec.structs.replace(state, median_examples=examples))
-        return [rule.after(-1.0, 0.0).rate for rule in deciding.rules(receipts)]
+        return [dataclasses.replace(rule, calm=1).after(-1.0, 0.0).rate for rule in deciding.rules(receipts)]
 
     assert next_rates(receipts * 500, examples=1)[:3] == pytest.approx([0.0051, 0.051, 1e-5], abs=5e-6)
     assert next_rates(receipts)[:2] == pytest.approx([0.00238 / 4, 0.0238 / 4], rel=0.01)
@@ -127,10 +128,11 @@ def test_a_state_of_the_second_format_keeps_its_weights_and_its_sunken_rates_rec
         [],
     )
     receipts = [receipt(range(6))]
-    pace = after.rules(receipts)[0].after(-1.0, 0.0)
-    assert (pace.rate, pace.anchor, pace.steps) == pytest.approx(
-        (1.5 * MUON.first, MUON.first, 701), rel=0.01
-    )
+    rule = after.rules(receipts)[0]
+    for _ in range(2):  # It rises no faster than the limit on swings lets it.
+        rule = dataclasses.replace(rule, pace=(pace := rule.after(-1.0, 0.0)))
+    assert (pace.rate, pace.anchor) == pytest.approx((1.5 * MUON.first, MUON.first), rel=0.01)
+    assert pace.steps == 702
     new = after.advance(receipts, {0: pace})
     assert new.format == 3 and decode_state(msgspec.json.encode(new)) == new
 

@@ -1,5 +1,7 @@
 """The rate that finds itself, on noisy quadratic losses whose best rates lie far apart."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 
@@ -123,3 +125,12 @@ def test_means_whose_squares_vanish_in_float32_are_not_taken_for_a_swing():
         for sign in (1, -1)
     ]
     assert rates == pytest.approx([0.01, 0.01 * np.exp(0.2 - 1)], rel=1e-3)
+
+
+def test_the_floor_gives_way_to_a_strong_swing_but_not_to_noise():
+    rule, rates = Rule(1, Pace(0.05, 1.0, 200, 0.05), least=0.05, calm=0.002), []
+    for swing in [0.4] * 5 + [0.9] * 12 + [0.4] * 20:
+        rule = dataclasses.replace(rule, pace=rule.after(-1.0, swing))
+        rates.append(rule.pace.rate)
+    assert rates[4:6] == pytest.approx([0.05, 0.05 * np.exp(-0.3)])
+    assert min(rates) == 0.002 and rates[-1] == 0.05

@@ -47,8 +47,14 @@ class Pushes:
     """By layer: what the mean is multiplied by, so that a new push is lost in the mean's own noise."""
 
     @classmethod
-    def of(cls, cohort: Cohort, usual: Reals, clips: Reals, is_probed: NDArray[np.bool_]) -> "Pushes":
-        """Lengths are rounded so that the sums are of integers, and their order does not matter."""
+    def of(
+        cls, cohort: Cohort, usual: Reals, clips: Reals, is_probed: NDArray[np.bool_], limits: Reals
+    ) -> "Pushes":
+        """Lengths are rounded so that the sums are of integers, and their order does not matter.
+
+        A lean counts only as far as reach `limits` its layer's rate. On a block that is held back, a push
+        moves little, and the few phones of a cheap maker that get there lean honestly.
+        """
         lengths = np.minimum(cohort.norm, clips[cohort.layer]) / np.where(usual, usual, np.inf)[cohort.layer]
         along = np.rint(np.minimum(lengths, _LONGEST) * _LENGTH_STEPS).astype(np.int64) * cohort.agreement
         unit, phones = _LENGTH_STEPS * probe.ONE, cohort.by_maker_and_layer()
@@ -57,9 +63,9 @@ class Pushes:
         means = cohort.by_maker_and_layer(cohort.weight * along) / weights / unit
 
         present = (phones > 0) & is_probed & ((phones > 0).sum(axis=0) >= LEAST_MAKERS)
-        leans = present * (means - _median(means, present))
+        leans = present * limits * (means - _median(means, present))
         spread = _DEVIATIONS_A_MEDIAN * medians(cohort.layer, np.abs(along) / unit, cohort.layer_count)
-        variances = present * spread**2 * squares / weights**2
+        variances = present * (limits * spread) ** 2 * squares / weights**2
 
         voters = present & (phones >= VOTING_PHONES)
         lowest, highest = (sign * _second_least(sign * means, voters) for sign in (1, -1))

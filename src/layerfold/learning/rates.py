@@ -34,6 +34,8 @@ LEAST_GAIN = 0.15
 """A service runs for years, and its phones' text keeps changing."""
 FREE_SWING = 0.2
 """Noise alone turns a mean so far against the momentum. At 0, GPT-2 lost a tenth of its gain."""
+FLOOR_SWING = 0.6
+"""The same, at the floor, which is above the rate that suits the noise. At 0.2 rates sank again."""
 SQUARE_DECAY = 0.9
 TRACE_DECAY = 0.99
 SETTLED_TRACE_DECAY = 0.98
@@ -132,13 +134,16 @@ class Rule:
         usual = math.sqrt(square / (1 - SQUARE_DECAY**pace.steps))
         vote = min(1.0, agreement / usual) if usual else 0.0
         gain = min(MOST_GAIN, max(LEAST_GAIN, EARLY_GAIN * abs(vote) / pace.steps))
-        steady = max(self.calm, pace.rate * math.exp(FREE_SWING - swing))
-        rate, anchor = self._bounded(min(steady, pace.rate * math.exp(vote * gain))), pace.anchor
+        steady, bearable = (
+            max(self.calm, pace.rate * math.exp(free - swing)) for free in (FREE_SWING, FLOOR_SWING)
+        )
+        rate, anchor = self._bounded(min(steady, pace.rate * math.exp(vote * gain)), bearable), pace.anchor
         if SEARCH_STEPS // 2 <= pace.steps < SEARCH_STEPS:
             anchor = (anchor or rate) * (rate / (anchor or rate)) ** (
                 1 / (pace.steps + 1 - SEARCH_STEPS // 2)
             )
         return Pace(rate, square, pace.steps + 1, anchor)
 
-    def _bounded(self, rate: float) -> float:
-        return max(SMALLEST_RATE, min(max(rate, self.least), self.most))
+    def _bounded(self, rate: float, bearable: float = math.inf) -> float:
+        """The floor gives way to a strong swing, or it would keep a layer swinging for good."""
+        return max(SMALLEST_RATE, min(max(rate, self.least), bearable, self.most))

@@ -176,10 +176,10 @@ class Rule:
         v = min(1, h / math.sqrt(self.squares / (1 - 0.9**n))) if h else 0
         return self.rates[-1] * math.exp(v * min(max(2.5 * abs(v) / n, 0.15), 0.7))
 
-    def steady(self, g):
+    def steady(self, g, allowed=0.2):
         momentum, g = self.state["m"].astype(np.float64), g.astype(np.float64)
         cosine = g @ momentum / np.linalg.norm(g) / np.linalg.norm(momentum)
-        return max(self.first, self.rates[-1] * math.exp(0.2 + cosine))
+        return max(self.first, self.rates[-1] * math.exp(allowed + cosine))
 
     def step(self, where, stated, parts, mean, rules, p, report):
         g, due = mean * F32(stated["damping"]), self.first
@@ -197,7 +197,7 @@ class Rule:
                 report.seen["agreements"] += 1
             least, most = LEAST_AND_MOST[self.layer["kind"]]
             free, steady, floor = self.feedback(stated, parts, g), self.steady(g), self.floor(rules, p)
-            due = min(max(min(free, steady), floor, least), most)
+            due = min(max(min(free, steady), floor, least), self.steady(g, 0.6), most)
             report.seen["rates held steady"] += floor < steady < free
             report.seen["rates at their floor"] += floor > free
         report.require(
