@@ -5,6 +5,7 @@ import contextlib
 import socket
 import ssl
 import time
+from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
@@ -19,17 +20,21 @@ from tests.aggregator.connection import Connection
 
 
 @contextlib.asynccontextmanager
-async def serving(handler, **settings):
+async def serving(handler, load=None, **settings):
     door, server = (
-        doors.Door(own := AggregatorSettings(storage=["unused"], **settings), Load(own), 1000),
+        doors.Door(own := AggregatorSettings(storage=["unused"], **settings), load or Load(own), 1000),
         web.Server(handler),
     )
     with socket.create_server(("127.0.0.1", 0)) as free:
         address = free.getsockname()
     door.listen(*address, server)
+    bodies = SimpleNamespace(disk=SimpleNamespace(trouble=None))
+    watching = asyncio.create_task(door.watch(bodies) if load else asyncio.sleep(0))
+    await asyncio.sleep(0)
     try:
         yield address
     finally:
+        watching.cancel()
         door.stop_listening()
         await server.shutdown(0.1)
         door.close()
@@ -112,12 +117,16 @@ async def test_a_flood_of_one_kind_is_refused_without_the_loop_and_delays_no_oth
         served.append(request.path)
         return web.Response()
 
-    async with serving(note, threads=1) as address:
+    load = Load(AggregatorSettings(storage=["unused"]))
+    async with serving(note, load, threads=1) as address:
         flood = [ask(address, "POST /v1/check-in") for _ in range(100)]
         upload, last = ask(address, "PUT /v1/updates/0"), ask(address, "POST /v1/check-in")
         assert last.recv(12, socket.MSG_PEEK) == b"HTTP/1.1 503"
         assert not served
         answers = await asyncio.gather(*map(answer, [*flood, last, upload]))
+        async with asyncio.timeout(30):
+            while load.refusals["overloaded"] != 61:
+                await asyncio.sleep(0.1)
     assert [one.status for one in answers].count(200) == 41 == len(served)
     assert {one.reason for one in answers if one.status != 200} == {"overloaded"}
     assert served.index("/v1/updates/0") < 20

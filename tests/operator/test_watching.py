@@ -14,6 +14,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from layerfold.operator import survey
 from layerfold.operator.settings import load
 from layerfold.protocol import tokens
+from layerfold.storage.node.listener import MAX_CONNECTIONS
 from tests.operator.test_stuck import status_says
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
@@ -126,3 +127,8 @@ async def test_a_revert_is_listed_after_its_version_has_left_the_history(cli, st
     await status_says(cli, f"Version {second}\n")
     status = await cluster.operator.status(1)
     assert [(each.version, each.reverted_to) for each in status.reverts] == [(first, 0), (second, 1)]
+
+
+def test_the_unit_allows_a_thread_for_each_connection():
+    [most] = re.findall(r"(?m)^TasksMax=(\d+)$", (DEPLOY / "layerfold-storage.service").read_text())
+    assert int(most) > MAX_CONNECTIONS + 1000

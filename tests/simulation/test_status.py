@@ -1,19 +1,25 @@
 """`status` and readiness, as each aggregator gives them through faults."""
 
 import asyncio
+import json
 
 import pytest
+from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
 
+from layerfold.aggregator.http.answers import AGGREGATOR
 from layerfold.aggregator.http.counts import with_counts
 from layerfold.aggregator.http.status import Reporter
+from layerfold.aggregator.http.watch_routes import WatchRoutes
 from layerfold.aggregator.state.tracker import now_s
+from layerfold.errors import Unavailable
 from layerfold.operator import survey
-from layerfold.protocol import records
+from layerfold.protocol import records, tokens
+from layerfold.protocol.operator import NodeHealth
 from layerfold.protocol.privacy import UNCHOSEN, BudgetSettings
 from layerfold.protocol.settings import Retention
 from tests.simulation.test_scores import scored
-from tests.simulation.world import counted, simulated
+from tests.simulation.world import KEY, counted, simulated
 
 
 async def status_of(server):
@@ -36,6 +42,7 @@ async def test_one_aggregator_that_is_cut_off_does_not_say_that_rounds_have_stop
     first, second = await world.start()
     hide_nodes(first, "b", "c")
     hide_nodes(second)
+    await asyncio.sleep(2)
     own, other = await status_of(first), await status_of(second)
     assert not own.stalled and own.waiting_for.startswith("Waiting for phones")
     assert "Aggregator aggregator-0 cannot reach b, c" in (warning := own.warnings[0])
@@ -156,3 +163,55 @@ async def test_layers_that_privacy_never_trains_stay_out_once_the_budget_is_spen
     await world.published(1)
     status = await status_of(server)
     assert "budget is spent" in status.waiting_for and status.round.first_layer == 2
+
+
+@simulated
+async def test_an_idle_aggregator_is_unready_while_most_nodes_are_down_and_ready_once_they_are_back(world):
+    servers = await world.start()
+    for server in servers:
+        server.link.refuses = lambda label: label in ("health", "put")
+    await world.until(lambda: all(server.core.trouble for server in servers), 20)
+    await asyncio.sleep(5)
+    assert await servers[0].check_in("p") == "unavailable" and (await status_of(servers[0])).stalled
+    for server in servers:
+        server.link.refuses = lambda label: False
+    await world.until(lambda: not any(server.core.trouble for server in servers), 5)
+
+
+@simulated
+async def test_a_beat_from_before_an_outage_is_not_taken_for_a_slow_clock(world):
+    first, second, third = servers = await world.start(servers=3)
+    third.process.date_error_s = -600
+    for server in servers:
+        server.link.refuses = lambda label: True
+    await asyncio.sleep(90)
+
+    async def wrong_clocks():
+        status = await first.process.start(status_of(first))
+        return [each for each in status.warnings if "clock" in each]
+
+    async def on_time():
+        return [NodeHealth(name, "", True, "", clock_ahead_s=0.0) for name in "abcde"]
+
+    first.link.refuses, first.link.health = lambda label: False, on_time
+    assert await wrong_clocks() == []
+    second.link.refuses = third.link.refuses = first.link.refuses
+    await asyncio.sleep(20)
+    [warning] = await wrong_clocks()
+    assert "aggregator-2 is 10.0 minutes behind" in warning
+
+
+@simulated
+async def test_a_token_that_a_running_ledger_may_have_revoked_reads_no_nodes(world):
+    [server] = await world.start(servers=1)
+    token = tokens.sign(KEY, "viewer")
+    headers, app = {"Authorization": f"Bearer {token}"}, {AGGREGATOR: server.core}
+
+    def ask():
+        return WatchRoutes(server.core).status(make_mocked_request("GET", "/", headers, app=app))
+
+    server.link.refuses = lambda label: label == "read"
+    with pytest.raises(Unavailable):
+        await ask()
+    server.link.refuses = lambda label: True
+    assert len(json.loads((await ask()).body)["storage"]) == 3

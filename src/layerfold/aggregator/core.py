@@ -5,7 +5,6 @@ import contextlib
 import logging
 import secrets
 import time
-from collections import Counter
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -88,7 +87,7 @@ class Aggregator:
         self.trouble: str | None = "starting"
         """Why this aggregator cannot serve, if it cannot."""
         self.draining = False
-        self.refusals: Counter[str] = Counter()
+        self.refusals = self.load.refusals
         self._tally: Tally | None = None
         self._orphans = Orphans(settings.flush_s)
         self._peers = peers
@@ -162,7 +161,7 @@ class Aggregator:
                         "watching storage",
                         lambda: reach.step_aside_if_cut_off(self.tracker, me, self.settings),
                     ),
-                    self._prove_a_write(me),
+                    keep("watching the storage nodes", lambda: self._know_if_it_can_store(me)),
                     keep("retention", lambda: self._prune(me)),
                 )
                 loops = list(map(group.create_task, work))
@@ -305,10 +304,13 @@ class Aggregator:
                             self._react(me, await self.tracker.fresh())
                         break
 
-    async def _prove_a_write(self, me: Incarnation) -> None:
-        if self.load.cannot_store:
-            await reach.until_a_write_lands(self.tracker, me, 2 * self.settings.poll_s)
-            self.load.cannot_store = None
+    async def _know_if_it_can_store(self, me: Incarnation) -> None:
+        while True:
+            if self.load.cannot_store:
+                await reach.until_a_write_lands(self.tracker, me, 2 * self.settings.poll_s)
+                self.load.cannot_store = None
+            await reach.until_too_few_nodes_can_store(self.tracker, self.settings.poll_s)
+            self.load.cannot_store = reach.TOO_FEW_NODES
 
     async def _prune(self, me: Incarnation) -> None:
         pruner, swept_round = Pruner(self.tracker.ledger), 0

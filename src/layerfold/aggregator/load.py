@@ -6,7 +6,7 @@ admission to invite fewer. Nothing here reads a clock.
 
 import contextlib
 import math
-from collections import OrderedDict, deque
+from collections import Counter, OrderedDict, deque
 from collections.abc import Iterator
 from dataclasses import dataclass
 from statistics import fmean
@@ -168,6 +168,8 @@ class Load:
         """If not, the operator has asked for the cohort at once, and uploads are taken as they come."""
         self.let_in = self.kept_out = self.counted = 0
         """Running totals of uploads."""
+        self.refusals = Counter[str]()
+        """By reason, since the process started."""
         self.kept_out_by: Limit = "uploads"
         self._download_kept_out_s = -math.inf
         self._line = deque[float](maxlen=_FEW * _FEW)

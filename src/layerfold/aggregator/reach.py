@@ -13,7 +13,8 @@ from layerfold.storage import outage
 from layerfold.support.sharing import tick
 
 CANNOT_STORE = "it gave up on a write, and has not been able to store on the storage nodes since"
-_MISSES = 3
+TOO_FEW_NODES = "most of the storage nodes cannot write, or are out of its reach"
+_MISSES, _POLLS_A_LOOK = 3, 20
 _PROOF_BYTES = 256 << 10
 """A link may pass only small packets, and so every check of health."""
 
@@ -29,6 +30,16 @@ async def step_aside_if_cut_off(tracker: Tracker, me: Incarnation, settings: Agg
         elif now_s() - since_s >= settings.flush_s and len(view.members) > 1:
             misses = 0 if outage.reaches_most(await tracker.blobs.health()) else misses + 1
     me.retire("a close is waiting, and most of the storage nodes are out of reach")
+
+
+async def until_too_few_nodes_can_store(tracker: Tracker, poll_s: float) -> None:
+    """With no upload under way, no write would show it. The poll reports a ledger that is out of reach."""
+    misses = 0
+    while misses < _MISSES:
+        await tick((2 if misses else _POLLS_A_LOOK) * poll_s)
+        began_s = now_s()
+        is_short = not outage.most_can_write(await tracker.blobs.health())
+        misses = misses + 1 if is_short and tracker.read_at_s > began_s - 2 * tracker.spacing_s else 0
 
 
 async def until_a_write_lands(tracker: Tracker, me: Incarnation, pause_s: float) -> None:

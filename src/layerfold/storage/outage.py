@@ -25,6 +25,11 @@ def reaches_most(nodes: Sequence[NodeHealth]) -> bool:
     return len(storing) - len(unreached(storing)) >= majority(len(storing))
 
 
+def most_can_write(nodes: Sequence[NodeHealth]) -> bool:
+    storing = [node for node in nodes if node.holds != "ledger"]
+    return len(storing) - len(_with(storing, "down", "stranger", "disk")) >= majority(len(storing))
+
+
 def ledger_runs(nodes: Sequence[NodeHealth]) -> bool:
     voters = [node for node in nodes if node.holds != "blobs"]
     return sum(node.ready for node in voters) >= majority(len(voters))
@@ -55,7 +60,7 @@ def _cannot_write(nodes: Sequence[NodeHealth]) -> str | None:
         return f"Rounds have stopped, because {alarmed[0].detail}."
     nodes = [node for node in nodes if node.holds != "ledger"]
     full, gone = _with(nodes, "disk"), unreached(nodes)
-    if len(nodes) - len(full) - len(gone) >= majority(len(nodes)):
+    if most_can_write(nodes):
         return None
     if not full and all(node.holds == "blobs" for node in nodes):
         return (

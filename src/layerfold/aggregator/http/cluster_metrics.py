@@ -48,7 +48,7 @@ def _servers(status: Status) -> Iterator[Metric]:
     yield _by("holder", "certificate_expiry_seconds", "In Unix time.", status.certificates)
     taken_at = status.backup.taken_at if status.backup else 0
     yield _gauge("backup_time_seconds", "The Unix time of the last backup. 0 if there is none.", taken_at)
-    yield _gauge("warnings", "How many warnings `layerfold status` gives.", len(status.warnings))
+    yield _gauge("warnings", "How many warnings this server's status has.", len(status.warnings))
 
 
 def _learning(status: Status) -> Iterator[Metric]:

@@ -30,10 +30,10 @@ def none_ready(members: Sequence[AggregatorHealth]) -> str | None:
 
 def is_cut_off(name: str, members: Sequence[AggregatorHealth], storage: Sequence[NodeHealth]) -> bool:
     """This aggregator cannot store for want of nodes, while another that beats says that it can."""
-    others = (one for one in members if one.name != name and not one.trouble)
+    ages_s = (one.clock_ahead_s for one in members if one.name != name and not one.trouble)
     answering = [replace(node, fault=None) if node.fault == "down" else node for node in storage]
     is_for_want_of_nodes = bool(outage.cannot_store(storage)) and not outage.cannot_store(answering)
-    return is_for_want_of_nodes and any(abs(one.clock_ahead_s or 0.0) < _LIVE_BEAT_S for one in others)
+    return is_for_want_of_nodes and any(age_s is not None and abs(age_s) < _LIVE_BEAT_S for age_s in ages_s)
 
 
 def _lost_blobs(view: View, book: Book) -> list[str]:

@@ -133,7 +133,7 @@ class Door:
             queue.append(connection)
             self._admit_soon()
         else:
-            metrics.refusals.labels(Reason.OVERLOADED.value).inc()
+            self._count_refusals(1)
             connection.write(_REFUSAL)
             connection.close()
 
@@ -185,6 +185,10 @@ class Door:
     def _use_credentials(self) -> None:
         self.greetings.native.use_context(self._credentials.context() if self._credentials else 0)
 
+    def _count_refusals(self, count: int) -> None:
+        self._load.refusals[Reason.OVERLOADED] += count
+        metrics.refusals.labels(Reason.OVERLOADED.value).inc(count)
+
     async def watch(self, bodies: Bodies) -> None:
         """Keeps the measure of load and the certificate up to date."""
         lanes = self.greetings, self.uploads, self.downloads
@@ -193,7 +197,7 @@ class Door:
             await tick(_TICK_S)
             figures, took_s = [lane.figures() for lane in lanes], now_s() - before_s
             if refused := figures[0].refused - before[0].refused:
-                metrics.refusals.labels(Reason.OVERLOADED.value).inc(refused)
+                self._count_refusals(refused)
             received, sent = (figures[lane].moved_bytes - before[lane].moved_bytes for lane in (1, 2))
             self._load.observe(sent, received, took_s, now_s())
             self.downloads.limit(self._load.headroom.downloads_bytes_per_s)

@@ -40,6 +40,7 @@ _READS_A_STEP = 8
 _MOST_WATCHED = 8
 _ATTEMPTS = 5
 _PACED_S = 60.0
+_GAP_S = 10.0
 _PATIENT_CROWD = 100
 """So many phones may wait for a poll. Their claims fit in it, and their answers in a turn of the loop."""
 _PROMPT_READS, _POLLS_A_PROMPT_READ = 8, 20
@@ -87,7 +88,7 @@ class Tracker:
         """Each call goes through the ledger's log anyway, so it carries a beat if this has one."""
         self.on_beat_lost: Callable[[], None] = lambda: None
         self.state: State | None = None
-        self.read_at_s = 0.0
+        self.read_at_s, self._revision_after_gap = 0.0, 0
         self.spacing_s = settings.poll_s
         """How long the next poll waits."""
         self._prompt_spent_s = -math.inf
@@ -139,12 +140,17 @@ class Tracker:
         return state
 
     async def with_every_beat(self, state: State) -> State:
-        """For an operator's eyes. Nothing that runs all the time may ask for this."""
-        if state.view.is_whole:
-            return state
-        view, seen = copy.copy(state.view), await self.ledger.read(under(records.MEMBER), under(records.BEAT))
-        view.members = seen.decoded_under(records.MEMBER, records.Member)
-        view.beats = seen.decoded_under(records.BEAT, records.Beat)
+        """For an operator's eyes. Nothing that runs all the time may ask for this.
+
+        A beat that may be from before an outage has no date, since its age would pass for a slow clock.
+        """
+        view, revision_of = copy.copy(state.view), state.view.revision_of
+        if not view.is_whole:
+            seen = await self.ledger.read(under(records.MEMBER), under(records.BEAT))
+            view.members = seen.decoded_under(records.MEMBER, records.Member)
+            view.beats, revision_of = seen.decoded_under(records.BEAT, records.Beat), seen.revision_of
+        old = (one for one in view.beats if revision_of(records.BEAT + one) <= self._revision_after_gap)
+        view.beats = view.beats | {one: msgspec.structs.replace(view.beats[one], date=None) for one in old}
         return State(view, state.book)
 
     def digests(self, state: State) -> dict[str, bytes]:
@@ -241,6 +247,8 @@ class Tracker:
             book.hear(view.digest, digest.decoded(reply.snapshot, records.FINAL, digest.Final))
             view.absent = frozenset(reply.asked).difference(reply.snapshot.entries)
             view.others = self._pooling.others(view)
+            if not self.state or now_s() - self.read_at_s > _GAP_S:
+                self._revision_after_gap = view.revision
             self.state, self.read_at_s = State(view, book), now_s()
             return self.state
 
