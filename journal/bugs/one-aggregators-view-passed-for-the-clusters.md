@@ -10,6 +10,8 @@
   without trouble gives the round's real state and a warning about itself. Beside a ledger that answers, or from an aggregator that misses any node,
   `declare-lost` is never advised: only the command does that, from its own survey. The command takes the status that reaches most nodes, and warns of each
   aggregator that misses a live one. The alert takes the best view.
+- **A slip in the fix.** With two nodes down and the third not yet aware of it, the command then said that the nodes were ready and the ledger slow. The full
+  suite caught it. That sentence now needs a majority that says so.
 - **Test.** `test_one_aggregator_that_is_cut_off_does_not_say_that_rounds_have_stopped` in `tests/simulation/test_status.py`,
   `test_no_disk_is_given_up_on_one_aggregators_view_or_beside_a_stranger_or_a_ledger_that_answers` in `tests/storage/test_outage.py`, and a case in
   `deploy/alerts_test.yml`.

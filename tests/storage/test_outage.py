@@ -27,6 +27,7 @@ def nodes(*states):
     ("states", "expected"),
     [
         ("waiting down down", "Start b, c. If the data is gone for good, start the nodes empty and run"),
+        ("ready down down", "has no majority. Start b, c."),
         ("waiting waiting down", "declare-lost c` loses nothing"),
         ("waiting empty empty", "good, run `layerfold nodes declare-lost b c`"),
         ("waiting down stranger", "has the address of c: stop it. Start b, c."),

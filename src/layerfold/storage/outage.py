@@ -101,7 +101,7 @@ def no_ledger(nodes: Sequence[NodeHealth], by_aggregator: bool = False) -> str:
             f"Rounds have stopped, because too few {kind_of(*nodes)}s can write. Make room on "
             f"{', '.join(full)} or replace the disk."
         )
-    if all(node.ready for node in nodes if node.fault != "down") and any(node.ready for node in nodes):
+    if all(node.ready for node in nodes if node.fault != "down") and ledger_runs(nodes):
         return (
             f"The ledger does not answer, though its {kind_of(*nodes)}s say that they are ready. "
             "If this lasts, look at the load on their disks, and at the network to their etcd ports."

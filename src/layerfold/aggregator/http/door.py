@@ -186,7 +186,7 @@ class Door:
         self.greetings.native.use_context(self._credentials.context() if self._credentials else 0)
 
     def _count_refusals(self, count: int) -> None:
-        self._load.refusals[Reason.OVERLOADED] += count
+        self._load.refusals[Reason.OVERLOADED.value] += count
         metrics.refusals.labels(Reason.OVERLOADED.value).inc(count)
 
     async def watch(self, bodies: Bodies) -> None:
