@@ -149,3 +149,14 @@ async def test_a_verdict_that_cannot_be_read_is_not_taken_for_none(cli, worse_tr
     file.unlink()
     assert "the result cannot be read. To go ahead" in await cli.error("promote")
     assert "a rise in their loss would not show" in await cli.text("status")
+
+
+async def test_a_verdict_follows_the_weights_to_a_new_number(cli, worse_trial, start_cluster):
+    number = (await cli.json("revert", 1, "--yes"))["version"]
+    assert f"Version {number} is worse than version 0" in await cli.error("release", number)
+    await cli.text("backup", "kept")
+    cli.use(restored := await start_cluster(checkpoint=None))
+    await cli.text("restore", "kept")
+    await restored.ready()
+    number = (await restored.operator.version()).version
+    assert f"Version {number} is worse than version 0" in await cli.error("release", number)

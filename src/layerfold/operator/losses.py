@@ -107,6 +107,8 @@ async def finish(
     number = numbering.after_jump(used, time.time())
     was_published = opened.number in found.entries
     entry = await _store(blobs, seen, found.base, found.weights, found.known, number)
+    if origin := found.entries.get(found.base.version):
+        entry = replace(entry, comparisons=origin.comparisons)
     entry = entry if was_published else await _with_dropped(ledger, blobs, seen, entry)
     loss = _loss(opened, config, found.known, entry.ref)
     config = replace(
@@ -225,7 +227,9 @@ async def settle(ledger: Ledger, blobs: Blobs, word: losses.Word) -> Settlement 
         if skips:
             base = decode_manifest(await blobs.get(opened.base.manifest))
             entry = await _store(blobs, seen, opened.base, base, base, latest)
-            entry = await _with_dropped(ledger, blobs, seen, entry)
+            key = records.version_key(opened.base.version)
+            origin = (await ledger.read(key)).required(key, records.VersionEntry)
+            entry = await _with_dropped(ledger, blobs, seen, replace(entry, comparisons=origin.comparisons))
             after = replace(after, release_floor=max(latest, config.release_floor))
             secrets = replace(secrets, lost_rounds=(*secrets.lost_rounds, (opened.number, latest)))
             more = {records.SECRETS: json.encode(secrets)}

@@ -128,6 +128,7 @@ async def restore(
         index.secrets.came_back(latest.version + 1, number),
         write_files,
         service_age_s=index.service_age_s,
+        comparisons=index.versions[-1].comparisons,
         restore_revision=await _write_history(ledger, index),
         more_records={records.RELEASE: json.encode(shipping)},
     ).open(ledger, blobs, patience_s)

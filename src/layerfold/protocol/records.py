@@ -144,6 +144,8 @@ class Revert(Struct, frozen=True):
     target: VersionRef
     last: tuple[Reverted, ...] = ()
     """The last few, ending with this one, for operators to see."""
+    comparisons: tuple[Comparison, ...] = ()
+    """The target's, which go with its weights."""
 
 
 class Config(Struct, frozen=True, kw_only=True):
@@ -393,7 +395,7 @@ class VersionEntry(Struct, frozen=True, kw_only=True):
     has_state: bool = True
     """The optimiser's state, which goes with the weights or sooner."""
     comparisons: tuple[Comparison, ...] = ()
-    """Those in which it was the candidate, oldest first. The last of all is in the config instead."""
+    """Those in which its weights were the candidate, oldest first. The last of all is in the config."""
     has_scores: bool = True
     """Only a rescue clears this, when the file went with the lost disks."""
     unhonoured: FileRef | None = None

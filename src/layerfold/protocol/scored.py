@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from layerfold.protocol.records import VersionEntry
-from layerfold.protocol.scores import Comparison
+from layerfold.protocol.scores import Comparison, ComparisonResult
 
 _KEPT_A_PAIR = 8
 
@@ -21,6 +21,11 @@ def filed(entry: VersionEntry, asked: Comparison | None) -> VersionEntry:
     every = sorted((*entry.comparisons, asked), key=lambda one: one.round)
     dropped = [one for one in every if one.against.version == asked.against.version][:-_KEPT_A_PAIR]
     return replace(entry, comparisons=tuple(one for one in every if one not in dropped))
+
+
+def about(entry: VersionEntry, result: ComparisonResult) -> ComparisonResult:
+    """One of its own, under its own number. It may have taken both weights and comparisons from another."""
+    return replace(result, comparison=replace(result.comparison, candidate=entry.ref))
 
 
 def listed(entries: Mapping[int, VersionEntry], last: Comparison | None) -> dict[int, VersionEntry]:

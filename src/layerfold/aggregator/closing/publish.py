@@ -138,6 +138,8 @@ async def publish(
     date_s, close_s = time.time(), now_s() - sealed_s
     age_s = view.round.service_age_s + now_s() - book.first_seen_s
     entry = records.VersionEntry(ref=ref, published_at=date_s, service_age_s=age_s, close_s=close_s)
+    if older and view.config.revert:
+        entry = msgspec.structs.replace(entry, comparisons=view.config.revert.comparisons)
     next_round = records.Round(
         base=ref,
         settings=view.config.settings,

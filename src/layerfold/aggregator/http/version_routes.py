@@ -170,7 +170,8 @@ class VersionRoutes:
             losses.require_that_round_may_end(view.config.loss, view.config.settings.budget)
             entry, kept = await self._archive.kept(asked.version)
             shown = (*(last.last if last else ()), Reverted(view.round.number, asked.version, time.time()))
-            wanted = records.Revert(asked.id, view.round.number, entry.ref, shown[-_REVERTS_SHOWN:])
+            compared = scored.filed(entry, view.config.comparison).comparisons
+            wanted = records.Revert(asked.id, view.round.number, entry.ref, shown[-_REVERTS_SHOWN:], compared)
             answer = {"version": wanted.round, "reverted_to": asked.version}
             return transactions.revert(view, kept, view.config, wanted), answer
 
@@ -210,15 +211,15 @@ class VersionRoutes:
         entries = [
             (await self._archive.entry(one))[0] for one in {version, target.version if target else version}
         ]
-        asked = (
-            one
-            for entry in entries
-            if entry
+        own = [
+            (entry, one)
+            for entry in filter(None, entries)
             for one in scored.filed(entry, state.view.config.comparison).comparisons
-        )
-        own = [one for one in asked if version in (one.candidate.version, one.against.version)]
-        own.sort(key=lambda one: -one.round)
-        return json_answer(await asyncio.gather(*(self._scores.result(state, one) for one in own)))
+            if version in (entry.ref.version, one.against.version)
+        ]
+        own.sort(key=lambda pair: -pair[1].round)
+        results = await asyncio.gather(*(self._scores.result(state, one) for _, one in own))
+        return json_answer([scored.about(entry, one) for (entry, _), one in zip(own, results, strict=True)])
 
     async def deletions(self, request: web.Request) -> web.Response:
         """What would go under a change to the retention, or without the pin in `?unpin=`. Changes nothing."""
