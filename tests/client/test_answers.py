@@ -261,3 +261,22 @@ async def test_an_operators_call_follows_no_redirect(serve):
     behind.hook = answering("/", lambda _: refuse(Reason.BAD_TOKEN))
     with pytest.raises(Unavailable, match="redirect"):
         await OperatorClient([front.url], "token").status()
+
+
+async def test_an_invitation_outlasts_a_busy_manifest_and_a_small_call_does_not(fake):
+    check_ins, refusals = [], []
+
+    async def busy(request, handler):
+        check_ins.extend([request] if request.path == "/v1/check-in" else [])
+        if request.path.startswith("/v1/files/") and (not check_ins or len(refusals) < 3):
+            refusals.extend(check_ins[:1])
+            return refuse(Reason.OVERLOADED)
+        return await handler(request)
+
+    fake.hook = busy
+    async with Client(fake.url, "token", timeouts=Timeouts(call_patience_s=0, answer_s=0.5)) as client:
+        with pytest.raises(Unavailable):
+            await client.latest()
+    async with Client(fake.url, "token", timeouts=Timeouts(call_patience_s=0)) as client:
+        assert (await client.check_in(Profile(1))).base == fake.ref
+    assert len(check_ins) == 1

@@ -136,7 +136,6 @@ async def fetch(
     name: str,
     most_bytes: int,
     begun: Begun | None = None,
-    patience_s: float | None = None,
 ) -> memoryview:
     if not isinstance(names.parse(name), names.VersionFileName):
         raise LayerfoldError(f"{name!r} is not the name of a version's file")
@@ -147,10 +146,7 @@ async def fetch(
             return download.held
     try:
         if not (begun and await download.is_whole()):
-            longest_s = servers.timeouts.transfer_patience_s
-            await servers.persist(
-                download.attempt, longest_s if patience_s is None else min(patience_s, longest_s)
-            )
+            await servers.persist(download.attempt, servers.timeouts.transfer_patience_s)
     finally:
         if cache and download.held_bytes:
             await asyncio.to_thread(cache.write, name, download.held)

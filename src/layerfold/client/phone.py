@@ -148,6 +148,7 @@ class Client:
                 await self._check_newest(got, got.base.version)
                 self._note_deadline(got, arrived_at)
 
+        self._anchor.require_key()
         answer: Invitation | ComeBack = await self._servers.call(
             "/v1/check-in", Invitation | ComeBack, self.token, CheckIn(profile, self.seen_version), check
         )
@@ -198,14 +199,20 @@ class Client:
 
     async def _check_newest(self, source: Invitation | VersionRef, version: int) -> None:
         if version >= self.seen_version:
-            await self.manifest(source)
+            await self._check(source)
         _require_no_older(version, self.seen_version)
+
+    async def _check(self, source: Invitation | VersionRef) -> None:
+        """An invitation is worth a download's patience. Any other answer can be asked for again."""
+        limit_s = self._timeouts.call_patience_s + self._timeouts.answer_s
+        async with asyncio.timeout(None if isinstance(source, Invitation) else limit_s):
+            await self.manifest(source)
 
     async def version(self, number: int) -> VersionRef:
         async def check(got: VersionRef) -> None:
             if got.version != number:
                 raise LayerfoldError(f"version {got.version} came in place of {number}")
-            await self.manifest(got)
+            await self._check(got)
 
         ref: VersionRef = await self._servers.call(
             f"/v1/versions/{number}", VersionRef, self.token, check=check
@@ -248,13 +255,9 @@ class Client:
         return manifest
 
     async def _unchecked(self, source: Invitation | VersionRef) -> memoryview:
-        """A manifest's bytes. Small calls wait for them, so they get a small call's patience."""
         name, origin = _ref(source).manifest, await self._origin(source)
-        patience_s = self._timeouts.call_patience_s
         try:
-            return await fetching.fetch(
-                self._servers, self._cache, origin, name, _LONGEST_MANIFEST_BYTES, patience_s=patience_s
-            )
+            return await fetching.fetch(self._servers, self._cache, origin, name, _LONGEST_MANIFEST_BYTES)
         except LayerfoldError:
             self._files_source = None  # Nothing signs it, so it may have been spoiled.
             raise
