@@ -201,3 +201,17 @@ async def test_a_node_that_is_added_again_is_not_ready_until_it_has_refilled(tmp
             may_answer.set()
             await adding
             assert not is_ready
+
+
+async def test_the_ledger_starts_after_a_power_cut_on_a_disk_that_it_had_nearly_filled(tmp_path, monkeypatch):
+    async with Rig(tmp_path, 1) as rig:
+        [node] = rig.nodes
+        await rig.set({"a": b"kept"})
+
+        def free_bytes(_):
+            return (20 if any(node.data.glob("etcd/member/wal/*.tmp")) else 20 + 64) << 20
+
+        await until(lambda: free_bytes(None) == 20 << 20)
+        monkeypatch.setattr(Disk, "free_bytes", free_bytes)
+        async with one_node_in_this_process(rig, node):
+            assert await rig.get("a") == b"kept"

@@ -13,6 +13,16 @@ from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.etcd import wal
 from layerfold.support import files
 
+_LOG_FILE_BYTES = 64 << 20
+_SLACK_BYTES = 12 << 20
+
+
+def make_room(data: DataDir) -> int:
+    """Return what a stopped member needs to start. It sets aside a file for its log, and one for the next."""
+    for unused in data.etcd.glob("member/wal/*.tmp"):
+        unused.unlink()
+    return _SLACK_BYTES + _LOG_FILE_BYTES * (1 if any(data.etcd.glob("member/wal/*.wal")) else 2)
+
 
 def require_writable(data: DataDir) -> None:
     with tempfile.TemporaryFile(dir=data.path, buffering=0) as file:

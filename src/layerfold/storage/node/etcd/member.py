@@ -48,8 +48,6 @@ GLANCE_EVERY_S = 10.0
 """Between comparisons of the live keys with one other member's."""
 RECOMPARE_S = 3.0
 """The least time between comparisons of the whole ledger that end badly or that others ask for."""
-ROOM_BYTES = 140 << 20
-"""etcd sets aside two log files of 64 MB."""
 
 
 class _Stop(NamedTuple):
@@ -141,9 +139,10 @@ class Member:
         state.is_attached = False
 
     def _require_usable_disk(self) -> None:
-        if self._state.disk.free_bytes() < ROOM_BYTES:
-            raise LayerfoldError(f"the disk is full: etcd needs {ROOM_BYTES >> 20} MiB to start")
         try:
+            room_bytes = folder.make_room(self._data)
+            if self._state.disk.free_bytes() < room_bytes:
+                raise LayerfoldError(f"the disk is full: etcd needs {room_bytes >> 20} MiB to start")
             folder.require_writable(self._data)
         except OSError as error:
             raise LayerfoldError(f"cannot write in {self._data.path}: {error.strerror}") from None
