@@ -163,6 +163,22 @@ def test_a_bad_node_delays_two_writes_and_is_trusted_again_once_it_is_well(run, 
     run(main, count)
 
 
+def test_the_nodes_that_were_passed_over_are_all_tried_at_once_when_one_is_needed(run):
+    async def main(cluster):
+        for node in cluster.nodes[:27]:
+            node.fault = "refuses"
+        await cluster.put()
+        for node in (*cluster.nodes[:26], cluster.nodes[-1]):
+            node.fault = "silent"
+        cluster.nodes[26].fault = None
+        cluster.peers[26].answered_in(0.5)  # The one that is well looks worst.
+        name, data, took_s = await cluster.put()
+        cluster.check_outlasts_any_minority(name, data)
+        assert took_s < 3
+
+    run(main, 55)
+
+
 def test_links_that_are_all_slow_cause_no_more_pieces(run):
     async def main(cluster):
         for _ in range(10):

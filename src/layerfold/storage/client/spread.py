@@ -140,7 +140,11 @@ class _Spread:
         rest = sorted(set(able) - set(good), key=lambda p: (p in late, not coming[p], able.index(p)))
         usable = good + rest[: max(0, needed - len(good))]
         hoped = {peer: held + coming[peer] * (peer in usable) for peer, held in self._held.items()}
-        return rule.top_up(hoped, usable, self._k)
+        plan = rule.top_up(hoped, usable, self._k)
+        if late and len(good) < needed:
+            # Each wrong guess among the doubtful costs a wait, so one piece each shows which are well.
+            plan += [peer for peer in rest if not (coming[peer] or self._held[peer] or peer in plan)]
+        return plan
 
     async def _send(self, plan: Sequence[Peer]) -> None:
         if not plan:
