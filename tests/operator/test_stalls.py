@@ -148,6 +148,28 @@ async def a_disk_that_is_not_mounted(case):
     await node.start()
 
 
+async def most_disks_not_mounted(case):
+    await case.kill(nodes := case.cluster.storage)
+    for node in nodes[1:]:
+        node.data_dir.rename(node.directory / "unmounted")
+    await case.start(nodes)
+    await case.status_says("no ledger on the disk of storage-1, storage-2", first_node="too few nodes have")
+    await case.kill(nodes[1:])
+    for node in nodes[1:]:
+        node.data_dir.rename(node.directory / "empty")
+        (node.directory / "unmounted").rename(node.data_dir)
+    await case.start(nodes[1:])
+
+
+async def one_node_loses_its_disk(case):
+    await case.kill([node := case.cluster.storage[0]])
+    status = await case.status_says("Waiting for phones", stalled=False, ready=True, first_node="unreachable")
+    assert any("storage-0 is not ready" in each and "Start it" in each for each in status["warnings"])
+    node.data_dir.rename(node.directory / "lost")
+    await node.start()
+    await node.ready()
+
+
 THREE = {"storage_nodes": 3}
 CAUSES = {
     no_aggregator: {},
@@ -157,6 +179,8 @@ CAUSES = {
     a_disk_that_is_not_mounted: {},
     no_majority: THREE,
     a_full_stop: THREE,
+    most_disks_not_mounted: THREE,
+    one_node_loses_its_disk: THREE,
     most_storage_nodes_down: THREE | {"ledger_nodes": 3},
     disks_that_cannot_write: THREE,
 }
