@@ -7,5 +7,7 @@
 - **Fix.** The one class that reloads certificates keeps the public part of what it has loaded, and `expires_at` asks every live instance for that identity,
   after letting it reload. So both servers' gauges, the nodes' health and the check of the keyring's authority all follow what is served. A process that has
   loaded nothing still reads the files. The warning names the log's event.
-- **Test.** `test_the_end_that_is_reported_is_that_of_the_certificate_in_use`, in `tests/support/test_wire.py`.
+- **A slip in the fix.** Each instance looks at the files only every 2 s, so the warning outlived a sound renewal by that long, and a test of renewals failed. Files
+  that have not been tried are now tried at once.
+- **Test.** `test_the_end_that_is_reported_is_that_of_the_certificate_in_use` and `test_a_renewal_shows_at_once_though_one_user_has_only_just_looked`, in `tests/support/test_wire.py`.
 - **Cost.** None.

@@ -313,3 +313,11 @@ def test_the_end_that_is_reported_is_that_of_the_certificate_in_use(identity, mo
     key.write_bytes(sound_key)
     Path(identity.cert).write_bytes(renewed)
     assert tls.expires_at(identity) < served_until and server.context() != first
+
+
+def test_a_renewal_shows_at_once_though_one_user_has_only_just_looked(identity, monkeypatch):
+    monkeypatch.setattr(tls, "LOOK_EVERY_S", 3600)
+    server, served_until = Credentials.server(identity), tls.expires_at(identity)
+    first = server.context()
+    date_the_certificate(-0.5)(identity)
+    assert tls.expires_at(identity) < served_until and server.context() != first

@@ -57,7 +57,7 @@ def _in_use(identity: Identity) -> list[_Public]:
     """What this process has loaded, which a failed renewal leaves as it was. Or else what it would load."""
     users = [user for ref in _FOLLOWED.valuerefs() if (user := ref()) and user.identity == identity]
     for user in users:
-        user.current()
+        user.catch_up()
     return list(filter(None, {user.public for user in users} or [_read_public(identity)]))
 
 
@@ -76,6 +76,12 @@ class Following(Generic[T]):
         self._loaded = [load(identity)]
         """Older ones stay, because a native thread may be about to use one."""
         _FOLLOWED[id(self)] = self
+
+    def catch_up(self) -> None:
+        """Try any files that have not been tried yet, without waiting for the next look."""
+        if _stamps(self.identity) not in (self._stamps, self._failed_stamps):
+            self._look_at_s = 0.0
+        self.current()
 
     def current(self) -> T:
         if time.monotonic() >= self._look_at_s:
