@@ -11,12 +11,13 @@ from functools import partial
 
 import pytest
 
+from layerfold.errors import LayerfoldError
 from layerfold.protocol import records
 from layerfold.storage import membership
 from layerfold.storage.node import disk, refill, scrub, serving, state
 from layerfold.storage.node.disk import Disk
 from layerfold.storage.settings import StorageSettings
-from tests.storage.rig import Rig, until
+from tests.storage.rig import Node, Rig, until
 from tests.storage.versions import History
 
 
@@ -215,3 +216,16 @@ async def test_the_ledger_starts_after_a_power_cut_on_a_disk_that_it_had_nearly_
         monkeypatch.setattr(Disk, "free_bytes", free_bytes)
         async with one_node_in_this_process(rig, node):
             assert await rig.get("a") == b"kept"
+
+
+async def test_a_node_that_could_not_start_again_is_not_renamed(tmp_path, monkeypatch):
+    async with Rig(tmp_path, 3) as rig, one_node_in_this_process(rig, old := rig.nodes[2]):
+        await rig.ready()
+        rig.nodes[2] = new = Node(rig, old.name)
+        new.data = tmp_path / "new"
+        new.start()
+        await new.says("not in the cluster")
+        monkeypatch.setattr(Disk, "free_bytes", lambda _: 1 << 20)
+        with pytest.raises(LayerfoldError, match="give the new node a new name"):
+            await membership.replace(rig.cluster, new.name, new.name, new.url, 15)
+        assert (await rig.storage()).nodes[old.name] == old.url

@@ -208,3 +208,18 @@ async def test_one_node_grows_to_three_that_all_list_each_other(tmp_path):
             await membership.add(rig.cluster, node.name, node.url, 120)
         await rig.check_outlasts_any_minority(history.needed())
         await history.publish()
+
+
+async def test_a_node_is_not_renamed_while_the_ledger_needs_its_vote(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        down, _, old = rig.nodes
+        rig._stack.callback(old.kill)
+        rig.nodes[2] = new = Node(rig, old.name)
+        new.data = tmp_path / "new"
+        new.start()
+        await new.says("not in the cluster")
+        before = await rig.storage()
+        down.kill()
+        with pytest.raises(LayerfoldError, match="s0: no answer"):
+            await membership.replace(rig.cluster, new.name, new.name, new.url, 15)
+        assert await rig.storage() == before

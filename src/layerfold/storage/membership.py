@@ -65,6 +65,13 @@ async def replace(cluster: Cluster, old: str, name: str, url: str, patience_s: f
     works = listed is not None and await _works(cluster, listed)
     if works and listed == name:
         await _require_this_release(cluster)
+        # It has to start again under another name, which a bad disk may not let it.
+        if (own := await cluster.peers.info(storage.everyone[name])).fault == "disk":
+            if messages.FULL in own.detail and name in storage.voters:
+                raise LayerfoldError(
+                    f"the disk of {name} is full: free space, or give the new node a new name"
+                )
+            works = messages.FULL in own.detail
     edit = partial(
         roles.replaced, old=old, name=name, url=url, is_ledger_machine=info.is_ledger_machine, old_works=works
     )
@@ -156,7 +163,7 @@ async def _works(cluster: Cluster, name: str) -> bool:
             info = await cluster.peers.info(storage.everyone[name])
             if name not in (info.name, roles.leaving(info.name)):
                 return False
-            if info.serving or name not in storage.voters:
+            if info.name == name and (info.serving or name not in storage.voters):
                 return True
         except Unavailable:
             if not name.endswith(roles.leaving("")):  # which makes a node start again
@@ -247,6 +254,9 @@ class _Change:
         # A majority would do if no piece were rotten. Each that can still find and mend one is waited for.
         able = {url for url in storing & at.keys() if at[url].ready or at[url].is_mending}
         awaited = able.union(url for url in self.newcomers if url in old.everyone.values())
+        if renamed := {url for name, url in old.voters.items() if new.voters.get(roles.leaving(name)) == url}:
+            # Its etcd restarts. If the others are no majority, the start-up rule then waits for every node.
+            awaited |= voting if len(whole & voting - renamed) < messages.majority(len(voting)) else set()
         if awaited - whole or any(len(whole & s) < messages.majority(len(s)) for s in (storing, voting)):
             behind = (name for name, url in old.everyone.items() if url not in whole)
             lagging = (f"{name}: {found[name].detail if name in found else 'no answer'}" for name in behind)
