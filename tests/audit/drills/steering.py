@@ -165,7 +165,7 @@ def check_cuts(rounds, says, report):
         holds = stated["rate"] <= before.layers[index]["rate"] * (1 + 1e-6)
         report.require(holds, "cuts", "the rate rose on outsized norms, in layer", index)
         for now in outsized[1:]:
-            due = 1000 / outsized[0].rogue(index, "norm")
+            due = 1 / outsized[0].rogue(index, "norm")
             holds = now.rogue(index, "weight") < 2 * due or set(now.of(ROGUE, index, "weight")) == {1}
             report.require(holds, "cuts", "outsized norms weigh", now.rogue(index, "weight"), "not", due)
         for act, least, most in (("calm", 0.8, 1.25), ("push", 0, 0.25), ("repent", 0.8, 1.25)):
