@@ -6,7 +6,7 @@
 
 **Cause.** That maker's weights were cut to between 0.6 and 0.9 for most of the run, which is too little for `status` to name. Few of its phones reach the lower blocks, and those are not like the rest, so it leans there honestly. Those blocks hardly move, but counted fully in its trust. Its loss followed the cut up and down, and stood about 0.15 higher than with no cut.
 
-**Fix.** A lean is multiplied by its block's limit by reach. Where every phone reaches every block, nothing changes. In one run that maker's loss then rose by at most 0.012 after round 600. That run, and the two below, had the first fix of [the floor](the-floor-overrode-the-limit-on-swings.md).
+**Fix.** A lean is multiplied by its block's limit by reach. Where every phone reaches every block, nothing changes. That maker then ends at 4.79 and not 5.06. **The fix is partial:** its loss still rose once by 0.046, in rounds 650 to 750, and by no more than 0.013 after that.
 
 **Test.** `test_a_maker_is_not_cut_for_leaning_on_a_block_that_reach_holds_back`, in `tests/learning/test_makers.py`.
 
@@ -14,4 +14,4 @@
 
 **Tries and wrong guesses.** The journal's own account of drift made the fade of the limit the first suspect, but the loss wandered and did not climb. Logging each maker's credit showed the cut, and a run without it confirmed that.
 The same maker still leans on the lowest block that all its phones reach, and was cut to about 0.8 in rounds 100 to 200.
-The maker whose text the model already knew now rose by 0.036 in that run, against 0.012. It has 2% of the phones, and the model goes on forgetting its text. That is not fixed.
+That run, and those with a push, had the first fix of [the floor](the-floor-overrode-the-limit-on-swings.md). Under it this maker rose by 0.012, and the one whose text the model already knew by 0.036.

@@ -21,4 +21,4 @@
 | 0.000015, 1.1 | -0.059, with a rebound of 0.086 | 0.510 |
 | **0.000015, 1.0** | -0.053, with a rebound of 0.040 | 0.504 |
 
-The boost after the search takes back some of pythia's gain for a while. In the last run its loss went from 4.735 in round 50 to 4.842 in round 70, and was 4.683 in round 180. The start was 5.024. After round 14 it was scored in every tenth round.
+The boost after the search takes back some of pythia's gain for a while. In the last run its loss went from 4.735 in round 50 to 4.842 in round 70, and was 4.639 in round 190, where it was stopped. The start was 5.024. After round 14 it was scored in every tenth round.

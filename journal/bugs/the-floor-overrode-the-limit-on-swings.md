@@ -12,8 +12,8 @@
 
 **Cost.** A maker that swings hard on purpose can now hold a layer at its first rate after step 50 too. A swing of under 0.6 still goes on at the floor.
 
-**Tries and wrong guesses.** The first fix applied the usual limit, with its allowance of 0.2, after the floor. It passed every test and tied for 600 rounds, and then brought back the stall that the floor is there to prevent.
-The head's rate sank from 0.02 to 0.001, and the gain from round 600 to 2,000 was 0.060 against 0.106. That run also had gradient importance on, which we blamed until we looked at the rates.
+**Tries and wrong guesses.** The first fix applied the usual limit, with its allowance of 0.2, after the floor. It passed every test, but in the long run the rates sank as they did before there was a floor: the head's from 0.02 to 0.001.
+We blamed that for the run's poor late gain, and were wrong. [Gradient importance](../importance-by-default.md) was on too, and the run stalls in the same way with the floor held. By prices alone the gain at round 2,000 is now 0.910, as it was.
 At the floor, noise alone gives a cosine of 0.2 on average, and of up to 0.45 on some layers.
 
 We also expected SmolLM2 to show the fault when run on. With 32 phones for 160 rounds it fell at every scoring: from 4.791 to 4.110 under the old rule, and to 4.109 under the first fix.

@@ -5,7 +5,11 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.admission_model import Cluster, Fleet, play
-from tests.learning.test_makers import ANY, Crowd
+from layerfold.learning.choice import choose
+from layerfold.privacy import noised_scores
+from layerfold.protocol.messages import Profile
+from layerfold.protocol.scores import BASE, Score
+from tests.learning.test_makers import ANY, LAYOUT, Crowd
 from tests.simulation.test_recall import QUICK
 
 
@@ -34,3 +38,34 @@ def test_one_phone_in_a_thousand_keeps_the_low_layers_fed_from_the_third_round()
     fleet = [Fleet(cluster, 20_000, rare=0.001)]
     play(cluster, fleet, 2)
     assert not any(one.starved for one in play(cluster, fleet, 60))
+
+
+@pytest.mark.xfail(reason="importance biases which phones train a layer, and long runs stall", strict=True)
+def test_a_layers_trainers_stand_for_phones_whose_gradients_differ_within_one_maker():
+    rng, kinds = np.random.default_rng(0), ([2, 1, 1], [1, 2, 1])
+    firsts = [
+        sum(choose(LAYOUT, Profile(1), [0] * 3, norms, 1, rng) == [0] for _ in range(1000)) for norms in kinds
+    ]
+    assert firsts[0] < 1.2 * firsts[1]
+
+
+@pytest.mark.xfail(reason="a maker with text of its own can lean as one that pushes does", strict=True)
+def test_an_honest_maker_whose_text_is_far_from_the_others_keeps_its_weight():
+    server, rng = Crowd().server, np.random.default_rng(0)
+    bests = np.repeat(rng.normal(0, 0.3, (2, 1024)), [20, 160], axis=0)
+    for _ in range(30):
+        deltas = (bests - server.weights[0] + rng.standard_normal(bests.shape)).astype(np.float32)
+        server.close([server.count(f"m{i // 20}", ANY, 1, {0: each}) for i, each in enumerate(deltas)])
+    assert server.policy.weight("m0", ANY, 0, 1) == server.policy.weight("m1", ANY, 0, 1)
+
+
+@pytest.mark.xfail(reason="a point is shown only if noise has raised its count", strict=True)
+def test_a_small_makers_first_private_point_is_right_on_average():
+    rng, reports = np.random.default_rng(0), [{BASE: Score(3, 0.3, 0.5)}] * 25
+
+    def noised(sums, bound):
+        return sums + rng.normal(0, 3 * bound, len(sums)).astype(np.int64), 3.0 * bound
+
+    within = noised_scores.base_range(None)
+    points = [noised_scores.figures(reports, None, within, 5, noised)[0] for _ in range(300)]
+    assert np.mean([each.loss.mean for each in points if each]) == pytest.approx(3, abs=0.2)
