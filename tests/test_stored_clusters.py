@@ -19,8 +19,7 @@ import pytest
 from layerfold.client import Client
 from layerfold.errors import LayerfoldError
 from layerfold.local import LocalCluster
-from layerfold.operator.backup import back_up
-from layerfold.operator.backup_folder import Backup
+from layerfold.operator.backup import Backup, back_up
 from layerfold.operator.restore import restore
 from layerfold.protocol import names, records, tokens
 from layerfold.protocol.weights import decode_layer, decode_manifest

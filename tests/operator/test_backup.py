@@ -8,8 +8,7 @@ from msgspec.structs import replace
 
 from layerfold.client import Client
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.operator.backup import back_up
-from layerfold.operator.backup_folder import Backup
+from layerfold.operator.backup import Backup, back_up
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.restore import fresh_number, restore
 from layerfold.protocol import tokens

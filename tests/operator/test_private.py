@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from safetensors.numpy import save_file
 
 from layerfold.client import Client, NotPrivate
-from layerfold.operator.backup_folder import Backup
+from layerfold.operator.backup import Backup
 from layerfold.privacy.accounting import epsilon_of
 from layerfold.protocol import tickets, tokens
 from layerfold.protocol.messages import Invitation, Profile

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
 from layerfold.operator import losses
-from layerfold.operator.backup import back_up
-from layerfold.operator.backup_folder import Backup, Folder
+from layerfold.operator.backup import Backup, back_up
+from layerfold.operator.backup_folder import Folder
 from layerfold.operator.rekey import with_new_keys
 from layerfold.operator.restore import fresh_number, restored_settings
 from layerfold.privacy.losses import Word

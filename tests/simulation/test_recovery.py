@@ -12,8 +12,7 @@ from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
 from layerfold.operator import losses
-from layerfold.operator.backup import back_up
-from layerfold.operator.backup_folder import Backup
+from layerfold.operator.backup import Backup, back_up
 from layerfold.operator.restore import restore
 from layerfold.privacy.losses import Word
 from layerfold.protocol import records

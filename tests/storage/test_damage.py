@@ -10,14 +10,14 @@ import pytest
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
-from layerfold.storage import checksums, gateway
+from layerfold.storage import checksums, gateway, transactions
 from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.client.peer import Peer
 from layerfold.storage.interfaces import Transaction
 from layerfold.storage.node.etcd import inspection
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.etcd.comparison import Copy, Witness, judge
-from tests.storage.rig import Rig, until
+from tests.storage.rig import Node, Rig, until
 
 KEPT = b'"a value to keep"'
 
@@ -197,3 +197,18 @@ async def test_ledgers_are_compared_a_page_at_a_time(monkeypatch):
     assert not mine.is_confirmed_by(other)
     assert max(map(len, pages)) <= 1000
     assert max(sum(one.key.startswith(records.COMMIT.encode()) for one in page) for page in pages) <= 64
+
+
+async def test_old_records_can_be_read_while_a_second_node_has_never_joined(tmp_path):
+    async with Rig(tmp_path, 1) as rig:
+        await write_as_an_older_release(rig, "x", KEPT)
+        first, second = rig.nodes[0], Node(rig, "s1")
+        seen = await rig.cluster.ledger.read(records.STORAGE)
+        listed = records.StorageMap({first.name: first.url, second.name: second.url})
+        await rig.cluster.ledger.write(transactions.reshape(seen.revision_of(records.STORAGE), listed, {}))
+
+        async def lists_both():
+            return (await first.info()).map == listed
+
+        await until(lists_both)
+        assert (await LedgerClient(rig.peers, only=first.url).read("x")).entries["x"].value == KEPT

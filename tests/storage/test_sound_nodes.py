@@ -55,7 +55,9 @@ def test_a_first_node_does_not_wait_for_the_log_of_a_second_that_never_joined():
 async def test_a_node_holds_no_place_while_it_looks_for_a_quorum_among_half_of_four(monkeypatch):
     reports = {"b": waiting(9), "c": RUNNING, "d": RUNNING}
     others = {
-        name: Mock(report=one, running=one is RUNNING, starting=False, learner=False, serving=False)
+        name: Mock(
+            report=one, running=one is RUNNING, starting=False, learner=False, serving=False, follows=set()
+        )
         for name, one in reports.items()
     }
     state = Mock(map=StorageMap(dict.fromkeys("abcd", "")), lost=frozenset())

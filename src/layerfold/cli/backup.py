@@ -51,7 +51,7 @@ def restore(
     as_json: JsonOption = False,
 ) -> None:
     """Fill an empty cluster from a backup. Its latest weights return under a new, higher number."""
-    from layerfold.operator.backup_folder import Backup
+    from layerfold.operator.backup import Backup
     from layerfold.operator.restore import restore as restore_into
     from layerfold.operator.restore import restored_settings
     from layerfold.protocol import tokens, weights

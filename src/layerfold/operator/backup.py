@@ -1,4 +1,4 @@
-"""Copies a running cluster to a folder."""
+"""Copies a running cluster to a folder, and opens such a copy."""
 
 import asyncio
 import contextlib
@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.operator import catalogue
-from layerfold.operator.backup_folder import Folder, Index, Summary, summary
+from layerfold.operator.backup_folder import Folder, Index, Summary, read_index, summary
 from layerfold.protocol import names, records, scored, weights
 from layerfold.protocol.operator import Evaluation, LastBackup
 from layerfold.storage import garbage, paging, transactions
@@ -19,6 +19,51 @@ from layerfold.support import files
 from layerfold.support.tasks import each
 
 _ATTEMPTS = 10
+_BATCH_BYTES = 4 << 20
+_BATCH_FILES = 128
+
+
+class Backup:
+    def __init__(self, path: Path) -> None:
+        """Open the index at `path`, or the newest one in that folder."""
+        self.folder = Folder(path if path.is_dir() else path.parent)
+        self.listing = listing = self.folder.listing()
+        if path.is_dir():
+            if damaged := listing.damaged_newer():
+                raise LayerfoldError(f"{listing.damaged[damaged[-1]]}. To take an older backup, name it")
+            if not listing.indexes:
+                raise LayerfoldError(f"{path} holds no finished backup")
+            if len({index.secrets.first_key for index in listing.indexes.values()}) > 1:
+                raise LayerfoldError(f"{path} holds the backups of more than one cluster: name one")
+            path = next(reversed(listing.indexes))
+        self.path, index = path, read_index(path)
+        try:
+            self.index = self.folder.without_expired(index)
+        except OSError as error:
+            raise LayerfoldError(f"cannot read {self.folder.files}: {error.strerror}") from None
+
+    def of_this_cluster(self) -> list[Index]:
+        """All in the folder, oldest first."""
+        key, listed = self.index.secrets.first_key, self.listing.indexes.values()
+        return [index for index in listed if index.secrets.first_key == key] or [self.index]
+
+    def batches(self) -> list[list[str]]:
+        """The files, with small ones grouped, so that each does not cost a request and a sync."""
+        batches: list[list[str]] = [[]]
+        size_bytes = 0
+        for name in self.index.files:
+            if size_bytes >= _BATCH_BYTES or len(batches[-1]) == _BATCH_FILES:
+                batches.append([])
+                size_bytes = 0
+            batches[-1].append(name)
+            size_bytes += (self.folder.files / name).stat().st_size
+        return batches
+
+    async def verify(self) -> Summary:
+        """Read every file and check it against its hash."""
+        read = self.folder.read
+        sizes = await each(self.index.files, lambda name: asyncio.to_thread(lambda: len(read(name))))
+        return summary(self.path, self.index, sum(sizes))
 
 
 async def back_up(ledger: Ledger, blobs: Blobs, path: Path, newest: int | None = None) -> Summary:

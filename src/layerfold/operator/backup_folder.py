@@ -9,7 +9,6 @@
 | `lock` | Held by the one writer. |
 """
 
-import asyncio
 import fcntl
 import os
 import shutil
@@ -32,11 +31,8 @@ from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.shipping import Shipping
 from layerfold.storage.garbage import number_in
 from layerfold.support import files
-from layerfold.support.tasks import each
 
 BACKUP_FORMAT = 1
-_BATCH_BYTES = 4 << 20
-_BATCH_FILES = 128
 
 
 class Index(Struct, frozen=True, kw_only=True):
@@ -90,7 +86,7 @@ class Folder:
         found, damaged = {}, {}
         for path in sorted(self.path.glob("backup-*Z.*")):
             try:
-                index = _read_index(path)
+                index = read_index(path)
             except LayerfoldError as error:
                 damaged[path] = error
             else:
@@ -173,49 +169,6 @@ class Folder:
             raise LayerfoldError(f"cannot read {path}: {error}") from None
 
 
-class Backup:
-    def __init__(self, path: Path) -> None:
-        """Open the index at `path`, or the newest one in that folder."""
-        self.folder = Folder(path if path.is_dir() else path.parent)
-        self.listing = listing = self.folder.listing()
-        if path.is_dir():
-            if damaged := listing.damaged_newer():
-                raise LayerfoldError(f"{listing.damaged[damaged[-1]]}. To take an older backup, name it")
-            if not listing.indexes:
-                raise LayerfoldError(f"{path} holds no finished backup")
-            if len({index.secrets.first_key for index in listing.indexes.values()}) > 1:
-                raise LayerfoldError(f"{path} holds the backups of more than one cluster: name one")
-            path = next(reversed(listing.indexes))
-        self.path, index = path, _read_index(path)
-        try:
-            self.index = self.folder.without_expired(index)
-        except OSError as error:
-            raise LayerfoldError(f"cannot read {self.folder.files}: {error.strerror}") from None
-
-    def of_this_cluster(self) -> list[Index]:
-        """All in the folder, oldest first."""
-        key, listed = self.index.secrets.first_key, self.listing.indexes.values()
-        return [index for index in listed if index.secrets.first_key == key] or [self.index]
-
-    def batches(self) -> list[list[str]]:
-        """The files, with small ones grouped, so that each does not cost a request and a sync."""
-        batches: list[list[str]] = [[]]
-        size_bytes = 0
-        for name in self.index.files:
-            if size_bytes >= _BATCH_BYTES or len(batches[-1]) == _BATCH_FILES:
-                batches.append([])
-                size_bytes = 0
-            batches[-1].append(name)
-            size_bytes += (self.folder.files / name).stat().st_size
-        return batches
-
-    async def verify(self) -> Summary:
-        """Read every file and check it against its hash."""
-        read = self.folder.read
-        sizes = await each(self.index.files, lambda name: asyncio.to_thread(lambda: len(read(name))))
-        return summary(self.path, self.index, sum(sizes))
-
-
 def _line_of(listed: Collection[int], held: Collection[int], parent: Callable[[int], int | None]) -> set[int]:
     """The `listed` versions, and those `held` that they descend from. A restore leaves other lines behind."""
     line, above = set(listed), None
@@ -235,7 +188,7 @@ def _by_version(listed: Iterable[str], kind: str) -> dict[int, list[str]]:
     return dict(found)
 
 
-def _read_index(path: Path) -> Index:
+def read_index(path: Path) -> Index:
     try:
         return formats.decode(_read_checked(path), Index, BACKUP_FORMAT, str(path))
     except msgspec.DecodeError as error:

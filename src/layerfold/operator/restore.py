@@ -10,7 +10,8 @@ from msgspec import json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
-from layerfold.operator.backup_folder import Backup, Index
+from layerfold.operator.backup import Backup
+from layerfold.operator.backup_folder import Index
 from layerfold.operator.first_round import FirstRound, refuse_if_it_has_a_model
 from layerfold.privacy import record
 from layerfold.privacy.blinding import new_salt

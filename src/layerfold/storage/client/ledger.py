@@ -200,9 +200,15 @@ class LedgerClient:
         snapshot, unchecked = reply.opened()
         if unconfirmed := {item for item in unchecked if hash(item) not in self._confirmed}:
             info = await self._peers.info(url, DEADLINE_S)
-            if others := [other for name, other in info.map.voters.items() if name != info.name]:
+            others = {name: other for name, other in info.map.voters.items() if name != info.name}
+            if len(others) == 1:  # If it had joined, this member could not have answered without it.
+                found = await self._peers.survey(others)
+                others = {name: others[name] for name, one in found.items() if one.serving}
+            if others:
                 reads = gateway.reads_at(request, snapshot.revision)
-                await self._second_opinion.require(others, reads, unconfirmed, self._deadline_s / 2)
+                await self._second_opinion.require(
+                    [*others.values()], reads, unconfirmed, self._deadline_s / 2
+                )
             if len(self._confirmed) > REMEMBERED_RECORDS:
                 self._confirmed.clear()
             self._confirmed.update(map(hash, unchecked))
