@@ -35,7 +35,7 @@ class Run(Plan, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fi
     phones: int = 5000
     score_every: int = 50
     rule: Literal["ours", "released"] = "ours"
-    choice: Literal["priced", "importance", "all"] = "importance"
+    choice: Literal["priced", "importance", "all"] = "priced"
     """By prices and battery, also by each phone's own gradient norms, or every layer on every phone."""
     recomputing: float = float(RecipeSettings().recompute)
     shuffled: float = 0.0

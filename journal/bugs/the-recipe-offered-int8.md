@@ -8,7 +8,7 @@
 
 **Fix.** No invitation asks for it. A stored or typed `recipe.wire = "int8"` is read as `int4`. Servers still count `int8` from apps that send it.
 
-**Test.** `test_a_new_recipe_asks_for_importance_and_a_stored_one_no_longer_for_int8`, in `tests/client/test_recipe.py`.
+**Test.** `test_a_stored_recipe_no_longer_asks_for_int8`, in `tests/client/test_recipe.py`.
 
 **Cost.** An app that knows only `int8` and follows the recipe now sends float32, which is four times the bytes.
 

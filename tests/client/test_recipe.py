@@ -55,7 +55,6 @@ def test_int8_keeps_values_far_below_its_step_on_average():
     assert sent[1:].mean() == pytest.approx(0.1, abs=0.005)
 
 
-def test_a_new_recipe_asks_for_importance_and_a_stored_one_no_longer_for_int8():
-    assert RoundSettings().recipe.importance
+def test_a_stored_recipe_no_longer_asks_for_int8():
     stored = msgspec.convert({"wire": "int8", "importance": False}, RecipeSettings)
     assert (stored.wire, stored.importance) == ("int4", False)

@@ -9,6 +9,7 @@ from layerfold.learning.choice import choose
 from layerfold.privacy import noised_scores
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.scores import BASE, Score
+from layerfold.protocol.settings import RoundSettings
 from tests.learning.test_makers import ANY, LAYOUT, Crowd
 from tests.simulation.test_recall import QUICK
 
@@ -69,3 +70,8 @@ def test_a_small_makers_first_private_point_is_right_on_average():
     within = noised_scores.base_range(None)
     points = [noised_scores.figures(reports, None, within, 5, noised)[0] for _ in range(300)]
     assert np.mean([each.loss.mean for each in points if each]) == pytest.approx(3, abs=0.2)
+
+
+@pytest.mark.xfail(reason="with importance a long run drifted, so it is off", strict=True)
+def test_by_default_phones_rank_layers_by_their_gradients():
+    assert RoundSettings().recipe.importance

@@ -53,6 +53,9 @@ class RecipeSettings(Recipe, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     wire: NamedWire = "int4"
     factors: bool = True
     precision: TrainingPrecision = "int6"
+    importance: bool = False
+    """It has gained nothing in any run, and made a long one drift (`journal/importance-by-default.md`).
+    Try it where most phones have hardly any gradient on most layers."""
 
     def __post_init__(self) -> None:
         """Earlier releases stored and offered `int8`, which has twice the bytes of `int4` and more error."""
