@@ -39,6 +39,8 @@ async def take_part(client, about, folder, rng, is_lean):
     lean = ["int4", *[answer.recipe.known_wire] * 2] if is_lean else []
     wire = rng.choice(["float32", "bfloat16", "int8", *lean]).item()
     body = bytes(encode_update(layout, deltas, 16, wire))
+    if hasattr(client, "encode") and answer.private_layers:  # Its `upload` would change any other header.
+        body = bytes(await client.encode(answer, deltas, 16))
     about |= {
         "round": answer.round,
         "digest": xxhash.xxh3_128_hexdigest(body),
