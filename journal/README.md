@@ -2,7 +2,13 @@
 
 Each entry records one design decision: the problem, the options tried with their numbers, and the targets met or missed.
 An entry describes the code as it was then, and [the manual](../README.md#documentation) describes it now.
-[`experiments/`](experiments/README.md) keeps the code that lost.
+[`experiments/`](experiments/README.md) keeps the code that lost, and [`bugs/`](bugs) has one file for each bug: how it showed, its cause, its fix and its test.
+
+## Removing the causes of bugs
+
+- [What a backup folder may believe](backup-folder.md)
+- [Gradient importance by default, which we took back](importance-by-default.md)
+- [A rescue is a fact in the ledger](rescue-as-a-fact.md)
 
 ## Counting and closing
 
