@@ -3,16 +3,19 @@
 import asyncio
 import io
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from layerfold.client import Client
 from layerfold.client.comparing import compare
-from layerfold.protocol import tokens
+from layerfold.protocol import records, tokens
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.scores import BASE, Score
+from layerfold.storage import connect
+from layerfold.storage.interfaces import Transaction
 from tests.aggregator.phones import until
 
 MAKERS = ("maker-0", "maker-1", "maker-2")
@@ -160,3 +163,18 @@ async def test_a_verdict_follows_the_weights_to_a_new_number(cli, worse_trial, s
     await restored.ready()
     number = (await restored.operator.version()).version
     assert f"Version {number} is worse than version 0" in await cli.error("release", number)
+
+
+async def test_a_comparison_that_another_replaced_does_not_take_its_result(cli, worse_trial):
+    await cli.text("pause")
+    await cli.text("compare", 2)
+    async with connect(worse_trial.storage_urls) as storage:
+        # A revert copies one that is still waiting, and another may then take its round.
+        seen = await storage.ledger.read(key := records.version_key(1))
+        entry = seen.required(key, records.VersionEntry)
+        [asked] = entry.comparisons
+        newer, key = await worse_trial.operator.version(2), records.version_key(2)
+        other = replace(entry, ref=newer, comparisons=(replace(asked, candidate=newer),))
+        await storage.ledger.write(Transaction("operate", {}, {key: msgspec.json.encode(other)}))
+    results = await worse_trial.operator.comparisons(2)
+    assert [one.unreadable for one in results if one.comparison.round == asked.round] == [True]

@@ -18,7 +18,7 @@ from layerfold.operator.restore import fresh_number, restored_settings
 from layerfold.privacy.losses import Word
 from layerfold.protocol import records
 from layerfold.protocol.operator import Evaluation
-from layerfold.protocol.scores import Score
+from layerfold.protocol.scores import Comparison, Score
 from layerfold.protocol.settings import Retention
 from layerfold.storage import salvage
 from layerfold.trust.keys import trusted
@@ -275,3 +275,17 @@ async def test_a_second_loss_before_resume_keeps_the_first_ones_rounds_in_doubt(
     world.ledger.set(records.RESCUE, records.Rescue("an id"))
     with pytest.raises(LayerfoldError, match="a rescue has begun"):
         await taken(operator)
+
+
+@pytest.mark.parametrize("how", ["rescue", "restore"])
+def test_the_last_comparison_follows_its_weights_to_their_new_number(how, tmp_path):
+    async def main(world):
+        await (operator := Operator(world, tmp_path)).start()
+        first = operator.round.base
+        await operator.train()
+        world.configure(comparison=(asked := Comparison(2, operator.round.base, first, 60, "float32")))
+        with mock.patch.object(operator, "_resume"):
+            await (operator.rescue() if how == "rescue" else restored(operator, await taken(operator)))
+        assert world.ledger.versions()[operator.round.base.version].comparisons == (asked,)
+
+    simulate(main)

@@ -18,7 +18,7 @@ from layerfold.operator import forgotten
 from layerfold.operator.catalogue import current_round, shipping
 from layerfold.operator.restore import renumbered
 from layerfold.privacy import losses, worth
-from layerfold.protocol import names, numbering, records, tokens
+from layerfold.protocol import names, numbering, records, scored, tokens
 from layerfold.protocol.maker_keys import require_own_keys
 from layerfold.protocol.messages import Manifest, Receipt, Unhonoured, VersionRef
 from layerfold.protocol.privacy import BudgetSettings, Loss, Settlement
@@ -108,7 +108,7 @@ async def finish(
     was_published = opened.number in found.entries
     entry = await _store(blobs, seen, found.base, found.weights, found.known, number)
     if origin := found.entries.get(found.base.version):
-        entry = replace(entry, comparisons=origin.comparisons)
+        entry = replace(entry, comparisons=scored.filed(origin, config.comparison).comparisons)
     entry = entry if was_published else await _with_dropped(ledger, blobs, seen, entry)
     loss = _loss(opened, config, found.known, entry.ref)
     config = replace(

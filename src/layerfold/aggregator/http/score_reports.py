@@ -101,7 +101,9 @@ class ScoreReports:
         key = records.version_key(asked.round)
         entry = (await self._tracker.ledger.read(key)).decoded(key, records.VersionEntry)
         found = await self._of(entry.ref.manifest) if entry else None
-        return found.compared if found and found.compared else ComparisonResult(asked, unreadable=True)
+        if found and found.compared and found.compared.comparison == asked:  # Another may have replaced it.
+            return found.compared
+        return ComparisonResult(asked, unreadable=True)
 
     async def _of(self, manifest: str) -> RoundScores | None:
         """None if it cannot be read."""
