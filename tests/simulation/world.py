@@ -198,9 +198,9 @@ class World:
     @staticmethod
     def is_planted(error):
         """Tests give the errors that they plant this word."""
-        return "planted" in "".join(map(str, traceback.format_exception_only(error))) or any(
-            map(World.is_planted, getattr(error, "exceptions", ()))
-        )
+        if isinstance(error, BaseExceptionGroup):
+            return all(map(World.is_planted, error.exceptions))
+        return "planted" in "".join(map(str, traceback.format_exception_only(error)))
 
     def new_server(self, index):
         return Server(self, AggregatorSettings(name=f"aggregator-{index}", **self._aggregator))

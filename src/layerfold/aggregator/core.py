@@ -159,7 +159,7 @@ class Aggregator:
                     keep("greeting other aggregators", lambda: exchange.greet_forever(self.settings.poll_s)),
                     keep(
                         "watching storage",
-                        lambda: reach.step_aside_if_cut_off(self.tracker, me, self.settings),
+                        lambda: reach.step_aside_if_cut_off(self.tracker, me, self.settings, self.load),
                     ),
                     keep("watching the storage nodes", lambda: self._know_if_it_can_store(me)),
                     keep("retention", lambda: self._prune(me)),
@@ -281,6 +281,7 @@ class Aggregator:
             self._with_flushing(beat, state),
             cut_off_from=tuple(self._cut_off_from(state.view)[:3]),
             stores_bytes_per_s=self.load.commits.speed.bytes_per_s,
+            misses_storage=self.load.misses_storage,
             lost_blob=self._losses.of(state.book.number),
             failed_step=self._losses.of(state.book.number, Uncomputable),
             failing=tuple(self.supervisor.failing),

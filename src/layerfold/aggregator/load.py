@@ -176,6 +176,7 @@ class Load:
         """When the last phones that were kept out had been invited."""
         self.trouble: str | None = None
         """What is wrong with this machine, if phones should go to another."""
+        self.misses_storage = False
         self.cannot_store: str | None = None
         """The same for its way to storage. It then takes no upload at all."""
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 
+from layerfold.aggregator.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import Tracker, now_s
@@ -19,17 +20,25 @@ _PROOF_BYTES = 256 << 10
 """A link may pass only small packets, and so every check of health."""
 
 
-async def step_aside_if_cut_off(tracker: Tracker, me: Incarnation, settings: AggregatorSettings) -> None:
-    """A close would otherwise wait while this aggregator's calls to storage time out, twice over."""
+async def step_aside_if_cut_off(
+    tracker: Tracker, me: Incarnation, settings: AggregatorSettings, load: Load
+) -> None:
+    """A close would otherwise wait while this aggregator's calls to storage time out, twice over.
+
+    If the others miss the nodes too, those are slow or down, and leaving would help nobody.
+    """
     closing, since_s, misses = 0, 0.0, 0
-    while misses < _MISSES:
+    while True:
+        load.misses_storage = misses > 0
         await tick(2 * settings.poll_s)
         view = (await tracker.recent()).view
         if view.round.phase == "open" or closing != view.round.number:
             closing, since_s, misses = view.round.number, now_s(), 0
         elif now_s() - since_s >= settings.flush_s and len(view.members) > 1:
             misses = 0 if outage.reaches_most(await tracker.blobs.health()) else misses + 1
-    me.retire("a close is waiting, and most of the storage nodes are out of reach")
+            others = (beat for one, beat in view.beats.items() if one != me.id)
+            if misses >= _MISSES and not all(beat.misses_storage for beat in others):
+                return me.retire("a close is waiting, and most of the storage nodes are out of reach")
 
 
 async def until_too_few_nodes_can_store(tracker: Tracker, poll_s: float) -> None:

@@ -11,6 +11,9 @@ from layerfold.errors import LayerfoldError
 from layerfold.protocol.messages import Invitation
 from layerfold.protocol.scores import Score
 
+_OVERDUE_S = 10.0
+"""For a round that invites past its deadline, and so has no time to halve."""
+
 
 async def compare(
     client: Client, invitation: Invitation, scorer: Callable[[Model], Score | None]
@@ -24,7 +27,9 @@ async def compare(
         return {}
     found: dict[int, Score | None] = dict.fromkeys(ref.version for ref in asked.versions)
     with contextlib.suppress(LayerfoldError, TimeoutError):
-        async with asyncio.timeout(client.seconds_left(invitation) / 2):
+        async with asyncio.timeout(
+            client.seconds_left(invitation) / 2 if invitation.deadline_s else _OVERDUE_S
+        ):
             for ref in asked.versions:
                 model = await client.download(ref, asked.known_precision, keep=False)
                 found[ref.version] = await in_thread(partial(scorer, model))

@@ -105,7 +105,7 @@ def text_files(folder: Path, required: bool = True) -> list[Path]:
     if not folder.is_dir():
         raise LayerfoldError(f"{folder} is not a folder")
     try:
-        found = list(_walk(folder, ()))
+        found = list(_walk(folder, (), required))
     except OSError as error:
         raise LayerfoldError(f"cannot read the text in {folder}: {error}") from None
     if required and not found:
@@ -113,7 +113,7 @@ def text_files(folder: Path, required: bool = True) -> list[Path]:
     return found
 
 
-def _walk(folder: Path, above: tuple[Path, ...]) -> Iterator[Path]:
+def _walk(folder: Path, above: tuple[Path, ...], is_strict: bool) -> Iterator[Path]:
     """Follows links, but not round in a circle. What cannot be read raises, since it may hold text."""
     if (real := folder.resolve()) in above:
         return
@@ -121,8 +121,10 @@ def _walk(folder: Path, above: tuple[Path, ...]) -> Iterator[Path]:
         each for each in folder.iterdir() if each.name[0] != "." and each.name != "lost+found"
     ):
         is_text = path.suffix.lower() == ".txt" and not _ABOUT_THE_FOLDER.fullmatch(path.stem)
+        if not (is_strict or is_text or path.exists()):
+            continue  # A phone need not stop for a dead link to something else.
         if stat.S_ISDIR(mode := path.stat().st_mode):
-            yield from _walk(path, (*above, real))
+            yield from _walk(path, (*above, real), is_strict)
         elif is_text and stat.S_ISREG(mode):
             yield path
 

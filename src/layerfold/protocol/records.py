@@ -288,6 +288,8 @@ class Beat(Struct, frozen=True, kw_only=True):
     """It lost bodies that had arrived in time. A closing round then takes uploads, on every aggregator."""
     lost_blob: str = ""
     """What storage said of a blob that this round's close needs and no node has."""
+    misses_storage: bool = False
+    """In a long close, most storage nodes did not answer its last look."""
     failed_step: str = ""
     """What this round's close needs and cannot compute."""
     failing: tuple[str, ...] = ()

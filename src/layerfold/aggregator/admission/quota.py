@@ -15,6 +15,8 @@ _SMALL = 16
 """So many places may always be on offer among the servers, so that a small round fills through any one."""
 _LEAST_HASTE, _MOST_HASTE = 1.1, 2.0
 """A round that is behind goes this much faster than its schedule, by how little time is left."""
+_JAM_TRIPS = 10
+"""Phones that are away for this many times `phone_s` are replaced, however far off the deadline is."""
 _NEARLY = 0.9
 _SPARE = 0.015
 """Of the goal. Aiming at it exactly leaves a round a few phones short, waiting a whole trip for them."""
@@ -95,7 +97,7 @@ class Quota:
         patience_s = settings.phone_s
         if self._flight and max(book.by_layer) < settings.quorum:
             # If hardly anyone is back, a jam is likelier than that all have vanished. More would lengthen it.
-            since_s, patience_s = math.inf, max(settings.phone_s, settings.deadline_s)
+            since_s, patience_s = math.inf, max(patience_s, min(settings.deadline_s, _JAM_TRIPS * patience_s))
         heard_s = trip_s and trip_s + self._window_s  # The count of receipts is about that late.
         for maker, (ages_s, counts) in by_maker.items():
             out = timetable.still_busy(ages_s, heard_s, patience_s) * (ages_s <= since_s)

@@ -23,6 +23,7 @@ _THREADS = 8
 PATIENCE_S = 5.0
 _PROBE_BYTES = 4 << 20
 _NOT_THE_DISKS = (errno.EMFILE, errno.ENFILE)
+_FULL = (errno.ENOSPC, errno.EDQUOT)
 
 
 def stalled() -> Refusal:
@@ -37,6 +38,8 @@ class ScratchDisk:
         self._waiting: set[asyncio.Task[None]] = set()
         self._failure: str | None = None
         """It lasts until a trial write succeeds."""
+        self.make_room: Callable[[], bool] = lambda: False
+        """Gives up the files that can be spared, and says whether there were any."""
 
     @property
     def is_stalled(self) -> bool:
@@ -91,7 +94,7 @@ class ScratchDisk:
         task.add_done_callback(self._waiting.discard)
 
     def _note(self, error: OSError) -> None:
-        if error.errno in _NOT_THE_DISKS:
+        if error.errno in _NOT_THE_DISKS or (error.errno in _FULL and self.make_room()):
             return
         if not self._failure:
             logs.event(logger, "disk_failed", logging.WARNING, scratch_dir=self.folder, why=str(error))

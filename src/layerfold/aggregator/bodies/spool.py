@@ -62,6 +62,7 @@ class Spools:
         self._free_files = most_files
         self._disk, self._free_bytes, self._resume_s = disk, budget_bytes, resume_s
         self._parked: dict[UploadKey, tuple[Spool, asyncio.TimerHandle]] = {}
+        disk.make_room = self._forget_all
 
     def open(self, total_bytes: int) -> Spool:
         def is_full() -> bool:
@@ -93,6 +94,13 @@ class Spools:
         spool, expiry = self._parked.pop(key)
         expiry.cancel()
         return spool
+
+    def _forget_all(self) -> bool:
+        """The disk may be smaller than the budget. A spool whose write failed has nothing to resume from."""
+        were_held = any(spool.held_bytes for spool, _ in self._parked.values())
+        for key in list(self._parked):
+            self.forget(key)
+        return were_held
 
     def forget(self, key: UploadKey) -> None:
         if parked := self._parked.pop(key, None):

@@ -26,6 +26,7 @@ from layerfold.protocol.messages import (
     Unhonoured,
     VersionRef,
 )
+from layerfold.protocol.privacy import UNCHOSEN
 from layerfold.protocol.tickets import phone_key
 from layerfold.protocol.weights import sign_manifest
 from layerfold.storage import transactions
@@ -84,8 +85,10 @@ def version_files(
         )
         for layer, (phones, weight) in counts.items()
     )
-    spent = None
-    if book.private:
+    spent, loss = None, view.config.loss
+    if view.config.privacy_choice == "fresh" and not book.receipts:
+        loss = loss or UNCHOSEN  # Nobody has been invited yet, so correcting the choice costs nothing.
+    elif book.private:
         spent, turns = book.private.spending(list(book.receipts.values()), view.seal or "")
         blobs |= turns
     learning = book.learning
@@ -100,7 +103,7 @@ def version_files(
         previous=view.round.base.manifest,
         reverted_to=None,
         salt=book.base.salt or names.digest(b"salt" + view.secrets.first_key)[:16],  # 0.3.0 drew none.
-        privacy=record.after_round(book.base, spent, view.config.loss, len(book.receipts)),
+        privacy=record.after_round(book.base, spent, loss, len(book.receipts)),
         layers=tuple(results[i].files if i in results else old for i, old in enumerate(book.base.layers)),
         learning=add("learning", msgspec.json.encode(learning)),
         round=RoundRecord(
