@@ -10,4 +10,4 @@
 
 **Test.** `tests/simulation/test_capacity.py`: `test_behind_a_cdn_with_a_tenth_of_what_is_needed_a_round_closes_on_time`.
 
-**Cost.** If a CDN fails outright, the first phones are replaced after `deadline_s` and not `phone_s`. With a twentieth of the CDN after a calm round, a round still takes 25 minutes, or 50 with float32 files, since the first flight alone jams it.
+**Cost.** If a CDN fails outright, the first phones are replaced after `deadline_s` and not `phone_s`, which was [later bounded](cdn-outage-stalls-the-round.md). With a twentieth of the CDN after a calm round, a round still takes 25 minutes, or 50 with float32 files, since the first flight alone jams it.

@@ -1,0 +1,1 @@
+from tests.operator.conftest import cli, train_round  # noqa: F401
