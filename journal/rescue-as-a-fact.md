@@ -10,7 +10,7 @@ Eleven bugs came from the gaps between those steps, or from believing the old di
 | Step | Who | What holds afterwards |
 |---|---|---|
 | Announce | The empty node whose vote is needed | Every running member has the rescue's id on its disk, and none is serving. |
-| Mark | Each member, before it serves | The ledger has the id, and no aggregator is a member. Those that ran before exit. Storage nodes sweep nothing. |
+| Mark | Each member, before it serves | etcd has dropped a member that took no part. The ledger has the id, and no aggregator is a member. Those that ran before exit. Storage nodes sweep nothing. |
 | List the nodes | `declare-lost` | The ledger has the newest list of storage nodes that any node remembers. Until then no node follows its list. |
 | Finish | `declare-lost`, which can be run again | Entries say what the storage nodes really hold. The newest whole weights have a new number, and the open round is dropped. Nothing is shipped. |
 | Settle | `resume` | The lost rounds are paid for. Makers' keys are believed, and retention runs again. |

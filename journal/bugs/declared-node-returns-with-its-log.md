@@ -10,6 +10,6 @@
 
 **Test.** `test_a_node_that_was_declared_lost_gives_up_its_ledger_when_it_returns` in `tests/operator/test_rescue.py`.
 
-**Cost.** None. A declared node whose etcd never stopped, and is only cut off, makes no such check. That is still open.
+**Cost.** None. A declared node whose etcd never stopped, and is only cut off, makes no such check: see [cut-off-node-outlives-a-rescue.md](cut-off-node-outlives-a-rescue.md).
 
 **Tries and wrong guesses.** Removing the declared members from etcd would cover that too, but with five nodes a write could then rest on two disks. Believing any one node's list of rescues would let an id that was drawn and never used cost sound nodes their logs. The log was at first set aside as `etcd.old`, which a reader noticed is put back after a failed start.

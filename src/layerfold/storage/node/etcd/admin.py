@@ -38,6 +38,12 @@ class PeerMember(Struct):
 
     id: int
     peer_urls: list[str] = field(name="peerURLs")
+    name: str = ""
+    is_learner: bool = field(name="isLearner", default=False)
+
+    @property
+    def member(self) -> EtcdMember:
+        return EtcdMember(self.id, self.peer_urls, name=self.name, is_learner=self.is_learner)
 
 
 class _Found(gateway.Found, kw_only=True):
@@ -94,6 +100,9 @@ class EtcdAdmin:
     async def ping(self, timeout_s: float = TIMEOUT_S) -> None:
         """Succeeds only if this member has applied all that was committed."""
         await self._call(_RANGE, gateway.Range(NEVER_WRITTEN), dict, timeout_s)
+
+    async def has_marked(self, rescue_id: str) -> bool:
+        return bool((await self._read(records.RESCUES + rescue_id)).entries)
 
     async def voters(self) -> dict[str, str]:
         return (await self._read(records.STORAGE)).required(records.STORAGE, records.StorageMap).voters

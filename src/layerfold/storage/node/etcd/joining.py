@@ -18,7 +18,7 @@ from layerfold.storage import messages
 from layerfold.storage.client.identity import chosen_cluster, is_stranger
 from layerfold.storage.client.peers import Down, Peers, Rejected
 from layerfold.storage.messages import NodeInfo, Position, Report, majority
-from layerfold.storage.node.etcd import folder, startup
+from layerfold.storage.node.etcd import folder, startup, unheard
 from layerfold.storage.node.etcd.admin import (
     TIMEOUT_S,
     EtcdAdmin,
@@ -213,10 +213,8 @@ class Joining:
             len(state.map.voters) > 1
             and (life := await who_answers(state, self._peers, others)) != state.life
         ):
-            unheard = (
-                f"the other nodes cannot call {state.settings.url}: open it, or use this host's settings"
-            )
-            raise Unavailable(twin_words(state) if life else unheard)
+            closed = f"the other nodes cannot call {state.settings.url}: open it, or use this host's settings"
+            raise Unavailable(twin_words(state) if life else closed)
 
     def _require_vote(self) -> None:
         self._state.require_membership()
@@ -239,11 +237,14 @@ class Joining:
             if not any(i.starting or (patient and i.running and not i.serving) for i in others.values()):
                 break
             await asyncio.sleep(0.1)
+        await self._require_none_frozen(members)
+        return others
+
+    async def _require_none_frozen(self, members: list[EtcdMember]) -> None:
         peers = [member for member in members if self._peer_url not in member.peer_urls]
         frozen = await asyncio.gather(*(is_frozen(self._peers, member.peer_urls[0]) for member in peers))
         if stuck := [member.name or member.peer_urls[0] for member in itertools.compress(peers, frozen)]:
             raise Unavailable(f"waiting for {', '.join(stuck)}, frozen, to resume, stop or be retired")
-        return others
 
     async def _keeps_identity(self) -> bool:
         nodes = self._state.map.voters
@@ -311,13 +312,15 @@ class Joining:
         # Declared lost: it starts empty, under its old identity, beside a member that has a log.
         if not running:
             raise Unavailable("waiting for a node that has a ledger to start")
-        await self._announce_rescue(others)
         url = f"{others[min(running)].peer_url}/members"
-        members = await self._peers.call(url, None, list[PeerMember], TIMEOUT_S)
+        members = [one.member for one in await self._peers.call(url, None, list[PeerMember], TIMEOUT_S)]
+        heard = {info.peer_url for info in others.values()}
+        await self._require_none_frozen([one for one in members if heard.isdisjoint(one.peer_urls)])
+        await self._announce_rescue(others, members)
         await self._set_folder_aside()
-        return self._launch([EtcdMember(member.id, member.peer_urls) for member in members])
+        return self._launch(members)
 
-    async def _announce_rescue(self, others: Survey) -> None:
+    async def _announce_rescue(self, others: Survey, members: list[EtcdMember]) -> None:
         """If its vote can take the ledger back, no member may serve again before the ledger says so.
 
         Each takes the id from its next survey. One that has run on may make none, or show no log.
@@ -334,6 +337,7 @@ class Joining:
         reports = [info.report for info in others.values() if info.report]
         if not startup.may_go_back(len(self._state.map.voters), reports):
             return
+        await unheard.require_few(self._state, self._peers, others, members)
         if self._rescue_id not in self._data.memory.rescues:
             _take_part(self._state, frozenset([self._rescue_id]))
             raise Unavailable("telling the others that the ledger may go back")

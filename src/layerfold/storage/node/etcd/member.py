@@ -16,7 +16,7 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.storage import roles
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.messages import majority
-from layerfold.storage.node.etcd import certificates, child, folder, space
+from layerfold.storage.node.etcd import certificates, child, folder, space, unheard
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, is_frozen
 from layerfold.storage.node.etcd.inspection import Inspection
 from layerfold.storage.node.etcd.joining import (
@@ -380,7 +380,9 @@ class Member:
     async def _serve(self, others: Survey) -> None:
         cluster = next((info.cluster for info in others.values() if info.formed and info.cluster), "")
         for rescue_id in sorted(self._data.memory.rescues):
-            await self._own.mark_rescue(rescue_id)
+            if not await self._own.has_marked(rescue_id):
+                await unheard.drop(self._state, self._peers, others)
+                await self._own.mark_rescue(rescue_id)
         cluster = cluster or self._data.memory.cluster
         self._data.remember(formed=True, learner=False, cluster=cluster, rescues=frozenset())
         self._state.amend_report(formed=True, learner=False)

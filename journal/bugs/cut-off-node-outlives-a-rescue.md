@@ -1,0 +1,15 @@
+# A declared node that was only cut off could bring its old log back, and a frozen one hung the rescue
+
+**Found by** a model trying to break the new rescue, which showed the frozen half. The other half was read from its find of [a node that returns](declared-node-returns-with-its-log.md).
+
+**How it showed.** With one declared host frozen, `declare-lost` failed after two minutes, and the empty node said only that it was catching up. A declared member whose etcd never stopped was still a member of the rescued ledger when its link came back.
+
+**Cause.** An empty etcd asks every member for its version, with no time limit. And the check of a log's history runs when a member starts, which one that was cut off never does.
+
+**Fix.** Before the rescued ledger's first write, a member drops from etcd the voter that took no part. etcd then tells it that it was removed, it exits, and it joins again as a learner. Dropping two of five would let a write rest on two disks, so the rescue waits while two silent hosts may still run. A host that refuses calls does not count, since its member must start first. A frozen host is named, and nothing is announced: if it wakes, its log is used and nothing is lost.
+
+**Test.** `tests/storage/test_unheard.py`. Its first case starts the old member's etcd by hand, which is what a healed link amounts to. The expected failure that stood for this bug wanted a rescue to go on beside a frozen host. No empty etcd can, so the test now asks for the node's name and for no loss.
+
+**Cost.** With five or more voters, a rescue needs all but one of the silent hosts started or refusing calls. Until a dropped node is back, a node that must join as a learner waits for it, or for its retirement. A link that heals in the second or so between the empty member's start and the drop is not fenced. Nothing has been written by then, and copies that differ do not serve.
+
+**Tries and wrong guesses.** Four designs were thought through and not built. Putting an unstarted voter in each dropped one's place covers any number, but it has no name by which a retirement could find it, and two members that doubt each other could leave no quorum for good. `--force-new-cluster` closes the window, but drops entries that the survivor does not know to be committed, and starts from one voter, which the start-up rule does not allow for. A member that stops itself when it has no leader would turn every long partition into a restart. Refusing every silent host would rule out the likeliest rescue, a site gone and one more disk.

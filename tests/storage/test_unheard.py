@@ -1,0 +1,96 @@
+"""A rescue beside a declared node that is not dead."""
+
+import contextlib
+import signal
+import socket
+import subprocess
+
+import psutil
+
+from layerfold.protocol import records
+from layerfold.storage import membership
+from layerfold.storage.node.etcd.admin import EtcdAdmin
+from layerfold.storage.settings import address
+from tests.storage.rig import Rig, until
+
+
+async def declared(rig, lost, condition):
+    async def holds():
+        await membership.declare_lost(rig.cluster, [node.name for node in lost])
+        return condition(await lost[0].info())
+
+    for node in rig.nodes[: len(rig.nodes) // 2 + 1]:
+        await until(node.info)
+    await until(holds)
+
+
+async def test_a_declared_member_that_ran_on_is_shut_out_of_the_rescued_ledger(tmp_path):
+    """A member that was cut off returns with its old log, and with no node having looked at it."""
+    async with Rig(tmp_path, 3) as rig:
+        survivor, emptied, away = rig.nodes
+        survivor.kill()
+        await rig.set({"lost": b"history"})
+        (etcd,) = psutil.Process(away.process.pid).children()
+        command = etcd.cmdline()
+        away.kill()
+        emptied.wipe()
+        survivor.start()
+        emptied.start()
+        await declared(rig, [emptied, away], lambda info: info.serving)
+        await rig.set({"rescued": b"history"})
+
+        with subprocess.Popen(command) as old:
+            try:
+                await until(lambda: old.poll() is not None, 30)
+            finally:
+                old.kill()
+        assert old.returncode == 0, "etcd exits with 0 when it hears that it was removed"
+
+        await rig.start(away)
+        members = await EtcdAdmin(rig.peers, (await away.info()).ledger_url).members()
+        assert sorted(member.name for member in members if not member.is_learner) == ["s0", "s1", "s2"]
+        emptied.kill()
+        assert (await rig.get("lost"), await rig.get("rescued")) == (None, b"history")
+
+
+async def test_a_rescue_names_a_frozen_node_and_loses_nothing_when_it_wakes(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        survivor, emptied, frozen = rig.nodes
+        survivor.kill()
+        await rig.set({"only": b"on the frozen disk"})
+        frozen.signal(signal.SIGSTOP)
+        emptied.wipe()
+        survivor.start()
+        emptied.start()
+        await declared(rig, [emptied, frozen], lambda info: "s2, frozen" in info.detail)
+        frozen.signal(signal.SIGCONT)
+        await rig.ready()
+        assert await rig.get("only") == b"on the frozen disk"
+        assert await rig.get(records.RESCUE) is None
+
+
+async def test_a_rescue_waits_while_two_declared_members_may_run(tmp_path):
+    async with Rig(tmp_path, 5) as rig:
+        emptied, *cut_off = rig.nodes[2:]
+        ports = [address((await node.info()).peer_url) for node in cut_off]
+        for node in rig.nodes:
+            node.kill()
+        emptied.wipe()
+        with contextlib.ExitStack() as holes:
+            holes.enter_context(dropping_calls(ports[0]))
+            with dropping_calls(ports[1]):
+                for node in rig.nodes[:3]:
+                    node.start()
+                await declared(
+                    rig, rig.nodes[2:], lambda info: "s3, s4, which may only be cut off" in info.detail
+                )
+            await declared(rig, rig.nodes[2:], lambda info: info.serving)
+            members = await EtcdAdmin(rig.peers, (await emptied.info()).ledger_url).members()
+        assert sorted(member.name for member in members) == ["s0", "s1", "s2", "s4"]
+
+
+@contextlib.contextmanager
+def dropping_calls(port):
+    """The kernel drops new calls while a port's queue is full."""
+    with socket.create_server(port, backlog=0), socket.create_connection(port):
+        yield
