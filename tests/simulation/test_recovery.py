@@ -241,6 +241,29 @@ def test_a_rescue_takes_the_budget_that_the_lost_rounds_had(tmp_path):
     simulate(main)
 
 
+def test_a_backup_keeps_the_receipts_that_lost_disks_took_until_they_expire(tmp_path):
+    async def main(world):
+        operator = Operator(world, tmp_path)
+        await operator.start()
+        world.configure(retention=Retention(receipt_days=200 / 86_400))
+        await world.until(lambda: not world.ledger.versions()[0].has_receipts, 300)
+        await operator.train()
+        await operator.back_up()
+        (saved,) = tmp_path.glob("files/v1-receipts.*")
+        for node in world.storage.nodes:
+            for name in [name for name in node.disk if name.startswith("v1-receipts.")]:
+                del node.disk[name]
+        await operator.rescue()
+        assert not world.ledger.versions()[1].has_receipts
+        await operator.back_up()
+        assert saved.exists()
+        await asyncio.sleep(200)
+        await operator.back_up()
+        assert not saved.exists()
+
+    simulate(main)
+
+
 def test_an_aggregator_that_was_cut_off_through_a_rescue_gives_no_forgotten_receipt():
     async def main(world):
         [server] = await world.start(servers=1)

@@ -76,7 +76,8 @@ async def back_up(ledger: Ledger, blobs: Blobs, path: Path, newest: int | None =
 
 
 async def _back_up(ledger: Ledger, blobs: Blobs, folder: Folder, newest: int | None) -> Summary:
-    copier, others = _Copier(blobs, folder), folder.listing().indexes.values()
+    copier, listing = _Copier(blobs, folder), folder.listing()
+    others = listing.indexes.values()
     index = await _read_ledger(ledger, newest)
     if others and all(other.secrets.first_key != index.secrets.first_key for other in others):
         raise LayerfoldError(f"{folder.path} holds the backups of another cluster")
@@ -90,7 +91,7 @@ async def _back_up(ledger: Ledger, blobs: Blobs, folder: Folder, newest: int | N
             if index.versions == earlier.versions:
                 raise
         else:
-            await asyncio.to_thread(folder.expire_receipts, index)
+            await asyncio.to_thread(folder.expire_receipts, index, listing.published_at)
             with contextlib.suppress(Unavailable):  # The backup is whole without this note.
                 await ledger.write(transactions.backed_up(LastBackup(index.taken_at, done.version)))
             return done

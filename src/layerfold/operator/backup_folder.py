@@ -13,7 +13,7 @@ import fcntl
 import os
 import shutil
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from datetime import UTC, datetime
 from pathlib import Path
@@ -71,6 +71,8 @@ class Listing(NamedTuple):
     indexes: dict[Path, Index]
     """Oldest first, by what they hold and not by their dates. Each has only its latest version."""
     damaged: dict[Path, LayerfoldError]
+    published_at: dict[int, float]
+    """By version."""
 
     def damaged_newer(self) -> list[Path]:
         """Only its name says how new an unreadable one is."""
@@ -83,7 +85,7 @@ class Folder:
         self.path, self.files = path, path / "files"
 
     def listing(self) -> Listing:
-        found, damaged = {}, {}
+        found, damaged, dates = {}, {}, dict[int, float]()
         for path in sorted(self.path.glob("backup-*Z.*")):
             try:
                 index = read_index(path)
@@ -91,8 +93,9 @@ class Folder:
                 damaged[path] = error
             else:
                 found[path] = replace(index, versions=index.versions[-1:], evaluations=[], files=[])
+                dates = {entry.ref.version: entry.published_at for entry in index.versions} | dates
         ordered = sorted(found.items(), key=lambda one: (one[1].versions[-1].ref.version, one[1].sequence))
-        return Listing(dict(ordered), damaged)
+        return Listing(dict(ordered), damaged, dates)
 
     def read(self, name: str) -> bytes:
         return _read_checked(self.files / name)
@@ -125,7 +128,7 @@ class Folder:
     def note(self, kind: str, number: int) -> None:
         files.write(self.path / kind / str(number), b"")
 
-    def expire_receipts(self, index: Index) -> None:
+    def expire_receipts(self, index: Index, published_at: Mapping[int, float]) -> None:
         """Receipts name phones, so earlier backups lose those that the cluster of `index` has let go."""
         held = os.listdir(self.files)
         manifests, receipts = _by_version(held, "manifest"), _by_version(held, "receipts")
@@ -136,8 +139,11 @@ class Folder:
             previous = weights.decode_manifest(self.read(manifests[version][0])).previous
             return number_in(previous) if previous else None
 
+        # Before a rescue, the cluster may lack receipts because lost disks took them.
+        rescued = max((last for _, last in index.secrets.lost_rounds), default=0)
+        due_at = index.taken_at - index.config.retention.receipt_days * 86_400
         for version in _line_of(listed, manifests.keys(), parent) & receipts.keys():
-            if version < first:
+            if version < first and (version >= rescued or published_at.get(version, 0.0) <= due_at):
                 self.note("expired", version)
                 for name in receipts[version]:
                     (self.files / name).unlink()
