@@ -143,11 +143,15 @@ async def test_a_rolling_upgrade_keeps_the_open_round_and_the_old_phones(old_env
             await node.ready()
             assert await train(phone) == [2]
 
+        # The operator's machine goes before the aggregators, and commands both kinds.
+        await python(new_env, "-m", "layerfold", "resume", "--config", config)
         await first.start()
         await first.ready()
         assert await train("e") == [2]
         await restart(second, new_env)
         await second.ready()
+        with pytest.raises(AssertionError, match="Upgrade layerfold on this"):
+            await python(old_env, "-m", "layerfold", "pause", "--config", config)
         assert await train("f") == [2]
         assert await train(*"abcdef") == [3] * 6
 

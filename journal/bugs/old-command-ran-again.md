@@ -8,7 +8,7 @@
 
 **Fix.** The client first asks for a mark: the last revision of the config, the release and a record of the last 32 commands. Every copy names that mark and one id. The change and its entry in that record are one transaction, guarded by all three keys. A copy that finds its id gives the stored answer, and one that finds the mark moved does nothing. A command that changes nothing, or is refused, moves the mark too: otherwise a held copy of `release 5` would ship version 5 once it existed.
 
-A command that is overtaken is sent again by its client, unless the other was about the same thing. So nine `makers add` at once all succeed, and of `pause` and `resume` at once one is told to look again. Scores have a record of their own, or a scorer's token could keep `rollback` from landing. A request without the header, as from an `OperatorClient` of 0.3.0, is dropped once its connection has closed or it is 12 s old. A copy of such a request that a proxy holds and then delivers over an open connection cannot be told from a new one.
+A command that is overtaken is sent again by its client, unless the other was about the same thing. So nine `makers add` at once all succeed, and of `pause` and `resume` at once one is told to look again. Scores have a record of their own, or a scorer's token could keep `rollback` from landing. A request is also dropped once its connection has closed or it is 12 s old. One with no header is [refused](unmarked-command-acts-late.md).
 
 **What did not work.** Two designs were dropped on paper. A guard on the aggregator's incarnation misses a request that waits in a socket until the server has joined again, and would stop commands through a server that cannot join. An expiry date rests on clocks.
 

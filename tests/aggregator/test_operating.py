@@ -4,6 +4,7 @@ import asyncio
 
 from tests.aggregator.connection import begun
 from tests.aggregator.phones import Phones, until
+from tests.trust.callers import marked
 
 
 async def test_sigterm_loses_no_upload_that_has_begun(start_cluster, tiny_checkpoint):
@@ -30,7 +31,8 @@ async def test_sigterm_loses_no_upload_that_has_begun(start_cluster, tiny_checkp
 
 
 async def operate(phones, method, path, message=None):
-    return await phones.ask(method, f"/v1/admin/{path}", phones.cluster.operator_token, json=message)
+    token, headers = phones.cluster.operator_token, await marked(phones.cluster, path)
+    return await phones.ask(method, f"/v1/admin/{path}", token, headers=headers, json=message)
 
 
 async def next_version(phones):

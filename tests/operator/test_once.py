@@ -14,6 +14,7 @@ from layerfold.operator.client import OperatorClient
 from layerfold.protocol import tokens
 from layerfold.protocol.operator import Evaluation, Score
 from layerfold.protocol.reasons import Refusal
+from tests.trust.callers import call, marked
 
 KEY = tokens.public_hex(Ed25519PrivateKey.generate())
 KEY_ID = tokens.key_id(KEY)
@@ -177,13 +178,15 @@ async def test_a_command_whose_answer_is_lost_succeeds_once_and_is_logged(relay)
     assert first["changes"] == again["changes"] != {} and again["event"] == "operator_repeated"
 
 
-async def test_a_request_with_no_mark_is_dropped_once_its_caller_has_gone(relay):
+async def test_a_request_is_dropped_once_its_caller_has_gone(relay):
     cluster = relay.cluster
     aggregator, (host, port) = cluster.aggregators[0], cluster.urls[0].removeprefix("http://").split(":")
+    [(name, mark)] = (await marked(cluster)).items()
     aggregator.pause()
     _, writer = await asyncio.open_connection(host, port)
     head = (
-        f"POST /v1/admin/pause HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer {cluster.operator_token}\r\n\r\n"
+        f"POST /v1/admin/pause HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer {cluster.operator_token}\r\n"
+        f"{name}: {mark}\r\n\r\n"
     )
     writer.write(head.encode())
     writer.close()
@@ -191,6 +194,14 @@ async def test_a_request_with_no_mark_is_dropped_once_its_caller_has_gone(relay)
     aggregator.resume()
     for _ in range(5):
         assert not (await cluster.status()).paused
+
+
+async def test_a_request_with_no_mark_changes_nothing_and_is_told_what_to_send(start_cluster):
+    cluster = await start_cluster()
+    await cluster.operator.pause()
+    status, answer = await call(f"{cluster.urls[0]}/v1/admin/resume", "POST", cluster.operator_token)
+    assert (await cluster.status()).paused
+    assert status == 400 and "Upgrade layerfold" in answer["message"] and "/marks" in answer["message"]
 
 
 async def test_a_second_revert_does_not_replace_one_that_is_pending(relay):

@@ -18,6 +18,7 @@ from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.shipping import EVERYONE, Audience, Shipping, Trial
 from tests.aggregator.phones import until
+from tests.trust.callers import marked
 
 
 class Terminal(io.StringIO):
@@ -40,7 +41,9 @@ async def shipped_to(cluster, maker, count=1):
 async def ask(cluster, method, path, body):
     async with (
         aiohttp.ClientSession(headers={"Authorization": f"Bearer {cluster.operator_token}"}) as session,
-        session.request(method, f"{cluster.urls[0]}/v1/admin/{path}", data=body) as response,
+        session.request(
+            method, f"{cluster.urls[0]}/v1/admin/{path}", data=body, headers=await marked(cluster)
+        ) as response,
     ):
         return await response.json()
 

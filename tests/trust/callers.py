@@ -1,6 +1,7 @@
 """The people who call a cluster: phones, and anyone with an HTTP client or a shell."""
 
 import asyncio
+import os
 import subprocess
 import sys
 
@@ -36,6 +37,13 @@ async def run(*command, **options):
 
 async def layerfold(*arguments):
     return await run(sys.executable, "-m", "layerfold", *arguments)
+
+
+async def marked(cluster, path=""):
+    """The header that the next change needs."""
+    url = f"{cluster.urls[0]}/v1/admin/marks"
+    _, marks = await call(url, "GET", cluster.operator_token, cluster.ssl_context)
+    return {"Layerfold-Command": f"{os.urandom(8).hex()} {marks['scores' if 'eval' in path else 'changes']}"}
 
 
 async def call(url, method="GET", credential=None, tls=None, **options):

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from layerfold import storage
 from layerfold.protocol import records, tokens
 from layerfold.trust import keys
-from tests.trust.callers import Phone, call, layerfold, model_of, phone_of, published, until
+from tests.trust.callers import Phone, call, layerfold, marked, model_of, phone_of, published, until
 
 
 def public(key):
@@ -59,11 +59,16 @@ async def test_operator_routes_need_an_operators_token(start_cluster):
     before = await state()
     for method, path, body in routes:
         for credential, reason in refused:
-            _, answer = await call(f"{cluster.urls[0]}/v1/admin/{path}", method, credential, json=body)
+            url, headers = f"{cluster.urls[0]}/v1/admin/{path}", await marked(cluster, path)
+            _, answer = await call(url, method, credential, json=body, headers=headers)
             assert answer["reason"] == reason, (method, path)
     assert await state() == before
     for method, path, body in routes:
-        code, _ = await call(f"{cluster.urls[0]}/v1/admin/{path}", method, cluster.operator_token, json=body)
+        url, headers = f"{cluster.urls[0]}/v1/admin/{path}", await marked(cluster, path)
+        if method != "GET":
+            _, answer = await call(url, method, cluster.operator_token, json=body)
+            assert "no Layerfold-Command header" in answer["message"], (method, path)
+        code, _ = await call(url, method, cluster.operator_token, json=body, headers=headers)
         assert code in (200, 204), (method, path)
     assert all(old != new for old, new in zip(before, await state(), strict=True))
 

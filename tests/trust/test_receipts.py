@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from layerfold import storage
 from layerfold.protocol import receipts, records, tokens, weights
 from layerfold.trust import keys
-from tests.trust.callers import call, layerfold, phone_of, published
+from tests.trust.callers import call, layerfold, marked, phone_of, published
 
 SCORE = {"loss": 1.5, "top1": 0.1, "top3": 0.2}
 
@@ -110,6 +110,8 @@ async def test_one_key_cannot_have_two_holders(start_cluster):
     cluster = await start_cluster(makers=("acme",))
     for key, holder in ((cluster.maker_keys["acme"], "acme"), (cluster.operator_key, "the operator")):
         path = f"/v1/admin/makers/rival/keys/{tokens.public_hex(key)}"
-        code, answer = await call(cluster.urls[0] + path, "PUT", cluster.operator_token)
+        code, answer = await call(
+            cluster.urls[0] + path, "PUT", cluster.operator_token, headers=await marked(cluster)
+        )
         assert code == 400 and f"belongs to {holder}" in answer["message"]
     assert list((await cluster.status()).makers) == ["acme"]

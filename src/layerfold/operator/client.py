@@ -206,9 +206,9 @@ class OperatorClient:
         try:
             marks = await self._get("/v1/admin/marks", commands.Marks)
         except Refusal as refusal:
-            if refusal.reason is Reason.NOT_FOUND:  # During an upgrade, from an aggregator of 0.3.0.
-                return {}
-            raise
+            if refusal.reason is not Reason.NOT_FOUND:
+                raise
+            marks = commands.Marks(0, 0)  # During an upgrade, from an aggregator of 0.3.0. It reads no mark.
         mark = marks.scores if is_score else marks.changes
         return {commands.HEADER: str(commands.Command(secrets.token_hex(8), mark))}
 

@@ -33,7 +33,13 @@ class Command(NamedTuple):
         return f"{self.id} {self.follows}"
 
 
-def parse(header: str) -> Command:
+def parse(header: str | None) -> Command:
+    if header is None:
+        raise Refusal(
+            Reason.BAD_REQUEST,
+            f"not changed: a request with no {HEADER} header could act late. Upgrade layerfold on this "
+            f"machine, or send `{HEADER}: ID MARK` with a random ID and a mark from GET /v1/admin/marks",
+        )
     if found := _FORM.fullmatch(header):
         return Command(found[1], int(found[2]))
     raise Refusal(Reason.BAD_REQUEST, f"{HEADER} is an id and a mark, not {header!r:.100}")

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import secrets
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
 from typing import Any, NamedTuple, TypeVar
@@ -91,7 +90,7 @@ async def marks(request: web.Request) -> web.Response:
 
 
 def _require_caller(request: web.Request, began_s: float) -> None:
-    """One that has given up may have done something else since, and not every request names a mark."""
+    """One that has given up no longer expects the change, even if it has made no other since."""
     if request.transport is None or request.transport.is_closing() or now_s() - began_s > _PATIENCE_S:
         raise Unavailable("the command has waited too long to be carried out")
 
@@ -103,18 +102,17 @@ async def make_change(request: web.Request, make: Make, *subjects: str, is_score
     """
     tracker, began_s = request.app[AGGREGATOR].tracker, now_s()
     key, also = (records.SCORINGS, _SCORER) if is_score else (records.COMMANDS, ())
-    given = commands.parse(request.headers[commands.HEADER]) if commands.HEADER in request.headers else None
-    own_id, own = given.id if given else secrets.token_hex(8), None
+    own = None
     asked = names.digest(f"{request.method} {request.path} ".encode() + await read_body(request))
     for _ in range(_ATTEMPTS):
         state, operator = await caller(request, "operator", *also)
-        last = await _commands(request, key)
-        if done := next((one for one in last.done if one.id == own_id), None):
+        given, last = commands.parse(request.headers.get(commands.HEADER)), await _commands(request, key)
+        if done := next((one for one in last.done if one.id == given.id), None):
             # The server that stored it may not have lived to log it.
             logs.event(logger, "operator" if own else "operator_repeated", **done.logged)
             await tracker.fresh()
             return done.answer
-        if given and given.follows != last.mark:
+        if given.follows != last.mark:
             raise commands.overtaken(given, subjects, asked, last.done)
         try:
             with _as_bad_request():
@@ -122,14 +120,14 @@ async def make_change(request: web.Request, make: Make, *subjects: str, is_score
         except Refusal as refusal:
             # Another copy of the command must not succeed later, once the cause has passed.
             ending = transactions.command(last.guards, key, [*last.done, Done(follows=last.mark)], None)
-            if not (given and refusal.reason.final) or await tracker.ledger.write(ending):
+            if not refusal.reason.final or await tracker.ledger.write(ending):
                 raise
             continue
         logged = {"method": request.method, "path": request.path, "key_id": operator.key_id}
-        logged |= {"role": operator.role, "command": own_id}
+        logged |= {"role": operator.role, "command": given.id}
         own = Done(
             follows=last.mark,
-            id=own_id,
+            id=given.id,
             subjects=subjects,
             request=asked,
             answer=Raw(msgspec.json.encode(answer)),
