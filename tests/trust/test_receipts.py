@@ -87,7 +87,8 @@ async def test_each_role_gets_only_its_own_routes_and_figures(start_cluster, tmp
         token = (await layerfold("token", *role, *config)).stdout
         (tmp_path / role[0]).write_text(token, "utf-8-sig")
         for name, (method, path, body) in routes.items():
-            code, _ = await call(f"{url}/v1/{path}", method, token.strip(), json=body)
+            headers = await marked(cluster, path)
+            code, _ = await call(f"{url}/v1/{path}", method, token.strip(), json=body, headers=headers)
             assert code == (200 if name in allowed else 403), (role, name)
 
     figures = (await layerfold("figures", "--maker", "acme", "--json", *config)).stdout
