@@ -38,5 +38,5 @@ A member that has run since the founding shows no log, so it is restarted before
 An up-to-date survivor used to save the open round, where its sums had survived too. Now those updates are always lost, and `/v1/receipts/N/unhonoured` under the new number lists the ones that the ledger knew.
 The manual's steps have one fewer, since aggregators stop by themselves, and one more, since a version must be released again.
 
-`tests/simulation/test_recovery.py` plays random series of rounds, releases, pins, retention, backups, restores, rescues from old disks, wrong clocks and killed commands. It calls functions that release 0.3.0 lacks, so it was
-shown to fail by taking single fixes out, and not on that release. The announcement is tested only on real nodes.
+`tests/simulation/test_recovery.py` plays random series of rounds, releases, pins, retention, backups, restores, rescues from old disks, wrong clocks and killed commands. With its rescue turned into a call of release 0.3.0's own,
+7 of its 12 seeds fail there: in four a phone was refused a turn after `resume`, in two no backup could be made, and in one a spared version lost its weights. The announcement is tested only on real nodes.
