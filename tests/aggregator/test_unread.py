@@ -5,6 +5,7 @@ import contextlib
 import socket
 
 import numpy as np
+import pytest
 from aiohttp import web
 
 from layerfold.aggregator.http.door import Door
@@ -103,3 +104,46 @@ async def test_the_door_can_hand_over_every_upload_before_its_batch_is_due():
         door.stop_listening()
         await server.shutdown(0.1)
         door.close()
+
+
+@pytest.mark.parametrize("is_whole", [True, False])
+@pytest.mark.parametrize("tls", [True, False])
+async def test_a_close_waits_for_a_whole_body_behind_its_phones_unfinished_one(tmp_path, tls, is_whole):
+    """And not for a part of one. The close's patience is longer than the test's."""
+    tensors = {s.name: np.zeros(s.shape, np.float32) for layer in LAYOUT.layers for s in layer.tensors}
+    settings = AGGREGATOR | {"flush_s": 600, "idle_s": 600}
+    async with LocalCluster(
+        tmp_path, 1, 1, ledger="sqlite", aggregator_settings=settings, tls=tls
+    ) as cluster:
+        await cluster.init(Checkpoint(LAYOUT, tensors), SETTINGS)
+        phones = Phones(cluster, LAYOUT)
+        twice, last = await phones.cohort((0,), (1,))
+
+        async def send_behind_a_moving_upload():
+            """False if the machine was so slow that the first one fell silent, and made way."""
+            async with begun(phones, twice, 1000) as first, connect(phones) as second:
+                await second.head("PUT", twice.path, twice.ticket, {"Content-Length": len(twice.body)})
+                await second.send(twice.body[:1000])
+                answering = asyncio.create_task(second.answer())
+                with contextlib.suppress(ConnectionError):
+                    while not (await asyncio.wait([answering], timeout=0.05))[0]:
+                        await first.send(b"\0")
+                if not answering.done():
+                    return not answering.cancel()
+                await second.send(twice.body[1000 : None if is_whole else len(twice.body) // 2])
+                await second.is_closed_by_the_server()
+                return answering.result().reason
+
+        assert await until(send_behind_a_moving_upload) == "in_progress"
+        counted = await phones.count([last])
+        if is_whole:
+
+            async def is_closing():
+                return (await phones.check_in(phones.token("new"))).json.get("reason") == "round_closing" or (
+                    await phones.look_up(twice)
+                ).reason == "stale"
+
+            await until(is_closing)
+            await asyncio.sleep(1)
+            counted += await phones.count([twice])
+        await phones.check_version(1, counted)

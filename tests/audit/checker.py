@@ -9,7 +9,7 @@ import math
 import operator
 from collections import Counter, defaultdict
 
-from tests.audit.closes import check_arrivals
+from tests.audit.closes import check_arrivals, phone_of, reason
 from tests.audit.disks import check_disks
 from tests.audit.keys import check_keys
 from tests.audit.old_phones import check_old_phones
@@ -32,14 +32,6 @@ COME_BACK = {"not_sampled", "already_counted", "maker_full", "round_closing", "p
 MAX_VERSION = 2**53
 ROUNDING_S = 0.1
 LONGEST_GAP = "longest gap in receipts, s"
-
-
-def reason(event):
-    return event.get("Layerfold-Reason")
-
-
-def phone_of(item):
-    return item["round"], item["maker"], item["phone"]
 
 
 def update_of(item):

@@ -1,19 +1,32 @@
 """Checks that a close refuses no body that had arrived. Only the servers' logs tell when a close began."""
 
+from collections import defaultdict
 from urllib.parse import urlsplit
 
 # What a phone has written may still be on its way through a busy machine's buffers.
 ON_ITS_WAY_S = 1.0
 # The leader logs `closing` just after it begins.
 LOGGED_WITHIN_S = 0.25
+# After one of these the close waits for the phone, for this many times `flush_s` at least.
+GIVEN_UP, WAITS_IN_FLUSHES = ("unavailable", "behind", "draining", "in_progress", "rate_limited"), 4
+OF_THE_PHONE = ("maker_full", "key_revoked")
+
+
+def reason(event):
+    return event.get("Layerfold-Reason")
+
+
+def phone_of(item):
+    return item["round"], item["maker"], item["phone"]
 
 
 def record_closes(cluster, record):
+    flush_s = cluster.variant.aggregator.get("flush_s", 5)
     for node in cluster.aggregators:
         for event in node.logged("closing", "fenced", "joined", "draining"):
             at = event["at"] - record.began_unix
             if event["event"] == "closing":
-                record.add("closing", at=at, round=event["round"])
+                record.add("closing", at=at, round=event["round"], flush_s=flush_s)
             else:
                 record.add("upset", at=at, host=event.get("name", node.host), what=event["event"])
 
@@ -26,48 +39,50 @@ def had_arrived(event, closing_at):
     return is_certain or event["at"] + ON_ITS_WAY_S < closing_at
 
 
-def waited_its_turn(answer, closing_at, history):
-    """A phone has one upload open on a server, so a body behind its own unfinished one has not been taken."""
-    whole = [e["answer"] for e in history.ops["whole"] if had_arrived(e, closing_at)]
-    return any(
-        all(other[name] == answer[name] for name in ("round", "maker", "phone", "server"))
-        and other["method"] in ("PUT", "PATCH")
-        and other["start"] < closing_at < other["end"] + ON_ITS_WAY_S
-        and other not in whole
-        for other in history.ops["update"]
+def was_out(history, server, first, last, flush_s):
+    """The server was out of the cluster at some time between those, or frozen past the close's patience."""
+    host = urlsplit(server).hostname
+    upsets = sorted((e["at"], e["what"]) for e in history.ops["upset"] if e["host"] == host)
+    before = [what for at, what in upsets if at <= first]
+    after = [(at, what) for at, what in upsets if at > first]
+    # One that joins again had been fenced, and if no log says when, it may have been at any time.
+    is_out = before[-1:] != ["joined"] or any(at < last + 1 or what == "joined" for at, what in after[:1])
+    return is_out or any(
+        server in e["servers"] and e["start"] < last and e["end"] > max(first, e["start"] + flush_s / 2)
+        for e in history.ops["frozen"]
     )
 
 
+def refusal_of(event, closing, answers):
+    """The answer which shows that the close went on without this body, if it had no right to."""
+    answer = event["answer"]
+    if reason(answer) in ("stale", "round_closing"):
+        return answer if closing["at"] < answer["end"] else None
+    # A phone stops writing when it is answered, so only the server's machine can vouch for such a body.
+    is_certain = event.get("acknowledged_at", closing["at"]) + LOGGED_WITHIN_S < closing["at"]
+    if reason(answer) not in GIVEN_UP or not is_certain:
+        return None
+    until = answer["start"] + WAITS_IN_FLUSHES * closing["flush_s"]
+    return next((one for one in answers if reason(one) == "stale" and one["end"] < until), None)
+
+
 def check_arrivals(history, report):
-    """A server that was frozen, fenced or stopped meanwhile is excused, as is one that had answered."""
-    began = {}
-    for event in history.ops["closing"]:
-        began[event["round"]] = min(event["at"], began.get(event["round"], event["at"]))
-    counted = {
-        (r["round"], r["maker"], r["phone"]) for receipts in history.counted.values() for r in receipts
-    }
-    full = [event for event in history.ops["update"] if event.get("Layerfold-Reason") == "maker_full"]
-    capped = {(event["round"], event["maker"], event["phone"]) for event in full}
+    began, answers = {}, defaultdict(list)
+    for event in sorted(history.ops["closing"], key=lambda event: event["at"]):
+        began.setdefault(event["round"], event)
+    for event in history.ops["update"]:
+        answers[phone_of(event)].append(event)
+    counted = {phone_of(receipt) for receipts in history.counted.values() for receipt in receipts}
     for event in history.ops["whole"]:
         answer = event["answer"]
-        closing_at = began.get(answer["round"], 0)
-        if not (had_arrived(event, closing_at) and closing_at < answer["end"]):
+        closing, others = began.get(answer["round"]), answers[phone_of(answer)]
+        if not (closing and had_arrived(event, closing["at"])):
             continue
-        report.seen["bodies waiting at a close"] += 1
-        if answer.get("Layerfold-Reason") not in ("stale", "round_closing"):
+        report.seen["bodies waiting at a close"] += closing["at"] < answer["end"]
+        report.seen["whole bodies given up"] += reason(answer) in GIVEN_UP
+        if phone_of(answer) in counted or any(reason(one) in OF_THE_PHONE for one in others):
             continue
-        if (answer["round"], answer["maker"], answer["phone"]) in counted:
-            continue
-        if (answer["round"], answer["maker"], answer["phone"]) in capped:
-            continue
-        if waited_its_turn(answer, closing_at, history):
-            report.seen["bodies behind their phone's other upload"] += 1
-            continue
-        host, first, last = urlsplit(answer["server"]).hostname, answer["start"], answer["end"]
-        excused = any(e["host"] == host and first < e["at"] < last + 1 for e in history.ops["upset"])
-        excused |= any(
-            answer["server"] in e["servers"] and e["start"] < last and e["end"] > first
-            for e in history.ops["frozen"]
-        )
-        report.seen["bodies lost with their server"] += excused
-        report.require(excused, "arrived", "closing began at", closing_at, "after", event)
+        if refusal := refusal_of(event, closing, others):
+            excused = was_out(history, answer["server"], answer["start"], refusal["end"], closing["flush_s"])
+            report.seen["bodies lost with their server"] += excused
+            report.require(excused, "arrived", "closing began at", closing["at"], "after", event)

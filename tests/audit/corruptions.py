@@ -433,21 +433,36 @@ def cut_an_update_into_pieces_in_the_clear(events, data):
     events.append({"op": "blob", **examine([body[start::3] for start in range(3)], [body[-24:]])})
 
 
+def punctual(events, reason, status, after_s):
+    """When a round began to close, and an answer in it from a server that nothing upset."""
+    closing = next(event for event in events if event["op"] == "closing")
+    answer = refusal(answered(events, "update")[0], reason, status, final=reason == "stale")
+    answer |= {"phone": "punctual", "round": closing["round"], "server": "http://sound"}
+    answer |= {"start": closing["at"] + after_s - 0.1, "end": closing["at"] + after_s}
+    events += [answer, {"op": "upset", "at": closing["at"] - 9, "host": "sound", "what": "joined"}]
+    return closing["at"], answer
+
+
 @caught_by("arrived")
 def refuse_a_body_that_had_arrived(events, data):
-    closing = next(event for event in events if event["op"] == "closing")
-    answer = refusal(answered(events, "update")[0], "stale", 409, final=True)
-    answer |= {"phone": "punctual", "round": closing["round"], "end": closing["at"] + 1, "server": "sound"}
-    events += [answer, {"op": "whole", "at": closing["at"] - 2, "answer": answer}]
+    closing_at, answer = punctual(events, "stale", 409, 1)
+    events.append({"op": "whole", "at": closing_at - 2, "answer": answer})
 
 
 @caught_by("arrived")
 def refuse_a_body_that_had_only_just_arrived(events, data):
-    closing = next(event for event in events if event["op"] == "closing")
-    answer = refusal(answered(events, "update")[0], "stale", 409, final=True)
-    answer |= {"phone": "punctual", "round": closing["round"], "end": closing["at"] + 1, "server": "sound"}
-    times = dict.fromkeys(["at", "acknowledged_at"], closing["at"] - 0.5)
-    events += [answer, {"op": "whole", **times, "asked_for": True, "answer": answer}]
+    closing_at, answer = punctual(events, "stale", 409, 1)
+    times = dict.fromkeys(["at", "acknowledged_at"], closing_at - 0.5)
+    events.append({"op": "whole", **times, "asked_for": True, "answer": answer})
+
+
+@caught_by("arrived")
+def close_over_a_body_that_was_told_to_try_again(events, data):
+    closing_at, answer = punctual(events, "unavailable", 503, -1)
+    punctual(events, "stale", 409, 0.5)
+    events.append(
+        {"op": "whole", **dict.fromkeys(["at", "acknowledged_at"], closing_at - 1.1), "answer": answer}
+    )
 
 
 @caught_by("old_phones")

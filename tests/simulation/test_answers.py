@@ -1,10 +1,13 @@
 """The upload routes on a simulated aggregator: each answer comes in time, and has the true reason."""
 
 import asyncio
+import dataclasses
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
+from layerfold.aggregator import reach
 from layerfold.aggregator.bodies.reader import BodyStart
 from layerfold.aggregator.counting.seats import Seats
 from layerfold.aggregator.http.upload_routes import UploadRoutes
@@ -16,16 +19,17 @@ from tests.simulation.loop import watched
 from tests.simulation.world import counted, simulated
 
 
-async def ask(world, server, update, method):
+async def ask(world, server, update, method, awaits_continue=False):
     """The reason of the refusal, and how long it took."""
     routes, began_s = UploadRoutes(server.core, mock.Mock(), mock.Mock()), now_s()
-    token = tickets.issue(update.ticket, world.ledger.get(records.SECRETS, records.Secrets).ticket_key)
+    ticket = replace(update.ticket, layers=())
+    token = tickets.issue(ticket, world.ledger.get(records.SECRETS, records.Secrets).ticket_key)
     with pytest.raises(Refusal) as refused:
         if method == "GET":
             await routes.look_up(token, update.digest)
         else:
             await routes.take(
-                token, update.digest, None, BodyStart(len(update.body), False, bytes, bool), None
+                token, update.digest, None, BodyStart(len(update.body), awaits_continue, bytes, bool), None
             )
     return refused.value.reason.value, now_s() - began_s
 
@@ -103,3 +107,55 @@ async def test_the_cache_of_old_receipts_is_bounded_by_bytes(world):
             await asyncio.sleep(2)
             assert await server.look_up(update) == receipt
     assert len(server.core.archive._shard._results) == 1
+
+
+async def close_and_send_again(world, leader, update):
+    await counted(leader, world.update("reaches the goal"))
+    await asyncio.sleep(3)
+    await counted(leader, update)
+    assert (await world.published(1)).round.phones == 2
+
+
+@pytest.mark.parametrize("reason", ["unavailable", "draining"])
+@simulated
+async def test_a_close_waits_for_a_body_that_an_unfit_server_turned_away_unread(world, reason):
+    leader, other = await world.start(goal=1)
+    if reason == "draining":
+        other.core.drain()
+    else:
+        other.core.load.cannot_store = reach.CANNOT_STORE
+    update = world.update("arrived")
+    assert (await ask(world, other, update, "PUT"))[0] == reason
+    await close_and_send_again(world, leader, update)
+
+
+@simulated
+async def test_a_phone_that_is_turned_away_again_and_again_is_still_asking(world):
+    leader, other = await world.start(goal=1)
+    other.core.load.cannot_store, update = reach.CANNOT_STORE, world.update("arrived")
+    for awaits_continue in (False, True, True, True):
+        await asyncio.sleep(10)
+        await ask(world, other, update, "PUT", awaits_continue)
+    await close_and_send_again(world, leader, update)
+
+
+@simulated
+async def test_a_close_does_not_wait_for_a_body_that_was_never_asked_for(world):
+    leader, other = await world.start(goal=1)
+    other.core.load.cannot_store = reach.CANNOT_STORE
+    await ask(world, other, world.update("not sent"), "PUT", awaits_continue=True)
+    await counted(leader, world.update("reaches the goal"))
+    await world.published(1, within_s=4)
+
+
+@simulated
+async def test_a_spoiled_attempt_does_not_cost_its_phones_sound_one_its_place(world):
+    leader, other = await world.start(goal=1)
+    update = world.update("arrived")
+    spoiled = watched(other.upload(dataclasses.replace(update, body=update.body[::-1]), sending_s=1))
+    await asyncio.sleep(0.5)
+    other.core.load.cannot_store = reach.CANNOT_STORE
+    await ask(world, other, update, "PUT")
+    with mock.patch.object(world.history, "answered"):
+        assert await spoiled == "digest_mismatch"
+    await close_and_send_again(world, leader, update)

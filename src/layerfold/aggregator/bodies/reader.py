@@ -46,7 +46,7 @@ class BodyReader:
         is_wanted: Callable[[], bool],
         on_last_byte: Callable[[], None],
     ) -> None:
-        self.upload, self._on_last_byte = upload, on_last_byte
+        self.upload, self._on_last_byte, upload.has_reader = upload, on_last_byte, True
         self._connection, self._idle_s, self._is_wanted = connection, idle_s, is_wanted
         self._awaits_continue = start.awaits_continue
         self._on_end = start.on_end

@@ -1,11 +1,11 @@
 """The bodies that reached this process whole while their round was open. The close waits for them.
 
 Such a body is in hand, or folded and waiting for its commit, or lost: its incarnation gave up, or had no
-room. Sums cannot give a body back, so that phone must send again, and a closing round lets it.
+room, or it was turned away unread. That phone must send again, and a closing round lets it.
 """
 
 import asyncio
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from layerfold.aggregator.state.tracker import State
 from layerfold.protocol.records import Beat
@@ -16,6 +16,7 @@ _LONGEST_IN_FLUSHES = 12
 """Or after this much of the close, even if it keeps asking."""
 _ORPHANED_IN_FLUSHES = 2
 """The time for a fenced process to join again, or for its phones to send to another."""
+_MOST_ATTEMPTS = 32
 
 
 @dataclass
@@ -25,6 +26,8 @@ class _Body:
     settled: asyncio.Event | None = None
     """Set when the attempt that folded it has ended."""
     lost_s: float | None = None
+    attempts: set[object] = field(default_factory=set)
+    """Those that brought a body which may count. A phone can have several at once."""
 
 
 class Arrived:
@@ -38,10 +41,24 @@ class Arrived:
     def __contains__(self, phone: str) -> bool:
         return phone in self._bodies
 
-    def came(self, phone: str, waited_s: float, now_s: float) -> None:
+    def came(self, phone: str, attempt: object, waited_s: float, now_s: float) -> None:
         """The leader's patience rests on the longest wait, so that must not start afresh at the last byte."""
+        self.expect(phone, attempt, waited_s, now_s)
+        self._bodies[phone].settled = asyncio.Event()
+
+    def expect(self, phone: str, attempt: object, waited_s: float, now_s: float) -> None:
+        """The close is to wait for this phone, whether or not its body is in hand."""
         body = self._bodies.setdefault(phone, _Body(now_s - waited_s, now_s))
-        body.settled, body.heard_s = asyncio.Event(), now_s
+        body.heard_s = now_s
+        if len(body.attempts) < _MOST_ATTEMPTS:
+            body.attempts.add(attempt)
+
+    def discount(self, phone: str, attempt: object) -> None:
+        """Its body was faulty, or never came whole. That says nothing of the phone's other attempts."""
+        if body := self._bodies.get(phone):
+            body.attempts.discard(attempt)
+            if not body.attempts:
+                self.decided(phone)
 
     def let_go(self, phone: str, settled: asyncio.Event | None, now_s: float) -> None:
         """The body is no longer in hand. `settled` marks the end of the attempt that has folded it."""
@@ -53,7 +70,7 @@ class Arrived:
             body.heard_s = now_s
 
     def decided(self, phone: str) -> None:
-        """It was counted, or refused for what it is, or another server has it."""
+        """The phone was counted, or cannot be, or another server has it."""
         self._bodies.pop(phone, None)
 
     def phones(self) -> list[str]:

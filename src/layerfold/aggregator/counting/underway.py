@@ -21,6 +21,7 @@ class Coming:
         """The first round that was not known to be closing when it began."""
         self.key = first_round, ""
         """Its round and its phone, once its ticket has been checked."""
+        self.has_reader = False
         self._has_unread = has_unread
         self._is_reading, self._since_s = False, now_s
         self._owed_s = 0.0

@@ -6,6 +6,7 @@ change: the round is sealed without the phone, or other bytes of its were commit
 
 import asyncio
 import contextlib
+import functools
 import itertools
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import AbstractAsyncContextManager, AbstractContextManager
@@ -39,8 +40,7 @@ _WITHOUT_LOOKING = (Reason.MAKER_FULL, Reason.ROUND_CLOSING)
 """Seats and the body's reader give these, and know nothing of the phone's other attempts."""
 _RETRY_WAIT_S = 2.0
 """A retry waits this long for the first attempt's commit, which comes sooner than its next try would."""
-_OF_THE_UPDATE = (Reason.DIGEST_MISMATCH, Reason.MAKER_FULL, Reason.KEY_REVOKED)
-"""With the final ones, the refusals of a whole body that are no failure of this server's."""
+_OF_THE_PHONE = (Reason.MAKER_FULL, Reason.KEY_REVOKED)
 
 Receive = Callable[[], AbstractAsyncContextManager[names.Bytes]]
 """Gives the whole body, until the block ends. The call itself may refuse."""
@@ -60,6 +60,11 @@ class Unsaved(NamedTuple):
 
 def _phone(ticket: Ticket) -> str:
     return phone_key(ticket.maker, ticket.phone)
+
+
+def _attempt() -> int:
+    """Each request has a task of its own. Keeping that would keep its body."""
+    return id(asyncio.current_task())
 
 
 def _stale(ticket: Ticket) -> Refusal:
@@ -124,12 +129,15 @@ class Uploads:
         state = self._tracker.state
         return bool(state and self._settling(state, ticket))
 
-    def expect_again(self, upload: Coming, ticket: Ticket) -> None:
-        """For an upload that is told to try again unread, though its whole body may be here."""
-        arrived, phone = self._arrived_in(ticket.round), _phone(ticket)
-        if ticket.round >= upload.first_round and phone not in arrived:
-            arrived.came(phone, 0.0, now_s())
-            arrived.let_go(phone, None, now_s())
+    def note_asking(self, ticket: Ticket) -> None:
+        self._arrived_in(ticket.round).heard(_phone(ticket), now_s())
+
+    def expect_again(self, upload: Coming, ticket: Ticket) -> Callable[[], None]:
+        """For an upload that is told to try again unread. Call the result if its body never came whole."""
+        arrived, phone, attempt = self._arrived_in(ticket.round), _phone(ticket), object()
+        if ticket.round >= upload.first_round:
+            arrived.expect(phone, attempt, upload.waited_s(now_s()), now_s())
+        return functools.partial(arrived.discount, phone, attempt)
 
     def identify(self, upload: Coming, ticket: Ticket) -> None:
         self._underway.identify(upload, ticket.round, _phone(ticket))
@@ -211,7 +219,7 @@ class Uploads:
                 raise _stale(ticket)
             holder = fate.holder
         if obstacle := self._obstacle(state, ticket):
-            if obstacle.reason in _OF_THE_UPDATE:
+            if obstacle.reason in _OF_THE_PHONE:
                 arrived.decided(phone)
             raise obstacle
         # A second body would be thrown away, and when commits are slow every phone would send one.
@@ -229,7 +237,7 @@ class Uploads:
 
     def is_wanted(self, ticket: Ticket) -> bool:
         """Whether a body that is still on its way could count. The phone is evidently there."""
-        self._arrived_in(ticket.round).heard(_phone(ticket), now_s())
+        self.note_asking(ticket)
         state = self._tracker.state
         return state is not None and state.book.number == ticket.round and self._is_in_time(state, ticket)
 
@@ -237,7 +245,7 @@ class Uploads:
         """Call this at the body's last byte, since it may wait long to be read back and hashed."""
         if self.is_wanted(ticket):
             waited_s = upload.waited_s(now_s()) if upload else 0.0
-            self._arrived_in(ticket.round).came(_phone(ticket), waited_s, now_s())
+            self._arrived_in(ticket.round).came(_phone(ticket), _attempt(), waited_s, now_s())
         if upload:
             self._underway.forget(upload)
 
@@ -284,8 +292,10 @@ class Uploads:
         try:
             yield
         except Refusal as refusal:
-            if refusal.reason.final or refusal.reason in _OF_THE_UPDATE:
+            if refusal.reason in _OF_THE_PHONE:
                 arrived.decided(phone)
+            elif refusal.reason.final or refusal.reason is Reason.DIGEST_MISMATCH:
+                arrived.discount(phone, _attempt())
             raise
         finally:
             state = self._tracker.state

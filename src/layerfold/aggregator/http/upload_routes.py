@@ -34,6 +34,10 @@ from layerfold.support.wire.connection import Connection
 _DIGEST = re.compile(r"[0-9a-f]{32}|[0-9a-f]{64}")
 _RATE_WINDOW_S = 10.0
 _BODIES_A_WINDOW = 10
+_TLS_RECORD_BYTES = 16 << 10
+"""OpenSSL may hold the start of one."""
+_SETBACKS = (Reason.UNAVAILABLE, Reason.BEHIND, Reason.DRAINING, Reason.IN_PROGRESS, Reason.RATE_LIMITED)
+"""An upload that is told one of these unread keeps its place in a close. `overloaded` gives it none."""
 
 
 def _extent(offset: str | None, size_bytes: int | None, most_bytes: int) -> tuple[int, int]:
@@ -104,10 +108,30 @@ class UploadRoutes:
         ):
             try:
                 return await self._screening.run_until_lifted(self._aggregator, screen_and_take)
-            except Late:
-                if not start.awaits_continue and (ticket := self._aggregator.notary.signed_ticket(token)):
-                    self._uploads.expect_again(upload, ticket)
+            except Exception as error:
+                is_setback = not isinstance(error, Refusal) or error.reason in _SETBACKS
+                if ticket := (known[0] if known else self._aggregator.notary.signed_ticket(token)):
+                    self._uploads.note_asking(ticket)
+                    if is_setback and not upload.has_reader:
+                        self._keep_its_place(ticket, upload, start, connection)
                 raise
+
+    def _keep_its_place(
+        self, ticket: tickets.Ticket, upload: Coming, start: BodyStart, connection: Connection | None
+    ) -> None:
+        """Whether the whole body had come shows only once the connection has been drained."""
+        early_bytes = len(start.take_early()) + (len(connection.take_over()) if connection else 0)
+        if start.awaits_continue and not (early_bytes or (connection and connection.has_unread())):
+            return
+        never_came = self._uploads.expect_again(upload, ticket)
+
+        def on_drained(dropped_bytes: int) -> None:
+            unseen_bytes = _TLS_RECORD_BYTES if self._aggregator.settings.tls else 0
+            if early_bytes + unseen_bytes + dropped_bytes < (start.size_bytes or 0):
+                never_came()
+
+        if connection:
+            connection.on_drained = on_drained
 
     async def _identify(self, token: str, digest: str) -> tuple[tickets.Ticket, UploadKey]:
         ticket = await self._aggregator.notary.ticket(token)
@@ -139,11 +163,10 @@ class UploadRoutes:
                 raise Refusal(Reason.SHORT_BODY, "the connection has ended")
             is_wanted = functools.partial(self._uploads.is_wanted, ticket)
             on_last_byte = functools.partial(self._uploads.note_whole, ticket, upload)
-            reader = BodyReader(
-                start, connection, self._aggregator.settings.idle_s, upload, is_wanted, on_last_byte
-            )
+            idle_s = self._aggregator.settings.idle_s
             async with contextlib.AsyncExitStack() as stack:
                 with self._arrivals.arriving(key, connection):
+                    reader = BodyReader(start, connection, idle_s, upload, is_wanted, on_last_byte)
                     receiving = self._bodies.receive(reader, key, offset_bytes, total_bytes)
                     body = await stack.enter_async_context(receiving)
                 yield body

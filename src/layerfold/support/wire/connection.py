@@ -63,7 +63,9 @@ class Connection(asyncio.Transport):
         self._unsent: list[bytes] = []
         self._flushing: asyncio.Task[None] | None = None
         self._is_watched = self._is_paused = self._is_taken = self._is_in_lane = self._is_closing = False
-        self._linger_until_s = 0.0
+        self._linger_until_s, self._dropped_bytes = 0.0, 0
+        self.on_drained: Callable[[int], None] | None = None
+        """Is told how many bytes `linger` dropped, with TLS's own, unless the connection is aborted."""
         self._moved: list[int] = []
         """By the last job, once it has ended."""
 
@@ -287,7 +289,7 @@ class Connection(asyncio.Transport):
         if not self._has_descriptor:
             return
         self._unsent.clear()
-        self._linger_until_s = 0.0
+        self._linger_until_s, self.on_drained = 0.0, None
         with contextlib.suppress(OSError):  # so that the kernel does not keep what is unsent
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         self._shut_down(socket.SHUT_RDWR)
@@ -311,13 +313,16 @@ class Connection(asyncio.Transport):
                 self._link, Job.DISCARD, sys.maxsize // 2, now_s, _LINGER_SILENCE_S, self._lingered
             )
         if self._is_taken and not self._link.has_ended:
-            self._link.receive([_INBOX], 1, 0)  # some clients end a body with a stray line
+            # Some clients end a body with a stray line.
+            self._dropped_bytes += self._link.receive([_INBOX], 1, 0)
         self._link.say_goodbye()
         self._has_descriptor = False
         self._socket.close()
+        if self.on_drained:
+            self.on_drained(self._dropped_bytes)
 
     def _lingered(self, count: int) -> None:
-        self._is_in_lane = False
+        self._is_in_lane, self._dropped_bytes = False, self._dropped_bytes + count
         if not count:
             self._linger_until_s = 0.0
         self._finish_closing()
