@@ -24,6 +24,7 @@ final class Client {
     private static final Duration PATIENCE = Duration.ofSeconds(30), UPLOAD_PATIENCE = Duration.ofMinutes(5);
     /** The same for a short call. It doubles with every third time-out, up to PATIENCE. */
     private static final long FIRST_PATIENCE_SECONDS = 4;
+    private static final String OWN_FILES = "/v1/files/";
     /** Another server may answer otherwise. After any other reason the same one is best: it may hold a cut upload's start. */
     private static final Set<String> ABOUT_ONE_SERVER = Set.of("behind", "overloaded", "draining", "unavailable", "maker_full");
 
@@ -103,7 +104,7 @@ final class Client {
         if (base.get("manifest").text().equals(manifestName) && base.get("version").whole() == seenVersion) return this.manifest;
         byte[] bytes;
         try {
-            bytes = download(invitation, base.get("manifest").text());
+            bytes = downloadManifest(invitation, base.get("manifest").text());
         } catch (Refusal refusal) {
             throw new Hopeless("the invitation's manifest: " + refusal.getMessage());
         }
@@ -136,23 +137,46 @@ final class Client {
     }
 
     byte[] download(Json invitation, String name) throws IOException, InterruptedException, Refusal, GeneralSecurityException {
-        Json suffix = invitation.get("files_suffix"); // Some CDNs cache only by extension.
-        String address = invitation.get("files_url").text() + name + (suffix.isNull() ? "" : suffix.text());
+        var held = new ByteArrayOutputStream();
+        return retrying(server -> getTheRest(server.resolve(address(invitation, name)), name, held, PATIENCE));
+    }
+
+    /** A check-in waits for this file, so it comes from the server itself if the CDN fails. */
+    private byte[] downloadManifest(Json invitation, String name) throws IOException, InterruptedException, Refusal, GeneralSecurityException {
+        if (invitation.get("files_url").text().equals(OWN_FILES)) return download(invitation, name);
         var held = new ByteArrayOutputStream();
         return retrying(server -> {
-            var request = HttpRequest.newBuilder(server.resolve(address)).timeout(PATIENCE);
-            if (held.size() > 0) request.header("Range", "bytes=" + held.size() + "-");
-            var transfer = new Transfer(trust.files, request.build());
-            int status = transfer.response.statusCode();
-            if (status != 200 && status != 206 && status != 416) throw refusal(transfer);
-            if (status != 206) held.reset();
-            transfer.readInto(held);
-            byte[] bytes = held.toByteArray();
-            if (name.endsWith("." + Blake3.hex(bytes))) return bytes;
-            // With no length, a cut answer looks whole. Asking for the rest tells: 416 means that there is none.
-            if (status == 416 || transfer.response.headers().firstValue("Content-Length").isPresent()) held.reset();
-            throw new IOException(name + " does not match its hash");
+            try {
+                return getTheRest(server.resolve(address(invitation, name)), name, held, Duration.ofSeconds(FIRST_PATIENCE_SECONDS));
+            } catch (IOException | Refusal ofCdn) {
+                try {
+                    return getTheRest(server.resolve(OWN_FILES + name), name, held, PATIENCE);
+                } catch (Hopeless own) { // A front end may pass no files.
+                    throw ofCdn;
+                }
+            }
         });
+    }
+
+    private static String address(Json invitation, String name) {
+        Json suffix = invitation.get("files_suffix"); // Some CDNs cache only by extension.
+        return invitation.get("files_url").text() + name + (suffix.isNull() ? "" : suffix.text());
+    }
+
+    private byte[] getTheRest(URI address, String name, ByteArrayOutputStream held, Duration patience)
+            throws IOException, InterruptedException, Refusal {
+        var request = HttpRequest.newBuilder(address).timeout(patience);
+        if (held.size() > 0) request.header("Range", "bytes=" + held.size() + "-");
+        var transfer = new Transfer(trust.files, request.build());
+        int status = transfer.response.statusCode();
+        if (status != 200 && status != 206 && status != 416) throw refusal(transfer);
+        if (status != 206) held.reset();
+        transfer.readInto(held);
+        byte[] bytes = held.toByteArray();
+        if (name.endsWith("." + Blake3.hex(bytes))) return bytes;
+        // With no length, a cut answer looks whole. Asking for the rest tells: 416 means that there is none.
+        if (status == 416 || transfer.response.headers().firstValue("Content-Length").isPresent()) held.reset();
+        throw new IOException(name + " does not match its hash");
     }
 
     /** Returns the receipt. */

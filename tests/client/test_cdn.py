@@ -1,5 +1,6 @@
 """Every download goes through the CDN, even one that caches only by extension."""
 
+import asyncio
 from collections import Counter
 
 import aiohttp
@@ -8,9 +9,10 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 
 from layerfold.aggregator.settings import AggregatorSettings
-from layerfold.client import Client
+from layerfold.client import Client, Timeouts, fetching
+from layerfold.client.servers import Servers, open_session
 from layerfold.errors import LayerfoldError
-from layerfold.protocol import tokens
+from layerfold.protocol import names, tokens
 from layerfold.protocol.messages import Profile
 from layerfold.support import config
 
@@ -43,6 +45,45 @@ async def test_invitations_releases_and_versions_all_use_the_cdn(start_cluster, 
                 await phone.download(getattr(answer, "target", answer), "float32")
     assert len(asked) == 4, "the manifest, the frozen tensors, an asset and the bundle"
     assert (set(asked.values()), set(misses.values())) == ({3}, {1})
+
+
+@pytest.mark.parametrize("fault", ["busy", "silent", "trickling", "spoiling"])
+async def test_check_in_and_latest_answer_while_the_cdn_is_down(start_cluster, fault):
+    async def edge(request):
+        if fault == "silent":
+            await asyncio.Event().wait()
+        if fault == "trickling":
+            await (answer := web.StreamResponse()).prepare(request)
+            for byte in await cluster.operator.file(request.match_info["name"].removesuffix(".bin")):
+                await answer.write(bytes([byte]))
+                await asyncio.sleep(0.2)
+        return web.Response(status=503 if fault == "busy" else 200, text="down")
+
+    app = web.Application()
+    app.router.add_get("/{name}", edge)
+    async with Server(app) as cdn:
+        cluster = await start_cluster(aggregator_settings={"files_url": str(cdn.make_url("/"))})
+        token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject="p")
+        phone, reader = (Client(cluster.urls, token, timeouts=Timeouts(first_s=1)) for _ in range(2))
+        async with phone, reader, asyncio.timeout(45):
+            answer, latest = await asyncio.gather(phone.check_in(Profile(2)), reader.latest())
+    assert answer.base == latest and phone.next_check_in_at
+
+
+async def test_a_manifest_waits_for_the_cdn_if_a_front_end_passes_no_files():
+    name, asked = names.version_file(0, "manifest", b"{}").name, Counter()
+
+    async def answer(request):
+        asked[place := request.match_info["place"]] += 1
+        status = 403 if place == "v1/files" else 503 if asked[place] < 5 else 200
+        return web.Response(status=status, body=b"{}")
+
+    app = web.Application()
+    app.router.add_get("/{place:cdn|v1/files}/{name}", answer)
+    async with Server(app) as front, open_session() as session:
+        servers, cdn = Servers([str(front.make_url(""))], session, Timeouts()), fetching.Source("/cdn/", "")
+        assert await fetching.fetch(servers, None, cdn, name, 100, may_fall_back=True) == b"{}"
+    assert asked == {"cdn": 5, "v1/files": 4}
 
 
 @pytest.mark.parametrize("url", ["cdn.example.com/files", "https://", "https://cdn.example.com/?key=1", ""])

@@ -58,7 +58,7 @@ def _timeout(servers: Servers) -> aiohttp.ClientTimeout:
 
 class _Download:
     def __init__(self, servers: Servers, source: Source, name: str, begun: Begun) -> None:
-        self._servers, self._path, self._name = servers, source.address(name), name
+        self._servers, self._source, self._name = servers, source, name
         self.buffer, self.held_bytes = begun
         self._furthest_bytes, self._fresh_starts = 0, 0
 
@@ -69,7 +69,20 @@ class _Download:
     async def is_whole(self) -> bool:
         return await asyncio.to_thread(names.matches, self._name, self.held)
 
-    async def attempt(self, url: str) -> None:
+    async def attempt_either(self, url: str) -> None:
+        """The CDN, briefly, and then the server itself."""
+        try:
+            with network_setbacks():
+                async with asyncio.timeout(self._servers.timeouts.first_s):
+                    return await self.attempt(url)
+        except Setback as of_cdn:
+            try:
+                await self.attempt(url, SERVERS_OWN)
+            except Setback as own:  # A front end may pass no files.
+                raise (of_cdn if own.hopeless else own) from None
+
+    async def attempt(self, url: str, source: Source | None = None) -> None:
+        address = urljoin(url + "/", (source or self._source).address(self._name))
         if self.held_bytes == len(self.buffer):
             self.held_bytes = 0
         if self.held_bytes < self._furthest_bytes and self._fresh_starts < _FRESH_STARTS:
@@ -78,7 +91,7 @@ class _Download:
         has_ended_a_pass = False
         try:
             with network_setbacks():
-                is_to_the_end = await self._get_the_rest(urljoin(url + "/", self._path))
+                is_to_the_end = await self._get_the_rest(address)
             if await self.is_whole():
                 return
             if not is_to_the_end and self.held_bytes < len(self.buffer):
@@ -136,6 +149,8 @@ async def fetch(
     name: str,
     most_bytes: int,
     begun: Begun | None = None,
+    *,
+    may_fall_back: bool = False,
 ) -> memoryview:
     if not isinstance(names.parse(name), names.VersionFileName):
         raise LayerfoldError(f"{name!r} is not the name of a version's file")
@@ -146,7 +161,9 @@ async def fetch(
             return download.held
     try:
         if not (begun and await download.is_whole()):
-            await servers.persist(download.attempt, servers.timeouts.transfer_patience_s)
+            has_two = may_fall_back and source.url != SERVERS_OWN.url
+            attempt = download.attempt_either if has_two else download.attempt
+            await servers.persist(attempt, servers.timeouts.transfer_patience_s)
     finally:
         if cache and download.held_bytes:
             await asyncio.to_thread(cache.write, name, download.held)

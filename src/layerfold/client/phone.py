@@ -203,9 +203,7 @@ class Client:
         _require_no_older(version, self.seen_version)
 
     async def _check(self, source: Invitation | VersionRef) -> None:
-        """An invitation is worth a download's patience. Any other answer can be asked for again."""
-        limit_s = self._timeouts.call_patience_s + self._timeouts.answer_s
-        async with asyncio.timeout(None if isinstance(source, Invitation) else limit_s):
+        async with asyncio.timeout(self._timeouts.call_patience_s + self._timeouts.answer_s):
             await self.manifest(source)
 
     async def version(self, number: int) -> VersionRef:
@@ -257,7 +255,9 @@ class Client:
     async def _unchecked(self, source: Invitation | VersionRef) -> memoryview:
         name, origin = _ref(source).manifest, await self._origin(source)
         try:
-            return await fetching.fetch(self._servers, self._cache, origin, name, _LONGEST_MANIFEST_BYTES)
+            return await fetching.fetch(
+                self._servers, self._cache, origin, name, _LONGEST_MANIFEST_BYTES, may_fall_back=True
+            )
         except LayerfoldError:
             self._files_source = None  # Nothing signs it, so it may have been spoiled.
             raise
