@@ -10,11 +10,11 @@ from msgspec.structs import replace
 
 from layerfold.client import Client
 from layerfold.client.comparing import compare
-from layerfold.protocol import records, tokens
-from layerfold.protocol.messages import Profile
+from layerfold.protocol import records, scored, tokens
+from layerfold.protocol.messages import Profile, VersionRef
 from layerfold.protocol.reasons import Refusal
-from layerfold.protocol.scores import BASE, Score
-from layerfold.storage import connect
+from layerfold.protocol.scores import BASE, Comparison, Score
+from layerfold.storage import connect, paging
 from layerfold.storage.interfaces import Transaction
 from tests.aggregator.phones import until
 
@@ -114,7 +114,7 @@ async def test_a_verdict_and_a_point_outlast_other_comparisons_retention_and_a_r
     await cli.text("retention", "--versions", 1, "--receipt-days", 0, "--yes")
 
     async def is_pruned():
-        return 4 not in [each.version for each in (await cluster.status()).history]
+        return 6 not in [each.version for each in (await cluster.status()).history]
 
     await until(is_pruned)
     assert [each["version"] for each in await cli.json("scores")] == [0, 1, 2]
@@ -169,12 +169,87 @@ async def test_a_comparison_that_another_replaced_does_not_take_its_result(cli, 
     await cli.text("pause")
     await cli.text("compare", 2)
     async with connect(worse_trial.storage_urls) as storage:
-        # A revert copies one that is still waiting, and another may then take its round.
+        # A rescue files one that is still waiting, and another may then take its round.
         seen = await storage.ledger.read(key := records.version_key(1))
         entry = seen.required(key, records.VersionEntry)
         [asked] = entry.comparisons
         newer, key = await worse_trial.operator.version(2), records.version_key(2)
-        other = replace(entry, ref=newer, comparisons=(replace(asked, candidate=newer),))
+        other = replace(entry, ref=newer, first_version=2, comparisons=(replace(asked, candidate=newer),))
         await storage.ledger.write(Transaction("operate", {}, {key: msgspec.json.encode(other)}))
     results = await worse_trial.operator.comparisons(2)
     assert [one.unreadable for one in results if one.comparison.round == asked.round] == [True]
+
+
+@pytest.mark.parametrize("how", ["release as candidate", "revert first", "empty round"])
+async def test_weights_that_were_found_worse_are_questioned_under_any_number(
+    cli, start_cluster, tiny_settings, how
+):
+    cli.use(cluster := await start_cluster(replace(tiny_settings, goal=9)))
+    await play(cluster)
+    await cli.text("release", 0)
+    if how == "revert first":
+        number = (await cli.json("revert", 1, "--yes"))["version"]
+    await cli.text("compare", *((0, "--against", 1) if how == "release as candidate" else (1,)))
+    await play(cluster)
+    if how != "revert first":
+        number = (await cli.json("revert", 1, "--yes"))["version"]
+    if how == "empty round":
+        await cli.text("end-round")
+        number += 1
+    assert "pass --yes" in await cli.error("release", 1)
+    assert "pass --yes" in await cli.error("release", number)
+    await cli.text("end-round")
+    await cli.text("pin", number)
+    for command in (["end-round"], ["end-round"], ["retention", "--versions=1", "--receipt-days=0", "--yes"]):
+        await cli.text(*command)
+
+    async def is_pruned():
+        async with connect(cluster.storage_urls) as storage:
+            entry = (await paging.version_entries(storage.ledger)).get(1)
+        return not (entry and entry.has_weights)
+
+    await until(is_pruned)
+    assert "pass --yes" in await cli.error("release", number)
+    await cli.text("backup", "kept")
+    cli.use(restored := await start_cluster(checkpoint=None))
+    await cli.text("restore", "kept")
+    await restored.ready()
+    assert "of 3 makers" in await cli.error("release", number)
+
+
+async def test_a_verdict_follows_weights_that_an_earlier_release_renumbered(cli, worse_trial):
+    number = (await cli.json("revert", 1, "--yes"))["version"]
+    async with connect(worse_trial.storage_urls) as storage:
+        entries = await paging.version_entries(storage.ledger)
+        old = {
+            records.version_key(v): msgspec.json.encode(replace(e, first_version=None))
+            for v, e in entries.items()
+        }
+        await storage.ledger.write(Transaction("operate", {}, old))
+    assert "worse for 2" in await cli.error("release", number)
+
+
+async def test_comparisons_with_no_result_push_out_no_verdict_and_do_not_pile_up(cli, worse_trial):
+    for _ in range(9):
+        await cli.text("compare", 1)
+        await cli.text("end-round")
+    assert "worse for 2" in await cli.error("release", 1, "--share", "99%")
+    assert len(await worse_trial.operator.comparisons(1)) == 3
+
+
+@pytest.mark.parametrize(
+    ("kept", "listed"), [(1, {1, 2, 4}), (2, {1, 2, 3, 4}), (6, {1, 2, 4, 6}), (5, {5, 6})]
+)
+def test_a_comparison_stays_listed_only_while_either_sides_weights_do(kept, listed):
+    refs = [VersionRef(version, f"v{version}", "") for version in range(7)]
+    entries = {
+        ref.version: records.VersionEntry(
+            ref=ref,
+            published_at=0,
+            has_weights=ref.version == kept,
+            has_receipts=False,
+            first_version=1 if ref.version == 6 else ref.version,
+        )
+        for ref in refs
+    }
+    assert scored.listed(entries, Comparison(4, refs[2], refs[1], 60, "average")).keys() == listed

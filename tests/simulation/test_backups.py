@@ -16,7 +16,7 @@ from layerfold.operator.backup_folder import Folder
 from layerfold.operator.rekey import with_new_keys
 from layerfold.operator.restore import fresh_number, restored_settings
 from layerfold.privacy.losses import Word
-from layerfold.protocol import records
+from layerfold.protocol import records, scored
 from layerfold.protocol.operator import Evaluation
 from layerfold.protocol.scores import Comparison, Score
 from layerfold.protocol.settings import Retention
@@ -286,6 +286,9 @@ def test_the_last_comparison_follows_its_weights_to_their_new_number(how, tmp_pa
         world.configure(comparison=(asked := Comparison(2, operator.round.base, first, 60, "float32")))
         with mock.patch.object(operator, "_resume"):
             await (operator.rescue() if how == "rescue" else restored(operator, await taken(operator)))
-        assert world.ledger.versions()[operator.round.base.version].comparisons == (asked,)
+        entries = world.ledger.versions()
+        assert operator.round.base.version > 2 and entries[operator.round.base.version].first_version == 1
+        assert entries[1].first_version == 1
+        assert scored.filed(entries[1], world.config.comparison).comparisons == (asked,)
 
     simulate(main)

@@ -145,7 +145,7 @@ class OperatorClient:
         return await self._order("POST", "/v1/admin/comparison", Comparison, message)
 
     async def comparisons(self, version: int) -> list[ComparisonResult]:
-        """Those in which it was the candidate, or the release was and it the other. The newest first."""
+        """Those of its weights, on either side and under any number. The newest first."""
         try:
             return await self._get(f"/v1/admin/comparisons/{version}", list[ComparisonResult])
         except Refusal as refusal:

@@ -11,7 +11,6 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator import early_makers
 from layerfold.protocol import records
 from layerfold.protocol.messages import VersionRef
-from layerfold.protocol.scores import Comparison
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot, Transaction
 
@@ -25,7 +24,7 @@ class FirstRound:
     write_files: Callable[[records.StorageMap], Awaitable[VersionRef]]
     """Stores all that the first version needs. It gives the same reference every time."""
     service_age_s: float = 0.0
-    comparisons: tuple[Comparison, ...] = ()
+    first_version: int = 0
     restore_revision: int = 0
     more_records: Mapping[str, bytes] = field(default_factory=dict)
 
@@ -69,7 +68,7 @@ class FirstRound:
             records.CONFIG: config,
             records.SECRETS: self.secrets,
             records.version_key(ref.version): records.VersionEntry(
-                ref=ref, published_at=now, service_age_s=age_s, comparisons=self.comparisons
+                ref=ref, published_at=now, service_age_s=age_s, first_version=self.first_version
             ),
         }
         encoded = {key: json.encode(record) for key, record in puts.items()}

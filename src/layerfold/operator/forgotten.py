@@ -17,7 +17,7 @@ from layerfold.privacy.record import dearest
 from layerfold.protocol import records, scored
 from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.protocol.scores import RoundScores
-from layerfold.protocol.weights import decode_manifest, signing_key
+from layerfold.protocol.weights import decode_manifest, first_version, signing_key
 from layerfold.storage import garbage, salvage
 from layerfold.storage.garbage import number_in
 from layerfold.support.tasks import each
@@ -65,7 +65,12 @@ async def versions(
     def entry_for(name: str) -> records.VersionEntry:
         # The ledger may also have forgotten a change of keys.
         ref = VersionRef(number_in(name), name, signing_key(secrets).sign(data[name]).hex())
-        return records.VersionEntry(ref=ref, published_at=time.time(), service_age_s=opened.service_age_s)
+        return records.VersionEntry(
+            ref=ref,
+            published_at=time.time(),
+            service_age_s=opened.service_age_s,
+            first_version=first_version(manifests[name]),
+        )
 
     old = [e for e in listed.values() if e.ref.version <= last.version and e.ref.manifest in manifests]
     kept = await _as_kept(source, [*old, *map(entry_for, marked + unmarked)], manifests)

@@ -23,7 +23,7 @@ from layerfold.protocol.maker_keys import require_own_keys
 from layerfold.protocol.messages import Manifest, Receipt, Unhonoured, VersionRef
 from layerfold.protocol.privacy import BudgetSettings, Loss, Settlement
 from layerfold.protocol.settings import RoundSettings
-from layerfold.protocol.weights import decode_manifest, sign_manifest, signing_key
+from layerfold.protocol.weights import decode_manifest, first_version, sign_manifest, signing_key
 from layerfold.storage import Cluster, membership, paging, salvage, transactions
 from layerfold.storage.garbage import number_in
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
@@ -90,7 +90,8 @@ async def finish(
     config = seen.required(records.CONFIG, records.Config)
     secrets = seen.required(records.SECRETS, records.Secrets)
     require_own_keys(trusted(operator_key), config.makers, secrets.keyring)
-    found = await forgotten.versions(source, listed, opened, secrets)
+    filed = {version: scored.filed(entry, config.comparison) for version, entry in listed.items()}
+    found = await forgotten.versions(source, filed, opened, secrets)
     changes = {
         records.version_key(version): json.encode(entry)
         for version, entry in found.entries.items()
@@ -107,8 +108,6 @@ async def finish(
     number = numbering.after_jump(used, time.time())
     was_published = opened.number in found.entries
     entry = await _store(blobs, seen, found.base, found.weights, found.known, number)
-    if origin := found.entries.get(found.base.version):
-        entry = replace(entry, comparisons=scored.filed(origin, config.comparison).comparisons)
     entry = entry if was_published else await _with_dropped(ledger, blobs, seen, entry)
     loss = _loss(opened, config, found.known, entry.ref)
     config = replace(
@@ -164,7 +163,9 @@ async def _store(
     ref, data = sign_manifest(renumbered(base, weights, known, number), secrets)
     await blobs.put({ref.manifest: data}, seen.required(records.STORAGE, records.StorageMap))
     age_s = current_round(seen).service_age_s
-    return records.VersionEntry(ref=ref, published_at=time.time(), service_age_s=age_s)
+    return records.VersionEntry(
+        ref=ref, published_at=time.time(), service_age_s=age_s, first_version=first_version(weights)
+    )
 
 
 async def _with_dropped(
@@ -227,9 +228,7 @@ async def settle(ledger: Ledger, blobs: Blobs, word: losses.Word) -> Settlement 
         if skips:
             base = decode_manifest(await blobs.get(opened.base.manifest))
             entry = await _store(blobs, seen, opened.base, base, base, latest)
-            key = records.version_key(opened.base.version)
-            origin = (await ledger.read(key)).required(key, records.VersionEntry)
-            entry = await _with_dropped(ledger, blobs, seen, replace(entry, comparisons=origin.comparisons))
+            entry = await _with_dropped(ledger, blobs, seen, entry)
             after = replace(after, release_floor=max(latest, config.release_floor))
             secrets = replace(secrets, lost_rounds=(*secrets.lost_rounds, (opened.number, latest)))
             more = {records.SECRETS: json.encode(secrets)}

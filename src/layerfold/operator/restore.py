@@ -15,7 +15,7 @@ from layerfold.operator.backup_folder import Index
 from layerfold.operator.first_round import FirstRound, refuse_if_it_has_a_model
 from layerfold.privacy import record
 from layerfold.privacy.blinding import new_salt
-from layerfold.protocol import numbering, records, scored, weights
+from layerfold.protocol import numbering, records, weights
 from layerfold.protocol.maker_keys import require_own_keys
 from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.protocol.privacy import Loss
@@ -129,7 +129,7 @@ async def restore(
         index.secrets.came_back(latest.version + 1, number),
         write_files,
         service_age_s=index.service_age_s,
-        comparisons=scored.filed(index.versions[-1], index.config.comparison).comparisons,
+        first_version=weights.first_version(manifest),
         restore_revision=await _write_history(ledger, index),
         more_records={records.RELEASE: json.encode(shipping)},
     ).open(ledger, blobs, patience_s)

@@ -85,7 +85,7 @@ def doubt(
     judged: dict[int, set[str]] = {}
     for result in results if version != release else ():
         candidate, against = result.comparison.candidate.version, result.comparison.against.version
-        if candidate != version and (candidate, against) != (release, version):
+        if version not in (candidate, against):
             continue
         other, good, bad = (
             (against, "better", "worse") if candidate == version else (candidate, "worse", "better")
@@ -93,7 +93,9 @@ def doubt(
         is_unproven = promotes and other == release and other not in judged and result.verdict != good
         since = judged.setdefault(other, set())
         harms = any(verdict_of(each) == bad for maker, each in result.makers.items() if maker not in since)
-        if harms or is_unproven or (result.unreadable and not since):
+        # A challenger that did not win, and was not shipped, says nothing against going back.
+        counts = candidate in (version, release) or result.verdict == "better"
+        if counts and (harms or is_unproven or (result.unreadable and not since)):
             return headline(result)
         since.update(result.makers)
     return None

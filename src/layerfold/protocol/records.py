@@ -144,8 +144,6 @@ class Revert(Struct, frozen=True):
     target: VersionRef
     last: tuple[Reverted, ...] = ()
     """The last few, ending with this one, for operators to see."""
-    comparisons: tuple[Comparison, ...] = ()
-    """The target's, which go with its weights."""
 
 
 class Config(Struct, frozen=True, kw_only=True):
@@ -396,8 +394,10 @@ class VersionEntry(Struct, frozen=True, kw_only=True):
     has_receipts: bool = True
     has_state: bool = True
     """The optimiser's state, which goes with the weights or sooner."""
+    first_version: int | None = None
+    """The first that had its weights. Releases up to 0.3.0 left it out."""
     comparisons: tuple[Comparison, ...] = ()
-    """Those in which its weights were the candidate, oldest first. The last of all is in the config."""
+    """Those in which it was the candidate, oldest first. The last of all is in the config."""
     has_scores: bool = True
     """Only a rescue clears this, when the file went with the lost disks."""
     unhonoured: FileRef | None = None

@@ -4,35 +4,42 @@ A round's scores are published with the version that it makes. So a version's po
 next one, and a comparison's result in those of its round.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
 from layerfold.protocol.records import VersionEntry
 from layerfold.protocol.scores import Comparison, ComparisonResult
 
-_KEPT_A_PAIR = 8
-
 
 def filed(entry: VersionEntry, asked: Comparison | None) -> VersionEntry:
     """With that comparison among its own, if it was the candidate."""
     if asked is None or asked.candidate.version != entry.ref.version or asked in entry.comparisons:
         return entry
-    every = sorted((*entry.comparisons, asked), key=lambda one: one.round)
-    dropped = [one for one in every if one.against.version == asked.against.version][:-_KEPT_A_PAIR]
-    return replace(entry, comparisons=tuple(one for one in every if one not in dropped))
+    return replace(entry, comparisons=tuple(sorted((*entry.comparisons, asked), key=lambda one: one.round)))
 
 
-def about(entry: VersionEntry, result: ComparisonResult) -> ComparisonResult:
-    """One of its own, under its own number. It may have taken both weights and comparisons from another."""
-    return replace(result, comparison=replace(result.comparison, candidate=entry.ref))
+def outdated(results: Sequence[ComparisonResult]) -> list[Comparison]:
+    """Of one pair's results, oldest first: those that are no maker's last word, and not the newest."""
+    found, judged = [], set[str]()
+    for index, result in enumerate(reversed(results)):
+        if index and not result.unreadable and judged.issuperset(result.makers):
+            found.append(result.comparison)
+        judged.update(result.makers)
+    return found
 
 
 def listed(entries: Mapping[int, VersionEntry], last: Comparison | None) -> dict[int, VersionEntry]:
-    """Those that keep weights or receipts, or the scores of one that does. `last` is the config's."""
+    """Those that keep weights or receipts, or the scores of weights that are kept. `last` is the config's."""
     kept = {version for version, entry in entries.items() if entry.has_weights or entry.has_receipts}
-    shippable = (filed(entry, last) for entry in entries.values() if entry.has_weights)
-    kept |= {version + 1 for version in kept} | {
-        one.round for entry in shippable for one in entry.comparisons
+    kept |= {version + 1 for version in kept}
+    first = {
+        version: version if entry.first_version is None else entry.first_version
+        for version, entry in entries.items()
     }
+    shippable = {first[version] for version, entry in entries.items() if entry.has_weights}
+    for one in (one for entry in entries.values() for one in filed(entry, last).comparisons):
+        pair = one.candidate.version, one.against.version
+        if not shippable.isdisjoint(first.get(version, version) for version in pair):
+            kept |= {*pair, one.round}
     return {version: entry for version, entry in entries.items() if version in kept}

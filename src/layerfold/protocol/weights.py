@@ -101,6 +101,12 @@ def decode_state(data: names.Bytes) -> dict[str, Floats]:
     }
 
 
+def first_version(manifest: Manifest) -> int:
+    """The first that had these weights. A revert, a restore or an empty round gives them a new number."""
+    files = (names.parse(layer.file("average").name) for layer in manifest.layers)
+    return max(file.version for file in files if isinstance(file, names.VersionFileName))
+
+
 def signing_key(secrets: Secrets) -> Ed25519PrivateKey:
     return Ed25519PrivateKey.from_private_bytes(secrets.manifest_key)
 

@@ -28,7 +28,7 @@ from layerfold.protocol.messages import (
 )
 from layerfold.protocol.privacy import UNCHOSEN
 from layerfold.protocol.tickets import phone_key
-from layerfold.protocol.weights import sign_manifest
+from layerfold.protocol.weights import decode_manifest, first_version, sign_manifest
 from layerfold.storage import transactions
 from layerfold.support import logs
 
@@ -140,9 +140,10 @@ async def publish(
     await tracker.blobs.put(blobs, view.storage)
     date_s, close_s = time.time(), now_s() - sealed_s
     age_s = view.round.service_age_s + now_s() - book.first_seen_s
-    entry = records.VersionEntry(ref=ref, published_at=date_s, service_age_s=age_s, close_s=close_s)
-    if older and view.config.revert:
-        entry = msgspec.structs.replace(entry, comparisons=view.config.revert.comparisons)
+    first = first_version(decode_manifest(blobs[ref.manifest]))
+    entry = records.VersionEntry(
+        ref=ref, published_at=date_s, service_age_s=age_s, close_s=close_s, first_version=first
+    )
     next_round = records.Round(
         base=ref,
         settings=view.config.settings,

@@ -1,20 +1,23 @@
 """Reads the phones' scores back, for operators and makers."""
 
 import asyncio
+import contextlib
 import copy
 import math
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple, Self
 
 import msgspec
+from msgspec.structs import replace
 
 from layerfold.aggregator.state.tracker import State, Tracker, now_s
 from layerfold.errors import Missing, Unavailable
 from layerfold.learning import scoring, trends
-from layerfold.protocol import records
+from layerfold.protocol import records, scored
+from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.operator import Baseline, Evaluation
 from layerfold.protocol.scores import Comparison, ComparisonResult, Rise, RoundScores, VersionScores
-from layerfold.protocol.weights import decode_manifest
+from layerfold.protocol.weights import decode_manifest, first_version
 from layerfold.storage import paging
 from layerfold.storage.interfaces import Span
 from layerfold.support.sharing import Memo
@@ -34,6 +37,7 @@ class ScoreReports:
         """Unless it `insists`, it does without what storage cannot give now, as the rest of a status must."""
         self._tracker, self._insists, self._turns = tracker, insists, asyncio.Semaphore(_READS_AT_ONCE)
         self._file, self._kept = Memo(self._load, _KEPT), Memo(self._load_kept, 1)
+        self._first = Memo(self._load_first_version, _KEPT)
         self._until_s = math.inf
 
     def until(self, at_s: float) -> Self:
@@ -95,6 +99,67 @@ class ScoreReports:
         asked = state.view.config.comparison
         return await self.result(state, asked) if asked else None
 
+    async def filed(
+        self, state: State, entry: records.VersionEntry, asked: Comparison
+    ) -> records.VersionEntry:
+        """With that comparison, and without those of the same pair that no longer say anything."""
+        entry = scored.filed(entry, asked)
+        if (
+            len(pair := [one for one in entry.comparisons if one.against.version == asked.against.version])
+            < 2
+        ):
+            return entry
+        outdated = scored.outdated(await asyncio.gather(*(self.result(state, one) for one in pair)))
+        return replace(entry, comparisons=tuple(one for one in entry.comparisons if one not in outdated))
+
+    async def comparisons(self, state: State, version: int) -> list[ComparisonResult]:
+        """Those of its weights under any number, the newest first.
+
+        The same weights are given one number in all of them: `version`, the release's, or their newest.
+        """
+        entries, config = await paging.version_entries(self._tracker.ledger), state.view.config
+        if version not in entries:
+            return []
+        every = [
+            one for entry in entries.values() for one in scored.filed(entry, config.comparison).comparisons
+        ]
+        sides = sorted(
+            {side for one in every for side in (one.candidate, one.against)}, key=lambda ref: ref.version
+        )
+        asked_about = [ref for ref in (state.view.shipping.target, entries[version].ref) if ref]
+        refs = [*sides, *asked_about]
+        found = await asyncio.gather(*(self._first_version(ref, entries.get(ref.version)) for ref in refs))
+        first = {ref.version: number for ref, number in zip(refs, found, strict=True)}
+        standing_for = {first[ref.version]: ref for ref in refs}
+
+        def renamed(side: VersionRef) -> VersionRef:
+            return (
+                side
+                if side.version in (ref.version for ref in asked_about)
+                else standing_for[first[side.version]]
+            )
+
+        async def result(one: Comparison) -> ComparisonResult:
+            named = replace(one, candidate=renamed(one.candidate), against=renamed(one.against))
+            return replace(await self.result(state, one), comparison=named)
+
+        own = (
+            one
+            for one in every
+            if first[version] in (first[one.candidate.version], first[one.against.version])
+        )
+        return await asyncio.gather(*map(result, sorted(own, key=lambda one: -one.round)))
+
+    async def _first_version(self, ref: VersionRef, entry: records.VersionEntry | None) -> int:
+        if entry is None:
+            return ref.version
+        if entry.first_version is not None:
+            return entry.first_version
+        with contextlib.suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(_PATIENCE_S):
+                return await self._first(ref.manifest)
+        return ref.version
+
     async def result(self, state: State, asked: Comparison) -> ComparisonResult:
         if asked.round >= state.book.number:
             return ComparisonResult(asked)
@@ -121,6 +186,10 @@ class ScoreReports:
         """The versions that have their weights. The key changes whenever those may."""
         entries = await paging.version_entries(self._tracker.ledger)
         return [version for version, entry in entries.items() if entry.has_weights]
+
+    async def _load_first_version(self, manifest: str) -> int:
+        async with self._turns:
+            return first_version(decode_manifest(await self._tracker.blobs.get(manifest)))
 
     async def _load(self, manifest: str) -> RoundScores:
         async with self._turns:

@@ -1,6 +1,5 @@
 """The operators' routes that ship, keep and revert versions. Sending one twice changes nothing more."""
 
-import asyncio
 import math
 import time
 from collections.abc import Awaitable, Callable
@@ -18,7 +17,7 @@ from layerfold.aggregator.http.score_reports import ScoreReports
 from layerfold.aggregator.state.tracker import State, now_s
 from layerfold.errors import LayerfoldError
 from layerfold.privacy import losses
-from layerfold.protocol import records, scored
+from layerfold.protocol import records
 from layerfold.protocol.messages import Release, VersionRef
 from layerfold.protocol.operator import Deletions, Reverted
 from layerfold.protocol.reasons import Reason, Refusal
@@ -170,8 +169,7 @@ class VersionRoutes:
             losses.require_that_round_may_end(view.config.loss, view.config.settings.budget)
             entry, kept = await self._archive.kept(asked.version)
             shown = (*(last.last if last else ()), Reverted(view.round.number, asked.version, time.time()))
-            compared = scored.filed(entry, view.config.comparison).comparisons
-            wanted = records.Revert(asked.id, view.round.number, entry.ref, shown[-_REVERTS_SHOWN:], compared)
+            wanted = records.Revert(asked.id, view.round.number, entry.ref, shown[-_REVERTS_SHOWN:])
             answer = {"version": wanted.round, "reverted_to": asked.version}
             return transactions.revert(view, kept, view.config, wanted), answer
 
@@ -199,7 +197,7 @@ class VersionRoutes:
             guards, last, entry = kept[0][1] | kept[1][1], view.config.comparison, None
             if last and last.round < book.number + is_late:
                 entry, guard = await self._archive.entry(last.candidate.version)
-                entry, guards = entry and scored.filed(entry, last), guard | guards
+                entry, guards = entry and await self._scores.filed(state, entry, last), guard | guards
             return transactions.compare(view, guards, replace(view.config, comparison=wanted), entry), wanted
 
         return json_answer(await make_change(request, make, "comparison"))
@@ -207,19 +205,7 @@ class VersionRoutes:
     async def comparisons(self, request: web.Request) -> web.Response:
         state, _ = await caller(request, "operator", "scorer", "viewer")
         version = whole_number(request.match_info["version"], "a version")
-        target = state.view.shipping.target
-        entries = [
-            (await self._archive.entry(one))[0] for one in {version, target.version if target else version}
-        ]
-        own = [
-            (entry, one)
-            for entry in filter(None, entries)
-            for one in scored.filed(entry, state.view.config.comparison).comparisons
-            if version in (entry.ref.version, one.against.version)
-        ]
-        own.sort(key=lambda pair: -pair[1].round)
-        results = await asyncio.gather(*(self._scores.result(state, one) for _, one in own))
-        return json_answer([scored.about(entry, one) for (entry, _), one in zip(own, results, strict=True)])
+        return json_answer(await self._scores.comparisons(state, version))
 
     async def deletions(self, request: web.Request) -> web.Response:
         """What would go under a change to the retention, or without the pin in `?unpin=`. Changes nothing."""
