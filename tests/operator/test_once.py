@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import time
 
 import aiohttp
 import pytest
@@ -12,8 +13,9 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from layerfold.errors import Unavailable
 from layerfold.operator.client import OperatorClient
 from layerfold.protocol import tokens
-from layerfold.protocol.operator import Evaluation, Score
+from layerfold.protocol.operator import Absence, Evaluation, Score
 from layerfold.protocol.reasons import Refusal
+from layerfold.storage import connect, transactions
 from tests.trust.callers import call, marked
 
 KEY = tokens.public_hex(Ed25519PrivateKey.generate())
@@ -123,6 +125,25 @@ async def test_a_copy_that_arrives_after_a_later_command_changes_nothing(relay):
         if (await state(cluster), logged(cluster, "operator")) != (before, lines):
             acted.append(name)
     assert acted == []
+
+
+async def test_a_late_copy_forgets_no_aggregator_that_has_gone_again(relay):
+    held = []
+
+    async def hold(send):
+        held.append(send)
+
+    async def leave():
+        async with connect(relay.cluster.storage_urls) as storage:
+            await storage.ledger.write(transactions.leave([], Absence("a/b", time.time(), "it was stopped")))
+
+    await leave()
+    relay.on_command = hold
+    await relay.client.forget_aggregator("a/b")
+    assert not (await relay.cluster.status()).absent
+    await leave()
+    await held.pop()()
+    assert (await relay.cluster.status()).absent
 
 
 async def test_a_command_that_was_refused_or_given_up_does_not_act_later(relay):

@@ -1,6 +1,7 @@
 """The metrics and their alert rules, and what `status` remembers of servers and backups."""
 
 import asyncio
+import json
 import re
 import shutil
 import subprocess
@@ -71,6 +72,10 @@ async def test_servers_that_have_gone_or_keep_restarting_are_remembered(cli, sta
     assert "has gone" in await cli.error("nodes", "forget", stays.name)
     await cli.text("nodes", "forget", goes.name)
     assert (await cluster.status()).absent == []
+    [line] = (
+        one for one in map(json.loads, stays.log_path.read_text().splitlines()) if one["event"] == "operator"
+    )
+    assert line["key_id"] and line["changes"] == {"absent.aggregator-1": {"from": True, "to": False}}
     for _ in range(3):
         await node.kill()
         await node.start()

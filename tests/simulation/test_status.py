@@ -45,15 +45,56 @@ async def test_one_aggregator_that_is_cut_off_does_not_say_that_rounds_have_stop
     await asyncio.sleep(2)
     own, other = await status_of(first), await status_of(second)
     assert not own.stalled and own.waiting_for.startswith("Waiting for phones")
-    assert "Aggregator aggregator-0 cannot reach b, c" in (warning := own.warnings[0])
+    assert "Aggregator aggregator-0 cannot reach b, c" in own.warnings[0]
     assert not any("node b" in each for each in own.warnings)
     merged = survey.merged([own, other])
-    assert merged.storage == other.storage and warning in merged.warnings
+    assert merged.storage == other.storage and not merged.stalled
+    assert (
+        "Aggregator aggregator-0 cannot reach b, c, though others can: mend its network." in merged.warnings
+    )
 
     second.crash()
     await asyncio.sleep(40)
     alone = await status_of(first)
     assert alone.stalled and "Mend the network to b, c" in alone.waiting_for
+
+
+@simulated
+async def test_nodes_that_have_just_died_are_not_said_to_be_reached_by_others(world):
+    servers = await world.start()
+    await asyncio.sleep(2)
+    for server in servers:
+        hide_nodes(server, "b", "c")
+    statuses = [await status_of(server) for server in servers]
+    merged = survey.merged(statuses)
+    assert merged.stalled and "Rounds have stopped" in merged.waiting_for
+    assert not any("cannot reach" in each for each in merged.warnings)
+    assert not any("others can" in each for status in statuses for each in status.warnings)
+
+
+@simulated
+async def test_a_lost_aggregator_is_missed_though_another_has_its_name(world):
+    def started(address):
+        server = world.new_server(0)
+        server.link.listen = lambda name, answer: listen(server, name, answer, address)
+        return server
+
+    async def listen(server, name, answer, address):
+        return replace(await type(server.link).listen(server.link, address, answer), name=name)
+
+    [first], second = await world.start(servers=1), started("there")
+    await asyncio.sleep(5)
+    assert "2 aggregators are named aggregator-0" in (await status_of(first)).warnings[0]
+    second.crash()
+    await asyncio.sleep(20)
+    assert [one.name for one in (await status_of(first)).absent] == ["aggregator-0"]
+    first.crash()
+    first = world.new_server(0)
+    await asyncio.sleep(20)
+    assert len((await status_of(first)).absent) == 1
+    started("elsewhere")
+    await asyncio.sleep(5)
+    assert not (await status_of(first)).absent
 
 
 @simulated
@@ -153,6 +194,19 @@ async def test_the_forecast_counts_receipts_until_they_expire(world):
     assert 0 < status.disks_full_in_s < 86_400
     world.configure(retention=Retention(versions=2, receipt_days=0))
     assert (await status_of(server)).disks_full_in_s is None
+
+
+@simulated
+async def test_the_forecast_counts_every_file_that_goes_with_the_weights(world):
+    [server] = await world.start(1)
+    status, manifest = await play(world, server, acme=4), server.core.tracker.state.book.base
+    weights = [
+        file.size_bytes
+        for layer in manifest.layers
+        for file in layer.weights()
+        if file.name.startswith("v1-")
+    ]
+    assert status.history[-1].new_bytes == sum(weights) + manifest.learning.size_bytes
 
 
 @simulated

@@ -259,3 +259,12 @@ def test_a_new_authority_that_was_cut_short_can_be_finished(folder):
     (folder / "hosts/s1/cluster.key").unlink()
     certs(folder)
     handshake(identity(folder / "hosts/s2"), identity(folder / "hosts/s1"), "s2")
+
+
+def test_a_peer_address_that_was_taken_out_stays_out(tmp_path):
+    certs(tmp_path, storage=["s1"], aggregators=["a1"])
+    path = tmp_path / "hosts/a1/aggregator.toml"
+    edited = {key: value for key, value in toml(path).items() if key != "peer_address"}
+    path.write_text(tomli_w.dumps(edited))
+    certs(tmp_path)
+    assert toml(path) == edited

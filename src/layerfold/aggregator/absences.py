@@ -14,13 +14,22 @@ KEYS = under(records.ABSENT, limit=100)
 _REMEMBERED_S = 7 * 86_400
 
 
+def _named(name: str, view: View) -> int:
+    """One that has restarted is listed twice for a moment, at one address."""
+    return len({member.address for member in view.members.values() if member.name == name})
+
+
+def of(name: str, why: str, view: View | None) -> Absence:
+    """`view` is from before it went."""
+    return Absence(name, time.time(), why, max(1, _named(name, view)) if view else 1)
+
+
 def current(snapshot: Snapshot, view: View, date_s: float) -> list[Absence]:
     """A record stays when its aggregator returns, and is overwritten when it goes again."""
-    present = {member.name for member in view.members.values()}
     return [
         absence
         for absence in snapshot.decoded_under(records.ABSENT, Absence).values()
-        if absence.name not in present and date_s - absence.since < _REMEMBERED_S
+        if _named(absence.name, view) < absence.among and date_s - absence.since < _REMEMBERED_S
     ]
 
 

@@ -4,12 +4,11 @@ import asyncio
 import contextlib
 import logging
 import math
-import time
 from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from layerfold.aggregator import metrics
+from layerfold.aggregator import absences, metrics
 from layerfold.aggregator.in_force import InForce
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
@@ -18,7 +17,6 @@ from layerfold.aggregator.state.view import View
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.privacy import choice
 from layerfold.protocol import records
-from layerfold.protocol.operator import Absence
 from layerfold.storage import outage, transactions
 from layerfold.storage.interfaces import Transaction
 from layerfold.storage.messages import STRANGER
@@ -160,7 +158,8 @@ class Presence:
     async def leave(self, why: str = "it was stopped") -> None:
         """Spare the others the wait before they fence this aggregator."""
         with contextlib.suppress(Unavailable):
-            absence = Absence(self._settings.name, time.time(), why)
+            state = self._tracker.state
+            absence = absences.of(self._settings.name, why, state.view if state else None)
             await self._tracker.ledger.write(transactions.leave(self._former_ids, absence))
 
     async def police(self, me: Incarnation, view: View, may_lead: bool) -> None:
@@ -177,7 +176,7 @@ class Presence:
         for member in left_s:
             if left_s[member] <= 0:
                 name = view.members[member].name
-                absence = Absence(name, time.time(), "it fell silent, so look at its log and start it")
+                absence = absences.of(name, "it fell silent, so look at its log and start it", view)
                 if await ledger.write(transactions.fence(view, me.guard, member, absence)):
                     logs.event(logger, "fenced", logging.WARNING, incarnation=member, name=name)
         if view.leader:

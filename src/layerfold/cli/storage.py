@@ -159,10 +159,9 @@ def forget(
     json: JsonOption = False,
 ) -> None:
     """Stop warning of an aggregator that is gone for good. Otherwise that takes a week."""
-    from layerfold.cli._operator import load, show, with_storage
-    from layerfold.operator.survey import forget_aggregator
+    from layerfold.cli._operator import show, with_aggregators
 
-    with_storage(load(config), lambda ledger, _: forget_aggregator(ledger, name))
+    with_aggregators(config, lambda client: client.forget_aggregator(name))
     show(
         json,
         {"forgotten": name},

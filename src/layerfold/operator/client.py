@@ -101,6 +101,9 @@ class OperatorClient:
     async def revoke_key(self, maker: str, key_id: str) -> None:
         await self._command("DELETE", _key_path(maker, key_id))
 
+    async def forget_aggregator(self, name: str) -> None:
+        await self._command("DELETE", f"/v1/admin/absent/{quote(name, safe='')}")
+
     async def deletions(self, changes: Mapping[str, Any], unpin: int | None = None) -> Deletions:
         """What `change_retention(changes)` or `unpin` would delete."""
         query = "" if unpin is None else f"?unpin={unpin}"

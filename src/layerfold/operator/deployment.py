@@ -198,13 +198,15 @@ def _write_settings(
     path: Path, first: Table, following: Callable[[Hosts], Table], old: Hosts, new: Hosts
 ) -> None:
     """An existing file keeps the operator's edits, and changes only as far as the hosts have."""
-    settings, was = config.read_toml(path) if path.exists() else first, following(old)
+    settings, was = config.read_toml(path) if path.exists() else first | following(new), following(old)
     if old == Hosts():  # Nothing says which values are edits, so the lists are written anew.
         was = {key: now for key, now in following(new).items() if isinstance(now, str)}
     after = settings | {
-        key: _followed(settings.get(key), was.get(key), now) for key, now in following(new).items()
+        key: _followed(settings.get(key), was.get(key), now)
+        for key, now in following(new).items()
+        if key in settings or was.get(key) != now
     }
-    if after != settings:
+    if after != settings or not path.exists():
         files.write(path, tomli_w.dumps(after).encode())
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec import Struct
@@ -13,10 +14,10 @@ from layerfold.operator import catalogue
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.settings import OperatorSettings
 from layerfold.protocol import records
-from layerfold.protocol.operator import Absence, NodeHealth, Status
+from layerfold.protocol.operator import NodeHealth, Status
 from layerfold.protocol.reasons import Refusal
-from layerfold.storage import connect, outage, transactions
-from layerfold.storage.interfaces import Ledger, Snapshot, under
+from layerfold.storage import connect, outage
+from layerfold.storage.interfaces import Ledger, Snapshot
 from layerfold.support import tls
 
 _ANSWER_S, _LAST_ANSWER_S = 8.0, 0.5
@@ -98,15 +99,20 @@ async def _enough_answers(asked: Mapping[str, asyncio.Task[Answer]]) -> dict[str
 
 
 def _have_all_spoken(statuses: Sequence[Status]) -> bool:
-    heard = {status.answered_by for status in statuses}
+    heard = Counter(status.answered_by for status in statuses)
     return any(
-        status.aggregators and heard >= {one.name for one in status.aggregators} for status in statuses
+        status.aggregators and heard >= Counter(one.name for one in status.aggregators) for status in statuses
     )
 
 
 def merged(statuses: Sequence[Status]) -> Status:
     """The status of the aggregator that reaches most, with a warning for each that misses a live node."""
     best = max(statuses, key=_knowledge)
+    if _have_all_spoken(statuses) and (why := outage.cannot_store(best.storage)):
+        # Each has just looked for itself, which their beats will show only in some seconds.
+        alone = outage.one_misses(best.answered_by, outage.unreached(best.storage))
+        others = [each for each in best.warnings if each != alone]
+        best = replace(best, waiting_for=why, stalled=True, warnings=others)
     return replace(best, warnings=[*best.warnings, *_partial_views(statuses)])
 
 
@@ -150,10 +156,3 @@ def _explain(snapshot: Snapshot) -> tuple[str, int | None]:
         "One that runs says why below. Start the others with `systemctl start layerfold-aggregator`."
     )
     return why, current.base.version
-
-
-async def forget_aggregator(ledger: Ledger, name: str) -> None:
-    gone = (await ledger.read(under(records.ABSENT))).decoded_under(records.ABSENT, Absence)
-    if name not in gone:
-        raise LayerfoldError(f"no aggregator named {name!r} has gone: see `layerfold status`")
-    await ledger.write(transactions.forget([name]))

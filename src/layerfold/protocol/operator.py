@@ -66,6 +66,8 @@ class Absence(Struct, frozen=True):
     name: str
     since: float
     why: str
+    among: int = 1
+    """How many had that name then. It is missed while fewer have it."""
 
 
 class LastBackup(Struct, frozen=True):

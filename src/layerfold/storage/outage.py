@@ -43,6 +43,14 @@ def one_is_cut_off(aggregator: str, nodes: Sequence[str]) -> str:
     return f"Aggregator {aggregator} cannot reach {', '.join(nodes)}, though others can: mend its network."
 
 
+def one_misses(aggregator: str, nodes: Sequence[str]) -> str:
+    """By that aggregator, which cannot know whether the others have looked since."""
+    return (
+        f"Aggregator {aggregator} cannot reach {', '.join(nodes)}, and others have not reported that. "
+        "Start any that is down, or else mend its network."
+    )
+
+
 def cannot_store(nodes: Sequence[NodeHealth]) -> str | None:
     """What stops rounds although the ledger can be read, if anything does."""
     if why := _cannot_write(nodes):

@@ -134,14 +134,18 @@ def beat(
     return Transaction("beat", me, puts | ({records.CLOCK: encode(clock)} if clock else {}))
 
 
+def _absent_key(absence: Absence) -> str:
+    return records.ABSENT + absence.name + (f"/{absence.among}" if absence.among > 1 else "")
+
+
 def _noted(absence: Absence) -> dict[str, bytes]:
-    return {records.ABSENT + absence.name: encode(absence)}
+    return {_absent_key(absence): encode(absence)}
 
 
 def fence(seen: Seen, me: Guards, member: str, absence: Absence) -> Transaction:
     guards = me | unchanged(seen, records.BEAT + member)
     puts = _noted(absence) | _NEW_ROSTER
-    return Transaction("fence", guards, puts, _keys_of([member]), records.ABSENT + absence.name)
+    return Transaction("fence", guards, puts, _keys_of([member]), _absent_key(absence))
 
 
 def leave(my_ids: Iterable[str], absence: Absence) -> Transaction:

@@ -95,6 +95,7 @@ def make_app(aggregator: Aggregator, uploads: UploadRoutes, downloads: Downloads
         ("PATCH", "/v1/admin/retention", operators.retention),
         ("PUT", "/v1/admin/makers/{maker}/keys/{key}", operators.add_key),
         ("DELETE", "/v1/admin/makers/{maker}/keys/{key}", operators.revoke_key),
+        ("DELETE", "/v1/admin/absent/{name}", operators.forget),
         ("POST", "/v1/admin/retention/deletions", versions.deletions),
         ("GET", "/v1/admin/release", versions.shipping),
         ("POST", "/v1/admin/release", versions.release),

@@ -62,6 +62,9 @@ def _values(state: State, transaction: Transaction) -> dict[str, dict[str, Any]]
         if key in transaction.puts:
             before, after = map(msgspec.json.decode, (msgspec.json.encode(old), transaction.puts[key]))
             found |= config.differences(before, after, name)
+    for gone in transaction.deletes:
+        if isinstance(gone, str) and gone.startswith(records.ABSENT):
+            found[f"absent.{gone.removeprefix(records.ABSENT)}"] = {"from": True, "to": False}
     return {path: change for path, change in found.items() if not path.endswith((".history", ".signature"))}
 
 

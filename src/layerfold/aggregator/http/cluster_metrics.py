@@ -37,9 +37,8 @@ class ClusterMetrics:
 
 
 def _servers(status: Status) -> Iterator[Metric]:
-    up = {one.name: False for one in status.absent} | {
-        one.name: not one.trouble for one in status.aggregators
-    }
+    down = [one.name for one in status.absent] + [one.name for one in status.aggregators if one.trouble]
+    up = {one.name: True for one in status.aggregators} | dict.fromkeys(down, False)
     yield _by("aggregator", "aggregator_up", "0 if it has gone, or is not ready.", up)
     starts = {node.name: node.recent_starts for node in status.storage}
     yield _by("node", "storage_recent_starts", "Starts in the last ten minutes.", starts)

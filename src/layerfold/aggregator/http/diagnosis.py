@@ -28,9 +28,9 @@ def none_ready(members: Sequence[AggregatorHealth]) -> str | None:
     return None
 
 
-def is_cut_off(name: str, members: Sequence[AggregatorHealth], storage: Sequence[NodeHealth]) -> bool:
-    """This aggregator cannot store for want of nodes, while another that beats says that it can."""
-    ages_s = (one.clock_ahead_s for one in members if one.name != name and not one.trouble)
+def is_cut_off(others: Sequence[AggregatorHealth], storage: Sequence[NodeHealth]) -> bool:
+    """This aggregator cannot store for want of nodes, while another that beats has no trouble so far."""
+    ages_s = (one.clock_ahead_s for one in others if not one.trouble)
     answering = [replace(node, fault=None) if node.fault == "down" else node for node in storage]
     is_for_want_of_nodes = bool(outage.cannot_store(storage)) and not outage.cannot_store(answering)
     return is_for_want_of_nodes and any(age_s is not None and abs(age_s) < _LIVE_BEAT_S for age_s in ages_s)

@@ -18,14 +18,14 @@ _HORIZON_S = 3650 * DAY_S
 
 def new_bytes(manifest: Manifest) -> int:
     """Optimiser state is left out, because the old goes as the new comes."""
-    files = [file for layer in manifest.layers for file in layer.weights()]
-    return sum(file.size_bytes for file in files if number_in(file.name) == manifest.version)
+    files = [manifest.learning, *(file for layer in manifest.layers for file in layer.weights())]
+    return sum(file.size_bytes for file in filter(None, files) if number_in(file.name) == manifest.version)
 
 
 def record_bytes(manifest: Manifest, manifest_bytes: int) -> int:
     record = manifest.round
     files = [*record.receipts, record.scores, record.unhonoured] if record else []
-    return manifest_bytes + sum(file.size_bytes for file in files if file)
+    return manifest_bytes + sum(file.size_bytes for file in filter(None, files))
 
 
 def _versions_after(rounds: float, retention: Retention) -> float:

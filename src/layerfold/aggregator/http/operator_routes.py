@@ -15,11 +15,11 @@ from layerfold.models.checkpoint import check_update_limits
 from layerfold.privacy import choice, losses, worth
 from layerfold.protocol import records, tokens
 from layerfold.protocol.maker_keys import with_maker_key, without_maker_key
-from layerfold.protocol.operator import Evaluation
+from layerfold.protocol.operator import Absence, Evaluation
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.settings import RoundSettings, check_reachable
 from layerfold.storage import transactions
-from layerfold.storage.interfaces import Transaction
+from layerfold.storage.interfaces import Transaction, under
 
 
 def _terms(settings: RoundSettings) -> object:
@@ -125,6 +125,18 @@ class OperatorRoutes:
 
         answer = {"maker": maker, "key_id": key_id}
         return await self._configure(request, change, lambda _: answer, f"maker {maker}")
+
+    async def forget(self, request: web.Request) -> web.Response:
+        name = request.match_info["name"]
+
+        async def make(_: State) -> tuple[Transaction, object]:
+            seen = await self._aggregator.tracker.ledger.read(under(records.ABSENT))
+            known = seen.decoded_under(records.ABSENT, Absence)
+            if not (gone := [key for key, absence in known.items() if absence.name == name]):
+                raise LayerfoldError(f"no aggregator named {name!r:.80} has gone: see `layerfold status`")
+            return transactions.forget(gone), {"forgotten": name}
+
+        return json_answer(await make_change(request, make, f"aggregator {name}"))
 
     async def evaluation(self, request: web.Request) -> web.Response:
         evaluation = await json_body(request, Evaluation)

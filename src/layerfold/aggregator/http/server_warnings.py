@@ -1,6 +1,7 @@
 """Names each server that is gone or unwell, and what helps. No I/O."""
 
 import statistics
+from collections import Counter
 from collections.abc import Iterator, Sequence
 
 from layerfold.protocol.operator import Absence, AggregatorHealth, NodeHealth
@@ -16,7 +17,7 @@ def warnings(
     storage: Sequence[NodeHealth],
     cut_off: str | None = None,
 ) -> list[str]:
-    """`cut_off` names the aggregator that answers, if others reach the nodes that it cannot."""
+    """`cut_off` names the aggregator that answers, if it alone reports that most nodes are out of reach."""
     found = [f"Aggregator {one.name} is not ready: {one.trouble}." for one in aggregators if one.trouble]
     found += [
         f"On aggregator {one.name}, {words}. It is tried again, and the log has the details. "
@@ -29,8 +30,14 @@ def warnings(
         f"If it is gone for good, run `layerfold nodes forget {one.name}`."
         for one in absent
     ]
+    named = Counter(name for name, _ in {(one.name, one.peer_address) for one in aggregators})
+    found += [
+        f"{count} aggregators are named {name}, so they cannot be told apart. Give each its own `name`."
+        for name, count in named.items()
+        if count > 1
+    ]
     if cut_off:
-        found.append(outage.one_is_cut_off(cut_off, outage.unreached(storage)))
+        found.append(outage.one_misses(cut_off, outage.unreached(storage)))
     for node in storage:
         role = outage.kind_of(node).capitalize()
         if node.recent_starts >= RESTARTS:

@@ -122,7 +122,9 @@ class Reporter:
         )
         useless = worth.objection(view.config.settings, book.base.privacy, book.base.layout)
         name, revert = self._aggregator.settings.name, view.config.revert
-        is_cut_off = diagnosis.is_cut_off(name, members, storage)
+        is_cut_off = diagnosis.is_cut_off(
+            [one for one in members if not me or one.incarnation != me.id], storage
+        )
         obstacle = None if is_cut_off else outage.cannot_store(storage) or diagnosis.none_ready(members)
         return Status(
             version=book.base.version,
