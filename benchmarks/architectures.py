@@ -23,6 +23,7 @@ from transformers.models.auto.modeling_auto import MODEL_FOR_CAUSAL_LM_MAPPING_N
 
 from layerfold.client import Model
 from layerfold.client.training import Trainer
+from layerfold.client.training_names import Binding
 from layerfold.errors import LayerfoldError
 from layerfold.models.layers import Patterns
 from layerfold.models.sources import open_checkpoint
@@ -130,6 +131,8 @@ async def round_trip(reference, folder, batch):
     manifest, layout = await write_version_0(files, None, checkpoint), checkpoint.layout
     module = type(reference).from_pretrained(folder / "in")
     trainer = Trainer(module, layout, loss_of(module), rate=RATE)
+    buffers = Binding(module, layout).buffers
+    assert not buffers, f"private rounds would be refused for {buffers}"
     for parameter in module.parameters():
         parameter.detach().add_(1)
     trainer.load(checkpoint.tensors)
