@@ -14,7 +14,7 @@ from benchmarks.long_study import text
 from benchmarks.long_study.model import BLOCKS, LAYERS, Trained
 from benchmarks.long_study.released import Released
 from benchmarks.server import Plan, Server
-from layerfold.learning import probe
+from layerfold.learning import choice, probe
 from layerfold.protocol.messages import CountedLayer, Profile, Receipt
 from layerfold.protocol.recipe import RecipeSettings
 from layerfold.protocol.settings import RoundSettings
@@ -35,8 +35,8 @@ class Run(Plan, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fi
     phones: int = 5000
     score_every: int = 50
     rule: Literal["ours", "released"] = "ours"
-    choice: Literal["priced", "importance", "all"] = "priced"
-    """By prices and battery, also by each phone's own gradient norms, or every layer on every phone."""
+    choice: Literal["importance", "priced", "all"] = "importance"
+    """By prices, battery and each phone's own gradient, by the first two, or every layer on every phone."""
     recomputing: float = float(RecipeSettings().recompute)
     shuffled: float = 0.0
     """These two are `Population`'s."""
@@ -140,28 +140,42 @@ class Training:
         policy, layers = self.server.policy, range(LAYERS)
         prices = np.array([policy.prices(*kind, (), late=False) for kind in self.fleet.kinds])[kinds]
         prices += [*battery_costs(BLOCKS), 0]
-        if self.run.choice == "importance":
-            prices -= np.log(self.model.train(tokens, np.ones(prices.shape), np.ones(LAYERS)).norms)
         weights = np.array(
             [[policy.weight(*kind, layer, 1) for layer in layers] for kind in self.fleet.kinds]
         )
-        weights = weights[kinds] * self.choose(kinds, prices)
         clips = np.array([policy.clip(layer) for layer in layers]) / PHONE_RATE
         probes = [
             meter.direction() if (meter := policy.meter(layer)) else np.zeros_like(total)
             for layer, total in enumerate(self.server.totals)
         ]
-        trained = self.model.train(
-            tokens, weights, clips, np.concatenate(probes), *self._push(number, kinds, clips)
-        )
+        terms = np.concatenate(probes), *self._push(number, kinds, clips)
+        if self.run.choice == "importance" and self.run.rule == "ours":
+            weights, trained = self._by_importance(kinds, tokens, prices, weights[kinds], clips, terms)
+        else:
+            weights = weights[kinds] * self.choose(kinds, prices)
+            trained = self.model.train(tokens, weights, clips, *terms)
         for total, found in zip(self.server.totals, self.model.by_layer(trained.total), strict=True):
             total[:] = np.nan_to_num(found) * PHONE_RATE
         self.server.close(self._receipts(kinds, weights, trained))
 
-    def choose(self, kinds: np.ndarray, prices: np.ndarray) -> np.ndarray:
+    def _by_importance(self, kinds, tokens, prices, weights, clips, terms) -> tuple[np.ndarray, Trained]:
+        """A phone scales its delta before the servers clip it, so the kernel gets both as one factor."""
+        known = [self.server.policy.usual_norms(maker) or np.zeros(LAYERS) for maker, _ in self.fleet.kinds]
+        is_reached = np.arange(LAYERS) >= self.fleet.reaches[kinds, None]
+        norms = self.model.train(tokens, is_reached, clips, None, *terms[1:]).norms
+        plain, luck = np.where(is_reached, -prices, -np.inf), self.rng.gumbel(size=prices.shape)
+        ranked = plain + np.log(choice.importance(norms * PHONE_RATE, np.array(known)[kinds]))
+        weights = weights * self.choose(kinds, -ranked, luck)
+        scales = choice.chance_ratios(plain, ranked, luck, self.fleet.budgets[kinds, None])
+        shares = weights * np.minimum(scales, clips / norms)
+        trained = self.model.train(tokens, shares, np.full(LAYERS, np.inf), *terms)
+        return weights, trained._replace(norms=trained.norms * scales, agreements=trained.agreements * scales)
+
+    def choose(self, kinds: np.ndarray, prices: np.ndarray, luck: np.ndarray | None = None) -> np.ndarray:
         """`layerfold.learning.choice.choose`, for all phones at once."""
         is_reached = np.arange(LAYERS) >= self.fleet.reaches[kinds, None]
-        scores = np.where(is_reached, self.rng.gumbel(size=prices.shape) - prices, -np.inf)
+        luck = self.rng.gumbel(size=prices.shape) if luck is None else luck
+        scores = np.where(is_reached, luck - prices, -np.inf)
         least = np.take_along_axis(np.sort(scores), LAYERS - self.fleet.budgets[kinds, None], axis=1)
         return (scores >= least) & np.isfinite(scores)
 

@@ -41,7 +41,7 @@ RUNS: dict[str, dict[str, Any]] = {
 """To the fields of `Run`. In the `unreached` ones no phone recomputes."""
 USUAL = list(RUNS)
 RUNS |= {
-    "importance": {"choice": "importance"},
+    "priced": {"choice": "priced", "rounds": LONG},
     **{
         f"push_swing_{size}": {"push": size, "push_swings": True, "rounds": PUSHED} for size in (0.03, 0.1, 1)
     },

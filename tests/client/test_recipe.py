@@ -29,7 +29,7 @@ async def test_the_client_follows_the_recipe_in_its_invitation(start_cluster, ti
         trained_from, real = await client.download(invitation), await client.download(invitation.base)
         receipt = await client.submit(invitation, deltas, 3)
         assert await client.submit(invitation, deltas, 3) == receipt
-    assert msgspec.to_builtins(invitation.recipe) == msgspec.to_builtins(recipe)
+    assert msgspec.to_builtins(invitation.recipe) == msgspec.to_builtins(replace(recipe, importance=False))
     weight = tiny_checkpoint.tensors["blocks.0.weight"]
     np.testing.assert_equal(real.tensors["blocks.0.weight"], weight)
     np.testing.assert_equal(trained_from.tensors["blocks.0.weight"], weight.astype(ml_dtypes.bfloat16))
@@ -58,3 +58,18 @@ def test_int8_keeps_values_far_below_its_step_on_average():
 def test_a_stored_recipe_no_longer_asks_for_int8():
     stored = msgspec.convert({"wire": "int8", "importance": False}, RecipeSettings)
     assert (stored.wire, stored.importance) == ("int4", False)
+
+
+async def test_importance_is_asked_for_in_a_way_that_older_phones_pass_over(
+    start_cluster, tiny_settings, tiny_checkpoint
+):
+    cluster = await start_cluster(replace(tiny_settings, goal=1, quorum=1, max_maker_share=1))
+    for number, usual in (1, ()), (2, (0, 1)):
+        token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject=f"p{number}")
+        async with Client(cluster.urls, token) as client, asyncio.timeout(60):
+            while getattr(invitation := await client.check_in(Profile(9)), "round", 0) < number:
+                await asyncio.sleep(0.05)
+            assert invitation.usual_norms[:2] == usual and not invitation.recipe.importance
+            layers = enumerate(tiny_checkpoint.layout.layers)
+            deltas = {index: index * np.eye(1, each.size, dtype=np.float32)[0] for index, each in layers}
+            await client.submit(invitation, deltas, 1)

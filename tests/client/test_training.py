@@ -14,7 +14,7 @@ from benchmarks.standin_phone import peak_bytes
 from layerfold.client.training import Trainer
 from layerfold.client.training_budget import Device, measure
 from layerfold.errors import LayerfoldError
-from layerfold.learning.choice import choose
+from layerfold.learning.choice import choose, corrections, importance
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.recipe import Recipe
 from layerfold.sim.standin import model as standin
@@ -57,15 +57,19 @@ def assert_untouched(model):
 def test_streamed_probe_equals_a_full_probe_and_then_plain_sgd(seed, recompute):
     trainer, profile = make_trainer(recompute=recompute), Profile(3, reach=seed)
     prices = np.random.default_rng(seed).normal(size=9).tolist()
-    deltas = trainer.choose_and_train(BATCHES, profile, prices, 8, np.random.default_rng(seed))
-
     probed = standin.StandIn(SHAPE)
     probed.loss(BATCHES[0]).backward()
     norms = [float(flat(probed, layer, "grad").norm()) for layer in range(9)]
+    usual = np.random.default_rng(9).lognormal(-1.6, 1, 9) * norms
+    deltas = trainer.choose_and_train(BATCHES, profile, prices, 8, np.random.default_rng(seed), True, usual)
+
     same_draws = np.random.default_rng(np.random.default_rng(seed).integers(2**63))
-    assert sorted(deltas) == choose(LAYOUT, profile, prices, norms, 8, same_draws)
+    odds = importance(norms, usual / (0.1 * 4**0.5))
+    scales = corrections(profile, prices, odds, 8, copy.deepcopy(same_draws))
+    assert sorted(deltas) == choose(LAYOUT, profile, prices, odds, 8, same_draws)
+    assert any(abs(scales[layer] - 1) > 0.05 for layer in deltas)
     for layer, expected in plain_sgd(deltas).items():
-        np.testing.assert_allclose(deltas[layer], expected, atol=1e-6)
+        np.testing.assert_allclose(deltas[layer] / scales[layer], expected, atol=1e-6)
     assert_untouched(trainer.module)
 
 
@@ -188,7 +192,7 @@ def test_a_private_round_gets_its_layers_whatever_the_text():
 
 def test_the_invitations_rate_and_steps_beat_the_programs():
     invitation = SimpleNamespace(
-        prices=FREE, max_layers=8, recipe=Recipe(rate=0.02, steps=4), private_layers=()
+        prices=FREE, max_layers=8, recipe=Recipe(rate=0.02, steps=4), private_layers=(), usual_norms=()
     )
     deltas = make_trainer(rate=5).follow(invitation, Profile(2, 7), BATCHES * 3)
     torch.testing.assert_close(deltas, plain_sgd([7, 8], rate=0.02), atol=1e-6, rtol=0)
@@ -197,12 +201,20 @@ def test_the_invitations_rate_and_steps_beat_the_programs():
 def test_without_importance_a_phone_goes_by_prices_and_luck_alone():
     trainer, profile = make_trainer(), Profile(2)
     invitation = SimpleNamespace(
-        prices=FREE, max_layers=8, recipe=Recipe(importance=False), private_layers=()
+        prices=FREE, max_layers=8, recipe=Recipe(importance=False), private_layers=(), usual_norms=()
     )
     for seed in range(5):
         luck = np.random.default_rng(int(np.random.default_rng(seed).integers(2**63)))
         chosen = trainer.follow(invitation, profile, BATCHES[:1], np.random.default_rng(seed))
         assert sorted(chosen) == choose(trainer.layout, profile, FREE, None, 8, luck)
+
+
+def test_a_phone_prefers_the_layer_whose_gradient_is_far_above_the_usual():
+    trainer, rng = make_trainer(), np.random.default_rng(0)
+    invitation = SimpleNamespace(
+        prices=FREE, max_layers=8, recipe=Recipe(), private_layers=(), usual_norms=(1.0,) * 7 + (1e-12, 1.0)
+    )
+    assert sum(7 in trainer.follow(invitation, Profile(1, 7), BATCHES[:1], rng) for _ in range(60)) > 45
 
 
 def test_another_threads_warning_filters_cannot_hide_a_reentrant_checkpoint():

@@ -5,12 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.admission_model import Cluster, Fleet, play
-from layerfold.learning.choice import choose
 from layerfold.privacy import noised_scores
-from layerfold.protocol.messages import Profile
 from layerfold.protocol.scores import BASE, Score
-from layerfold.protocol.settings import RoundSettings
-from tests.learning.test_makers import ANY, LAYOUT, Crowd
+from tests.learning.test_makers import ANY, Crowd
 from tests.simulation.test_recall import QUICK
 
 
@@ -41,15 +38,6 @@ def test_one_phone_in_a_thousand_keeps_the_low_layers_fed_from_the_third_round()
     assert not any(one.starved for one in play(cluster, fleet, 60))
 
 
-@pytest.mark.xfail(reason="importance biases which phones train a layer, and long runs stall", strict=True)
-def test_a_layers_trainers_stand_for_phones_whose_gradients_differ_within_one_maker():
-    rng, kinds = np.random.default_rng(0), ([2, 1, 1], [1, 2, 1])
-    firsts = [
-        sum(choose(LAYOUT, Profile(1), [0] * 3, norms, 1, rng) == [0] for _ in range(1000)) for norms in kinds
-    ]
-    assert firsts[0] < 1.2 * firsts[1]
-
-
 @pytest.mark.xfail(reason="a maker with text of its own can lean as one that pushes does", strict=True)
 def test_an_honest_maker_whose_text_is_far_from_the_others_keeps_its_weight():
     server, rng = Crowd().server, np.random.default_rng(0)
@@ -70,8 +58,3 @@ def test_a_small_makers_first_private_point_is_right_on_average():
     within = noised_scores.base_range(None)
     points = [noised_scores.figures(reports, None, within, 5, noised)[0] for _ in range(300)]
     assert np.mean([each.loss.mean for each in points if each]) == pytest.approx(3, abs=0.2)
-
-
-@pytest.mark.xfail(reason="with importance a long run drifted, so it is off", strict=True)
-def test_by_default_phones_rank_layers_by_their_gradients():
-    assert RoundSettings().recipe.importance

@@ -1,7 +1,9 @@
+import copy
+
 import numpy as np
 import pytest
 
-from layerfold.learning.choice import choose
+from layerfold.learning.choice import choose, corrections, importance
 from layerfold.protocol.layout import Layer, Layout
 from layerfold.protocol.messages import Profile
 
@@ -34,3 +36,21 @@ def test_layers_with_no_usable_norm_come_last_but_still_fill_the_budget():
     rng, norms = np.random.default_rng(0), [np.nan, 1e-20, 0, np.inf]
     assert choose(LAYOUT, Profile(1), [0, 30, 0, 0], norms, 8, rng) == [1]
     assert len(choose(LAYOUT, Profile(3), [0] * 4, norms, 8, rng)) == 3
+
+
+@pytest.mark.parametrize("profile", [Profile(1), Profile(2), Profile(2, 1), Profile(9)])
+def test_importance_changes_who_trains_a_layer_and_not_what_a_phone_adds_to_it(profile):
+    rng, prices, odds = np.random.default_rng(0), [0.5, 0, -1, 0], importance([9, 1, 0.5, 0], [1, 2, 1, 1])
+    plain, taken, added = np.zeros((3, 4))
+    for _ in range(draws := 4000):
+        plain[choose(LAYOUT, profile, prices, odds > 0, 8, rng)] += 1 / draws
+        scales = corrections(profile, prices, odds, 8, copy.deepcopy(rng))
+        for layer in choose(LAYOUT, profile, prices, odds, 8, rng):
+            taken[layer] += 1 / draws
+            added[layer] += scales[layer] / draws
+    np.testing.assert_allclose(added, plain, atol=0.04)
+    assert profile.reach or profile.budget > 2 or taken[0] > 1.5 * plain[0]
+
+
+def test_importance_is_bounded_and_needs_a_usual_norm():
+    assert importance([1e30, 1e-30, 4, 4, 0], [1, 1, 1, 0, 1]).tolist() == [3, 1 / 3, 2, 1, 0]

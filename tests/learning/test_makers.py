@@ -180,3 +180,30 @@ def test_a_maker_is_not_cut_for_leaning_on_a_block_that_reach_holds_back():
         return policy.weight("m0", ANY, 2, 1) / policy.weight("m1", ANY, 2, 1)
 
     assert weight(reach=0) < 0.5 and weight(reach=1) == 1
+
+
+@pytest.mark.parametrize(("signs", "is_cut"), [((1, -1, 0), False), ((1, 1, 0), True)])
+def test_leans_that_cancel_between_layers_count_for_less_than_a_push(signs, is_cut):
+    """An honest maker is often served by one block at the cost of the next."""
+    state = replace((server := Story(2).server).state, makers={}, coverage={})
+    receipts = [
+        Receipt(1, f"m{maker}", "", "", 1, ANY, (counted,))
+        for maker in range(9)
+        for layer in (0, 1, 2) * 25
+        for counted in [CountedLayer(layer, 0.03, 256, 0.0, 0, 1 + 280 * (maker == 0) * signs[layer])]
+    ]
+    for _ in range(30):
+        state = Policy(state, LAYOUT, server.settings).advance(receipts, {})
+    policy = Policy(state, LAYOUT, server.settings)
+    assert (policy.weight("m0", ANY, 2, 1) < policy.weight("m1", ANY, 2, 1)) == is_cut
+
+
+def test_by_default_a_makers_phones_are_told_its_own_usual_norms():
+    story = Story()
+    story.round(15, times=2)
+    state, settings, usual = story.server.state, story.server.settings, np.linalg.norm(WANTED)
+    policy = Policy(state, LAYOUT, settings)
+    assert policy.usual_norms("odd") == pytest.approx((2 * usual, 0, 0), rel=0.01)
+    assert policy.usual_norms("honest-0") == pytest.approx((usual,) * 3, rel=0.01)
+    off = replace(settings, recipe=replace(settings.recipe, importance=False))
+    assert policy.usual_norms("new") == Policy(state, LAYOUT, off).usual_norms("odd") == ()

@@ -5,7 +5,7 @@ import itertools
 import numpy as np
 import pytest
 
-from layerfold.learning.choice import choose
+from layerfold.learning.choice import choose, importance
 from layerfold.learning.policy import Policy
 from layerfold.learning.state import initial_state
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
@@ -25,7 +25,8 @@ def counts_by_round(fleet, layers, quorum, rounds=40, norms=None, seed=0):
         for number, profile in enumerate(profiles):
             maker = "abc"[number % 3]
             prices = policy.prices(maker, profile, (), late=False)
-            chosen = choose(layout, profile, prices, norms and norms(rng), 8, rng)
+            odds = norms and importance(norms(rng), policy.usual_norms(maker) or 0)
+            chosen = choose(layout, profile, prices, odds, 8, rng)
             counted = tuple(CountedLayer(layer, 1.0, 1, 0.0, 0) for layer in chosen)
             receipts.append(Receipt(1, maker, "", "", 4, profile, counted))
         counts.append(np.bincount([each.layer for r in receipts for each in r.layers], minlength=layers))
@@ -69,3 +70,13 @@ def test_gradients_that_differ_a_thousand_times_between_layers_starve_none():
         return np.geomspace(1e-3, 1, 12) * rng.lognormal(0, 0.5, 12)
 
     assert (counts_by_round({0: 24, 3: 76}, 12, 12, norms=norms) >= 12).mean(axis=0).min() >= 0.95
+
+
+def test_layers_with_a_small_gradient_are_filled_once_phones_begin_to_use_them():
+    calls = itertools.count()
+
+    def norms(rng):
+        low = (next(calls) >= 8 * 90) / 160
+        return np.repeat([low, 1], [3, 9]) * rng.lognormal(0, 0.5, 12)
+
+    assert (counts_by_round({0: 18, 3: 72}, 12, 7, norms=norms) >= 7).mean(axis=0).min() >= 0.95

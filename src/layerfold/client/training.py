@@ -19,7 +19,7 @@ from layerfold.client.threads import stop_if_cancelled
 from layerfold.client.training_gradients import Forward
 from layerfold.client.training_names import Binding
 from layerfold.errors import LayerfoldError
-from layerfold.learning.choice import choose
+from layerfold.learning import choice
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.recipe import Recipe
@@ -94,9 +94,8 @@ class Trainer(Generic[Batch]):
             if layers := invitation.private_layers:
                 return self._train_privately(batches[: recipe.steps], layers)
             terms = invitation.prices, invitation.max_layers, rng or np.random.default_rng()
-            return self.choose_and_train(
-                batches[: recipe.steps], profile, *terms, importance=recipe.importance
-            )
+            steps = batches[: recipe.steps]
+            return self.choose_and_train(steps, profile, *terms, usual_norms=invitation.usual_norms)
 
     def choose_and_train(
         self,
@@ -106,28 +105,38 @@ class Trainer(Generic[Batch]):
         max_layers: int,
         rng: np.random.Generator,
         importance: bool = True,
+        usual_norms: Sequence[float] = (),
     ) -> Deltas:
         """Probe the first batch, choose layers that `profile` affords, and take one step a batch.
 
-        Without `importance`, the probe only rules out layers that have no gradient.
+        `importance` prefers the layers whose gradient stands out from the invitation's `usual_norms`, and
+        scales their deltas to make up for it. Without both, the probe only rules out those that have none.
         """
         if not batches:
             raise LayerfoldError("there is no batch to train on")
         if profile.reach >= len(self.parameters):
             raise LayerfoldError(f"reach is {profile.reach}, and the top layer is {len(self.parameters) - 1}")
         seed = int(rng.integers(2**63))
+        # Steps on different batches add up about as a random walk does.
+        usual = np.divide(
+            usual_norms if importance and len(usual_norms) else 0, self.rate * len(batches) ** 0.5
+        )
 
         def best(norms: list[float]) -> list[int]:
-            odds = norms if importance else [float(0 < norm < math.inf) for norm in norms]
-            return choose(self.layout, profile, prices, odds, max_layers, np.random.default_rng(seed))
+            odds = choice.importance(norms, usual)
+            return choice.choose(self.layout, profile, prices, odds, max_layers, np.random.default_rng(seed))
 
         reachable = range(profile.reach, len(self.parameters))
         with self.training(reachable):
-            layers = self._probe(batches[0], reachable, best)
+            layers = best(norms := self._probe(batches[0], reachable, best))
             for index in set(reachable) - set(layers):
                 for parameter in self.parameters[index]:
                     parameter.requires_grad_(False).grad = None
             if deltas := self._descend(batches[1:], layers):
+                odds = choice.importance(norms, usual)
+                scales = choice.corrections(profile, prices, odds, max_layers, np.random.default_rng(seed))
+                for index, delta in deltas.items():
+                    delta *= scales[index]
                 return deltas
         raise LayerfoldError(f"the loss depends on no layer from {profile.reach} up")
 
@@ -200,8 +209,8 @@ class Trainer(Generic[Batch]):
                     break
         return found
 
-    def _probe(self, batch: Batch, reachable: range, best: Callable[[list[float]], list[int]]) -> list[int]:
-        """Rank the layers as their gradients arrive, and keep only the gradients of those in the lead.
+    def _probe(self, batch: Batch, reachable: range, best: Callable[[list[float]], list[int]]) -> list[float]:
+        """Each layer's norm. Ranks the layers as their gradients arrive, and keeps only those in the lead.
 
         A layer that has fallen out of the lead never returns to it. So the probe holds one layer's
         gradient more than the budget, and still serves as the first step.
@@ -240,7 +249,7 @@ class Trainer(Generic[Batch]):
                 hook.remove()
         for index in list(awaited):  # The loss did not use one of its parameters.
             rank(index)
-        return best(norms)
+        return norms
 
     def _descend(self, batches: Sequence[Batch], layers: Collection[int]) -> Deltas:
         """Step with the gradients in hand, and then once for each batch.

@@ -22,7 +22,9 @@ USUAL_LEANS = 2.5
 """A maker may lean so many times as far as the median maker does."""
 CHANCE = 4.0
 """Or so many deviations of its phones' luck."""
-FREE_LEAN = 0.015
+FREE_LEAN = 0.013
+CANCELLED_SHARE = 0.5
+"""So much counts of the leans that cancel between layers. An honest maker's do, or its loss would run off."""
 SURPLUS_OVER_NOISE = 0.3
 """The most that pushes beyond those bounds may add to a round's mean, as a share of its noise."""
 _LONGEST, _LENGTH_STEPS = 16, 256
@@ -86,14 +88,17 @@ def remembered(leans: Reals, variances: Reals, new_leans: Reals, new_variances: 
 
 
 def trust(leans: Reals, variances: Reals) -> Reals:
-    """By maker: how far it may lean over how far it does, and at most 1, by the root mean square.
+    """By maker: how far it may lean over how far it does, and at most 1.
 
     This is one number for all layers. With a maker cut on some, the others would pull against those for ever.
     """
     layers = np.count_nonzero((leans != 0) | (variances > 0), axis=1)
     if np.count_nonzero(layers) < LEAST_MAKERS:
         return np.ones(len(leans))
-    lean, chance = (np.sqrt(each.sum(axis=1) / np.maximum(layers, 1)) for each in (leans**2, variances))
+    mean, square, variance = (
+        each.sum(axis=1) / np.maximum(layers, 1) for each in (leans, leans**2, variances)
+    )
+    lean, chance = np.sqrt(mean**2 + CANCELLED_SHARE**2 * (square - mean**2)), np.sqrt(variance)
     bound = np.maximum(max(FREE_LEAN, USUAL_LEANS * float(np.median(lean[layers > 0]))), CHANCE * chance)
     return np.asarray(bound / np.maximum(lean, bound))
 

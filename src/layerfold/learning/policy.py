@@ -56,6 +56,11 @@ class Policy:
         self._weight_per_example = min(max(WEIGHT_PER_EXAMPLE, least), MAX_WEIGHT / self._max_examples)
         self._factors = weighting.factors(state.coverage, by_device=learning.weights == "device")
         self._credits = votes.credits(state.makers, state.median_norms)
+        self._usual_norms = {
+            name: tuple(float(f"{norm:.3g}") for norm in maker.norms)
+            for name, maker in state.makers.items()
+            if settings.recipe.importance
+        }
         self._meters = {
             index: Meter(layout.layers[index], pace.probe)
             for index, pace in self._paces.items()
@@ -74,6 +79,10 @@ class Policy:
             price - LATE_DISCOUNT * (count < self._quorum)
             for price, count in zip(prices, by_layer, strict=True)
         ]
+
+    def usual_norms(self, maker: str) -> tuple[float, ...]:
+        """What a phone measures its gradients' importance against. Empty to go by prices alone."""
+        return self._usual_norms.get(maker, ())
 
     def weight(self, maker: str, profile: Profile, layer: int, examples: int) -> int:
         if self._learning.weights == "examples":

@@ -80,6 +80,8 @@ class Invitation(Struct, frozen=True, tag_field="status", tag="invited"):
     compare: Compare | None = None
     budget: Bound | None = None
     """None unless the round is private."""
+    usual_norms: tuple[float, ...] = ()
+    """Asks for gradient importance. By layer: the norm of a usual delta of this maker, or 0 if unknown."""
 
 
 class CountedLayer(Struct, frozen=True, omit_defaults=True, gc=False):

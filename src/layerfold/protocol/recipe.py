@@ -33,7 +33,8 @@ class Recipe(Struct, frozen=True, kw_only=True):
     recompute: bool = True
     """Whether a phone should run blocks again on its way back, if it then reaches deeper ones."""
     importance: bool = True
-    """Whether a phone should also prefer the layers on which its own gradient is large."""
+    """Invitations say false, and ask with their `usual_norms`. Phones up to release 0.3.0 take true to mean
+    their bare norms, with which training drifts (`journal/importance-by-default.md`)."""
 
     # A later server may name a type that this release lacks. Every server has float32.
     @property
@@ -53,9 +54,8 @@ class RecipeSettings(Recipe, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     wire: NamedWire = "int4"
     factors: bool = True
     precision: TrainingPrecision = "int6"
-    importance: bool = False
-    """It has gained nothing in any run, and made a long one drift (`journal/importance-by-default.md`).
-    Try it where most phones have hardly any gradient on most layers."""
+    importance: bool = True
+    """Whether a phone should also prefer the layers on which its own gradient is unusually large."""
 
     def __post_init__(self) -> None:
         """Earlier releases stored and offered `int8`, which has twice the bytes of `int4` and more error."""

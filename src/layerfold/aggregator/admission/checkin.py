@@ -9,6 +9,8 @@ import functools
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from layerfold.aggregator import metrics
 from layerfold.aggregator.admission import lots
 from layerfold.aggregator.admission.gate import Admission
@@ -187,11 +189,12 @@ class Desk:
             max_layers=len(layers) or book.settings.max_layers,
             files_url=cdn_url or OWN_FILES,
             files_suffix=suffix,
-            recipe=book.settings.recipe,
+            recipe=replace(book.settings.recipe, importance=False),
             next_check_in_s=round(wait_s, 3),
             private_layers=layers,
             budget=Bound(private.budget.epsilon, private.budget.delta) if private else None,
             compare=await self._compare(state, caller.maker),
+            usual_norms=() if private else book.policy.usual_norms(caller.maker),
         )
 
     async def _compare(self, state: State, maker: str) -> Compare | None:
