@@ -166,6 +166,38 @@ async def test_a_write_that_landed_on_one_damaged_member_alone_is_not_confirmed(
         await until(lambda: "ledger_set_aside" in rotten.log.read_text())
 
 
+async def test_a_member_that_missed_a_write_answers_no_read_from_the_past(tmp_path, monkeypatch):
+    async with Rig(tmp_path, 3) as rig:
+        rotten, sound, _ = rig.nodes
+        right = await misread_a_revision(rig, rotten) ^ 64
+        await rig.set({"gone": b"1"})
+        publish = Transaction("publish", {"x": right}, {"x": b"2", "new": b"3"}, ["gone"])
+        assert await LedgerClient(rig.peers, only=sound.url).write(publish)
+
+        async def values(key, after=None):
+            reader = preferring(rig, rotten, monkeypatch)
+            found = await until(lambda: reader.read(key, after=after))
+            return [entry.value for entry in found.entries.values()]
+
+        assert await asyncio.gather(values("x"), values("new"), values("gone")) == [[b"2"], [b"3"], []]
+        assert await values("new", Transaction("beat", {}, {"beat": b"1"})) == [b"3"]
+
+
+async def test_a_write_that_only_a_damaged_member_refused_is_known_to_have_landed(tmp_path, monkeypatch):
+    async with Rig(tmp_path, 3) as rig:
+        right = await misread_a_revision(rig, rig.nodes[0]) ^ 64
+        publish = Transaction("publish", {"x": right}, {"x": b"2"}, witness="x")
+        landed = await preferring(rig, rig.nodes[0], monkeypatch).write(publish)
+        assert landed == (await until(lambda: rig.ledger.read("x"))).revision_of("x")
+
+
+async def test_a_client_whose_list_is_old_finds_a_second_member(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        kept, gone = rig.nodes[0], (Node(rig, name) for name in ("gone", "too"))
+        rig.peers.use(records.StorageMap({node.name: node.url for node in (kept, *gone)}))
+        assert (await until(lambda: rig.ledger.read(records.STORAGE), 20)).entries
+
+
 async def test_every_member_comes_to_have_a_vote_on_the_copies(tmp_path):
     async def all_are_original():
         return all([(await node.info()).report.original for node in rig.nodes])

@@ -13,10 +13,10 @@ from typing import NamedTuple
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
-from layerfold.storage import checksums, gateway, messages
+from layerfold.storage import gateway, messages
 from layerfold.storage.client.peers import Down, Peers, Rejected
 from layerfold.storage.client.second_opinion import SecondOpinion
-from layerfold.storage.interfaces import Snapshot, Span, Transaction, under
+from layerfold.storage.interfaces import Entry, Snapshot, Span, Transaction, under
 
 DEADLINE_S = 5.0
 PATIENCE_S = 0.6
@@ -44,6 +44,8 @@ class _Vouched(NamedTuple):
     endpoint: str = ""
     until_s: float = 0.0
     at_most_until_s: float = 0.0
+    listed: records.StorageMap | None = None
+    """The client's own list at the time."""
 
 
 class LedgerClient:
@@ -64,10 +66,9 @@ class LedgerClient:
         self._vouched: dict[str, _Vouched] = {}
         self._confirmed: set[int] = set()
         """Hashes of records without a checksum that two members have given alike."""
-        self._second_opinion = SecondOpinion(self._call)
-        self._names: dict[str, str] = {}
-        self._barred_until_s: dict[str, float] = {}
-        """Members that may have applied a write which the others refused. A read would find it there."""
+        self._second_opinion = SecondOpinion(self._call, self._doubt, lambda: self._patience_s() / 2)
+        self._fellows: dict[str, list[str]] = {}
+        """Each node's fellow voters by its own list, since this client needs an answer to renew its own."""
         self._recent_s: deque[float] = deque([0.0] * 5, maxlen=5)
 
     async def read(self, *keys: str | Span, after: Transaction | None = None) -> Snapshot:
@@ -76,46 +77,61 @@ class LedgerClient:
         # version is the latest, so their read goes through the log, as part of a write that may be empty.
         if under(records.LIVE) in keys and not (after and after.puts):
             request.success.append(gateway.Operation(request_delete_range=gateway.Range(NEVER_WRITTEN)))
-        return await self._send(request, after)
+        return await self._confirmed_answer(*await self._first_answer(request, str), request, after)
 
     async def write(self, transaction: Transaction) -> int | None:
-        copies: list[str] = []
-        reply = await self._send(gateway.write_request(transaction), transaction, copies.append)
+        copies, request = list[str](), gateway.write_request(transaction)
+        url, reply = await self._first_answer(request, copies.append)
         if reply.applied:
-            return reply.revision
-        if (key := transaction.witness) and len(copies) > 1:
+            return (await self._confirmed_answer(url, reply, request, transaction)).revision
+        if key := transaction.witness:
             found = (await self.read(key)).entries.get(key)
-            if found and found.value == transaction.puts[key]:
+            # An earlier copy may have landed, or this one on every member but the one that answered.
+            if (
+                found
+                and found.value == transaction.puts[key]
+                and (copies[1:] or found.revision > reply.revision)
+            ):
                 return found.revision
         return None
 
-    async def _send(
-        self, request: gateway.Request, written: Transaction | None, on_copy: Callable[[str], object] = str
+    async def _confirmed_answer(
+        self, url: str, answer: Snapshot, request: gateway.Request, written: Transaction | None
     ) -> Snapshot:
-        url, reply = await self._first_answer(request, on_copy)
-        if reply.applied and written and written.guards and written.puts and written.label != "beat":
-            await self._confirm_write(url, written, reply.revision)
-        return reply
-
-    async def _confirm_write(self, url: str, written: Transaction, revision: int) -> None:
-        """Each member compares the guards with its own disk, so a damaged one can apply a write alone.
+        """Each member compares the guards with its own disk, so a damaged one can miss a write, or apply one
+        alone. So two members must give the same at one revision, and neither may be from the past.
 
         Of fewer than three members none may be lost, and the second may still be joining.
         """
-        if self._only or len(self._peers.map.voters) < 3:
-            return
-        key, value = min(written.puts.items(), key=lambda put: len(put[1]))
-        item = gateway.KeyValue(key.encode(), revision, checksums.added(key.encode(), value))
-        reads = gateway.reads_at(gateway.read_request(key), revision)
-        others = [other for name, other in self._peers.map.voters.items() if name != self._names.get(url)]
+        fellows = sorted(self._fellows.get(url, ()), key=self._rank)
+        if self._only or len(fellows) < 2:
+            return answer
+        reads, expected = gateway.reads_at(request, 0), answer
+        deadline = time.monotonic() + self._deadline_s
+        if (
+            answer.applied and written and written.puts
+        ):  # That the other has it shows that it is not the past.
+            key, value = min(written.puts.items(), key=lambda put: len(put[1]))
+            reads.success.extend(gateway.read_request(key).success)
+            expected = answer._replace(entries=answer.entries | {key: Entry(value, answer.revision)})
         try:
-            await self._second_opinion.require(
-                sorted(others, key=self._rank), reads, [item], self._deadline_s / 2
-            )
+            if expected is answer:
+                reads = reads if reads.success else gateway.read_request(NEVER_WRITTEN.decode())
+                other, newest = await self._second_opinion.newest(fellows, reads, self._deadline_s)
+                if (newest := newest._replace(applied=answer.applied)) == answer:
+                    return answer
+                if newest.revision >= answer.revision:
+                    fellows = [url, *(one for one in fellows if one != other)]
+                    url, answer, expected = other, newest, newest
+            await self._second_opinion.require_same(fellows, reads, expected, deadline - time.monotonic())
         except Unavailable as error:
-            self._barred_until_s[url] = time.monotonic() + REVOUCH_S
-            await self._doubt(url)
-            raise Unavailable(f"the ledger did not confirm a write ({url}: {error})") from None
+            self._shunned_until[url] = time.monotonic() + SHUNNED_S
+            self._second_opinion.forget(url)
+            self._vouched.pop(url, None)
+            if isinstance(error, gateway.Damaged):
+                await self._doubt(url)
+            raise Unavailable(f"the ledger did not confirm an answer ({url}: {error})") from None
+        return answer
 
     async def _doubt(self, url: str) -> None:
         with contextlib.suppress(Unavailable):
@@ -187,8 +203,6 @@ class LedgerClient:
         return max(PATIENCE_S, min(3 * statistics.median(self._recent_s), self._deadline_s / 2))
 
     async def _ask(self, url: str, request: gateway.Request) -> Snapshot:
-        if time.monotonic() < self._barred_until_s.get(url, 0.0):
-            raise Unavailable("no second member confirmed its last write")
         reply = await self._call(url, request)
         try:
             return await self._checked(url, request, reply)
@@ -215,10 +229,10 @@ class LedgerClient:
         return snapshot
 
     async def _call(self, url: str, request: gateway.Request) -> gateway.Reply:
-        endpoint, until_s, at_most_until_s = self._vouched.get(url, _Vouched())
+        endpoint, until_s, at_most_until_s, listed = self._vouched.get(url, _Vouched())
         if url == self._only and (own := self._own_endpoint()):
             endpoint = own
-        elif time.monotonic() > min(until_s, at_most_until_s):
+        elif time.monotonic() > min(until_s, at_most_until_s) or listed != self._peers.map:
             info = await self._peers.info(url, DEADLINE_S)
             if info.epoch and not self._peers.nodes:
                 self._peers.use(info.map)  # So that one URL is enough to find them all.
@@ -226,8 +240,8 @@ class LedgerClient:
                 self._peers.use(records.StorageMap(self._peers.nodes, info.ledger_nodes))  # It has moved.
             if not info.serving:
                 raise Unavailable(info.detail)
-            self._names[url] = info.name
-            endpoint, at_most_until_s = info.ledger_url, time.monotonic() + REVOUCH_S
+            self._fellows[url] = [other for name, other in info.map.voters.items() if name != info.name]
+            endpoint, at_most_until_s, listed = info.ledger_url, time.monotonic() + REVOUCH_S, self._peers.map
         try:
             reply = await self._peers.call(
                 endpoint + gateway.TXN, request, gateway.Reply, DEADLINE_S, FAIL_WITHOUT_LEADER
@@ -237,7 +251,7 @@ class LedgerClient:
             if isinstance(error, Rejected) and _is_malformed(error):
                 raise ValueError(f"the ledger can never accept this request: {error}") from None
             raise
-        self._vouched[url] = _Vouched(endpoint, time.monotonic() + VOUCHED_S, at_most_until_s)
+        self._vouched[url] = _Vouched(endpoint, time.monotonic() + VOUCHED_S, at_most_until_s, listed)
         return reply
 
 
