@@ -61,6 +61,7 @@ def summary(pairs):
         "points": len(pairs),
         "covered": (np.abs(errors) <= margins).sum(axis=1).tolist(),
         "mean_loss_error": round(errors[0].mean(), 5),
+        "its_margin": round(np.linalg.norm(margins[0]) / len(pairs), 5),
         "median_loss_margin": round(np.median(margins[0]), 5),
         "median_phones": np.median([figures.phones for figures, _ in pairs]),
     }

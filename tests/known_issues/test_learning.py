@@ -2,40 +2,15 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from benchmarks.admission_model import Cluster, Fleet, play
-from layerfold.privacy import noised_scores
-from layerfold.protocol.scores import BASE, Score
 from tests.learning.test_makers import ANY, Crowd
-from tests.simulation.test_recall import QUICK
 
 
-@pytest.mark.xfail(reason="a push of under 1% of the clip looks like honest text", strict=True)
+@pytest.mark.xfail(reason="a push of 0.3% of the clip looks like honest text", strict=True)
 def test_a_maker_that_pushes_faintly_is_named():
     crowd = Crowd()
     crowd.play(30, push=0.003)
     assert [concern.maker for concern in crowd.server.policy.concerns()] == ["m0"]
-
-
-@pytest.mark.xfail(reason="leans that change sign in every round cancel in their memory", strict=True)
-def test_a_maker_that_pushes_to_and_fro_is_named():
-    server, rng = Crowd().server, np.random.default_rng(0)
-    push = rng.standard_normal(1024, np.float32)
-    for sign in (1, -1) * 15:
-        deltas = 0.1 + rng.standard_normal((180, 1024), np.float32)
-        deltas[:20] += 0.3 * sign * push
-        server.close([server.count(f"m{i // 20}", ANY, 1, {0: each}) for i, each in enumerate(deltas)])
-    assert [concern.maker for concern in server.policy.concerns()] == ["m0"]
-
-
-@pytest.mark.xfail(reason="rare phones are recalled only once they have come by themselves")
-def test_one_phone_in_a_thousand_keeps_the_low_layers_fed_from_the_third_round():
-    cluster = Cluster(replace(QUICK, goal=150, quorum=4), servers=2)
-    cluster.slowness = 0.03
-    fleet = [Fleet(cluster, 20_000, rare=0.001)]
-    play(cluster, fleet, 2)
-    assert not any(one.starved for one in play(cluster, fleet, 60))
 
 
 @pytest.mark.xfail(reason="a maker with text of its own can lean as one that pushes does", strict=True)
@@ -48,13 +23,12 @@ def test_an_honest_maker_whose_text_is_far_from_the_others_keeps_its_weight():
     assert server.policy.weight("m0", ANY, 0, 1) == server.policy.weight("m1", ANY, 0, 1)
 
 
-@pytest.mark.xfail(reason="a point is shown only if noise has raised its count", strict=True)
-def test_a_small_makers_first_private_point_is_right_on_average():
-    rng, reports = np.random.default_rng(0), [{BASE: Score(3, 0.3, 0.5)}] * 25
-
-    def noised(sums, bound):
-        return sums + rng.normal(0, 3 * bound, len(sums)).astype(np.int64), 3.0 * bound
-
-    within = noised_scores.base_range(None)
-    points = [noised_scores.figures(reports, None, within, 5, noised)[0] for _ in range(300)]
-    assert np.mean([each.loss.mean for each in points if each]) == pytest.approx(3, abs=0.2)
+@pytest.mark.xfail(reason="only a push along or against the trace is measured", strict=True)
+def test_a_maker_that_pushes_to_and_fro_is_named():
+    server, rng = Crowd().server, np.random.default_rng(0)
+    push = rng.standard_normal(1024, np.float32)
+    for sign in (1, -1) * 15:
+        deltas = 0.1 + rng.standard_normal((180, 1024), np.float32)
+        deltas[:20] += 0.3 * sign * push
+        server.close([server.count(f"m{i // 20}", ANY, 1, {0: each}) for i, each in enumerate(deltas)])
+    assert [concern.maker for concern in server.policy.concerns()] == ["m0"]

@@ -207,3 +207,18 @@ def test_by_default_a_makers_phones_are_told_its_own_usual_norms():
     assert policy.usual_norms("honest-0") == pytest.approx((usual,) * 3, rel=0.01)
     off = replace(settings, recipe=replace(settings.recipe, importance=False))
     assert policy.usual_norms("new") == Policy(state, LAYOUT, off).usual_norms("odd") == ()
+
+
+def test_a_maker_that_pushes_to_and_fro_along_the_trace_is_named():
+    crowd = Crowd()
+    for sign in (1, -1) * 50:
+        crowd.play(1, push=0.02 * sign)
+    assert [concern.maker for concern in crowd.server.policy.concerns()] == ["m0"]
+
+
+def test_a_maker_that_pushes_faintly_for_long_is_named_until_it_has_stopped():
+    crowd = Crowd()
+    crowd.play(150, push=0.005)
+    assert [concern.maker for concern in crowd.server.policy.concerns()] == ["m0"]
+    crowd.play(60)
+    assert crowd.server.policy.concerns() == []

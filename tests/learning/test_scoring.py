@@ -100,3 +100,14 @@ def test_a_liar_moves_the_median_only_within_the_others_range():
     makers = {"honest": with_loss(3), "liar": with_loss(30)}
     assert scoring.version_scores(1, makers).median is None
     assert scoring.version_scores(1, makers | {"third": with_loss(4)}).median.loss == 4
+
+
+def test_a_small_makers_first_private_point_is_right_on_average():
+    rng, reports = np.random.default_rng(0), [{BASE: Score(3, 0.3, 0.5)}] * 25
+
+    def noised(sums, bound):
+        return sums + rng.normal(0, 3 * bound, len(sums)).astype(np.int64), 3.0 * bound
+
+    within = private_scores.base_range(None)
+    points = [private_scores.figures(reports, None, within, 5, noised)[0] for _ in range(300)]
+    assert np.mean([each.loss.mean for each in points if each]) == pytest.approx(3, abs=0.2)

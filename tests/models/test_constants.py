@@ -11,7 +11,7 @@ from layerfold.client.training import Trainer
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.recipe import Recipe
-from tests.models.tiny import opened
+from tests.models.tiny import opened, saved
 
 
 def model(seed):
@@ -54,3 +54,9 @@ def test_a_phone_sends_nothing_to_a_private_round_that_would_noise_a_buffer(chec
     trainer = Trainer(module := model(0), checkpoint.layout, lambda batch: module(batch).sum())
     with pytest.raises(LayerfoldError, match=r"'0\.table' is a buffer.*noise"):
         trainer.follow(invitation, Profile(2), [torch.ones(32)])
+
+
+def test_the_buffers_of_apertus_are_frozen(tmp_path):
+    module = saved(tmp_path, "apertus", num_key_value_heads=2)
+    in_layers = {spec.name for layer in opened(tmp_path).layout.layers for spec in layer.tensors}
+    assert not in_layers & dict(module.named_buffers()).keys()

@@ -211,3 +211,11 @@ def test_forty_phones_that_do_as_they_are_told_fill_quick_rounds():
         await world.published(5, within_s=45)
 
     simulate(main)
+
+
+def test_one_phone_in_a_thousand_keeps_the_low_layers_fed_from_the_fourth_round():
+    cluster = Cluster(replace(QUICK, goal=150, quorum=4), servers=2)
+    cluster.slowness = 0.03
+    fleet = [Fleet(cluster, 20_000, rare=0.001)]
+    play(cluster, fleet, 3)  # Eight are needed, and only nine have ever come by the end of these.
+    assert not any(one.starved for one in play(cluster, fleet, 60))

@@ -27,6 +27,15 @@ CANCELLED_SHARE = 0.5
 """So much counts of the leans that cancel between layers. An honest maker's do, or its loss would run off."""
 SURPLUS_OVER_NOISE = 0.3
 """The most that pushes beyond those bounds may add to a round's mean, as a share of its noise."""
+HABIT_MEMORY = 0.98
+FREE_HABITS = (0.006, 0.003)
+"""A steady one and an alternating one. Honest makers' reached half of these on the narrow model."""
+USUAL_HABITS = 6.0
+"""Over the median maker's, and over the deviation of chance."""
+HABITS_AFTER_ROUNDS = 50
+"""Until then honest makers lean steadily too, since their losses change fast."""
+_MOST_IN_FREE_HABITS = 3
+"""So that a hard push is forgotten about 55 rounds after it ends."""
 _LONGEST, _LENGTH_STEPS = 16, 256
 _DEVIATIONS_A_MEDIAN = 1.48
 
@@ -101,6 +110,28 @@ def trust(leans: Reals, variances: Reals) -> Reals:
     lean, chance = np.sqrt(mean**2 + CANCELLED_SHARE**2 * (square - mean**2)), np.sqrt(variance)
     bound = np.maximum(max(FREE_LEAN, USUAL_LEANS * float(np.median(lean[layers > 0]))), CHANCE * chance)
     return np.asarray(bound / np.maximum(lean, bound))
+
+
+def habits(old: Reals, leans: Reals, variances: Reals, number: int) -> Reals:
+    """By maker: its long memory of the mean lean, the same with every other round's reversed, and chance.
+
+    An honest maker leans along the steps only while its loss falls, so over many rounds its leans cancel.
+    """
+    layers = np.maximum(np.count_nonzero((leans != 0) | (variances > 0), axis=1), 1)
+    mean, variance = leans.sum(axis=1) / layers, variances.sum(axis=1) / layers**2
+    new = np.column_stack([mean, mean * (-1) ** number, variance]) * (number > HABITS_AFTER_ROUNDS)
+    most = _MOST_IN_FREE_HABITS * np.array([*FREE_HABITS, np.inf])
+    kept, added = (np.power(share, [1, 1, 2]) for share in (HABIT_MEMORY, 1 - HABIT_MEMORY))
+    return np.asarray(np.clip(kept * old + added * new, -most, most))
+
+
+def is_habitual(habits: Reals) -> NDArray[np.bool_]:
+    """By maker: whether it pushes too faintly, or too fitfully, for `trust` to show it."""
+    if len(habits) < LEAST_MAKERS:
+        return np.zeros(len(habits), np.bool_)
+    sizes, chance = np.abs(habits[:, :2]), np.sqrt(habits[:, 2:])
+    bounds = np.maximum(FREE_HABITS, USUAL_HABITS * np.maximum(np.median(sizes, axis=0), chance))
+    return np.asarray((sizes > bounds).any(axis=1))
 
 
 def _second_least(values: Reals, counted: NDArray[np.bool_]) -> Reals:

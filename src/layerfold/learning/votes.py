@@ -54,6 +54,8 @@ class Maker(Struct, frozen=True):
     leans: list[float] = []
     """How much further than the median maker it has lately pushed along the trace. Empty in format 2."""
     lean_variances: list[float] = []
+    habits: tuple[float, float, float] = (0.0, 0.0, 0.0)
+    """See `leans.habits`. These only name a maker, and never cut it."""
 
 
 class Concern(Struct, frozen=True):
@@ -80,13 +82,17 @@ def observe(
             reaching=(reaching[index] + old.reaching).tolist(),
             credits=np.clip(owed, LEAST_CREDIT, 1).tolist(),
         )
-    before = _leans({name: known.get(name, maker) for name, maker in makers.items()})
+    earlier = {name: known.get(name, maker) for name, maker in makers.items()}
+    before = _leans(earlier)
     now, rows = np.zeros_like(before), [list(makers).index(name) for name in cohort.makers]
     if rows:
         now[:, rows] = pushes.leans, pushes.variances
+    found = *leans.remembered(*before, *now), leans.habits(_habits(earlier), now[0], now[1], number).tolist()
     return {
-        name: replace(makers[name], leans=lean.tolist(), lean_variances=variance.tolist())
-        for name, lean, variance in sorted(zip(makers, *leans.remembered(*before, *now), strict=True))
+        name: replace(
+            makers[name], leans=lean.tolist(), lean_variances=variance.tolist(), habits=tuple(habit)
+        )
+        for name, lean, variance, habit in sorted(zip(makers, *found, strict=True))
         if makers[name].reaching[-1] > FORGOTTEN_PHONES
     }
 
@@ -98,6 +104,10 @@ def _leans(makers: Mapping[str, Maker]) -> Reals:
         if maker.leans:
             found[:, index] = maker.leans, maker.lean_variances
     return found
+
+
+def _habits(makers: Mapping[str, Maker]) -> Reals:
+    return np.reshape([maker.habits for maker in makers.values()], (-1, 3))
 
 
 def _steering_credits(makers: Mapping[str, Maker]) -> Reals:
@@ -202,12 +212,13 @@ def concerns(makers: Mapping[str, Maker], norms: Sequence[float], examples: floa
     found = []
     top = max(0, len(norms) - 2)
     usual_reach = reach(makers, len(norms))[top]
-    for (name, maker), trusted in zip(makers.items(), _steering_credits(makers), strict=True):
+    steers = (_steering_credits(makers) < NAMED_CREDIT) | leans.is_habitual(_habits(makers))
+    for (name, maker), is_steering in zip(makers.items(), steers, strict=True):
         if layers := np.flatnonzero(outsized(maker.norms, norms)).tolist():
             found.append(Concern(name, "outsized", tuple(layers)))
         if layers := np.flatnonzero(np.less(maker.credits, NAMED_CREDIT)).tolist():
             found.append(Concern(name, "heavy", tuple(layers)))
-        if trusted < NAMED_CREDIT:
+        if is_steering:
             found.append(Concern(name, "steering", (int(np.abs(maker.leans).argmax()),)))
         if maker.examples > OUTSIZED * examples:
             found.append(Concern(name, "examples"))

@@ -20,6 +20,18 @@ _BUFFER = re.compile(
     r"|e_score_correction_bias|expert_bias|layer_scalar|(in|out)put_(min|max)|slope_rate"
     r"|(query|key|diagonal)_decay)$"
 )
+BUFFERS_BY_TYPE = {
+    "apertus": (".act_fn.beta", ".act_fn.eps"),
+    "apertus1p5": (".act_fn.beta", ".act_fn.eps"),
+    "apertus1p5_text": (".act_fn.beta", ".act_fn.eps"),
+    "deepseek_v4": (".ffn.gate.bias",),
+    "ergo": (".router_bias",),
+    "inkling2_text": (".mlp.gate.bias",),
+    "inkling_mm_model": (".mlp.gate.bias",),
+    "step3p7": (".moe.router_bias",),
+    "zaya": (".balancing_biases",),
+}
+"""How the names of other buffers end, by `model_type`. In another model such a name may be a parameter's."""
 _FEWEST_MASKED = 4
 _MINUS_INFINITY = -1e3
 """As good as that, to a softmax."""

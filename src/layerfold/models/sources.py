@@ -13,7 +13,7 @@ import msgspec
 
 from layerfold.errors import LayerfoldError
 from layerfold.models import assets
-from layerfold.models.checkpoint import Checkpoint, is_causal_mask, is_weight
+from layerfold.models.checkpoint import BUFFERS_BY_TYPE, Checkpoint, is_causal_mask, is_weight
 from layerfold.models.layers import Origin, Patterns, find_layout, matching
 from layerfold.models.tensor_files import Stored, open_file, spec_of
 from layerfold.models.ties import find_ties
@@ -76,6 +76,7 @@ def open_checkpoint(
     tied = find_ties(tensors, {**aliases, **ties}, config.tie_word_embeddings is not False)
     specs = list(starmap(spec_of, tensors.items()))
     masks = {spec.name for spec in specs if not is_weight(spec) and is_causal_mask(tensors[spec.name])}
+    masks |= {name for name in tensors if name.endswith(BUFFERS_BY_TYPE.get(config.model_type or "", ()))}
     layout = find_layout(specs, tied, patterns, origin, masks)
     by_word = {spec.name for spec in matching(patterns.freeze, layout.frozen, tied) if not is_weight(spec)}
     taken = [*files, *(os.path.relpath(each, folder) for each in own)]

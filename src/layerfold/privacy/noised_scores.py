@@ -52,10 +52,12 @@ def _part(rows: scoring.Rows, within: Range) -> Floats:
     return part
 
 
-def _figures(sums: Floats, deviation: float, within: Range, quorum: int) -> Figures | None:
+def _figures(sums: Floats, deviation: float, within: Range, quorum: int, phones: int) -> Figures | None:
     (count, *totals), (count_noise, *noises) = (sums / _WEIGHTS).tolist(), (deviation / _WEIGHTS).tolist()
     if count < max(quorum, 2) + _COUNT_DEVIATIONS * count_noise:
         return None
+    # A small maker's count passes only when noise has raised it, which would pull its means to the centre.
+    count = min(count, phones)
     means = np.clip(np.divide(totals, count), -1, 1).tolist()
     # Of the accuracies' spread, only the most that it could be is known.
     squares = [min(1, means[3] + noises[3] / count), 1, 1]
@@ -80,4 +82,4 @@ def figures(
     rows = np.trunc(scale * np.array(list(map(row, reports)))).astype(np.int64)
     sums, deviation = noised(rows.sum(axis=0), _UNIT + 1)
     parts = zip(np.split(sums / scale, len(ranges)), ranges, strict=True)
-    return [_figures(part, deviation / scale, of, quorum) for part, of in parts]
+    return [_figures(part, deviation / scale, of, quorum, len(reports)) for part, of in parts]

@@ -21,6 +21,8 @@ _LEAST_PER_S = 20.0
 """So few cost next to nothing, and keep a small fleet ready for rounds that take seconds."""
 _LONGEST_S = 2 * 86_400.0
 _CHANCES_A_SPREAD = 20
+_NEEDED_VISITS = 3
+"""In a round. With one, a phone of rare reach often came while the round invited nobody, or skipped it."""
 
 
 def waits_s(away: Mapping[str, float], per_s: float, max_share: float) -> tuple[float, dict[str, float]]:
@@ -73,5 +75,5 @@ class Recall(NamedTuple):
         """
         mean_s = self.longer_s.get(maker, self.usual_s)
         if is_needed or luck.recall * self.supply < 1 - self.supply:
-            mean_s = min(mean_s, self.round_s)
+            mean_s = min(mean_s, self.round_s / (_NEEDED_VISITS if is_needed else 1))
         return max(self.least_s, mean_s) * (0.5 + luck.wait)

@@ -15,7 +15,7 @@ _WORDS = {
     ),
     "steering": (
         "push along or against the earlier steps far harder than the other makers', most of all in {layers}, "
-        "and count for less. Ask the maker what its app adds to updates, and whether its text is new."
+        "and may count for less. Ask the maker what its app adds to updates, and whether its text is new."
     ),
     "examples": "claim over {times:g} times the other makers' examples. Their weights are limited.",
     "reach": "mostly say that they cannot reach {layers}, which the other makers' can.",
