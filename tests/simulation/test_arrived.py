@@ -5,7 +5,9 @@ import contextlib
 
 import pytest
 
+from layerfold.aggregator import reach
 from layerfold.aggregator.state.tracker import now_s
+from layerfold.errors import Unavailable
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Refusal
 from tests.simulation.loop import watched
@@ -237,6 +239,38 @@ async def test_an_aggregator_that_reaches_no_storage_node_soon_lets_a_close_go_o
     assert await sending == "unavailable"
     await counted(leader, update)
     assert (await world.published(1)).round.phones == 2 and now_s() - began_s < 15
+
+
+@pytest.mark.parametrize("hangs", [0, 1], ids=["the leader", "another"])
+@simulated
+async def test_an_aggregator_whose_writes_hang_while_the_nodes_answer_soon_lets_a_close_go_on(world, hangs):
+    async def time_out(*_):
+        await asyncio.sleep(15)
+        raise Unavailable("no answer")
+
+    servers = await world.start(goal=1)
+    hung, sound, update = servers[hangs], servers[1 - hangs], world.update("arrived")
+    hung.link.put = time_out
+    sending = watched(hung.upload(update))
+    await close_round(world, sound)
+    began_s = now_s()
+    assert await sending == "unavailable"
+    await counted(sound, update)
+    assert (await world.published(1)).round.phones == 2 and now_s() - began_s < 20
+
+
+@simulated
+async def test_an_aggregator_whose_link_is_only_full_stays_in_a_close(world):
+    async def slowly(blobs, storage):
+        is_trial = [len(data) for data in blobs.values()] == [reach._TRIAL_BYTES]
+        await asyncio.sleep(6 if is_trial else 25)
+        await put(blobs, storage)
+
+    leader, other = await world.start(goal=1)
+    put, other.link.put = other.link.put, slowly
+    sending = watched(other.upload(world.update("arrived")))
+    await close_round(world, leader)
+    assert isinstance(await sending, Receipt)
 
 
 @simulated

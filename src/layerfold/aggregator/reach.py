@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import os
 
 from layerfold.aggregator.load import Load
@@ -18,6 +19,26 @@ TOO_FEW_NODES = "most of the storage nodes cannot write, or are out of its reach
 _MISSES, _POLLS_A_LOOK = 3, 20
 _PROOF_BYTES = 256 << 10
 """A link may pass only small packets, and so every check of health."""
+_TRIAL_BYTES = 8 << 10
+"""Several full packets, which TCP still sends at once."""
+_QUICK_S, _HUNG_S = 2.0, 8.0
+
+
+class _Trials:
+    """Small writes, one after another. A full link delays them little, where it delays a commit a lot."""
+
+    def __init__(self) -> None:
+        self.took_s, self._began_s = math.inf, math.inf
+
+    def waited_s(self) -> float:
+        return max(0.0, now_s() - self._began_s)
+
+    async def run(self, tracker: Tracker, me: Incarnation, settings: AggregatorSettings) -> None:
+        while True:
+            self._began_s = now_s()
+            await until_a_write_lands(tracker, me, 2 * settings.poll_s, _TRIAL_BYTES)
+            self.took_s, self._began_s = self.waited_s(), math.inf
+            await asyncio.sleep(settings.flush_s)
 
 
 async def step_aside_if_cut_off(
@@ -25,20 +46,38 @@ async def step_aside_if_cut_off(
 ) -> None:
     """A close would otherwise wait while this aggregator's calls to storage time out, twice over.
 
-    If the others miss the nodes too, those are slow or down, and leaving would help nobody.
+    Unless another has shown that it can store, the nodes may be slow or down, and leaving would help nobody.
     """
-    closing, since_s, misses = 0, 0.0, 0
-    while True:
-        load.misses_storage = misses > 0
+
+    async def is_closing(number: int) -> bool:
         await tick(2 * settings.poll_s)
-        view = (await tracker.recent()).view
-        if view.round.phase == "open" or closing != view.round.number:
-            closing, since_s, misses = view.round.number, now_s(), 0
-        elif now_s() - since_s >= settings.flush_s and len(view.members) > 1:
+        now = (await tracker.recent()).view.round
+        return now.number == number and now.phase != "open"
+
+    async def watch(number: int, trials: _Trials) -> None:
+        misses = 0
+        while await is_closing(number):
             misses = 0 if outage.reaches_most(await tracker.blobs.health()) else misses + 1
-            others = (beat for one, beat in view.beats.items() if one != me.id)
-            if misses >= _MISSES and not all(beat.misses_storage for beat in others):
+            load.misses_storage = misses > 0 or max(trials.took_s, trials.waited_s()) > _QUICK_S
+            beats = (await tracker.recent()).view.beats
+            if all(beat.misses_storage for one, beat in beats.items() if one != me.id):
+                continue
+            if trials.waited_s() > _HUNG_S:
+                me.has_given_up = True
+                return me.retire("a close is waiting, and the storage nodes take no write from it")
+            if misses >= _MISSES:
                 return me.retire("a close is waiting, and most of the storage nodes are out of reach")
+
+    while not me.retired.is_set():
+        load.misses_storage, since_s = True, now_s()
+        number = (await tracker.recent()).book.number
+        while await is_closing(number):
+            if now_s() - since_s >= settings.flush_s and len((await tracker.recent()).view.members) > 1:
+                async with asyncio.TaskGroup() as group:
+                    writing = group.create_task((trials := _Trials()).run(tracker, me, settings))
+                    await watch(number, trials)
+                    writing.cancel()
+                break
 
 
 async def until_too_few_nodes_can_store(tracker: Tracker, poll_s: float) -> None:
@@ -51,9 +90,11 @@ async def until_too_few_nodes_can_store(tracker: Tracker, poll_s: float) -> None
         misses = misses + 1 if is_short and tracker.read_at_s > began_s - 2 * tracker.spacing_s else 0
 
 
-async def until_a_write_lands(tracker: Tracker, me: Incarnation, pause_s: float) -> None:
+async def until_a_write_lands(
+    tracker: Tracker, me: Incarnation, pause_s: float, size_bytes: int = _PROOF_BYTES
+) -> None:
     """The blob is named as a log that no commit lists, so a copy that is left behind is swept."""
-    data = os.urandom(_PROOF_BYTES)
+    data = os.urandom(size_bytes)
     while True:
         view = (await tracker.recent()).view
         name = names.log_file(names.SumName(view.round.number, me.id, 0), 0, data)

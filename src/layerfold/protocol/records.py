@@ -287,7 +287,7 @@ class Beat(Struct, frozen=True, kw_only=True):
     lost_blob: str = ""
     """What storage said of a blob that this round's close needs and no node has."""
     misses_storage: bool = False
-    """In a long close, most storage nodes did not answer its last look."""
+    """It has not shown, in this close, that the storage nodes answer it and take its writes promptly."""
     failed_step: str = ""
     """What this round's close needs and cannot compute."""
     failing: tuple[str, ...] = ()
