@@ -1,6 +1,7 @@
 """A scratch disk that loses bytes or stalls."""
 
 import asyncio
+import contextlib
 import errno
 import os
 import random
@@ -17,6 +18,7 @@ from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import names
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.support import pages
 from tests.aggregator.phones import until
 from tests.simulation.loop import VirtualLoop
 
@@ -155,3 +157,47 @@ async def test_a_silent_body_is_timed_from_its_last_byte():
 
     counts = [1]
     await asyncio.to_thread(VirtualLoop(random.Random(0)).run, story())
+
+
+class Held:
+    """A prompt upload that stops a byte short, until it is told to go on."""
+
+    def __init__(self, size_bytes, going_on):
+        self.left_bytes, self.going_on, self.upload = size_bytes, going_on, Mock(is_in_close=True)
+
+    async def read_into(self, space, patience_s=None):
+        if self.left_bytes == 1:
+            await self.going_on.wait()
+        self.left_bytes -= (count := max(1, min(len(space), self.left_bytes - 1)))
+        return count
+
+
+@pytest.mark.parametrize("large_mb", [8, 13])
+async def test_an_update_over_a_tenth_of_memory_mb_is_read_back_within_it(tmp_path, monkeypatch, large_mb):
+    """Of 20 MiB, 14 are for bodies. A resumed upload is always in a file."""
+
+    @contextlib.contextmanager
+    def borrowed(size_bytes):
+        sizes.append(size_bytes)
+        totals.append(sum(sizes))
+        yield memoryview(bytearray(size_bytes))
+        sizes.remove(size_bytes)
+
+    async def send(name, size_bytes, going_on, offset_bytes=0):
+        reader = Held(size_bytes - offset_bytes, going_on)
+        async with bodies.receive(reader, (1, name, "digest"), offset_bytes, size_bytes) as body:
+            assert len(body) == size_bytes
+
+    sizes, totals, bodies = [], [], with_settings(tmp_path, memory_mb=20)
+    monkeypatch.setattr(pages, "borrowed", borrowed)
+    await (start := bodies.spools.open(large_mb << 20)).append(memoryview(b"a"))
+    bodies.spools.park((1, "large", "digest"), start)
+    large = asyncio.create_task(send("large", large_mb << 20, large_ends := asyncio.Event(), 1))
+    small_end = asyncio.Event()
+    small = asyncio.gather(*(send(f"small-{number}", 1 << 20, small_end) for number in range(12)))
+    await asyncio.sleep(0.1)
+    large_ends.set()
+    await asyncio.wait_for(large, 60)
+    small_end.set()
+    await small
+    assert max(totals) <= 14 << 20

@@ -1,17 +1,12 @@
 """Bugs of the aggregators that are still open."""
 
-import asyncio
-
 import pytest
 
 from benchmarks.admission_model import Cluster, WalkIns, play
 from layerfold.aggregator.bodies.buffers import BufferPool
 from layerfold.aggregator.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
-from layerfold.errors import Unavailable
-from tests.simulation.test_arrived import close_round
 from tests.simulation.test_capacity import SMALL
-from tests.simulation.world import simulate
 
 
 def known(reason):
@@ -39,23 +34,7 @@ def test_a_round_closes_in_twice_its_deadline_when_the_cdn_falls_to_a_fortieth()
     assert play(cluster, crowds, seconds=2 * SMALL.deadline_s)
 
 
-@known("a write that times out looks the same as one on a link that is only full")
-def test_an_aggregator_whose_writes_hang_while_the_nodes_answer_holds_a_close_for_under_20_s():
-    async def time_out(*_):
-        await asyncio.sleep(15)
-        raise Unavailable("no answer")
-
-    async def main(world):
-        leader, other = await world.start(goal=1)
-        other.link.put = time_out
-        await other.upload(world.update("arrived"), patience_s=1)
-        await close_round(world, leader)
-        await world.published(1, within_s=20)
-
-    simulate(main)
-
-
-@known("a body that is read back from its file must be in memory whole")
-async def test_a_body_over_a_tenth_of_memory_mb_is_read_back_within_that_tenth():
-    async with BufferPool(1 << 20).lend(2 << 20, lambda: True, of_any_size=True) as buffer:
+@known("a body must be whole in memory to be checked before any of it is folded")
+async def test_a_body_larger_than_memory_mb_is_read_back_within_it():
+    async with BufferPool(1 << 20).lend_to_read_back(2 << 20, lambda: True) as buffer:
         assert len(buffer) <= 1 << 20

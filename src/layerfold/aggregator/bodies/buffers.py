@@ -5,42 +5,77 @@ They come from the process's one pool, so a close works in the memory that the r
 
 import asyncio
 import contextlib
-from collections import deque
-from collections.abc import AsyncIterator, Callable
+from collections import Counter, deque
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import AbstractAsyncContextManager
 
 from layerfold.support import pages
 
 _RECONSIDER_S = 0.5
 
+_Line = deque[tuple[int, asyncio.Future[None]]]
+
 
 class BufferPool:
-    """Waiters are served in order."""
+    """A body that is arriving may hold its buffer for minutes, so some is kept for those that are in files.
 
-    def __init__(self, budget_bytes: int, purpose: str = "bodies") -> None:
+    Each kind waits in a line of its own.
+    """
+
+    def __init__(self, budget_bytes: int, least_kept_bytes: int = 0, purpose: str = "bodies") -> None:
         pages.keep_room_for(purpose, budget_bytes)
-        self._budget_bytes, self._lent_bytes = budget_bytes, 0
-        self._waiters: deque[tuple[int, asyncio.Future[None]]] = deque()
+        self.budget_bytes, self._lent_bytes = budget_bytes, 0
+        self._kept = Counter([least_kept_bytes])
+        """By size. The largest counts."""
+        self._arriving, self._read_back = _Line(), _Line()
+
+    @property
+    def _for_arriving_bytes(self) -> int:
+        return self.budget_bytes - max(self._kept)
 
     @property
     def spare_share(self) -> float:
-        return 1 - self._lent_bytes / self._budget_bytes
+        return max(0.0, 1 - self._lent_bytes / max(1, self._for_arriving_bytes))
+
+    @contextlib.contextmanager
+    def keeping(self, size_bytes: int) -> Iterator[None]:
+        """From the start of a body's file, so that there is room to read it back once it is whole."""
+        if is_larger := min(self._kept) < size_bytes <= self.budget_bytes:
+            self._kept[size_bytes] += 1
+        try:
+            yield
+        finally:
+            if is_larger:
+                self._kept[size_bytes] -= 1
+                self._kept = +self._kept
+                self._serve()
+
+    def lend(
+        self, size_bytes: int, is_worth_waiting: Callable[[], bool]
+    ) -> AbstractAsyncContextManager[memoryview]:
+        """For a body that is arriving. The buffer is empty if there is none to be had."""
+        return self._lend(
+            self._arriving, size_bytes, lambda: size_bytes <= self._for_arriving_bytes and is_worth_waiting()
+        )
+
+    def lend_to_read_back(
+        self, size_bytes: int, is_worth_waiting: Callable[[], bool]
+    ) -> AbstractAsyncContextManager[memoryview]:
+        """The same for one that is whole in its file. One that is over the budget gets its buffer alone."""
+        return self._lend(self._read_back, size_bytes, is_worth_waiting)
 
     @contextlib.asynccontextmanager
-    async def lend(
-        self, size_bytes: int, is_worth_waiting: Callable[[], bool], of_any_size: bool = False
+    async def _lend(
+        self, line: _Line, size_bytes: int, is_worth_waiting: Callable[[], bool]
     ) -> AsyncIterator[memoryview]:
-        """The buffer is empty if there is none to be had. `of_any_size` lends one over the budget, alone."""
-        charged_bytes = min(size_bytes, self._budget_bytes) if of_any_size else size_bytes
         granted: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         try:
-            if charged_bytes <= self._budget_bytes:
-                self._waiters.append((charged_bytes, granted))
-                self._serve()
-                while not granted.done() and is_worth_waiting():
-                    await asyncio.wait([granted], timeout=_RECONSIDER_S)
+            line.append((size_bytes, granted))
+            self._serve()
+            while not granted.done() and is_worth_waiting():
+                await asyncio.wait([granted], timeout=_RECONSIDER_S)
             if granted.cancel():
                 self._serve()
-            if granted.cancelled():
                 yield memoryview(bytearray())
             else:
                 with pages.borrowed(size_bytes) as buffer:
@@ -48,15 +83,20 @@ class BufferPool:
         finally:
             granted.cancel()
             if not granted.cancelled():
-                self._lent_bytes -= charged_bytes
+                self._lent_bytes -= size_bytes
             self._serve()
 
     def _serve(self) -> None:
-        while self._waiters:
-            size_bytes, granted = self._waiters[0]
-            if not granted.cancelled():
-                if self._lent_bytes + size_bytes > self._budget_bytes:
-                    return
-                self._lent_bytes += size_bytes
-                granted.set_result(None)
-            self._waiters.popleft()
+        for line, most_bytes in (
+            (self._read_back, self.budget_bytes),
+            (self._arriving, self._for_arriving_bytes),
+        ):
+            while line:
+                size_bytes, granted = line[0]
+                if not granted.cancelled():
+                    is_alone = line is self._read_back and not self._lent_bytes
+                    if self._lent_bytes + size_bytes > most_bytes and not is_alone:
+                        return
+                    self._lent_bytes += size_bytes
+                    granted.set_result(None)
+                line.popleft()

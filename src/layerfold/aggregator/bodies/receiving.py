@@ -22,7 +22,7 @@ _JUDGE_AFTER_S = 1.0
 _SMALL_BYTES = 64 << 10
 _CHUNK_BYTES = 2 << 20
 _FOR_FILES = 0.1
-"""Of `memory_mb`, for chunks on their way to files. As much again is kept for reading whole bodies back."""
+"""Of `memory_mb`, for chunks on their way to files. At least as much is kept to read bodies back."""
 
 
 def longest_in_memory_s(spare_share: float) -> float:
@@ -45,8 +45,10 @@ class Bodies:
         """`is_lagging` says whether this server is what holds uploads back."""
         self.spools = Spools(disk, settings.spool_mb << 20, settings.resume_s, most_files)
         self._for_files_bytes = kept_bytes = int(_FOR_FILES * (settings.memory_mb << 20))
-        self._pool = BufferPool((settings.memory_mb << 20) - 2 * settings.kernel_bytes - 2 * kept_bytes)
-        self._reserve = BufferPool(kept_bytes, "bodies read back")
+        self._pool = BufferPool(
+            (settings.memory_mb << 20) - 2 * settings.kernel_bytes - kept_bytes, kept_bytes
+        )
+        self._outsize = BufferPool(1, purpose="bodies over the budget")
         self._is_lagging = is_lagging
         self.disk, self._headers = disk, HeaderRation()
         self._chunks_bytes = 0
@@ -73,10 +75,11 @@ class Bodies:
                         return
                     spool = self.spools.open(total_bytes)
                     await spool.append(buffer[:held_bytes])
-            await self._to_file(reader, spool)
-            async with self._read_back(spool) as buffer:
-                await self._headers.wait_for_turn(buffer)
-                yield buffer
+            with self._pool.keeping(total_bytes):
+                await self._to_file(reader, spool)
+                async with self._read_back(spool) as buffer:
+                    await self._headers.wait_for_turn(buffer)
+                    yield buffer
         except Refusal as refusal:
             is_too_late = refusal.reason is Reason.ROUND_CLOSING
             raise
@@ -141,15 +144,10 @@ class Bodies:
     @contextlib.asynccontextmanager
     async def _read_back(self, spool: Spool) -> AsyncIterator[memoryview]:
         """Into memory, so that nothing later waits for the disk."""
-        deadline_s = now_s() + _BUFFER_PATIENCE_S
         async with contextlib.AsyncExitStack() as stack:
-            lending = self._pool.lend(spool.total_bytes, lambda: now_s() < deadline_s)
+            pool = self._pool if spool.total_bytes <= self._pool.budget_bytes else self._outsize
+            lending = pool.lend_to_read_back(spool.total_bytes, lambda: not self.disk.is_stalled)
             buffer = await stack.enter_async_context(lending)
-            if not buffer:
-                lending = self._reserve.lend(
-                    spool.total_bytes, lambda: not self.disk.is_stalled, of_any_size=True
-                )
-                buffer = await stack.enter_async_context(lending)
             if len(buffer) < spool.total_bytes:
                 raise stalled()
             try:

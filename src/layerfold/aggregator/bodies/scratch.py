@@ -6,7 +6,9 @@ import errno
 import logging
 import os
 import tempfile
+from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine
+from concurrent import futures
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import IO, Any, TypeVar
@@ -38,8 +40,9 @@ class ScratchDisk:
         self._waiting: set[asyncio.Task[None]] = set()
         self._failure: str | None = None
         """It lasts until a trial write succeeds."""
-        self.make_room: Callable[[], bool] = lambda: False
-        """Gives up the files that can be spared, and says whether there were any."""
+        self._closing = deque[Future[Any]]()
+        self.make_room: Callable[[], None] = lambda: None
+        """Gives up the files that can be spared."""
 
     @property
     def is_stalled(self) -> bool:
@@ -59,7 +62,31 @@ class ScratchDisk:
         return tempfile.TemporaryFile(dir=self.folder, buffering=0)
 
     async def run(self, work: Callable[[], T]) -> T:
-        """After a refusal or a cancellation `work` may still be running, which is a stall."""
+        """After a refusal or a cancellation `work` may still be running, which is a stall.
+
+        The disk may be smaller than `spool_mb`. If it is full, `work` runs again once room has been made.
+        """
+
+        def again() -> T:
+            futures.wait(closing)
+            return work()
+
+        try:
+            try:
+                return await self._run(work)
+            except OSError as error:
+                if error.errno not in _FULL:
+                    raise
+            self.make_room()
+            closing = list(self._closing)
+            return await self._run(again)
+        except OSError as error:
+            self._note(error)
+            raise Refusal(
+                Reason.OVERLOADED, f"this server's scratch disk failed: {error.strerror}", 5
+            ) from None
+
+    async def _run(self, work: Callable[[], T]) -> T:
         if not self.is_stalled:
             call = self._threads.submit(work)
             try:
@@ -68,11 +95,9 @@ class ScratchDisk:
             except asyncio.CancelledError:
                 self._overdue.append(call)
                 raise
-            except OSError as error:
+            except OSError:
                 if not limit.expired():
-                    self._note(error)
-                    why = f"this server's scratch disk failed: {error.strerror}"
-                    raise Refusal(Reason.OVERLOADED, why, 5) from None
+                    raise
                 if not self._overdue:
                     logs.event(logger, "scratch_disk_stalled", logging.WARNING, folder=self.folder)
                 self._overdue.append(call)
@@ -86,15 +111,17 @@ class ScratchDisk:
 
         self._start(wait())
 
-    def run_later(self, work: Callable[[], object]) -> None:
-        self._threads.submit(work)
+    def close_later(self, close: Callable[[], object]) -> None:
+        while self._closing and self._closing[0].done():
+            self._closing.popleft()
+        self._closing.append(self._threads.submit(close))
 
     def _start(self, chore: Coroutine[Any, Any, None]) -> None:
         self._waiting.add(task := spawn(chore))
         task.add_done_callback(self._waiting.discard)
 
     def _note(self, error: OSError) -> None:
-        if error.errno in _NOT_THE_DISKS or (error.errno in _FULL and self.make_room()):
+        if error.errno in _NOT_THE_DISKS:
             return
         if not self._failure:
             logs.event(logger, "disk_failed", logging.WARNING, scratch_dir=self.folder, why=str(error))

@@ -34,7 +34,7 @@ class Spool:
         await self._disk.run(functools.partial(self._read, buffer))
 
     def close(self) -> None:
-        self._disk.run_later(self._close)  # freeing its pages takes milliseconds
+        self._disk.close_later(self._close)  # freeing its pages takes milliseconds
 
     def _write(self, piece: memoryview, offset: int) -> None:
         with self._lock:
@@ -95,12 +95,9 @@ class Spools:
         expiry.cancel()
         return spool
 
-    def _forget_all(self) -> bool:
-        """The disk may be smaller than the budget. A spool whose write failed has nothing to resume from."""
-        were_held = any(spool.held_bytes for spool, _ in self._parked.values())
+    def _forget_all(self) -> None:
         for key in list(self._parked):
             self.forget(key)
-        return were_held
 
     def forget(self, key: UploadKey) -> None:
         if parked := self._parked.pop(key, None):
