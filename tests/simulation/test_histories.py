@@ -27,7 +27,7 @@ LAYERS, ROUNDS, MONTH_S = 4, 56, 30 * 86_400
 SIZES = [0.0, 1e-44, 2.4e-23, 1e-18, 1e-3, 1e-3, 1.0, 1e18, 5e37]
 LEARNING = {
     "optimiser": ["mean", "momentum", "adam", "muon"],
-    "rate": [1e-9, 1000.0],
+    "rate": [5e-324, 1e-300, 1e-9, 1000.0],
     "reach_power": [0.0, 16.0],
     "weights": ["examples", "maker"],
     "max_examples": [1, MAX_WEIGHT],

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from layerfold.learning import probe
-from layerfold.learning.rates import SEARCH_STEPS, Rule, trace_decay
+from layerfold.learning.rates import SEARCH_STEPS, SMALLEST_RATE, Rule, trace_decay
 from layerfold.learning.sums import blocks
 from layerfold.protocol.layout import Layer
 from layerfold.protocol.learning_settings import LearningSettings
@@ -79,6 +79,7 @@ def step(
             rate *= pace.rate
             kept["trace"] = _blend(trace, moved, trace_decay(pace))
             pace = replace(pace, probe=probe.take(layer, kept["trace"]))
+        rate = max(rate, SMALLEST_RATE)
         moved *= np.float32(rate)
         moved += weights
         if all(np.isfinite(values).all() for values in (moved, *kept.values())):
