@@ -10,10 +10,11 @@ from msgspec.structs import replace
 from layerfold.aggregator import reach
 from layerfold.aggregator.bodies.reader import BodyStart
 from layerfold.aggregator.counting.seats import Seats
+from layerfold.aggregator.http.file_cache import FileCache
 from layerfold.aggregator.http.upload_routes import UploadRoutes
 from layerfold.aggregator.state import archive
 from layerfold.aggregator.state.tracker import now_s
-from layerfold.protocol import records, tickets
+from layerfold.protocol import names, records, tickets
 from layerfold.protocol.reasons import Refusal
 from tests.simulation.loop import watched
 from tests.simulation.world import counted, simulated
@@ -159,3 +160,30 @@ async def test_a_spoiled_attempt_does_not_cost_its_phones_sound_one_its_place(wo
     with mock.patch.object(world.history, "answered"):
         assert await spoiled == "digest_mismatch"
     await close_and_send_again(world, leader, update)
+
+
+@pytest.mark.parametrize(("lost", "reason"), [("storage", "in_progress"), ("the ledger", "unavailable")])
+@simulated
+async def test_only_a_server_that_reaches_the_ledger_says_that_it_is_saving(world, lost, reason):
+    """A phone stays with a server that says so, and a close waits for it only briefly after a fence."""
+    _, other = await world.start()
+    storing, update = other.link.trap("put"), world.update("a")
+    watched(other.upload(update))
+    await storing.sprung.wait()
+    if lost == "the ledger":
+        for _ in range(20):
+            other.link.trap("read")
+    await asyncio.sleep(1)
+    assert (await ask(world, other, update, "GET"))[0] == reason
+
+
+@simulated
+async def test_a_file_is_not_called_gone_by_a_server_that_has_not_seen_the_model(world):
+    [server] = await world.start(servers=1)
+    name = names.version_file(7, "weights", b"not restored yet").name
+    for tracker, reason in (
+        (server.core.tracker, "not_found"),
+        (mock.Mock(state=None, blobs=server.link), "unavailable"),
+    ):
+        with pytest.raises(Refusal, match=reason):
+            await FileCache(tracker).get(name)

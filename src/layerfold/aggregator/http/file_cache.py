@@ -95,7 +95,7 @@ class FileCache:
     async def _gather_once(self, name: str) -> list[File]:
         if self._fetching >= _MAX_FETCHING:
             raise Refusal(Reason.OVERLOADED, "too many files are being fetched")
-        self._fetching += 1
+        self._fetching, has_model = self._fetching + 1, self._tracker.state is not None
         try:
             async with self._turns:
                 self._make_room(name)
@@ -105,6 +105,10 @@ class FileCache:
                     parts = [file.name for file in manifest.layer_files(bundle.precision)]
                 files = await each(parts, self._fetch)
         except Missing:
+            if not has_model:  # A restore may be about to bring the file.
+                raise Refusal(
+                    Reason.UNAVAILABLE, "this server has not seen the cluster's model yet"
+                ) from None
             raise _not_found() from None
         finally:
             self._fetching -= 1

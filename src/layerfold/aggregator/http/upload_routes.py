@@ -82,12 +82,15 @@ class UploadRoutes:
 
     @contextlib.contextmanager
     def _explaining_lateness(self) -> Iterator[list[tickets.Ticket]]:
-        """Put the ticket in the list once it is known. Only an attempt that is being saved is in progress."""
-        known = list[tickets.Ticket]()
+        """Put the ticket in the list once it is known. Only an attempt that is being saved is in progress.
+
+        Without the ledger it cannot be saved here, and the phone should go to another server.
+        """
+        known, began_s = list[tickets.Ticket](), now_s()
         try:
             yield known
         except Late:
-            if any(map(self._uploads.is_saving, known)):
+            if self._aggregator.tracker.read_at_s > began_s and any(map(self._uploads.is_saving, known)):
                 raise Refusal(Reason.IN_PROGRESS, "an attempt by this phone is being saved") from None
             raise
 
