@@ -22,8 +22,10 @@ from layerfold.errors import LayerfoldError
 from layerfold.learning import optimiser
 from layerfold.learning.policy import Policy
 from layerfold.learning.total import Total
+from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol import records
 from layerfold.protocol.messages import Invitation
+from tests.simulation.test_privacy import BUDGET
 from tests.simulation.world import counted, simulate, simulated, why_late
 
 
@@ -81,6 +83,60 @@ async def test_what_cannot_be_computed_is_named_and_an_operator_passes_it(
     world.history.failed = ()
     await fill_round(world)
     await world.published(2)
+
+
+def restart(world):
+    for index, server in enumerate(world.servers):
+        server.stop()
+        world.servers[index] = world.new_server(index)
+
+
+@pytest.mark.parametrize("command", ["end-round", "revert"])
+@pytest.mark.parametrize("has_receipts", [False, True])
+@simulated
+async def test_a_stored_state_that_gives_no_policy_is_named_and_an_operator_passes_it(
+    world, has_receipts, command
+):
+    """As after an upgrade in mid-round to a release that cannot use what the last one stored."""
+    await world.start()
+    await fill_round(world)
+    await world.published(1)
+    if has_receipts:
+        await counted(world.servers[0], world.update("early", (0,)))
+    with planted(Policy, "__init__", when=lambda _, state, *__: state.rounds == 1):
+        restart(world)
+        await asyncio.sleep(10)
+        why = await why_late(server := world.servers[0])
+        assert "ZeroDivisionError: planted" in why and "`layerfold end-round`" in why
+        assert await server.check_in("new") == await server.upload(world.update("new")) == "unavailable"
+        world.history.failed = ("layer 0",) * has_receipts + ("learning",)
+        revert = records.Revert("id", 2, world.history.refs[0]) if command == "revert" else None
+        world.configure(ended_round=2, revert=revert)
+        assert (await world.published(2)).round.phones == has_receipts
+        world.history.failed = ()
+        await fill_round(world)
+        await world.published(3)
+
+
+@pytest.mark.parametrize("command", ["end-round", "revert", "nothing"])
+@simulated
+async def test_a_private_rounds_step_that_fails_is_named_and_spends_its_budget_once(world, command):
+    """The history checks the noise, the turns and the account of each version."""
+    [server, _] = await world.start(privacy=BUDGET)
+    with planted(PrivateRound, "step", when=lambda _, layer, *__: layer == 1):
+        await fill_round(world)
+        await asyncio.sleep(30)
+        assert world.history.round.number == 1 and "ZeroDivisionError: planted" in await why_late(server)
+        if command != "nothing":
+            world.history.failed = ("layer 1",)
+            revert = records.Revert("id", 1, world.history.refs[0]) if command == "revert" else None
+            world.configure(ended_round=1, revert=revert)
+            await world.published(1)
+    assert (await world.published(1)).round.phones == 2
+    world.history.failed = ()
+    for phone in "ab":
+        await counted(server, world.update(phone, (0, 1)))
+    assert (await world.published(2)).round.layers[1].applied
 
 
 @pytest.mark.parametrize(
@@ -157,3 +213,17 @@ def test_an_aggregator_that_recorded_half_a_commit_stops():
 
     with pytest.raises(LayerfoldError, match="spoiled"):
         simulate(main)
+
+
+@simulated
+async def test_a_failed_scratch_disk_stops_invitations_only_while_another_server_is_well(world):
+    first, second = await world.start()
+    first.core.load.trouble = "its scratch disk failed"
+    await asyncio.sleep(2)
+    assert await first.check_in("a") == "unavailable"
+    second.core.load.trouble = "its scratch disk failed"
+    await asyncio.sleep(2)
+    for phone, server in zip("ab", world.servers, strict=True):
+        assert isinstance(await server.check_in(phone), Invitation)
+        await counted(server, world.update(phone))
+    await world.published(1)

@@ -136,8 +136,12 @@ class Aggregator:
             raise Refusal(Reason.DRAINING, "this server is stopping; use another", 0)
         if self.me is None or self.me.retired.is_set() or self.me.is_fenced(view):
             raise Refusal(Reason.UNAVAILABLE, "this server has not joined the cluster")
-        if why := self.load.cannot_store or self.load.trouble:
+        if why := self.load.cannot_store or (self.tracker.state and self.tracker.state.book.failure):
             raise Refusal(Reason.UNAVAILABLE, why)
+        # Prompt uploads need no scratch disk, so its failure matters only while another server is well.
+        others = (beat for one, beat in view.beats.items() if one != self.me.id)
+        if self.load.trouble and not all(beat.trouble for beat in others):
+            raise Refusal(Reason.UNAVAILABLE, self.load.trouble)
 
     def _report(self, trouble: str | None) -> None:
         if trouble != self.trouble:
@@ -283,7 +287,7 @@ class Aggregator:
             stores_bytes_per_s=self.load.commits.speed.bytes_per_s,
             misses_storage=self.load.misses_storage,
             lost_blob=self._losses.of(state.book.number),
-            failed_step=self._losses.of(state.book.number, Uncomputable),
+            failed_step=state.book.failure or self._losses.of(state.book.number, Uncomputable),
             failing=tuple(self.supervisor.failing),
             open_uploads=self.uploads.open,
             refusals=self.refusals,

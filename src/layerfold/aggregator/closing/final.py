@@ -21,6 +21,7 @@ def _work_out(book: Book, is_ended: bool) -> digest.Final:
         return digest.Final(book.number, book.counts, [], book.private.noise_id(receipts))
 
     def rules() -> list[Rule]:
+        book.require_learning()
         return [
             dataclasses.replace(rule, pace=None) if rule.pace == blank.pace else rule
             for rule, blank in zip(book.policy.rules(receipts), book.policy.rules([]), strict=True)

@@ -44,6 +44,7 @@ def make(view: View, book: Book, key: SealKey, before: RoundScores, blobs: Blobs
     shards = tuple(names.version_file(book.number, "receipts", shard) for shard in encoded)
 
     def advance() -> LearningState:
+        book.require_learning()
         return (
             book.private.advance({})
             if book.private

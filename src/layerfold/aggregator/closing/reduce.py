@@ -156,6 +156,7 @@ class Reducer:
         layer, files = self.book.base.layout.layers[index], self.book.base.layers[index]
 
         def step() -> tuple[optimiser.Step, Floats | None]:
+            self.book.require_learning()
             average = old.pop() if files.average else None
             state = weights.decode_state(old.pop()) if files.state else {}
             flat, settings = weights.decode_layer(layer, old.pop()), self.book.settings.learning

@@ -371,6 +371,8 @@ class Uploads:
             return Refusal(Reason.IN_PROGRESS, "an attempt by this phone is being saved")
         if losses.holds_the_round(view.config.loss):
             return Refusal(Reason.UNAVAILABLE, "the ledger was rescued, and this round will be dropped", 30)
+        if book.failure:
+            return Refusal(Reason.UNAVAILABLE, book.failure, 30)
         if not self._is_in_time(state, ticket):
             return Refusal(Reason.ROUND_CLOSING, f"round {book.number} takes no new updates")
         if ticket.key_id not in view.config.makers.get(ticket.maker, ()):

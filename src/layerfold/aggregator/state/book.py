@@ -34,6 +34,8 @@ class Book:
         self.number, self.settings, self.base = opened.number, opened.settings, base
         self.learning, self.policy = learning, Policy(learning, base.layout, opened.settings)
         self.private = private
+        self.failure = ""
+        """Why the base's learning state is of no use. `learning` then stands in, only to end the round."""
         self.open_layers = private.layers if private else range(len(base.layers))
         self.format = UpdateFormat(base.layout, opened.settings.max_layers)
         self.first_seen_s = now_s
@@ -124,6 +126,11 @@ class Book:
                 counts.by_layer[counted.layer] += 1
                 counts.weights[counted.layer] += counted.weight
         self.is_in_doubt = was_in_doubt
+
+    def require_learning(self) -> None:
+        """Before any arithmetic that rests on it."""
+        if self.failure:
+            raise ValueError(self.failure)
 
     def elapsed_s(self, now_s: float) -> float:
         return self.clock.elapsed_s(now_s)

@@ -7,6 +7,7 @@ leader's digest among them, and the list of members only when that has changed.
 import asyncio
 import contextlib
 import copy
+import logging
 import math
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
@@ -20,7 +21,7 @@ from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.pooling import Pooling
 from layerfold.aggregator.state.view import SHARED_KEYS, View, keys_of
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.learning.state import decode_state
+from layerfold.learning.state import LearningState, decode_state, initial_state
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol import records
 from layerfold.protocol.messages import Manifest, Receipt
@@ -32,7 +33,10 @@ from layerfold.storage.client.monotonic import MonotonicLedger
 from layerfold.storage.gateway import MAX_OPERATIONS
 from layerfold.storage.interfaces import Blobs, Entry, Snapshot, Span, Transaction, under
 from layerfold.support.sharing import SharedRead, spawn
+from layerfold.support.supervisor import words_for
 from layerfold.support.tasks import each
+
+logger = logging.getLogger(__name__)
 
 _COMMITS_A_READ = 32
 _READS_A_STEP = 8
@@ -61,6 +65,13 @@ class _Reply(NamedTuple):
 
 def _number_in(snapshot: Snapshot) -> int:
     return records.decode_round(snapshot.entries[records.ROUND].value).number
+
+
+def _only_the_clips(learning: LearningState, base: Manifest) -> LearningState:
+    """They are the units of any sums that another release has counted in this round."""
+    is_whole = len(learning.median_norms) == len(base.layers)
+    kept = LearningState(format=learning.format, median_norms=learning.median_norms)
+    return kept if is_whole else initial_state(base.layout)
 
 
 def is_paced(book: Book) -> bool:
@@ -282,10 +293,23 @@ class Tracker:
         opened = view.round
         base = decode_manifest(await self.blobs.get(opened.base.manifest))
         stored = await self.blobs.get(base.learning.name)
-        learning = decode_state(stored)
         budget = opened.settings.budget
-        private = PrivateRound(budget, base, learning, await self._turns(base)) if budget else None
-        return Book(opened, base, learning, now_s(), view.round_age_s, private)
+        turns = await self._turns(base) if budget else {}
+
+        def book_of(learning: LearningState) -> Book:
+            private = PrivateRound(budget, base, learning, turns) if budget else None
+            return Book(opened, base, learning, now_s(), view.round_age_s, private)
+
+        learning = initial_state(base.layout)
+        try:
+            return book_of(learning := decode_state(stored))
+        except (MemoryError, LayerfoldError):
+            raise
+        except Exception as error:  # With no book, no aggregator could take the command that gets past it.
+            book = book_of(_only_the_clips(learning, base))
+            book.failure = f"reading the learning state failed with {words_for(error)}"
+            logger.exception("step_failed")
+            return book
 
     async def _turns(self, base: Manifest) -> dict[str, Bytes]:
         """The last round had all but one of the files."""
