@@ -196,8 +196,10 @@ class Cluster:
         applicant = Applicant.of(view, maker, name, PROFILES[reach])
         self.check_ins += 1
         server.load.has_cdn = self.sets_files_url and "cdn" in self.capacity_per_s
-        applicant = applicant._replace(is_proven=admission.arrived(applicant, now_s))
-        if not admission.refusal(view, book, applicant, now_s):
+        applicant = applicant._replace(is_proven=admission.has_time_to_check(view, book, now_s))
+        admission.arrived(applicant, now_s)
+        reason = admission.refusal(view, book, applicant, now_s)
+        if not reason or (not applicant.is_proven and admission.spot_checks(view, name)):
             applicant = applicant._replace(is_proven=True)
             if not admission.refusal(view, book, applicant, now_s) and applicant.phone not in book.receipts:
                 admission.invite(view, book, applicant, now_s)

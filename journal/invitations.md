@@ -9,8 +9,8 @@ runs the real `Admission` without tokens, HTTP or a ledger. They are single runs
 ## Fairness
 
 **A lot was a hash of the token.** One phone that signed a fresh token each time took 587 of 629 invitations. Checking every
-signature first would cost 160 µs for each phone turned away. The lot is now drawn from the token's *unchecked* maker and name,
-under a cluster key. A forged claim can win, and then fails the signature check, having taken no place.
+signature first would cost 160 µs for each phone turned away. The lot is now drawn from the maker and the name,
+under a cluster key. It was first drawn before the check, [which could be timed](bugs/check-in-timing-showed-a-lot.md).
 
 **A maker can invent names,** so it needs a cap of its own, and one cap was not enough.
 

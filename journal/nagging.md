@@ -15,8 +15,7 @@ Turns a phone in the model (`python -m benchmarks.admission nagging`), with 5,00
 The first row also failed on a real cluster, with 5.5 turns to 0.61: rounds of eight seconds are a tenth behind most of the time. The exception is needed,
 or a fleet that ignores its times would never fill a round. It now applies only when the check-ins that keep their time could not.
 
-A name in an unchecked token proves nothing, and holding it against the phone would let a stranger bar anyone. So it only makes the server check
-the next early token, at most 100 in a window, and a time counts only if it was told to a genuine one.
+A name in an unchecked token proves nothing, and holding it against the phone would let a stranger bar anyone. So a time counts only if it was told to a genuine one.
 
 ## A keyed schedule
 

@@ -8,7 +8,7 @@
 
 **Fix.** Only a genuine token is called back. The spread of a wait, and whether it is shortened, now go by the token's own bytes. The lot still goes by the name.
 
-**What did not work.** The timing remains: a signature is checked only if the name won its lot or came early, and that takes 0.16 ms. The only cure found is to check every signature, which is what turning phones away unchecked exists to avoid. It was not built.
+The answer's timing was [a second bug](check-in-timing-showed-a-lot.md).
 
 **Test.** `test_a_forged_token_learns_neither_of_a_visit_nor_of_the_phones_wait` in `tests/simulation/test_check_in.py`.
 

@@ -1,15 +1,11 @@
 """What an observer can still learn."""
 
-import asyncio
-from unittest import mock
-
 import pytest
 
-from layerfold.protocol import tickets, tokens
-from layerfold.protocol.messages import CheckIn
+from layerfold.protocol import tickets
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.protocol.reasons import Refusal
-from tests.simulation.world import PROFILE, counted, simulate, token
+from tests.simulation.world import counted, simulate
 
 
 @pytest.mark.xfail(
@@ -35,28 +31,5 @@ def test_a_private_round_of_release_0_2_0_answers_no_guessed_digest():
                 return refusal.reason
 
         assert await guess(update.digest) == await guess("0" * 64)
-
-    simulate(main)
-
-
-@pytest.mark.xfail(
-    reason="a signature is checked sooner for a name that came of late, and the check can be timed",
-    raises=AssertionError,
-    strict=True,
-)
-def test_a_forged_check_in_takes_the_same_work_whatever_the_name():
-    async def main(world):
-        [server] = await world.start(servers=1)
-        world.configure(paused=True)
-        await asyncio.sleep(5)
-        await server.check_in("came")
-
-        def signatures_checked(name):
-            forged = token(name, "acme").rpartition(".")[0] + "." + token("other", "acme").rpartition(".")[2]
-            with mock.patch.object(tokens, "verify", wraps=tokens.verify) as verify:
-                server.core.desk.check_in(forged, CheckIn(PROFILE))
-            return verify.call_count
-
-        assert signatures_checked("came") == signatures_checked("stayed-away")
 
     simulate(main)

@@ -2,12 +2,14 @@
 
 import asyncio
 from collections import Counter
+from unittest import mock
 
 import pytest
 
+from layerfold.aggregator.admission import gate, lots
 from layerfold.aggregator.admission.recall import Recall
 from layerfold.aggregator.state.tracker import now_s
-from layerfold.protocol import records
+from layerfold.protocol import records, tokens
 from layerfold.protocol.messages import CheckIn, Invitation, Profile
 from layerfold.protocol.reasons import Refusal
 from tests.simulation.test_admission import PACED, Crowd
@@ -129,5 +131,55 @@ def test_a_forged_token_learns_neither_of_a_visit_nor_of_the_phones_wait():
         before, own, after = (server.core.desk.check_in(one, request) for one in (forged, genuine, forged))
         assert own.after_s < 20 < before.after_s == after.after_s
         assert before.after_s != pytest.approx(1000 * own.after_s, rel=2e-4)
+
+    simulate(main)
+
+
+@pytest.mark.parametrize("in_a_rush", [False, True])
+def test_a_forged_check_in_takes_the_same_work_whatever_the_names_lot_and_past(in_a_rush):
+    async def main(world):
+        [server] = await world.start(servers=1, **PACED)
+        await asyncio.sleep(5)
+        admission, names = server.core.admission, [f"p{number}" for number in range(200)]
+        genuine = {name: token(name, "acme") for name in names}
+        signature = token("other", "acme").rpartition(".")[2]
+
+        def signatures_checked(name):
+            forged = genuine[name].rpartition(".")[0] + "." + signature
+            admission._checks_left = 0 if in_a_rush else 1
+            with mock.patch.object(tokens, "verify", wraps=tokens.verify) as verify:
+                server.core.desk.check_in(forged, CheckIn(PROFILE))
+            return verify.call_count
+
+        def work(lot):
+            admission._draw._chance, admission._draw.left = 0.5, 1000
+            admission._returns._census._away["acme"] = 10**9  # As in a large fleet.
+            real = lots.luck
+
+            def luck(key, number, phone, *more):
+                drawn = real(key, number, phone, *more)
+                return drawn._replace(lot=lot) if phone.startswith("acme/") else drawn
+
+            with mock.patch.object(lots, "luck", luck):
+                return list(map(signatures_checked, names))
+
+        server.core.desk.check_in(token("first", "acme"), CheckIn(PROFILE))
+        losing, winning = work(0.9), work(0.1)
+        admission._returns._census._away["acme"] = 0
+        for name in names:
+            server.core.desk.check_in(genuine[name], CheckIn(PROFILE))
+        assert losing == winning == work(0.9)
+        assert set(losing) == ({0, 1} if in_a_rush else {1})
+
+    simulate(main)
+
+
+def test_a_round_fills_though_forged_check_ins_take_all_the_time_for_signatures(monkeypatch):
+    monkeypatch.setattr(gate, "_CHECKS_PER_S", 0)
+
+    async def main(world):
+        await world.start(servers=1, **PACED)
+        Crowd(world, [1])
+        assert (await world.published(1, within_s=PACED["deadline_s"] + 30)).round.phones >= PACED["goal"]
 
     simulate(main)

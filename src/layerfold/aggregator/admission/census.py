@@ -9,6 +9,8 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 
+from layerfold.aggregator.admission.lots import Applicant
+
 _SAMPLE_A_MAKER = 64
 _MEMORY_IN_WAITS, _NOISE = 3, 1.15
 
@@ -21,12 +23,11 @@ class Census:
         """A heap with one entry for each of them."""
         self._away = defaultdict[str, float](float)
 
-    def sent_away(
-        self, maker: str, phone: str, mark: int, due_s: float, is_genuine: Callable[[], bool]
-    ) -> None:
-        rank = mark / 2**64
+    def sent_away(self, applicant: Applicant, due_s: float, is_genuine: Callable[[], bool]) -> None:
+        """`is_genuine` takes time, so whether it is called must not show that the phone has been here."""
+        maker, phone, rank = applicant.maker, applicant.phone, applicant.mark / 2**64
         stands_for, known = max(1.0, self._away[maker] / _SAMPLE_A_MAKER), self._sample.get(phone)
-        if not ((known or rank * stands_for < 1) and is_genuine()):
+        if not (is_genuine() if rank * stands_for < 1 else applicant.is_proven and known):
             return
         if not known:
             heapq.heappush(self._due, (due_s, phone))

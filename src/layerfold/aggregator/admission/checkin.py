@@ -1,8 +1,8 @@
 """Answers a check-in: at once if the phone is turned away, and after a read of the ledger if it may not be.
 
-Checking a signature costs more than the rest of an answer, so most phones are turned away unchecked. Such an
-answer must tell a stranger nothing of the phone that he names. It never depends on that name's past, and
-whether a forged token is called bad does not depend on the name's lot.
+Checking a signature costs more than the rest of an answer, so in a rush most phones are turned away
+unchecked. Neither that answer nor the time that it takes may tell a stranger anything of the phone that he
+names. So that name's lot and past are looked at only once its token has proved genuine.
 """
 
 import functools
@@ -93,16 +93,15 @@ class Desk:
             return Candidate(token, request)
         if self._round != book.number:
             self._round, self._proven = book.number, set()
-        applicant, at_s = (
-            Applicant.of(view, *claim, request.profile, hash(token) in self._proven, token),
-            now_s(),
-        )
-        caller = self._prove(state, token) if admission.arrived(applicant, at_s) else None
-        applicant = applicant._replace(is_proven=True) if caller else applicant
+        is_known, at_s = hash(token) in self._proven, now_s()
+        prove = functools.cache(lambda: self._prove(state, token))
+        caller = prove() if not is_known and admission.has_time_to_check(view, book, at_s) else None
+        applicant = Applicant.of(view, *claim, request.profile, is_known or bool(caller), token)
+        admission.arrived(applicant, at_s)
         reason = admission.refusal(view, book, applicant, at_s)
         if not applicant.is_proven and reason in (None, "not_sampled"):
             is_spot_checked = admission.spot_checks(view, token)
-            caller = self._prove(state, token) if is_spot_checked or not reason else None
+            caller = prove() if is_spot_checked or not reason else None
             if caller is None and is_spot_checked:
                 return Candidate(token, request)
             applicant = applicant._replace(is_proven=bool(caller))
@@ -110,8 +109,8 @@ class Desk:
         if not reason:
             admission.offer(view, book, applicant, at_s)
             return Candidate(token, request, caller)
-        is_genuine = functools.partial(self._is_genuine, state, token)
-        return _come_back(reason, admission.send_away_s(view, book, applicant, is_genuine, at_s))
+        wait_s = admission.send_away_s(view, book, applicant, lambda: is_known or bool(prove()), at_s)
+        return _come_back(reason, wait_s)
 
     def _prove(self, state: State, token: str) -> tokens.Caller | None:
         try:
@@ -121,9 +120,6 @@ class Desk:
         if len(self._proven) < _MOST_PROVEN:
             self._proven.add(hash(token))
         return caller
-
-    def _is_genuine(self, state: State, token: str) -> bool:
-        return hash(token) in self._proven or bool(self._prove(state, token))
 
     async def invite(self, candidate: Candidate) -> Invitation | ComeBack:
         admission, (token, request, caller) = self._admission, candidate

@@ -24,6 +24,8 @@ from layerfold.protocol.records import Beat, Limit
 from layerfold.support.supervisor import Supervisor
 
 _OFFER_S = 5.0
+_CHECKS_PER_S = 500
+"""Under a tenth of the event loop."""
 _LEAST_UNPLANNED = 4
 """Places in a window whose plan failed. The last good plan may have had none."""
 _CATCHING_UP_WINDOWS = 3
@@ -74,11 +76,16 @@ class Admission:
         self._limit: Limit | None = None
         self._limited_s = self._window_began_s = self._catches_up_s = -math.inf
         self._left_by_maker: dict[str, int] = {}
-        self._rare_places, self._odd_place = 0, 0.0
+        self._rare_places, self._odd_place, self._checks_left = 0, 0.0, 0.0
 
-    def arrived(self, applicant: Applicant, now_s: float) -> bool:
-        """Return whether to check its token."""
-        return self._returns.arrived(applicant, now_s)
+    def has_time_to_check(self, view: View, book: Book, now_s: float) -> bool:
+        """Whether to check one more token, whoever it names."""
+        self._follow(view, book, now_s)
+        self._checks_left -= 1
+        return self._checks_left >= 0
+
+    def arrived(self, applicant: Applicant, now_s: float) -> None:
+        self._returns.arrived(applicant, now_s)
 
     def refusal(self, view: View, book: Book, applicant: Applicant, now_s: float) -> ComeBackReason | None:
         """None if this phone may be invited."""
@@ -98,11 +105,14 @@ class Admission:
         is_rare = applicant.reach <= current.rare_reach
         if is_rare and self._draw.places and current.rare_invited < self._rare_places:
             return None
-        return None if self._draw.contends(applicant.luck.lot) else "not_sampled"
+        return None if applicant.is_proven and self._draw.contends(applicant.luck.lot) else "not_sampled"
 
     def spot_checks(self, view: View, token: str) -> bool:
-        """Whether a forged token is called bad. It is as likely as a place, and the name has no say in it."""
-        return self._draw.would_win(lots.luck(view.secrets.ticket_key, 0, token).lot)
+        """Whether a token is checked even in a rush, and called bad if it is forged.
+
+        The name has no say in it. It is as likely as a place, so enough are checked to fill those.
+        """
+        return self._draw.would_win(lots.luck(view.secrets.ticket_key, view.round.number, token).lot)
 
     def offer(self, view: View, book: Book, applicant: Applicant, now_s: float) -> None:
         """Keep a place while the ledger is read. A phone that asks again uses no second one."""
@@ -194,7 +204,7 @@ class Admission:
         is_current = book.number == self._round.book.number  # An older view's counts are of its own round.
         if self._round is not last or (is_current and now_s >= self._window_began_s + self._window_s):
             seconds, others = max(self._window_s, now_s - self._window_began_s), view.others
-            self._window_began_s = now_s
+            self._window_began_s, self._checks_left = now_s, _CHECKS_PER_S * self._window_s
             self._load.commits.others_s = others.commits_s / max(1, others.committing)
             with self._supervisor.containing("spacing check-ins"):
                 self._plan_returns(view, self._round, seconds, now_s)

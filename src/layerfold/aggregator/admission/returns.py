@@ -13,7 +13,6 @@ from layerfold.aggregator.state.others import MOST_EARLY, Others
 from layerfold.protocol.settings import RoundSettings
 
 _SMOOTHING = 0.1
-_CHECKS_A_WINDOW = 100
 _NEWS_WINDOWS = 3
 """How old the others' news may be. A phone that has learned to wait must not be barred."""
 _RUSH = 500
@@ -26,7 +25,7 @@ class Returns:
         self._census, self.fleet, self.recall = Census(), FleetSize(), Recall()
         self.away, self._away_before = Counter[str](), Counter[str]()
         """This server's census, as this window and the last began."""
-        self._claimed, self._proven, self._checks_left = Appointments(), Appointments(), 0
+        self._claimed, self._proven = Appointments(), Appointments()
         """Anyone can claim a name, so only a time that was told to a genuine token is held against it."""
         self.takes_anyone = True
         """Even a phone that comes before its time, since those that keep theirs could not fill the round."""
@@ -36,12 +35,8 @@ class Returns:
         self.arriving_per_s = self._useful_per_s = self._unfilled = 0.0
         self._settings, self._servers = RoundSettings(), 1
 
-    def arrived(self, applicant: Applicant, now_s: float) -> bool:
-        """Return whether to check its token, because somebody of its name was told to come later."""
-        is_early = self._claimed.is_early(applicant.mark, now_s)
-        self._arrivals += not is_early
-        self._checks_left -= (is_suspect := is_early and not applicant.is_proven)
-        return is_suspect and self._checks_left >= 0
+    def arrived(self, applicant: Applicant, now_s: float) -> None:
+        self._arrivals += not self._claimed.is_early(applicant.mark, now_s)
 
     def is_barred(self, applicant: Applicant, now_s: float) -> bool:
         return applicant.is_proven and not self.takes_anyone and self._proven.is_early(applicant.mark, now_s)
@@ -57,7 +52,7 @@ class Returns:
             wait_s = max(wait_s, self.recall.round_s)  # Or a pause in its asking would pass for patience.
             if len(self._early) < MOST_EARLY:
                 self._early[applicant.mark] = round(wait_s * (1 - LEEWAY), 1)
-        self._census.sent_away(applicant.maker, applicant.phone, applicant.mark, now_s + wait_s, is_genuine)
+        self._census.sent_away(applicant, now_s + wait_s, is_genuine)
         self._claimed.make(applicant.mark, due_s := now_s + wait_s * (1 - LEEWAY))
         if applicant.is_proven:
             self._proven.make(applicant.mark, due_s)
@@ -76,7 +71,7 @@ class Returns:
         # Places that stay empty at a server which few phones ask say nothing of the others.
         unfilled = max(0, draw.left) / max(1, draw.places) if self._arrivals >= draw.places else 0.0
         latest_per_s, self._settings, self._servers = self._arrivals / seconds, settings, servers
-        self._arrivals, self._answers, self._checks_left = 0, 0, _CHECKS_A_WINDOW
+        self._arrivals = self._answers = 0
         self.early, self._early = self._early, {}
         for mark, wait_s in others.early.items():
             if not self._proven.is_early(mark, due_s := now_s + wait_s - _NEWS_WINDOWS * self._window_s):
