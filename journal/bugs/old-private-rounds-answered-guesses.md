@@ -6,7 +6,7 @@
 
 **Cause.** A ticket needed no proof if its round was listed as unprotected. For 0.2.0 that list has everything before the last private run, which is cautious for the account and the opposite here.
 
-**Fix.** Such a ticket is marked as unproven, and gets `no_longer_known` if the stored receipt is blinded. The list itself stays too long: the manifests that could shorten it may be gone.
+**Fix.** Such a ticket is marked as unproven, and gets `no_longer_known` if the stored receipt is blinded. The list itself is [shortened where old manifests allow](old-private-rounds-listed-as-unprotected.md).
 
 **Test.** `test_a_private_round_that_is_listed_as_unprotected_answers_no_guess` in `tests/simulation/test_privacy.py`.
 

@@ -7,9 +7,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from layerfold.privacy import accounting
+from layerfold.privacy import accounting, worth
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
-from layerfold.protocol.privacy import Budget
+from layerfold.protocol.privacy import Budget, BudgetSettings
+from layerfold.protocol.settings import RoundSettings
 from layerfold.sim.chaos.checker.privacy import least_epsilon, worst_rho
 
 TALLOW = Layout(tuple(Layer(f"l{i}", (TensorSpec(f"l{i}", (1_875_000,)),)) for i in range(24)))
@@ -98,3 +99,14 @@ def test_a_changed_budget_gets_only_what_is_left():
         assert second.rho_before == spent.rho and 7.99 < after(second, 5).epsilon <= 8
     assert accounting.plan(replace(budget, epsilon=4), after(first, 400), TALLOW, 401) is None
     assert accounting.plan(replace(budget, spent_at_least=8), None, TALLOW, 1) is None
+
+
+def test_a_budget_that_is_spread_too_thin_is_refused_and_not_taken_for_spent():
+    layout = Layout(tuple(Layer(f"l{i}", (TensorSpec(f"l{i}.w", (8192, 8192)),)) for i in range(4)))
+    thin = BudgetSettings(epsilon=0.1, delta=1e-12, rounds=100_000, turns=1)
+    assert accounting.plan(thin, None, layout, 1) is None
+    assert "too small to spread" in worth.refusal(RoundSettings(privacy=thin, fleet=10**9), None, layout)
+    assert (
+        worth.refusal(RoundSettings(privacy=thin, fleet=10**9), accounting.spending(1, 1e-12, 1), layout)
+        is None
+    )

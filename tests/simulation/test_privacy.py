@@ -16,7 +16,7 @@ from layerfold.aggregator.peers import messages
 from layerfold.aggregator.state.notary import Notary
 from layerfold.learning.state import initial_state
 from layerfold.operator.restore import renumbered
-from layerfold.privacy import gaussian, noised_scores
+from layerfold.privacy import gaussian, noised_scores, record
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.privacy.turns import Turns
 from layerfold.protocol import names, records, tickets
@@ -25,6 +25,7 @@ from layerfold.protocol.privacy import UNCHOSEN, BudgetSettings
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.scores import BASE, Estimate, Figures, RoundScores, Score
 from layerfold.protocol.update import encode_update
+from layerfold.protocol.weights import sign_manifest
 from layerfold.storage import garbage, transactions
 from layerfold.storage.interfaces import under
 from layerfold.trust.seal import SealKey
@@ -388,5 +389,25 @@ def test_a_ticket_from_before_a_new_seal_key_gets_no_final_refusal():
         text = server.core.notary.issue(server.core.tracker.state.view, update.ticket)
         with pytest.raises(Refusal, match="no_longer_known"):
             await Notary(server.core.tracker, SealKey(b"another key of thirty-two bytes.")).ticket(text)
+
+    simulate(main)
+
+
+def test_the_first_close_after_an_upgrade_takes_old_private_rounds_off_the_unprotected_list():
+    def as_release_0_2_0(manifest, secrets):
+        spent = manifest.privacy and replace(manifest.privacy, unprotected=None)
+        return sign_manifest(replace(manifest, privacy=spent, salt=""), secrets)
+
+    async def main(world):
+        with mock.patch("layerfold.aggregator.closing.publish.sign_manifest", as_release_0_2_0):
+            [server] = await world.start(servers=1, goal=1, privacy=BUDGET)
+            for number, budget in enumerate(("off", BUDGET, BUDGET), 1):
+                world.configure(settings=replace(world.config.settings, privacy=budget), ended_round=number)
+                await world.until(lambda: server.core.tracker.state.book.number > number)  # noqa: B023
+        assert record.unprotected(server.core.tracker.state.book.base) == ((1, 2),)
+        for number in (4, 5):
+            world.configure(ended_round=number)
+            await world.until(lambda: server.core.tracker.state.book.number > number)  # noqa: B023
+            assert server.core.tracker.state.book.base.privacy.unprotected == ((2, 2),)
 
     simulate(main)

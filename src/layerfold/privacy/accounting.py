@@ -75,14 +75,20 @@ def rho_before(budget: Budget, spent: Spending | None) -> float:
     return max(spent.rho if spent else 0.0, rho_of(budget.spent_at_least, budget.delta))
 
 
+def rho_left(budget: Budget, spent: Spending | None) -> float:
+    """0 once too little is left for a period."""
+    whole = rho_of(budget.epsilon, budget.delta)
+    left = whole * (1 - _MARGIN) - rho_before(budget, spent)
+    return 0.0 if left < LEAST_LEFT * whole else left
+
+
 def plan(budget: Budget, spent: Spending | None, layout: Layout, version: int) -> Period | None:
     """The period that the round of `version` is in, after `spent`. None if the budget is spent."""
     budget = convert(asdict(budget), Budget)
     if spent and spent.period and spent.period.budget == budget and spent.rounds < budget.rounds:
         return spent.period
-    whole, before = rho_of(budget.epsilon, budget.delta), rho_before(budget, spent)
-    left, gap = whole * (1 - _MARGIN) - before, math.ceil(budget.rounds / budget.turns)
-    if left < LEAST_LEFT * whole:
+    left, gap = rho_left(budget, spent), math.ceil(budget.rounds / budget.turns)
+    if not left:
         return None
     # Taking back more leaves less noise in the weights, but a phone's update then shows for longer.
     decay = math.floor(DECAY_ONE * (1 - 1 / math.sqrt(gap * min(3, budget.turns)))) if gap > 1 else 0
@@ -103,7 +109,7 @@ def plan(budget: Budget, spent: Spending | None, layout: Layout, version: int) -
         norm=norm >> shift,
         shift=shift,
         values=values,
-        rho_before=before,
+        rho_before=rho_before(budget, spent),
         score_rho=left * budget.scores_share / math.ceil(budget.rounds / gap),
     )
 

@@ -14,8 +14,14 @@ LEAST_PHONES_A_DEVIATION = 100
 def objection(settings: RoundSettings, spent: Spending | None, layout: Layout) -> str | None:
     """None also if nothing is left to waste."""
     budget = settings.budget
-    if budget is None or (period := accounting.plan(budget, spent, layout, 0)) is None:
+    if budget is None:
         return None
+    if (period := accounting.plan(budget, spent, layout, 0)) is None:
+        too_thin = (
+            f"This privacy budget is too small to spread over {budget.rounds:,} rounds, so no phone would be "
+            "invited. Lower privacy.rounds or privacy.layers, or raise privacy.epsilon."
+        )
+        return too_thin if accounting.rho_left(budget, spent) else None
     least = math.ceil(LEAST_PHONES_A_DEVIATION * math.sqrt(gaussian.VARIANCE) / (period.norm << period.shift))
     if settings.goal < least:
         return (

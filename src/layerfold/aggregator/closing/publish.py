@@ -13,8 +13,9 @@ from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import State, Tracker, now_s
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.state.workers import compute
+from layerfold.errors import Missing
 from layerfold.learning.fixed_point import unit_exponent
-from layerfold.privacy import record
+from layerfold.privacy import old_runs, record
 from layerfold.protocol import names, records
 from layerfold.protocol.messages import (
     CountedLayer,
@@ -26,10 +27,10 @@ from layerfold.protocol.messages import (
     Unhonoured,
     VersionRef,
 )
-from layerfold.protocol.privacy import UNCHOSEN
+from layerfold.protocol.privacy import UNCHOSEN, Runs
 from layerfold.protocol.tickets import phone_key
 from layerfold.protocol.weights import decode_manifest, first_version, sign_manifest
-from layerfold.storage import transactions
+from layerfold.storage import paging, transactions
 from layerfold.support import logs
 
 logger = logging.getLogger(__name__)
@@ -56,6 +57,7 @@ def version_files(
     results: Mapping[int, records.Reduced],
     older: Manifest | None,
     listing: Listing,
+    once_private: Runs = (),
 ) -> tuple[VersionRef, dict[str, bytes]]:
     """All of the new version but its layers and its receipts, which are stored already."""
     blobs, scored = dict[str, bytes](), listing.scored
@@ -97,13 +99,18 @@ def version_files(
         learning = msgspec.structs.replace(listing.learning, paces=dict(sorted(paces.items())))
     failed = [f"layer {layer}" for layer in sorted(results) if results[layer].failed]
     failed += ["scores"] * listing.lacks_scores + ["learning"] * (listing.learning is None)
+    privacy = record.after_round(book.base, spent, loss, len(book.receipts))
+    if privacy and privacy.unprotected:
+        privacy = msgspec.structs.replace(
+            privacy, unprotected=old_runs.without(privacy.unprotected, once_private)
+        )
     manifest = msgspec.structs.replace(
         book.base,
         version=book.number,
         previous=view.round.base.manifest,
         reverted_to=None,
         salt=book.base.salt or names.digest(b"salt" + view.secrets.first_key)[:16],  # 0.3.0 drew none.
-        privacy=record.after_round(book.base, spent, loss, len(book.receipts)),
+        privacy=privacy,
         layers=tuple(results[i].files if i in results else old for i, old in enumerate(book.base.layers)),
         learning=add("learning", msgspec.json.encode(learning)),
         round=RoundRecord(
@@ -123,6 +130,22 @@ def version_files(
     return ref, blobs | {ref.manifest: data}
 
 
+async def _once_private(tracker: Tracker, base: Manifest) -> Runs:
+    """Only in the first close after an upgrade. The new manifest's list is then right, and is handed on."""
+    if base.salt or not (base.privacy and record.unprotected(base)):
+        return ()
+
+    async def read(ref: VersionRef) -> Manifest:
+        return decode_manifest(await tracker.blobs.get(ref.manifest))
+
+    entries = await paging.version_entries(tracker.ledger)
+    try:
+        return await old_runs.private([entry.ref for entry in entries.values()], read)
+    except Missing as error:
+        logs.event(logger, "old_manifest_missing", logging.WARNING, why=str(error))
+        return ()
+
+
 async def publish(
     tracker: Tracker,
     me: Incarnation,
@@ -133,8 +156,9 @@ async def publish(
 ) -> None:
     view, book = state
     older = await revert.wanted(view, tracker.blobs)
+    once_private = await _once_private(tracker, book.base)
     ref, blobs = await compute(
-        me, BYTES_A_RECEIPT * book.counted, version_files, view, book, results, older, listing
+        me, BYTES_A_RECEIPT * book.counted, version_files, view, book, results, older, listing, once_private
     )
     await listing.stored.store(view)
     await tracker.blobs.put(blobs, view.storage)
