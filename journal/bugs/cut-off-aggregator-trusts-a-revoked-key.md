@@ -6,7 +6,7 @@
 
 **Cause.** In an outage it judges a token by the last keys that it read.
 
-**What was fixed.** If most of the ledger's nodes tell it that they are ready, the ledger runs without it, and it answers no token with more than `/readyz` says.
+**What was fixed.** [The case in which it can see that the ledger runs](revoked-key-read-the-nodes-health.md).
 
 **Why no fix is possible for the rest.** Take two histories. In one, two of three ledger nodes and every other aggregator lose power. In the other they are only cut off from this aggregator and the third node, and a key is then revoked. This aggregator receives the same bytes in both. In the first, the page is promised to name the missing nodes to that key's viewer. So it names them in the second too.
 

@@ -268,3 +268,17 @@ def test_a_peer_address_that_was_taken_out_stays_out(tmp_path):
     path.write_text(tomli_w.dumps(edited))
     certs(tmp_path)
     assert toml(path) == edited
+
+
+def test_a_folder_of_release_0_1_0_gets_a_seal_key_and_one_that_lost_its_key_gets_no_other(tmp_path):
+    certs(tmp_path, storage=["s1"], aggregators=["a1", "a2"])
+    paths = list(tmp_path.glob("hosts/*/aggregator.toml"))
+    for path in tmp_path.rglob("seal.key"):
+        path.unlink()
+    certs(tmp_path)
+    assert not contents(tmp_path, "seal.key")
+    for path in paths:
+        path.write_text(tomli_w.dumps({key: value for key, value in toml(path).items() if key != "seal_key"}))
+    certs(tmp_path)
+    assert len(keys := list(contents(tmp_path, "seal.key").values())) == 3 and len(set(keys)) == 1
+    assert [toml(path)["seal_key"] for path in paths] == ["seal.key"] * 2

@@ -145,8 +145,11 @@ def _seal_key(folder: Path, hosts: Hosts) -> Path | None:
     ]
     copies = [path for place in places if (path := place / seal.FILE_NAME).exists()]
     if not copies:
-        is_new = not any(folder.glob(f"hosts/*/{_AGGREGATOR_FILE}"))
-        return seal.create_if_absent(places[0] / seal.FILE_NAME) if is_new else None
+        # Release 0.1.0 wrote aggregators' settings, but had no seal key.
+        has_one = any(
+            "seal_key" in config.read_toml(path) for path in folder.glob(f"hosts/*/{_AGGREGATOR_FILE}")
+        )
+        return None if has_one else seal.create_if_absent(places[0] / seal.FILE_NAME)
     if others := [one for one in copies if seal.load(one).fingerprint != seal.load(copies[0]).fingerprint]:
         raise LayerfoldError(
             f"{copies[0]} holds another seal key than {', '.join(map(str, others))}, so nothing changed. "
@@ -206,6 +209,8 @@ def _write_settings(
         for key, now in following(new).items()
         if key in settings or was.get(key) != now
     }
+    if "seal_key" in first:
+        after.setdefault("seal_key", first["seal_key"])
     if after != settings or not path.exists():
         files.write(path, tomli_w.dumps(after).encode())
 
