@@ -1,16 +1,47 @@
 """Causes of a stall, on real servers: what `status` and `/readyz` say, and that the remedy loses nothing."""
 
 import asyncio
+import contextlib
 import json
+import os
+import re
 import resource
+import signal
+import tomllib
 from pathlib import Path
+from types import SimpleNamespace
+from urllib.parse import urlsplit
 
 import aiohttp
 import pytest
+import tomli_w
 from msgspec.structs import replace
 
+from layerfold.errors import Unavailable
 from layerfold.protocol import tokens
+from layerfold.protocol.weights import decode_manifest
+from layerfold.storage import connect, gateway
+from layerfold.storage.client.ledger import LedgerClient
+from layerfold.storage.interfaces import Transaction
 from tests.operator.test_stuck import upload
+from tests.storage.rig import until
+from tests.storage.test_connections import Forwarder
+from tests.storage.test_damage import flip_a_bit
+
+ROOT = Path(__file__).parents[2]
+THREE = {"storage_nodes": 3}
+CAUSES, ROWS = {}, set()
+
+
+def cause(*rows, **cluster):
+    """`rows` are words from the manual's rows that it covers."""
+
+    def register(case):
+        CAUSES[case] = cluster
+        ROWS.update(rows)
+        return case
+
+    return register
 
 
 async def is_ready(node):
@@ -21,19 +52,47 @@ async def is_ready(node):
         return False
 
 
+async def readiness_says(node, words):
+    async def has_said():
+        async with aiohttp.request("GET", f"{node.url}/readyz") as response:
+            return response.status == 503 and words in await response.text()
+
+    await until(has_said)
+
+
 class Case:
-    def __init__(self, cli, cluster):
+    def __init__(self, cli, cluster, start_cluster):
         self.cli, self.cluster, [self.server] = cli, cluster, cluster.aggregators
+        self.ends_with = {"version": 1, "phones": 4, "layers_changed": 1, "unhonoured": []}
+        self.start_cluster, self.is_filled = start_cluster, False
+
+    async def fill_round(self):
+        await asyncio.gather(*(upload(self.cluster, phone, 0) for phone in "abc"))
+        self.is_filled = True
+
+    async def first_node_says(self, words, node_is_ready=False):
+        """While rounds go on."""
+        await self.status_says("Waiting for phones", stalled=False, ready=True, first_node=words)
+        assert await is_ready(self.cluster.storage[0]) == node_is_ready
+
+    async def restart_with(self, node, **settings):
+        await node.kill()
+        node.config_path.write_text(tomli_w.dumps(tomllib.loads(node.config_path.read_text()) | settings))
+        await node.start()
+
+    def storage(self, *nodes):
+        return connect([node.url for node in nodes or self.cluster.storage])
 
     async def status_says(self, words, stalled=True, ready=False, first_node=""):
         seen = None
         async with asyncio.timeout(120):
             while seen != (True, stalled, ready):
                 status = json.loads((await self.cli.run("status", "--json"))[1])
-                said = " ".join([status["waiting_for"], *status.get("aggregator_errors", ())])
+                more = status.get("aggregator_errors", ())
+                said = " ".join([status["waiting_for"], *more])
                 is_named = words in said and first_node in status["storage"][0]["detail"]
                 seen = is_named, status["stalled"], await is_ready(self.server)
-                print(seen, said)
+                print(seen, said, status["storage"][0]["detail"])
                 await asyncio.sleep(0.2)
         return status
 
@@ -44,12 +103,14 @@ class Case:
         await asyncio.gather(*(node.start() for node in nodes))
 
 
+@cause("No aggregator is serving")
 async def no_aggregator(case):
     await case.server.kill()
     await case.status_says("no aggregator is serving")
     await case.server.start()
 
 
+@cause("seal key is not the cluster's")
 async def another_seal_key(case):
     key = Path(case.cluster.directory, "keys/seal.key")
     right = key.read_bytes()
@@ -61,18 +122,20 @@ async def another_seal_key(case):
             await case.status_says("seal key")
 
 
+@cause("no storage node gave a blob")
 async def a_lost_blob(case):
     [path] = case.cluster.storage[0].data_dir.glob("blobs/sums/sum-*")
     await case.server.kill()
     aside = path.rename(case.cluster.directory / "aside")
     await case.server.start()
-    await asyncio.gather(*(upload(case.cluster, phone, 0) for phone in "abc"))
+    await case.fill_round()
     await case.status_says("Bring back a disk that has it", ready=True)
     await case.kill(case.cluster.storage)
     aside.rename(path)
     await case.start(case.cluster.storage)
 
 
+@cause("none is ready")
 async def a_failed_scratch_disk(case):
     folder = case.server.data_dir
     folder.rename(case.server.directory / "aside")
@@ -102,12 +165,14 @@ async def a_failed_scratch_disk(case):
     folder.unlink()
 
 
+@cause("Storage has no majority", **THREE)
 async def no_majority(case):
     await case.kill(down := case.cluster.storage[1:])
     await case.status_says("Start storage-1, storage-2")
     await case.start(down)
 
 
+@cause("the ledger waits for every node", "waiting for NAMES", **THREE)
 async def a_full_stop(case):
     await case.kill(nodes := case.cluster.storage)
     await case.status_says("No storage node answers")
@@ -119,12 +184,14 @@ async def a_full_stop(case):
     await case.start(nodes[2:])
 
 
+@cause("most storage nodes are down", **THREE, ledger_nodes=3)
 async def most_storage_nodes_down(case):
     await case.kill(down := case.cluster.storage[1:])
     await case.status_says("most storage nodes are down. Start storage-1, storage-2")
     await case.start(down)
 
 
+@cause("Too few storage nodes", "`cannot write`", **THREE)
 async def disks_that_cannot_write(case):
     def limit_files(most_bytes):
         for node in case.cluster.storage[1:]:
@@ -136,6 +203,7 @@ async def disks_that_cannot_write(case):
     limit_files(resource.RLIM_INFINITY)
 
 
+@cause("The nodes belong to another cluster")
 async def a_disk_that_is_not_mounted(case):
     [node] = case.cluster.storage
     await node.kill()
@@ -148,6 +216,7 @@ async def a_disk_that_is_not_mounted(case):
     await node.start()
 
 
+@cause("too few nodes have a ledger", **THREE)
 async def most_disks_not_mounted(case):
     await case.kill(nodes := case.cluster.storage)
     for node in nodes[1:]:
@@ -161,51 +230,259 @@ async def most_disks_not_mounted(case):
     await case.start(nodes[1:])
 
 
+@cause("refilling", **THREE)
 async def one_node_loses_its_disk(case):
     await case.kill([node := case.cluster.storage[0]])
     status = await case.status_says("Waiting for phones", stalled=False, ready=True, first_node="unreachable")
     assert any("storage-0 is not ready" in each and "Start it" in each for each in status["warnings"])
     node.data_dir.rename(node.directory / "lost")
+    (slow := node.directory / "slow link").touch()
     await node.start()
-    await node.ready()
+    await case.first_node_says("refilling")
+    slow.unlink()
 
 
-THREE = {"storage_nodes": 3}
-CAUSES = {
-    no_aggregator: {},
-    another_seal_key: {},
-    a_lost_blob: {},
-    a_failed_scratch_disk: {},
-    a_disk_that_is_not_mounted: {},
-    no_majority: THREE,
-    a_full_stop: THREE,
-    most_disks_not_mounted: THREE,
-    one_node_loses_its_disk: THREE,
-    most_storage_nodes_down: THREE | {"ledger_nodes": 3},
-    disks_that_cannot_write: THREE,
-}
+@cause("No layer has its quorum", settings={"deadline_s": 1})
+async def no_quorum(case):
+    await case.status_says("No layer has its quorum of 2 phones (the best has 1)", ready=True)
+    await case.cli.text("settings", "--set", "quorum=1", "--set", "deadline_s=600")
+    await case.cli.text("end-round")
+    case.is_filled, case.ends_with = True, case.ends_with | {"phones": 1, "layers_changed": 0}
+
+
+@cause("a step, the scores or the learning state failed")
+async def a_failed_step(case):
+    (case.server.directory / "failing step").touch()
+    await case.fill_round()
+    await case.status_says("ZeroDivisionError: planted. Publish it without that", ready=True)
+    await case.cli.text("end-round")
+    case.ends_with["layers_changed"] = 0
+
+
+@cause("Most storage nodes are out of reach", **THREE)
+async def nodes_out_of_reach_beside_a_running_ledger(case):
+    for node in (silent := case.cluster.storage[1:]):
+        os.kill(node.pid, signal.SIGSTOP)  # Not its etcd.
+    await case.status_says(
+        "out of reach, though the ledger has its majority. Mend the network to storage-1, st"
+    )
+    for node in silent:
+        node.resume()
+
+
+@cause("an aggregator cannot reach some", **THREE)
+async def one_aggregator_is_cut_off(case):
+    await (other := case.cluster.add_aggregator()).start()
+    await other.ready()
+    (wall := other.directory / "firewall").write_text(" ".join(case.cluster.storage_urls[1:]))
+    status = await case.status_says("Waiting for phones", stalled=False, ready=True)
+    words = "aggregator-1 cannot reach storage-1, storage-2, though others can: mend its network"
+    assert words in " ".join(status["warnings"]) and all(node["ready"] for node in status["storage"])
+    wall.unlink()
+
+
+@cause(
+    "The ledger is full",
+    "space alarm",
+    ledger="etcd",
+    storage_nodes=1,
+    storage_settings={"etcd_quota_mb": 16},
+)
+async def a_full_ledger(case):
+    [node] = case.cluster.storage
+    async with case.storage() as storage:
+        for number in range(100):
+            try:
+                await storage.ledger.write(Transaction("fill", {}, {f"big/{number}": os.urandom(1 << 20)}))
+            except Unavailable as error:
+                if "space exceeded" in str(error):
+                    break
+    await case.status_says("raise etcd_quota_mb on every node", first_node="the ledger is full")
+    assert not await is_ready(node)
+    await case.restart_with(node, etcd_quota_mb=256)
+
+
+@cause("the disk is full")
+async def a_full_disk(case):
+    (full := case.cluster.storage[0].directory / "full disk").touch()
+    await case.status_says("Make room on storage-0", first_node="the disk is full")
+    assert not await is_ready(case.cluster.storage[0])
+    full.unlink()
+
+
+@cause("failed with", **THREE)
+async def a_failing_loop(case):
+    (failing := case.cluster.storage[0].directory / "failing loop").touch()
+    await case.first_node_says("failed with ZeroDivisionError")
+    failing.unlink()
+
+
+@cause("cannot read the ledger", **THREE)
+async def an_unreadable_ledger(case):
+    await case.kill(nodes := case.cluster.storage)
+    (unreadable := nodes[0].data_dir / "etcd/member/wal/z.wal").mkdir()
+    await case.start(nodes)
+    await case.status_says("storage-0 says: cannot read the ledger", first_node="cannot read the ledger")
+    unreadable.rmdir()
+
+
+@cause("its copy of the ledger is damaged", **THREE)
+async def a_damaged_ledger(case):
+    (first, _, down), text = case.cluster.storage, b"a value to keep"
+    async with case.storage() as storage:
+        await storage.ledger.write(Transaction("test", {}, {"x": text}))
+        await down.kill()
+        await flip_a_bit(SimpleNamespace(data=first.data_dir), text)
+
+        async def is_refused():
+            try:
+                await LedgerClient(storage.peers, only=first.url, deadline_s=1).read("x")
+            except Unavailable:
+                return True
+
+        await until(is_refused)
+    await case.first_node_says("its copy of the ledger is damaged")
+    await case.fill_round()
+    await down.start()
+
+
+@cause("no other node's can decide", **THREE)
+async def two_ledgers_that_differ(case):
+    (first, _, down), text = case.cluster.storage, b"a value to keep"
+    async with case.storage() as storage:
+        url = (await storage.peers.info(first.url)).ledger_url + gateway.TXN
+        without_checksum = gateway.Request([], [gateway.Operation(request_put=gateway.Put(b"x", text))])
+        await storage.peers.call(url, without_checksum, dict, 10)
+        await down.kill()
+        await flip_a_bit(SimpleNamespace(data=first.data_dir), text)
+
+        async def is_doubted():
+            with contextlib.suppress(Unavailable):
+                await LedgerClient(storage.peers, only=first.url, deadline_s=1).read("x")
+            return not await is_ready(first)
+
+        await until(is_doubted)
+    status = await case.status_says("no other node's can decide. Start storage-2.")
+    assert "declare-lost" not in status["waiting_for"]
+    await down.start()
+
+
+@cause("frozen", storage_nodes=5)
+async def a_frozen_member_beside_an_emptied_node(case):
+    emptied, frozen, *_ = case.cluster.storage
+    frozen.pause()
+    await emptied.kill()
+    emptied.data_dir.rename(emptied.directory / "lost")
+    await emptied.start()
+    await case.first_node_says("waiting for storage-1, frozen")
+    frozen.resume()
+
+
+@cause("its address leads to NAME", **THREE)
+async def an_address_that_leads_to_another_node(case):
+    first, second, _ = case.cluster.storage
+    await first.kill()
+    async with Forwarder(second.url).at(first.url):
+        await case.status_says(
+            "Waiting for phones", stalled=False, ready=True, first_node="leads to storage-1"
+        )
+    await first.start()
+
+
+@cause("another node answers at URL", **THREE)
+async def a_second_host_with_a_nodes_settings(case):
+    first, twin = case.cluster.storage[0], case.cluster.add_storage()
+    case.cluster.storage.remove(twin)
+    port = urlsplit(twin.url).port
+    own = {"listen": f"127.0.0.1:{port}", "etcd_client_port": port + 1, "etcd_peer_port": port + 2}
+    twin.config_path.write_text(first.config_path.read_text())
+    try:
+        await case.restart_with(twin, data_dir=str(twin.data_dir), **own)
+        await readiness_says(twin, f"another node answers at {first.url}")
+        await case.first_node_says("ready", node_is_ready=True)
+    finally:
+        await twin.kill()
+
+
+@cause("not in the cluster", "is out of date", **THREE)
+async def a_new_node(case):
+    await (new := case.cluster.add_storage()).start()
+    await readiness_says(
+        new, f"not in the cluster: it joins after `layerfold nodes add {new.name} {new.url}`"
+    )
+    await case.cli.text("nodes", "add", new.name, new.url)
+    await case.first_node_says("`nodes` in its settings is out of date", node_is_ready=True)
+    await case.restart_with(
+        first := case.cluster.storage[0], nodes={one.name: one.url for one in case.cluster.storage}
+    )
+    await first.ready()
+    assert (await case.cli.json("status"))["storage"][0]["detail"] == "ready"
+
+
+@cause("`belongs to another cluster`", **THREE)
+async def a_disk_of_another_cluster(case):
+    first, other = case.cluster.storage[0], await case.start_cluster(checkpoint=None, aggregators=0, **THREE)
+    await case.kill([first, *other.storage])
+    own = first.data_dir.rename(first.directory / "own")
+    other.storage[0].data_dir.rename(first.data_dir)
+    await first.start()
+    await case.first_node_says("belongs to another cluster")
+    await first.kill()
+    first.data_dir.rename(first.directory / "other")
+    own.rename(first.data_dir)
+    await first.start()
+
+
+@cause("cannot call the etcd peer port", **THREE)
+async def a_closed_peer_port(case):
+    first, second, _ = case.cluster.storage
+    async with case.storage() as storage:
+        (wall := first.directory / "firewall").write_text((await storage.peers.info(second.url)).peer_url)
+    await case.restart_with(first)
+    await case.first_node_says("it cannot call the etcd peer port of storage-1", node_is_ready=True)
+    wall.unlink()
+
+
+@cause("blobs are on no node")
+async def a_file_that_no_node_has(case):
+    [node] = case.cluster.storage
+    manifest = decode_manifest(
+        await case.cluster.operator.file((await case.cluster.operator.version()).manifest)
+    )
+    await node.kill()
+    aside = (path := next(node.data_dir.rglob(manifest.layers[-1].float32.name + "*"))).rename(
+        node.directory / "aside"
+    )
+    await node.start()
+    await case.first_node_says("1 blobs are on no node", node_is_ready=True)
+    await node.kill()
+    aside.rename(path)
+    await node.start()
 
 
 @pytest.mark.parametrize("cause", CAUSES)
-async def test_status_names_the_cause_and_its_remedy_loses_nothing(cli, start_cluster, cause):
+async def test_status_names_the_cause_and_its_remedy_loses_nothing(
+    cli, start_cluster, tiny_settings, monkeypatch, cause
+):
     if cause is disks_that_cannot_write and not hasattr(resource, "prlimit"):
         pytest.skip("needs Linux")
-    cli.use(cluster := await start_cluster(**CAUSES[cause]))
-    case, first = Case(cli, cluster), await upload(cluster, "first", 0)
-    await case.status_says("Waiting for phones", stalled=False, ready=True)
+    monkeypatch.setenv("PYTHONPATH", str(ROOT), os.pathsep)
+    options = CAUSES[cause] | {"settings": replace(tiny_settings, **CAUSES[cause].get("settings", {}))}
+    cli.use(cluster := await start_cluster(**options, module="tests.operator.faulty"))
+    case, first = Case(cli, cluster, start_cluster), await upload(cluster, "first", 0)
+    if cause is not no_quorum:
+        await case.status_says("Waiting for phones", stalled=False, ready=True)
     await cause(case)
-    if cause is not a_lost_blob:
+    await cluster.ready()
+    if not case.is_filled:
         await case.status_says("1 of 4 counted", stalled=False, ready=True)
-        await asyncio.gather(*(upload(cluster, phone, 0) for phone in "abc"))
+        await case.fill_round()
     await case.status_says("0 of 4 counted", stalled=False, ready=True)
-    ended = await cli.json("end-round", first.round)
-    assert ended == {"version": 1, "phones": 4, "layers_changed": 1, "unhonoured": []}
+    assert await cli.json("end-round", first.round) == case.ends_with
 
 
-async def test_a_round_with_no_quorum_is_stalled_until_it_is_ended(cli, start_cluster, tiny_settings):
-    cli.use(cluster := await start_cluster(replace(tiny_settings, deadline_s=1)))
-    case, _ = Case(cli, cluster), await upload(cluster, "first", 0)
-    await case.status_says("No layer has its quorum of 2 phones (the best has 1)", ready=True)
-    await cli.text("settings", "--set", "quorum=1", "--set", "deadline_s=600")
-    assert await cli.json("end-round") == {"version": 1, "phones": 1, "layers_changed": 0, "unhonoured": []}
-    await case.status_says("Waiting for phones", stalled=False, ready=True)
+@pytest.mark.parametrize("page", ["operations.md", "storage.md"])
+def test_every_row_of_the_manuals_tables_has_a_case(page):
+    table = re.search(r"\| It says \| Do \|\n.*\n((?:\|.*\n)+)", (ROOT / "docs" / page).read_text())[1]
+    said = [row.split("|")[1] for row in table.splitlines()]
+    assert len(said) >= 10 and [row for row in said if not any(words in row for words in ROWS)] == []

@@ -1,13 +1,19 @@
 """The web page in real Chromium, served by a real aggregator."""
 
+import asyncio
 import itertools
 import shutil
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 from playwright.async_api import async_playwright, expect
 
+from layerfold.client import Client
 from layerfold.protocol import tokens
+from layerfold.protocol.messages import Profile
 from layerfold.protocol.operator import Evaluation, Score
+from layerfold.protocol.scores import BASE
 from tests.trust.callers import call, phone_of, published
 
 CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
@@ -211,3 +217,41 @@ async def test_the_page_says_nothing_false_of_deleted_versions_reverts_pauses_or
     )
     await expect(page.get_by_role("alert")).to_contain_text("answered 503")
     await expect(page.locator("main.old")).to_be_visible()
+
+
+async def play(cluster, **losses):
+    """A round in which two phones of each maker report that loss, or none."""
+
+    async def phone(maker, loss, index):
+        token = tokens.sign(cluster.maker_keys[maker], "phone", maker=maker, subject=f"p{index}")
+        async with Client(cluster.urls, token) as client:
+            invitation = await client.invitation(Profile(2))
+            report = {BASE: Score(loss + index / 1e4, 0.2, 0.4)} if loss else {}
+            return (await client.submit(invitation, {0: np.full(72, 0.01, np.float32)}, 1, report)).round
+
+    rounds = await asyncio.gather(*(phone(*each, index) for each in losses.items() for index in range(2)))
+    await published(cluster.operator, rounds[0])
+
+
+async def test_the_pages_median_does_not_improve_because_a_maker_is_missing(
+    start_cluster, tiny_settings, page
+):
+    cluster = await start_cluster(replace(tiny_settings, goal=8), makers=tuple("abcd"))
+    await play(cluster, a=4.0, b=4.2, c=4.4, d=4.6)
+    await play(cluster, a=4.05, b=4.25, c=4.45, d=None)
+    await page.goto(f"{cluster.urls[0]}/#token={cluster.operator_token}")
+    median = page.locator("#phones-makers tr", has_text="Median").locator("td")
+    await expect(median.nth(1)).to_have_text("4.250")
+    await expect(median.nth(2)).to_have_text("+0.050")
+
+
+async def test_the_pages_advice_to_revert_ends_with_the_revert(start_cluster, tiny_settings, page):
+    cluster = await start_cluster(replace(tiny_settings, goal=2), makers=("acme",))
+    for loss in (4, 9, 9, 9):
+        await play(cluster, acme=loss)
+    await page.goto(f"{cluster.urls[0]}/#token={cluster.operator_token}")
+    await expect(page.locator("#warnings")).to_contain_text("layerfold revert 0")
+    await cluster.operator.revert(0)
+    await expect(page.locator("#round-number")).to_have_text("Round 6")
+    assert "revert" not in await page.locator("#warnings").inner_text()
+    await expect(page.locator("#phones-makers .pill.bad")).to_have_count(0)

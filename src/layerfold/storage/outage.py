@@ -5,6 +5,10 @@ from collections.abc import Sequence
 from layerfold.protocol.operator import Fault, NodeHealth
 from layerfold.storage.messages import majority
 
+_DISPUTED = "no other node's can decide"
+_UNSOUND = ("cannot read the ledger", "copy of the ledger is damaged", _DISPUTED)
+"""A node's words for its own ledger. They have no `Fault`, since release 0.3.0 refuses one that is new."""
+
 
 def _with(nodes: Sequence[NodeHealth], *faults: Fault) -> list[str]:
     return [node.name for node in nodes if node.fault in faults]
@@ -109,6 +113,8 @@ def no_ledger(nodes: Sequence[NodeHealth], by_aggregator: bool = False) -> str:
             f"Rounds have stopped, because too few {kind_of(*nodes)}s can write. Make room on "
             f"{', '.join(full)} or replace the disk."
         )
+    if unsound := [node for node in nodes if any(words in node.detail for words in _UNSOUND)]:
+        return _unsound(unsound[0], unreached(nodes))
     if all(node.ready for node in nodes if node.fault != "down") and ledger_runs(nodes):
         return (
             f"The ledger does not answer, though its {kind_of(*nodes)}s say that they are ready. "
@@ -117,6 +123,16 @@ def no_ledger(nodes: Sequence[NodeHealth], by_aggregator: bool = False) -> str:
     if _with(nodes, "down", "stranger", "empty"):
         return _no_majority(nodes)
     return f"Rounds wait while the {kind_of(*nodes)}s form a majority. `layerfold nodes list` shows each one."
+
+
+def _unsound(node: NodeHealth, down: Sequence[str]) -> str:
+    """Going on without a node that is down could leave no sound copy."""
+    remedy = "Mend that disk, or if it is past mending, stop the node and start it with an empty one."
+    if _DISPUTED in node.detail:
+        remedy = "Stop the node whose disk you distrust, and start it with an empty one."
+    return f"Rounds have stopped, and {kind_of(node)} {node.name} says: {node.detail}. " + (
+        f"Start {', '.join(down)}." if down else remedy
+    )
 
 
 def _no_majority(nodes: Sequence[NodeHealth]) -> str:
