@@ -127,6 +127,23 @@ async def test_a_copy_that_arrives_after_a_later_command_changes_nothing(relay):
     assert acted == []
 
 
+async def test_every_command_whose_answer_is_lost_succeeds_and_is_logged_once(relay):
+    cluster = relay.cluster
+
+    async def lose(send):
+        assert (await send()).status == 200
+
+    for name, (first, later) in PAIRS.items():
+        if name in BEFORE:
+            await BEFORE[name](cluster.operator)
+        relay.on_command, earlier = lose, len(logged(cluster, "operator", "operator_repeated"))
+        await first(relay.client)
+        done, again = logged(cluster, "operator", "operator_repeated")[earlier:]
+        assert (done["event"], again["event"]) == ("operator", "operator_repeated"), name
+        assert (done["command"], done["changes"]) == (again["command"], again["changes"]), name
+        await later(cluster.operator)
+
+
 async def test_a_late_copy_forgets_no_aggregator_that_has_gone_again(relay):
     held = []
 
