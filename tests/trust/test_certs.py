@@ -282,3 +282,15 @@ def test_a_folder_of_release_0_1_0_gets_a_seal_key_and_one_that_lost_its_key_get
     certs(tmp_path)
     assert len(keys := list(contents(tmp_path, "seal.key").values())) == 3 and len(set(keys)) == 1
     assert [toml(path)["seal_key"] for path in paths] == ["seal.key"] * 2
+
+
+def test_a_link_to_a_certificate_that_only_the_host_has_is_kept(tmp_path):
+    certs(tmp_path, storage=["s1"], aggregators=["a1"])
+    links = [tmp_path / f"hosts/a1/phones.{kind}" for kind in ("crt", "key")]
+    for link in links:
+        link.unlink()
+        link.symlink_to(tmp_path / "on-the-host" / link.name)
+    for new_authority in (False, True):
+        notes = deployment.write(tmp_path, deployment.read_hosts(tmp_path), new_authority).notes
+        assert all(link.is_symlink() and not link.exists() for link in links)
+        assert "phones.crt is yours to renew" in " ".join(notes)

@@ -107,7 +107,8 @@ class Authority:
 
 
 def is_foreign(path: Path) -> bool:
-    return path.exists() and not _is_ours(_load(path)[0])
+    """A link may lead to a file that only the host has."""
+    return not _is_ours(_load(path)[0]) if path.exists() else path.is_symlink()
 
 
 def _is_ours(certificate: x509.Certificate) -> bool:
