@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import socket
 
 import numpy as np
@@ -147,3 +148,22 @@ async def test_a_close_waits_for_a_whole_body_behind_its_phones_unfinished_one(t
             await asyncio.sleep(1)
             counted += await phones.count([twice])
         await phones.check_version(1, counted)
+
+
+@pytest.mark.asyncio(loop_scope="module")
+async def test_a_whole_body_is_counted_though_its_sender_hangs_up_while_it_waits(phones):
+    """HTTP/1.0 goes to aiohttp. The request waits a second for its phone's silent upload to make way."""
+
+    async def send_and_hang_up():
+        """False if the machine was so slow that the request was never taken up."""
+        [upload] = await phones.cohort((1,), prefix=f"hangs-up-{next(tries)}-")
+        head = f"PUT {upload.path} HTTP/1.0\r\nAuthorization: Bearer {upload.ticket}\r\n"
+        async with begun(phones, upload, 10), connect(phones) as connection:
+            await connection.send(f"{head}Content-Length: {len(upload.body)}\r\n\r\n".encode() + upload.body)
+            await asyncio.sleep(0.5)
+            connection.writer.write_eof()
+            with contextlib.suppress(asyncio.IncompleteReadError):
+                return (answer := await connection.answer()).status == 200 and (upload, answer)
+
+    tries = itertools.count()
+    await phones.check_alone_in_its_round(*await until(send_and_hang_up))

@@ -77,7 +77,12 @@ async def test_exactly_the_sound_bodies_arrive(tmp_path):
             if connection := connection_of(request):
                 reader, body = (
                     BodyReader(
-                        BodyStart.of(request), connection, 60, Coming(1, bool, 0), lambda: True, lambda: None
+                        BodyStart.of(request, connection),
+                        connection,
+                        60,
+                        Coming(1, bool, 0),
+                        lambda: True,
+                        lambda: None,
                     ),
                     bytearray(request.content_length),
                 )

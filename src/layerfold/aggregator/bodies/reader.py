@@ -23,17 +23,15 @@ class BodyStart(NamedTuple):
     size_bytes: int | None
     awaits_continue: bool
     take_early: Callable[[], bytes]
+    """Call it once. The rest is still in the connection, which has been taken over."""
     on_end: Callable[[], None]
 
     @classmethod
-    def of(cls, request: web.BaseRequest) -> "BodyStart":
+    def of(cls, request: web.BaseRequest, connection: Connection | None) -> "BodyStart":
+        """Takes the connection at once, since the parser would drop what has come if the phone hung up."""
         content, expects = request.content, request.headers.get("Expect", "").lower() == "100-continue"
-        return cls(
-            request.content_length,
-            expects,
-            lambda: b"".join(iter(content.read_nowait, b"")),
-            content.feed_eof,
-        )
+        early = [b"".join(iter(content.read_nowait, b"")) + connection.take_over() if connection else b""]
+        return cls(request.content_length, expects, early.pop, content.feed_eof)
 
 
 class BodyReader:
@@ -52,8 +50,7 @@ class BodyReader:
         self._on_end = start.on_end
         self._heard_s = self._wanted_s = now_s()
         self._unread_bytes = start.size_bytes or 0
-        held = connection.take_over()
-        self._early = memoryview(start.take_early() + held)
+        self._early = memoryview(start.take_early())
 
     async def read_into(self, space: memoryview, patience_s: float = math.inf) -> int:
         """Returns the count when `space` is full or the time is over, and otherwise after a while.

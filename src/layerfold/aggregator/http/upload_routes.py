@@ -36,7 +36,14 @@ _RATE_WINDOW_S = 10.0
 _BODIES_A_WINDOW = 10
 _TLS_RECORD_BYTES = 16 << 10
 """OpenSSL may hold the start of one."""
-_SETBACKS = (Reason.UNAVAILABLE, Reason.BEHIND, Reason.DRAINING, Reason.IN_PROGRESS, Reason.RATE_LIMITED)
+_SETBACKS = (
+    Reason.UNAVAILABLE,
+    Reason.BEHIND,
+    Reason.DRAINING,
+    Reason.IN_PROGRESS,
+    Reason.RATE_LIMITED,
+    Reason.SHORT_BODY,
+)
 """An upload that is told one of these unread keeps its place in a close. `overloaded` gives it none."""
 
 
@@ -65,8 +72,9 @@ class UploadRoutes:
 
     async def put(self, request: web.Request) -> web.Response:
         offset = request.headers.get("Upload-Offset", "") if request.method == "PATCH" else None
-        digest, start = request.match_info["digest"], BodyStart.of(request)
-        return json_answer(await self.take(bearer(request), digest, offset, start, connection_of(request)))
+        digest, connection = request.match_info["digest"], connection_of(request)
+        start = BodyStart.of(request, connection)
+        return json_answer(await self.take(bearer(request), digest, offset, start, connection))
 
     async def look_up(self, token: str, digest: str) -> Receipt:
         async def find() -> Receipt:
@@ -123,7 +131,7 @@ class UploadRoutes:
         self, ticket: tickets.Ticket, upload: Coming, start: BodyStart, connection: Connection | None
     ) -> None:
         """Whether the whole body had come shows only once the connection has been drained."""
-        early_bytes = len(start.take_early()) + (len(connection.take_over()) if connection else 0)
+        early_bytes = len(start.take_early())
         if start.awaits_continue and not (early_bytes or (connection and connection.has_unread())):
             return
         never_came = self._uploads.expect_again(upload, ticket)
