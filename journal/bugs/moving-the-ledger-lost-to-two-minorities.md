@@ -10,8 +10,8 @@
 
 No order of single steps does better. The machines that survive exceed those lost by two at most. With seven storage nodes or more, some step has three storage voters, which may all be lost. So such a cluster must first shrink to six.
 
-**Test.** `tests/storage/test_changes.py` tries every largest minority at every step, for 1 to 15 storage nodes.
+**Test.** `tests/storage/test_changes.py` tries every largest minority at every step, for 1 to 15 storage nodes. `test_no_other_order_of_steps_makes_a_move_safer` searches every order of adding and removing one voter, backward steps included. The command refuses exactly the moves that have no safe order, and its own order has the fewest steps at which an allowed loss stops rounds. That is none for four nodes and four machines, one for three or six nodes, and two for five.
 
 **Cost.** Most moves now take several commands, and a large cluster runs on six storage nodes meanwhile. At a few steps two minorities are half of the voters, and rounds wait for `declare-lost`.
 
-**Tries and wrong guesses.** None of these was built. Taking "three, then two more" inside one command passes the same state that lost the update. Having clients confirm each write on a majority of one kind would keep the data, but nothing could then tell that rescue from one that loses some. etcd 3.4's API has no joint consensus, which is the real remedy.
+**Tries and wrong guesses.** Moving to four machines and adding the fifth inside one command was built, and its tests passed once they counted only the machines that had joined. It was taken out: it passes the very state that lost the update, where two of the five named machines are all that have joined. The two commands pass it too, but the operator has then named four, of which two are no minority. Retiring and adding storage nodes inside the command would likewise shrink, unasked, the loss that the cluster outlasts. The rest were not built. Having clients confirm each write on a majority of one kind would keep the data, but nothing could then tell that rescue from one that loses some. etcd 3.4's API has no joint consensus, which is the real remedy.

@@ -1,5 +1,6 @@
 """Every step of every change of the nodes, against every loss that the promise allows at that step."""
 
+import heapq
 import itertools
 from functools import partial
 
@@ -105,6 +106,35 @@ def test_a_move_is_refused_only_if_it_is_unsafe_and_then_a_safe_way_is_named(cou
         assert is_safe(start, target)
     for step in walk(start, partial(roles.toward, machines=target)):  # It may be cut short at any.
         roles.check_move(step, target)
+
+
+def fewest_stops(count, machines):
+    """Over every way that changes one voter at a time, forwards or back. None if none is safe."""
+    nodes, target, queue, seen = named("s", count), named("l", machines), [(0, count, 0)], set()
+    while queue:
+        stops, voting, joined = heapq.heappop(queue)
+        if (voting, joined) == (0, machines):
+            return stops
+        for step in {(voting + d, joined) for d in (1, -1)} | {(voting, joined + d) for d in (1, -1)}:
+            if 0 <= step[0] <= count and 0 <= step[1] <= machines and any(step) and step not in seen:
+                seen.add(step)
+                found = risks(StorageMap(nodes, named("s", step[0]) | named("l", step[1])), target)
+                if found <= {"a stop"}:
+                    heapq.heappush(queue, (stops + len(found), *step))
+    return None
+
+
+@pytest.mark.parametrize("machines", [3, 4, 5, 7])
+@pytest.mark.parametrize("count", SIZES)
+def test_no_other_order_of_steps_makes_a_move_safer(count, machines):
+    start, target = StorageMap(named("s", count)), named("l", machines)
+    if (fewest := fewest_stops(count, machines)) is None:
+        with pytest.raises(LayerfoldError):
+            roles.check_move(start, target)
+    else:
+        roles.check_move(start, target)
+        way = walk(start, partial(roles.toward, machines=target))
+        assert sum(bool(risks(step, target)) for step in way) == fewest
 
 
 def test_an_unsafe_move_that_an_older_release_began_can_be_finished():
