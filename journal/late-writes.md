@@ -42,7 +42,7 @@ The fluid model, with the p99 of an upload's wait in seconds. Five nodes get 120
 A node that was passed over gets a piece now and then, for which nothing waits. A node with a third of the speed passed that trial, since nobody else was using it, and then delayed two commits again. So for its next
 20 writes one late write is enough, and its rests keep doubling. Over three longer runs that took the first column from 3.0 to 3.3 s down to 2.5 to 2.6.
 
-The last column is not solved. Its three slowest nodes cannot carry their share, but none is five times behind. A rule that knew each node's capacity could do better, and was not built.
+In the last column the three slowest nodes cannot carry their share, but none is five times behind. [A lower multiple for a node that always lags](bugs/a-node-that-always-lagged-was-waited-for.md) helps a little there. A rule that knew each node's capacity could do better, and was not built.
 
 `links slow` throttles two of five nodes. It failed its 4 s in 0.2.0, at 4.2 to 6.9 s. It passed in all six runs with pieces, with a worst commit of 2.1 to 2.8 s.
 

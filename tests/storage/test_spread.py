@@ -225,6 +225,25 @@ def test_after_an_outage_of_its_own_a_writer_does_not_send_whole_copies(run):
     run(main, 15)
 
 
+@pytest.mark.parametrize("times", [2.5, spread.LATE - 1])
+def test_writes_stop_waiting_for_a_node_that_is_always_slow_until_it_is_well(run, times):
+    async def main(cluster):
+        for node in cluster.nodes:
+            node.takes_s = 1
+        cluster.nodes[0].takes_s, waits_s = times, []
+        for _ in range(60):
+            waits_s.append((await cluster.put())[2])
+            await asyncio.sleep(1)
+        assert max(waits_s[12:]) < 2
+        cluster.nodes[0].takes_s = 1
+        await asyncio.sleep(peer.RETRY_SLOW_S[1])
+        await cluster.put()
+        await asyncio.sleep(1)
+        assert cluster.k_of((await cluster.put())[0]) == 3
+
+    run(main, 5)
+
+
 def test_one_late_write_does_not_shrink_the_code(run):
     async def main(cluster):
         for turn in range(10):

@@ -75,6 +75,8 @@ class Peer:
         """It runs a release that knows no pieces."""
         self.is_silent = False
         """It did not answer when it was last sounded."""
+        self.lagged_writes = 0
+        """How many running have taken it much longer than a sound node."""
         self._round_trips_s: deque[float] = deque(maxlen=2)
         self._seen_pace, self._seen_at_s = 0.0, 0.0
         self._avoid_until = 0.0

@@ -24,6 +24,9 @@ PATIENCE_S = 0.7
 """No write is late sooner."""
 LATE = 5
 """Times what a sound node takes. At 3, TCP's unfairness on full links shrinks k, which fills them further."""
+LAGGING, LAGGING_WRITES = 2, 8
+"""The same, for a node that took that long in this many writes running, which is no chance. Without it the
+others carry twice as much at most."""
 LOOK_EVERY_S = 0.1
 DOOMED_A_WRITE = 100
 
@@ -178,6 +181,9 @@ class _Spread:
         peer.writes.remove(task)
         error = None if task.cancelled() else task.exception()
         is_stored = not (error or task.cancelled())
+        if is_stored or transfer.late:
+            has_lagged = len(self._took_s) >= self._sound_rank and self._time_left_s(write, LAGGING) <= 0
+            peer.lagged_writes = peer.lagged_writes + 1 if has_lagged or transfer.late else 0
         peer.end(transfer, finished=is_stored)
         if is_stored:
             self._held[peer] += write.pieces
@@ -192,9 +198,10 @@ class _Spread:
     def _sound_s(self) -> float:
         return sorted(self._took_s)[: self._sound_rank][-1]
 
-    def _time_left_s(self, write: _Write) -> float:
+    def _time_left_s(self, write: _Write, times: float | None = None) -> float:
+        times = times or (LAGGING if write.transfer.peer.lagged_writes >= LAGGING_WRITES else LATE)
         sound_s = max(self._sound_s(), self._paces.usual_s(self._piece_bytes))
-        return write.transfer.began_s + max(PATIENCE_S, LATE * sound_s * write.pieces) - time.monotonic()
+        return write.transfer.began_s + max(PATIENCE_S, times * sound_s * write.pieces) - time.monotonic()
 
     def _leave_stragglers(self) -> None:
         """They go on until they are late, since a cancelled write costs its connection.
