@@ -11,7 +11,7 @@
 - **Not enough:** asking the second member for the records at the first one's revision. It confirms them, since they were true then.
 - **A trap.** The second member was first taken from the client's own list. A client that had slept through two replacements could then never confirm the read that would
   have renewed its list. The list is now the answering node's.
-- **Left as it is.** A storage node reads its own member unconfirmed, since its list is where that chain ends, and it answers no phone. Two members that miss the same write can confirm each other.
+- **Left as it is.** A storage node reads its own member unconfirmed, since its list is where that chain ends, and it answers no phone. From five members up, [more than two must agree](a-write-rested-on-an-unaware-voter.md).
 - **Tests.** `test_a_member_that_missed_a_write_answers_no_read_from_the_past`, `test_a_write_that_only_a_damaged_member_refused_is_known_to_have_landed` and
   `test_a_client_whose_list_is_old_finds_a_second_member`, in `tests/storage/test_damage.py`.
 - **Cost.** From three members up, a read is two calls in a row, or three if a write lands between them, and a beat is two. With only one member serving, nothing can be read.

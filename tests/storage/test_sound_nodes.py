@@ -1,6 +1,7 @@
 """Sound nodes start, and trouble that is not the folder's never makes a node count as empty."""
 
 import asyncio
+import contextlib
 import os
 import subprocess
 import sys
@@ -12,6 +13,7 @@ import pytest
 from layerfold.errors import Unavailable
 from layerfold.protocol.records import StorageMap
 from layerfold.storage.client.peers import Peers
+from layerfold.storage.interfaces import Transaction, under
 from layerfold.storage.messages import Position, Report
 from layerfold.storage.node.datadir import DataDir, Memory
 from layerfold.storage.node.etcd import child, folder, joining, member, startup, wal
@@ -20,6 +22,7 @@ from layerfold.storage.node.serving import serve
 from layerfold.storage.settings import StorageSettings
 from layerfold.support.config import load
 from tests.storage.rig import Rig, until
+from tests.storage.test_holding import one_node_in_this_process
 from tests.storage.test_startup import commit_on_two_then_forget_on_one, value_at
 
 RUNNING, EMPTY = Report("running", True), Report("waiting", True)
@@ -244,6 +247,31 @@ async def test_a_learner_that_loses_its_disk_still_gets_its_vote(tmp_path):
         await until(lambda: admin.add_learner(peer_url))
         await rig.start(emptied)
         assert not any(member.is_learner for member in await admin.members())
+
+
+async def test_nothing_rests_on_a_member_that_has_yet_to_hear_that_it_votes(tmp_path, monkeypatch):
+    async def never_hears(self, *_):
+        self._data.remember(learner=True)
+        raise Unavailable("the answer was lost")
+
+    async with Rig(tmp_path, 5) as rig:
+        unaware, forgetful, lagging = rig.nodes[0], rig.nodes[1:3], rig.nodes[3:]
+        await rig.set({"x": b"1"})
+        monkeypatch.setattr(member.Member, "_join", never_hears)
+        async with one_node_in_this_process(rig, unaware):
+            admin = EtcdAdmin(rig.peers, (await until(unaware.info)).ledger_url)
+            await until(lambda: admin.page(under("x")))
+            put_back = [node.copy_disk() for node in forgetful]
+            for node in lagging:
+                node.kill()
+            await until(admin.barrier)
+            written = False
+            with contextlib.suppress(Unavailable):
+                written = await rig.ledger.write(Transaction("commit", {}, {"x": b"2"}))
+            for forget in put_back:
+                forget()
+        await rig.start(*rig.nodes)
+        assert not written or await rig.get("x") == b"2"
 
 
 async def test_a_member_that_cannot_call_the_others_keeps_its_folder(tmp_path, monkeypatch):

@@ -98,32 +98,34 @@ class LedgerClient:
     async def _confirmed_answer(
         self, url: str, answer: Snapshot, request: gateway.Request, written: Transaction | None
     ) -> Snapshot:
-        """Each member compares the guards with its own disk, so a damaged one can miss a write, or apply one
-        alone. So two members must give the same at one revision, and neither may be from the past.
+        """More than a minority must serve and give the same at one revision, and none be ahead of it.
 
-        Of fewer than three members none may be lost, and the second may still be joining.
+        Each member compares the guards with its own disk, so a damaged one can miss a write, or apply one
+        alone. And etcd counts members that the start-up rule would not: one that has yet to hear that it
+        votes, and an old host whose address has moved.
         """
         fellows = sorted(self._fellows.get(url, ()), key=self._rank)
-        if self._only or len(fellows) < 2:
+        if self._only or not (count := len(fellows) // 2):
             return answer
         reads, expected = gateway.reads_at(request, 0), answer
         deadline = time.monotonic() + self._deadline_s
-        if (
-            answer.applied and written and written.puts
-        ):  # That the other has it shows that it is not the past.
+        if answer.applied and written and written.puts:  # That others have it shows that it is not the past.
             key, value = min(written.puts.items(), key=lambda put: len(put[1]))
             reads.success.extend(gateway.read_request(key).success)
             expected = answer._replace(entries=answer.entries | {key: Entry(value, answer.revision)})
         try:
             if expected is answer:
                 reads = reads if reads.success else gateway.read_request(NEVER_WRITTEN.decode())
-                other, newest = await self._second_opinion.newest(fellows, reads, self._deadline_s)
-                if (newest := newest._replace(applied=answer.applied)) == answer:
-                    return answer
-                if newest.revision >= answer.revision:
-                    fellows = [url, *(one for one in fellows if one != other)]
-                    url, answer, expected = other, newest, newest
-            await self._second_opinion.require_same(fellows, reads, expected, deadline - time.monotonic())
+                heard = await self._second_opinion.newest(fellows, count, reads, self._deadline_s)
+                heard = {other: one._replace(applied=answer.applied) for other, one in heard.items()}
+                heard[url], everyone = answer, [url, *fellows]
+                url = max(heard, key=lambda other: heard[other].revision)
+                answer = expected = heard[url]
+                fellows = [other for other in everyone if heard.get(other) != answer]
+                count -= len(everyone) - len(fellows) - 1
+            if count > 0:
+                left_s = deadline - time.monotonic()
+                await self._second_opinion.require_same(fellows, count, reads, expected, left_s)
         except Unavailable as error:
             self._shunned_until[url] = time.monotonic() + SHUNNED_S
             self._second_opinion.forget(url)
