@@ -2,11 +2,13 @@
 
 import asyncio
 import json
+from unittest import mock
 
 import pytest
 from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
 
+from layerfold.aggregator.http import maker_routes
 from layerfold.aggregator.http.answers import AGGREGATOR
 from layerfold.aggregator.http.counts import with_counts
 from layerfold.aggregator.http.status import Reporter
@@ -269,3 +271,28 @@ async def test_a_token_that_a_running_ledger_may_have_revoked_reads_no_nodes(wor
         await ask()
     server.link.refuses = lambda label: True
     assert len(json.loads((await ask()).body)["storage"]) == 3
+
+
+@pytest.mark.parametrize("route", ["receipts", "proof", "unhonoured", "figures"])
+@simulated
+async def test_a_makers_request_has_one_deadline_which_grows_with_the_round(world, route):
+    [server] = await world.start(1)
+    await play(world, server, acme=4)
+    headers = {"Authorization": f"Bearer {tokens.sign(KEY, 'maker', maker='acme')}"}
+    request = make_mocked_request(
+        "GET", "/", headers, match_info={"number": "1"}, app={AGGREGATOR: server.core}
+    )
+    world.configure(operators={})
+    get, began_s = server.link.get, now_s()
+
+    async def slow(name):
+        await asyncio.sleep(13 if route == "unhonoured" else 7)
+        return await get(name)
+
+    server.link.get = slow
+    with pytest.raises(Unavailable):
+        await getattr(maker_routes.MakerRoutes(server.core), route)(request)
+    assert now_s() - began_s < 12.1
+    if route in ("receipts", "proof"):
+        with mock.patch.object(maker_routes, "_SLOWEST_BYTES_PER_S", 5):
+            assert (await getattr(maker_routes.MakerRoutes(server.core), route)(request)).status == 200

@@ -1,6 +1,8 @@
 """The routes for a maker's own token. Each answers about that maker alone."""
 
 import asyncio
+import contextlib
+from collections.abc import AsyncIterator
 
 from aiohttp import web
 
@@ -10,6 +12,7 @@ from layerfold.aggregator.http.counts import with_counts
 from layerfold.aggregator.http.score_reports import ScoreReports
 from layerfold.aggregator.state.notary import sign_receipt
 from layerfold.aggregator.state.tracker import State
+from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.protocol.makers import MakerFigures, MakerRound
 from layerfold.protocol.messages import Receipt
@@ -19,6 +22,19 @@ from layerfold.protocol.receipts import Proof, statement
 from layerfold.protocol.weights import decode_manifest
 
 _ROUNDS_SHOWN = 10
+_WHOLE_S = 12.0
+"""An `OperatorClient` waits 15 s for a server."""
+_SLOWEST_BYTES_PER_S = 1 << 20
+"""A request that reads a round's receipts gets the time for those as well."""
+
+
+@contextlib.asynccontextmanager
+async def _deadline() -> AsyncIterator[asyncio.Timeout]:
+    try:
+        async with asyncio.timeout(_WHOLE_S) as limit:
+            yield limit
+    except TimeoutError:
+        raise Unavailable("this server is waiting for storage") from None
 
 
 def _published_round(request: web.Request, state: State) -> int:
@@ -33,44 +49,57 @@ class MakerRoutes:
         self._aggregator, self._archive, self._tracker = aggregator, aggregator.archive, aggregator.tracker
         self._scores = ScoreReports(self._tracker, insists=True)
 
-    async def _own(self, request: web.Request) -> tuple[State, str, int, list[Receipt]]:
+    async def _own(
+        self, request: web.Request, limit: asyncio.Timeout
+    ) -> tuple[State, str, int, list[Receipt]]:
         state, who = await caller(request, "maker")
         number = _published_round(request, state)
+        more_s = await self._archive.receipts_bytes(number) / _SLOWEST_BYTES_PER_S
+        limit.reschedule((limit.when() or 0.0) + more_s)
         return state, who.maker, number, await self._archive.receipts_of(number, who.maker)
 
     async def receipts(self, request: web.Request) -> web.Response:
-        state, _, _, own = await self._own(request)
+        async with _deadline() as limit:
+            state, _, _, own = await self._own(request, limit)
         return json_answer(
             await asyncio.to_thread(lambda: [sign_receipt(state.view.secrets, r) for r in own])
         )
 
     async def unhonoured(self, request: web.Request) -> web.Response:
         """An operator gets every maker's."""
-        state, who = await caller(request, "maker", "operator")
-        listed = await self._archive.unhonoured(_published_round(request, state))
+        async with _deadline():
+            state, who = await caller(request, "maker", "operator")
+            listed = await self._archive.unhonoured(_published_round(request, state))
         return json_answer([one for one in listed if who.role == "operator" or one.maker == who.maker])
 
     async def proof(self, request: web.Request) -> web.Response:
-        (view, _), maker, number, own = await self._own(request)
+        async with _deadline() as limit:
+            return json_answer(await self._proof(*await self._own(request, limit)))
+
+    async def _proof(self, state: State, maker: str, number: int, own: list[Receipt]) -> Proof:
+        view = state.view
         key = records.version_key(number)
         entry = (await self._tracker.ledger.read(key)).decoded(key, records.VersionEntry)
         data = entry and bytes(await self._tracker.blobs.get(entry.ref.manifest))
         record = data and decode_manifest(data).round
         if not (entry and data and record and (record.receipt_lists or not own)):
             raise Refusal(Reason.NO_LONGER_KNOWN, f"round {number} has no record that proves receipts")
-        proof = Proof(
+        return Proof(
             maker=maker,
             keyring=view.secrets.keyring,
             manifest=data.decode(),
             signature=(await self._aggregator.notary.version(view, entry.ref)).signature,
             statements=await asyncio.to_thread(lambda: sorted(map(statement, own))),
         )
-        return json_answer(proof)
 
     async def figures(self, request: web.Request) -> web.Response:
-        state, who = await caller(request, "maker")
-        view, book = state = await with_counts(self._tracker, state)
-        maker, entries = who.maker, await self._archive.last_entries(book.number, _ROUNDS_SHOWN)
+        async with _deadline():
+            state, who = await caller(request, "maker")
+            return await self._figures(await with_counts(self._tracker, state), who.maker)
+
+    async def _figures(self, state: State, maker: str) -> web.Response:
+        view, book = state
+        entries = await self._archive.last_entries(book.number, _ROUNDS_SHOWN)
         numbers = [entry.ref.version for entry in entries]
         snapshot = await self._tracker.ledger.read(
             *(records.version_key(n, records.EVALUATION) for n in numbers)

@@ -100,6 +100,9 @@ class Archive:
         found = await self._scan(round_number, lambda shard: [one for one in shard if one.maker == maker])
         return [receipt for own in found for receipt in own]
 
+    async def receipts_bytes(self, round_number: int) -> int:
+        return sum(shard.size_bytes for shard in await self._load_shard_list(round_number))
+
     async def counts_of(self, round_number: int, maker: str, layers: int) -> tuple[int, list[int]]:
         """A maker's phones, in all and by layer. A round is read once, however many makers ask."""
         await self._record(round_number)  # refuses once the receipts have expired
