@@ -20,6 +20,7 @@ from layerfold.protocol import records, tokens
 from layerfold.protocol.operator import NodeHealth
 from layerfold.protocol.privacy import UNCHOSEN, BudgetSettings
 from layerfold.protocol.settings import Retention
+from layerfold.storage.client import peers
 from tests.simulation.test_scores import scored
 from tests.simulation.world import KEY, counted, simulated
 
@@ -232,6 +233,21 @@ async def test_an_idle_aggregator_is_unready_while_most_nodes_are_down_and_ready
     for server in servers:
         server.link.refuses = lambda label: False
     await world.until(lambda: not any(server.core.trouble for server in servers), 5)
+
+
+@pytest.mark.parametrize("after_s", [0.1, 0.7, 1.3, 1.9, 2.5, 3.1])
+@simulated
+async def test_an_idle_aggregator_sees_within_12_s_that_most_nodes_are_silent(world, after_s):
+    [server] = await world.start(servers=1)
+    await asyncio.sleep(90 + after_s)
+    health = server.link.health
+
+    async def silent():
+        await asyncio.sleep(peers.INFO_S)
+        return await health()
+
+    server.link.refuses, server.link.health = lambda label: label in ("health", "put"), silent
+    await world.until(lambda: server.core.trouble, 12)
 
 
 @simulated

@@ -16,7 +16,8 @@ from layerfold.support.sharing import tick
 
 CANNOT_STORE = "it gave up on a write, and has not been able to store on the storage nodes since"
 TOO_FEW_NODES = "most of the storage nodes cannot write, or are out of its reach"
-_MISSES, _POLLS_A_LOOK = 3, 20
+_MISSES, _POLLS_A_LOOK = 3, 6
+"""With 2 s for each silent look, and the poll that reports it, that is within the promised 12 s."""
 _PROOF_BYTES = 256 << 10
 """A link may pass only small packets, and so every check of health."""
 _TRIAL_BYTES = 8 << 10
@@ -84,7 +85,7 @@ async def until_too_few_nodes_can_store(tracker: Tracker, poll_s: float) -> None
     """With no upload under way, no write would show it. The poll reports a ledger that is out of reach."""
     misses = 0
     while misses < _MISSES:
-        await tick((2 if misses else _POLLS_A_LOOK) * poll_s)
+        await tick((1 if misses else _POLLS_A_LOOK) * poll_s)
         began_s = now_s()
         is_short = not outage.most_can_write(await tracker.blobs.health())
         misses = misses + 1 if is_short and tracker.read_at_s > began_s - 2 * tracker.spacing_s else 0
