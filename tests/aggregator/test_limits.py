@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 
 from msgspec.structs import replace
 
@@ -19,8 +20,13 @@ async def test_a_crowd_of_connections_leaves_descriptors_for_the_uploads_under_w
     upload, *others = await phones.cohort((0,), (0,), (0,), (0,))
     async with contextlib.AsyncExitStack() as stack:
         sending = await stack.enter_async_context(begun(phones, upload, 100))
-        crowd = [await stack.enter_async_context(connect(phones)) for _ in range(300)]
-        assert await crowd[-1].is_closed_by_the_server(20)
+        crowd = await asyncio.gather(*(stack.enter_async_context(connect(phones)) for _ in range(300)))
+        # The kernel hands over silent connections in any order, so any of them may be those past the limit.
+        ends = [asyncio.create_task(one.is_closed_by_the_server(20)) for one in crowd]
+        for end in itertools.islice(asyncio.as_completed(ends), 300 - 256 * 7 // 8):
+            assert await end
+        for end in ends:
+            end.cancel()
         await sending.send(upload.body[100:])
         receipt = (await sending.answer()).receipt
     await cluster.ready()

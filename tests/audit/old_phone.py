@@ -27,6 +27,14 @@ def say(op, **fields):
     print(json.dumps({"op": op, "at": time.monotonic(), **fields}), flush=True)
 
 
+def as_private(body):
+    """What today's `upload` must send for it in a private round: the same tensors, under another header."""
+    from layerfold.protocol.update import private_header
+
+    end = 8 + int.from_bytes(body[:8], "little")
+    return private_header(body[8:end]) + body[end:]
+
+
 async def take_part(client, about, folder, rng, is_lean):
     if not isinstance(answer := await client.check_in(Profile(**PROFILE)), Invitation):
         return
@@ -39,14 +47,18 @@ async def take_part(client, about, folder, rng, is_lean):
     lean = ["int4", *[answer.recipe.known_wire] * 2] if is_lean else []
     wire = rng.choice(["float32", "bfloat16", "int8", *lean]).item()
     body = bytes(encode_update(layout, deltas, 16, wire))
-    if hasattr(client, "encode") and answer.private_layers:  # Its `upload` would change any other header.
-        body = bytes(await client.encode(answer, deltas, 16))
+    due = body
+    if hasattr(client, "encode") and answer.private_layers:
+        if rng.random() < 0.25:
+            due = body = bytes(await client.encode(answer, deltas, 16))
+        else:
+            due = as_private(body)
     about |= {
         "round": answer.round,
-        "digest": xxhash.xxh3_128_hexdigest(body),
-        "body": blake3(body).hexdigest(),
+        "digest": xxhash.xxh3_128_hexdigest(due),
+        "body": blake3(due).hexdigest(),
     }
-    (folder / about["body"]).write_bytes(body)
+    (folder / about["body"]).write_bytes(due)
     say("sending", ticket=answer.ticket, **about)
     receipt = await client.upload(answer, body)
     say("receipt", **about, told=[receipt.round, receipt.digest, [entry.layer for entry in receipt.layers]])

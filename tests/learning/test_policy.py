@@ -60,7 +60,12 @@ def test_after_the_search_a_rate_has_a_floor_that_few_phones_lower_and_the_reach
 
     def next_rates(receipts, examples=0):
         deciding = policy(msgspec.structs.replace(state, median_examples=examples))
-        return [dataclasses.replace(rule, calm=1).after(-1.0, 0.0).rate for rule in deciding.rules(receipts)]
+        rules = deciding.rules(receipts)
+        floors = [dataclasses.replace(rule, calm=1).after(-1.0, 0.0).rate for rule in rules]
+        # So far below its floor, a rate rises in one step no higher than the first rate.
+        rates = [rule.after(-1.0, 0.0).rate for rule in rules]
+        assert rates[:5] == pytest.approx([min(floor, MUON.first) for floor in floors[:5]])
+        return floors
 
     assert next_rates(receipts * 500, examples=1)[:3] == pytest.approx([0.0051, 0.051, 1e-5], abs=5e-6)
     assert next_rates(receipts)[:2] == pytest.approx([0.00238 / 4, 0.0238 / 4], rel=0.01)
@@ -129,8 +134,9 @@ def test_a_state_of_the_second_format_keeps_its_weights_and_its_sunken_rates_rec
     )
     receipts = [receipt(range(6))]
     rule = after.rules(receipts)[0]
-    for _ in range(2):  # It rises no faster than the limit on swings lets it.
-        rule = dataclasses.replace(rule, pace=(pace := rule.after(-1.0, 0.0)))
+    pace = rule.after(-1.0, 0.0)  # It rises no faster than the limit on swings lets it.
+    assert (pace.rate, pace.anchor, pace.steps) == pytest.approx((MUON.first, MUON.first, 701))
+    pace = dataclasses.replace(rule, pace=pace).after(-1.0, 0.0)
     assert (pace.rate, pace.anchor) == pytest.approx((1.5 * MUON.first, MUON.first), rel=0.01)
     assert pace.steps == 702
     new = after.advance(receipts, {0: pace})
@@ -158,10 +164,11 @@ def test_makers_that_are_enrolled_but_silent_do_not_shrink_the_step(live):
 
 def test_the_clip_falls_steeply_only_in_two_rounds_rises_slowly_and_ignores_zeros():
     state, clips = None, []
-    for norms in ([0, 0, 0], [2, 2, 1e9], [0, 0, 0], [1e6] * 3, [0, 0, 1e-6], [7], [1e-30] * 3, [1e-30]):
+    falls = [[0, 0, 1e-6]] * 2 + [[7]] + [[1e-30] * 3] * 2
+    for norms in ([0, 0, 0], [2, 2, 1e9], [0, 0, 0], [1e6] * 3, [0, 0, 1e-6], [7], *falls):
         state = policy(state).advance([receipt([0], norm=norm) for norm in norms], {})
         clips.append(policy(state).clip(0))
-    assert clips == pytest.approx([3e-5, 6, 6, 9, 3, 4.5, 1.5, 1e-12], rel=1e-9, abs=0)
+    assert clips == pytest.approx([3e-5, 6, 6, 9, 3, 4.5, 1.5, 3e-6, 4.5e-6, 1.5e-6, 1e-12], rel=1e-9, abs=0)
 
 
 def test_a_phone_cannot_buy_weight_with_its_example_count():

@@ -4,11 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Missing
-from layerfold.operator import forgotten
+from layerfold.operator import forgotten, losses
 from layerfold.operator.restore import renumbered
 from layerfold.protocol import records
 from layerfold.protocol.scores import Comparison
-from layerfold.protocol.weights import sign_manifest
+from layerfold.protocol.weights import decode_manifest, sign_manifest
 from layerfold.storage import garbage
 from layerfold.storage.interfaces import under
 from tests.simulation.world import counted, simulate
@@ -127,10 +127,13 @@ def test_a_rescue_that_is_tried_again_does_not_take_up_its_own_new_number(closed
         disks[ref.manifest] = data
         first, before = await disks.found(opened, secrets)
         ref, data = sign_manifest(renumbered(first[-1].ref, manifests[3], manifests[3], 1000), secrets)
-        disks[ref.manifest] = data
+        disks.update([(ref.manifest, data), *[garbage.marker(ref)] * is_marked])
         again, found = await disks.found(opened, secrets)
-        assert [(one.ref, one.has_weights) for one in again] == [(one.ref, one.has_weights) for one in first]
-        assert (found.highest, found.known) == (1000, before.known)
+        due = [(one.ref, one.has_weights) for one in first] + [(ref, True)] * is_marked
+        assert ([(one.ref, one.has_weights) for one in again], found.highest) == (due, 1000)
+        # With a marker the first try had ended. Its number counts, so the operator must say what was spent.
+        assert found.known == (decode_manifest(data) if is_marked else before.known)
+        assert losses._loss(opened, world.config, found.known, ref).is_repeated == is_marked
 
     simulate(main)
 

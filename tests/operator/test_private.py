@@ -55,10 +55,9 @@ async def private_round(cluster, key, names):
 
 
 async def blinded_digests(cluster, number):
-    """Without the salt that follows each."""
     token = tokens.sign(cluster.maker_keys["maker-0"], "maker", maker="maker-0")
     _, receipts = await call(f"{cluster.urls[0]}/v1/receipts/{number}", "GET", token)
-    return {receipt["blinded"][:64] for receipt in receipts}
+    return {receipt["blinded"] for receipt in receipts}
 
 
 async def restored(cli, start_cluster, old, source="safe"):
@@ -147,7 +146,11 @@ async def test_too_low_a_last_version_repeats_no_number_noise_or_blinding(cli, s
     await cli.text("resume", "--last-version", 0)
     again = await private_round(cluster, cluster.maker_keys["maker-0"], "efgh")
     assert again.version > 2 and again.privacy.noise_id != spent.noise_id
-    assert len(digests | await blinded_digests(cluster, again.version)) == 8
+    anew = await blinded_digests(cluster, again.version)
+    assert len({blinded[:64] for blinded in digests | anew}) == 8
+    # The round's number alone would make those differ. Under the same number, only the salt would.
+    [before], [after] = ({blinded[64:][:16] for blinded in each} for each in (digests, anew))
+    assert before != after == again.salt
 
 
 async def test_a_ledger_that_went_back_takes_up_the_versions_that_storage_nodes_hold(

@@ -142,6 +142,12 @@ class Budgets(Drill):
                     for name, value in SCORE.items() if past.get("on_phones") else []:
                         past["on_phones"][name]["mean"] = (past["on_phones"][name]["mean"] + 3 * value) / 4
 
+        def forget_a_plain_update(events, data):
+            """A new seal key excuses `no_longer_known` only for an update that the old one blinded."""
+            last = next(e for e in reversed(events) if e.get("Layerfold-Reason") == "no_longer_known")
+            events.append(last | {"round": 0})
+
+        yield "kept", forget_a_plain_update
         yield from (("account", forget_the_account), ("required", train_with_no_budget))
         yield "score_noise", quarter_the_scores_noise
 

@@ -56,7 +56,7 @@ class Privacy:
         return blake3(purpose.encode(), key=self._key).digest()
 
     def unblinded(self, stored: Receipt, digests: Iterable[str]) -> str | None:
-        """Which of these digests the receipt hides. Its salt follows its first 64 digits."""
+        """Which of these digests the receipt hides. `problems` checks the salt, after its first 64 digits."""
         salt = stored.digest[64:]
         for digest in digests:
             keyed = self._derive(f"digest{salt} {stored.round} {stored.maker} {stored.phone} {digest}")
@@ -109,6 +109,11 @@ class Privacy:
             yield "states less than was spent before"
         if spent.epsilon < least_epsilon(spent.rho, spent.delta) or spent.delta != budget["delta"]:
             yield f"states an epsilon of {spent.epsilon}, which its rho does not give"
+        salt = before.salt + (earlier.salt if earlier else "")
+        if any(receipt.blinded[64:] != salt for receipt in receipts):
+            yield "has a receipt that is not blinded with its base's salt"
+        if not after.salt or before.salt not in ("", after.salt):
+            yield "does not carry its base's salt on"
         if spent.period:
             yield from self._account(earlier, spent, spent.period, budget)
             yield from self._turns(spent, spent.period, receipts)
