@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import json
 import os
 import shutil
@@ -9,13 +10,15 @@ import signal
 import ssl
 import subprocess
 import sys
+import time
 import tomllib
 from collections import namedtuple
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
 from urllib.parse import urlsplit
 
-import aiohttp
 import psutil
 import tomli_w
 
@@ -32,6 +35,10 @@ ROOMY_SOCKETS = "echo 4096 16777216 16777216 > /proc/sys/net/ipv4/tcp_wmem"
 
 def shell(script):
     subprocess.run(["sh", "-ec", script], check=True, capture_output=True, timeout=120)
+
+
+ANSWER_S = 3
+_asking = ThreadPoolExecutor(32)
 
 
 def environment_of(release):
@@ -183,34 +190,40 @@ class Deployed:
             for role in ("storage", "aggregators")
         )
         self.stores = self.storage
-        self.open_session()
+        self.trust_anew()
         return self
 
     async def __aexit__(self, *_):
-        await self._session.close()
+        pass
 
-    async def trust_anew(self):
-        await self._session.close()
-        self.open_session()
-
-    def open_session(self):
+    def trust_anew(self):
         self.ca = self.config.with_name("ca.crt")
-        tls = ssl.create_default_context(cafile=self.ca)
+        tls = self._tls = ssl.create_default_context(cafile=self.ca)
         if self.release:  # 0.1.0 shows its health only to a cluster certificate
             tls.load_cert_chain(self.config.with_name("cluster.crt"), self.config.with_name("cluster.key"))
-        connector = aiohttp.TCPConnector(ssl=tls)
-        self._session = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(total=3))
 
     def failed(self):
         return []
 
     async def get(self, node, path):
-        """The text of a successful answer, or None."""
-        try:
-            async with self._session.get(node.url + path) as response:
-                return await response.text() if response.status == 200 else None
-        except (aiohttp.ClientError, TimeoutError):
-            return None
+        """The text of a successful answer, or None.
+
+        It is timed on a thread. The phones can keep the loop seconds behind, which is no fault of a server.
+        """
+
+        def ask():
+            address, deadline_s = urlsplit(node.url), time.monotonic() + ANSWER_S
+            secure = functools.partial(HTTPSConnection, context=self._tls)
+            connect = secure if address.scheme == "https" else HTTPConnection
+            with (
+                contextlib.suppress(OSError, HTTPException),
+                contextlib.closing(connect(address.netloc, timeout=ANSWER_S)) as connection,
+            ):
+                connection.request("GET", path)
+                text = (response := connection.getresponse()).read().decode()
+                return text if response.status == 200 and time.monotonic() < deadline_s else None
+
+        return await asyncio.get_running_loop().run_in_executor(_asking, ask)
 
     async def ready(self, nodes):
         return None not in [await self.get(node, "/readyz") for node in nodes]
@@ -266,12 +279,11 @@ class Cluster(Deployed):
             shell(f"ip link set lo up; {FORWARDING}; {ROOMY_SOCKETS}")
         made = await self.install(**self.counts)
         self.storage, self.ledger, self.aggregators = made["storage"], made["ledger"], made["aggregator"]
-        self.open_session()
+        self.trust_anew()
         return self
 
     async def __aexit__(self, *_):
         await asyncio.gather(*(node.kill() for node in self.all_ever))
-        await self._session.close()
 
     def new_node(self, kind):
         role, number = "aggregator" if kind == "aggregator" else "storage", self.next_hosts[kind]

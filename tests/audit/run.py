@@ -62,6 +62,7 @@ class Audit:
         self.disks = Disks(cluster, record, self.phones.canaries)
         self.old_phones = [OldPhones(self.phones, cluster.ca, release) for release in old_releases]
         self.is_ours = isinstance(cluster, Cluster)
+        self.is_reading = False
 
     async def set_up(self):
         model = make_model(self.rng, self.variant.blocks)
@@ -195,7 +196,7 @@ class Audit:
         return await asyncio.gather(*map(one, items))
 
     async def read_everything(self):
-        phones = self.phones
+        phones, self.is_reading = self.phones, True
         await self.cluster.command("pause")
         self.record.add("reading")
         # After the answers, so that no answer is about a round later than the last one read.
@@ -224,6 +225,13 @@ class Audit:
         if self.is_ours:
             self.disks.search([upload["about"]["digest"] for upload in phones.uploads])
             record_closes(self.cluster, self.record)
+
+    async def read_after_a_stall(self):
+        """The run has failed already. Without the makers' lists, its receipts could not be judged."""
+        try:
+            await self.read_everything()
+        except* (RuntimeError, TimeoutError) as errors:
+            self.record.add("stall", what=f"nor could everything be read: {errors.exceptions!r}")
 
     async def export(self):
         await export(self.cluster, self.record, self.phones.latest)
@@ -280,6 +288,8 @@ async def record_run(folder, variant, seed, given):
                 status = await cluster.command("status", "--json", check=False)
                 nodes = await cluster.command("nodes", "list", "--json", check=False)
                 record.add("stall", what=repr(stalls.exceptions), cluster_status=status, nodes=nodes)
+                if audit.phones.uploads and not audit.is_reading:
+                    await audit.read_after_a_stall()
 
 
 def run(folder, variant, seed, seconds, namespaces, more=()):

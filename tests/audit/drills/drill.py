@@ -30,7 +30,7 @@ class Drill:
     async def connect(self):
         """Phones that trust today's authority, and have seen no version."""
         await self.close()
-        await self.cluster.trust_anew()
+        self.cluster.trust_anew()
         urls = [node.url for node in self.cluster.aggregators]
         keys = {maker: self.key(maker) for maker in MAKERS}
         self.phones = Phones(self.record, urls, self.cluster.ca, keys, self.rng, self.cluster.variant)
