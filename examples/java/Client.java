@@ -105,8 +105,8 @@ final class Client {
         byte[] bytes;
         try {
             bytes = downloadManifest(invitation, base.get("manifest").text());
-        } catch (Refusal refusal) {
-            throw new Hopeless("the invitation's manifest: " + refusal.getMessage());
+        } catch (Refusal | IOException failure) { // Every attempt has been used.
+            throw new Hopeless("the invitation's manifest: " + failure.getMessage());
         }
         String path = "/v1/versions/" + base.get("version").whole();
         Json signature = base.get("signature");

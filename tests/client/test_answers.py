@@ -204,6 +204,17 @@ async def test_a_version_number_counts_only_once_it_is_signed(fake):
         assert client.seen_version == 1
 
 
+async def test_a_call_waits_only_once_for_a_manifest_that_no_server_has(serve):
+    fakes = [await serve() for _ in range(3)]
+    for fake in fakes:
+        fake.hook = answering("/v1/files/", lambda _: refuse(Reason.OVERLOADED))
+    timeouts = Timeouts(call_patience_s=0.3, answer_s=3)
+    async with Client([fake.url for fake in fakes], "token", timeouts=timeouts) as client:
+        with pytest.raises(Unavailable, match="manifest"):
+            await client.check_in(Profile(1))
+    assert sum("/v1/check-in" in str(request) for fake in fakes for request in fake.requests) == 1
+
+
 async def test_an_invitation_is_for_the_round_after_its_base(fake):
     old = fake.ref
     fake.publish(2)

@@ -14,7 +14,9 @@ from layerfold.client.servers import Servers, open_session
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import names, tokens
 from layerfold.protocol.messages import Profile
+from layerfold.protocol.reasons import Reason
 from layerfold.support import config
+from tests.client.fake_aggregator import refuse
 
 
 @pytest.mark.parametrize("slash", ["", "/"])
@@ -47,11 +49,13 @@ async def test_invitations_releases_and_versions_all_use_the_cdn(start_cluster, 
     assert (set(asked.values()), set(misses.values())) == ({3}, {1})
 
 
-@pytest.mark.parametrize("fault", ["busy", "silent", "trickling", "spoiling"])
+@pytest.mark.parametrize("fault", ["busy", "silent", "trickling", "spoiling", "forgetful"])
 async def test_check_in_and_latest_answer_while_the_cdn_is_down(start_cluster, fault):
     async def edge(request):
         if fault == "silent":
             await asyncio.Event().wait()
+        if fault == "forgetful":
+            return refuse(Reason.NOT_FOUND)
         if fault == "trickling":
             await (answer := web.StreamResponse()).prepare(request)
             for byte in await cluster.operator.file(request.match_info["name"].removesuffix(".bin")):

@@ -75,7 +75,7 @@ class _Download:
             with network_setbacks():
                 async with asyncio.timeout(self._servers.timeouts.first_s):
                     return await self.attempt(url)
-        except Setback as of_cdn:
+        except (Setback, LayerfoldError) as of_cdn:
             try:
                 await self.attempt(url, SERVERS_OWN)
             except Setback as own:  # A front end may pass no files.

@@ -203,8 +203,11 @@ class Client:
         _require_no_older(version, self.seen_version)
 
     async def _check(self, source: Invitation | VersionRef) -> None:
-        async with asyncio.timeout(self._timeouts.call_patience_s + self._timeouts.answer_s):
-            await self.manifest(source)
+        try:
+            async with asyncio.timeout(self._timeouts.call_patience_s + self._timeouts.answer_s):
+                await self.manifest(source)
+        except TimeoutError:
+            raise Setback(f"version {_ref(source).version}'s manifest did not come", is_last=True) from None
 
     async def version(self, number: int) -> VersionRef:
         async def check(got: VersionRef) -> None:

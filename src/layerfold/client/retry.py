@@ -48,6 +48,7 @@ class Setback(Exception):
         hopeless: bool = False,
         silent: bool = False,
         unsound: bool = False,
+        is_last: bool = False,
     ) -> None:
         super().__init__(message)
         self.reason, self.retry_after_s = reason, retry_after_s
@@ -58,6 +59,8 @@ class Setback(Exception):
         self.silent = silent
         self.unsound = unsound
         """The answer's signature or format does not hold."""
+        self.is_last = is_last
+        """The attempt has itself tried every server for as long as the call may."""
         self.progressed = False
         """The attempt got further than any before it, so the call's patience starts afresh."""
 
@@ -119,7 +122,7 @@ class Backoff:
         self._failures += 1
         self._hopeless = self._hopeless + 1 if setback.hopeless else 0
         is_late = now_s + wait_s > self._first_failure_at + self._patience_s
-        if self._hopeless > self._servers or (is_late and self._failures >= self._servers):
+        if setback.is_last or self._hopeless > self._servers or (is_late and self._failures >= self._servers):
             return None
         if is_late:
             return Step(0.0, move=True)
