@@ -75,5 +75,5 @@ The C modules keep no state between calls but a table of functions, and the tran
 it on again unless `PYTHON_GIL=0` is set. With that set, the 202 tests of the aggregator and the transport passed, and a lean round of 1,500 phones with TLS was verified.
 
 That was repeated at `5af3279`, after the pool of pages came in, on 3.14.7. A lean round of 1,000 phones with TLS and a killed aggregator was verified, and 245 of 248 tests of the aggregator, the transport and blobs passed.
-Two ask that a buffer is freed with no collection, and pass on 3.14 with the GIL. The test of a crowd of connections failed once, its output was lost, and it then passed 77 times.
+Two ask that a buffer is freed with no collection, and pass on 3.14 with the GIL. The test of a crowd of connections failed once, [through a fault of its own](bugs/the-crowd-was-accepted-out-of-order.md).
 Three files of tests could not run, since `safetensors` has no wheel for that Python. CI has a GIL, so it cannot catch a new fault of this kind.

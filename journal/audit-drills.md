@@ -29,6 +29,7 @@ A planted seal that waits for no commit raises 52. A planted close that ignores 
 
 `weights` once flagged a sound step, in which one weight of -52 lay on a rounding tie. Allowing every weight its rounding was too lax: a step 0.2% too long was caught in 70 of 95 layers, against 94 before,
 and a weight at float32's maximum always passed, since its last place is infinite. So the old rule stands, and the allowance comes only with a tolerance ten times as tight.
+A model that did not write this last form has read it. It passes only weights that are the float32 rounding of some step within 0.01% of the recomputed one, and `mean` must still match to the bit.
 
 ## What it found
 
