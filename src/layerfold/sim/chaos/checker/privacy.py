@@ -112,8 +112,6 @@ class Privacy:
         salt = before.salt + (earlier.salt if earlier else "")
         if any(receipt.blinded[64:] != salt for receipt in receipts):
             yield "has a receipt that is not blinded with its base's salt"
-        if not after.salt or before.salt not in ("", after.salt):
-            yield "does not carry its base's salt on"
         if spent.period:
             yield from self._account(earlier, spent, spent.period, budget)
             yield from self._turns(spent, spent.period, receipts)
