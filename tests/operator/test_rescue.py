@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from pathlib import Path
 from unittest.mock import Mock
 
 import msgspec
@@ -18,6 +19,8 @@ from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import connect, membership, messages, salvage, transactions
 from layerfold.storage.interfaces import Transaction
+from layerfold.storage.node.datadir import DataDir
+from layerfold.storage.settings import StorageSettings
 from tests.operator.test_backup import manifest_of
 from tests.operator.test_stuck import status_says, upload
 from tests.storage.rig import until
@@ -215,6 +218,56 @@ async def test_a_rescue_keeps_the_storage_nodes_that_its_ledger_never_heard_of(
             == trained
         )
     await new.ready()
+
+
+async def test_a_node_that_missed_a_rescue_does_not_bring_back_its_list_of_nodes(cli, start_cluster):
+    cli.use(cluster := await start_cluster(ledger_nodes=1))
+    (old,) = cluster.storage
+    await old.kill()
+    settings = StorageSettings(name=old.name, data_dir=str(old.data_dir), nodes={old.name: old.url})
+    async with DataDir(settings) as data:
+        data.remember(epoch=10**6)  # as if a lost history had raised it
+    shutil.copytree(old.data_dir, missed := old.data_dir.with_name("missed"))
+    await old.start()
+    await old.ready()
+    await cluster.aggregators[0].kill()
+    async with connect([node.url for node in (old, *cluster.ledger_nodes)]) as storage:
+        assert await storage.ledger.write(transactions.rescue("an id"))
+        await losses.declare_lost(storage, [cluster.ledger_nodes[0].name], cluster.operator_key)
+    await (new := cluster.add_storage()).start()
+    await cli.text("nodes", "replace", old.name, new.name, new.url)
+    await old.kill()
+    shutil.rmtree(old.data_dir)
+    missed.rename(old.data_dir)
+    await old.start()
+    async with connect([node.url for node in (old, new, *cluster.ledger_nodes)]) as storage:
+        assert old.name not in (await membership.survey(storage))[0]
+
+        async def has_heard():
+            return "not in the cluster" in (await storage.peers.info(old.url, strangers=True)).detail
+
+        await until(has_heard, 30)
+
+
+async def test_receipts_are_not_disowned_when_a_rescue_lost_their_key(cli, start_cluster, train_round):
+    cli.use(cluster := await start_cluster())
+    await cli.text("keys", "generate", "root")
+    async with connect(cluster.storage_urls) as storage:
+        stale = (await storage.ledger.read(records.SECRETS, records.ROUND)).entries
+        root_key = (await cli.json("keys", "replace", "root"))["root_key"]
+        await cluster.operator.status()
+        held = [receipt for _, receipt in await train_round(cluster) if receipt.maker == "maker-0"]
+        await cluster.aggregators[0].kill()
+        assert await storage.ledger.write(Transaction("forget", {}, {k: e.value for k, e in stale.items()}))
+    await rescue(cli, cluster)
+    await cli.text("keys", "replace", "root")
+    await cli.text("resume", "--last-version", 1, "--without-privacy")
+    await cli.text("receipts", 1, "--maker", "maker-0", "--proof", "proof")
+    check = "check-receipts", "proof", "held", "--root-key", root_key
+    Path("held").write_bytes(msgspec.json.encode(held))
+    assert (await cli.json(*check))["in_record"] == len(held) > 0
+    Path("held").write_bytes(msgspec.json.encode([replace(held[0], phone="another")]))
+    assert (await cli.run(*check))[0] == 1
 
 
 async def test_a_ledger_from_before_init_does_not_begin_again_over_published_versions(

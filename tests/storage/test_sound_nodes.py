@@ -59,7 +59,13 @@ async def test_a_node_holds_no_place_while_it_looks_for_a_quorum_among_half_of_f
     reports = {"b": waiting(9), "c": RUNNING, "d": RUNNING}
     others = {
         name: Mock(
-            report=one, running=one is RUNNING, starting=False, learner=False, serving=False, follows=set()
+            report=one,
+            running=one is RUNNING,
+            starting=False,
+            learner=False,
+            serving=False,
+            follows=set(),
+            rescues=set(),
         )
         for name, one in reports.items()
     }

@@ -1,16 +1,23 @@
-"""A rescue beside a declared node that is not dead."""
+"""A rescue, and the declared nodes that still have their disks."""
 
 import contextlib
 import signal
 import socket
 import subprocess
+from unittest.mock import AsyncMock, Mock
 
 import psutil
+from msgspec.structs import replace
 
 from layerfold.protocol import records
 from layerfold.storage import membership
+from layerfold.storage.messages import Position, Report
+from layerfold.storage.node.datadir import DataDir, read_memory
+from layerfold.storage.node.etcd import joining
 from layerfold.storage.node.etcd.admin import EtcdAdmin
-from layerfold.storage.settings import address
+from layerfold.storage.node.etcd.history import History, is_lost, rivals
+from layerfold.storage.node.state import NodeState
+from layerfold.storage.settings import StorageSettings, address
 from tests.storage.rig import Rig, until
 
 
@@ -51,6 +58,50 @@ async def test_a_declared_member_that_ran_on_is_shut_out_of_the_rescued_ledger(t
         assert sorted(member.name for member in members if not member.is_learner) == ["s0", "s1", "s2"]
         emptied.kill()
         assert (await rig.get("lost"), await rig.get("rescued")) == (None, b"history")
+
+
+async def test_a_lost_history_stays_lost_when_one_rescued_disk_is_left(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        survivor, emptied, away = rig.nodes
+        survivor.kill()
+        for count in range(20):
+            await rig.set({"history": b"lost %d" % count})
+        away.kill()
+        emptied.wipe()
+        survivor.start()
+        emptied.start()
+        await declared(rig, [emptied, away], lambda info: info.serving)
+        await rig.set({"history": b"rescued"})
+        await until(lambda: read_memory(survivor.data).follows)
+        emptied.wipe()
+        for node in (away, emptied):
+            node.start()
+        await until(lambda: any(away.data.glob("etcd.lost-*")), 30)
+        await declared(rig, [emptied, away], lambda info: info.serving)
+        assert await rig.get("history") == b"rescued"
+
+
+async def test_a_node_that_starts_during_a_rescue_takes_no_part_in_it(tmp_path):
+    nodes = {name: f"http://127.0.0.1:{port}" for name, port in (("a", 1), ("c", 2))}
+    settings = StorageSettings(name="c", data_dir=str(tmp_path), nodes=nodes)
+    async with DataDir(settings) as data:
+        state = NodeState(settings, data, Mock())
+        data.remember(formed=True, cluster="ours")
+        survivor = replace(state.info(), name="a", url=nodes["a"], rescues=frozenset("x"))
+        peers = Mock(survey=AsyncMock(return_value={"a": survivor}))
+        for phase, taken in (("waiting", set()), ("running", {"x"})):
+            state.report = Report(phase, True, Position(1, 1))
+            await joining.survey(state, peers)
+            assert (data.memory.rescues, data.memory.follows) == (taken, set())
+
+
+def test_a_log_is_given_up_only_for_one_that_is_known_to_be_later():
+    none, x, y = (History(frozenset(ids)) for ids in ("", "x", "y"))
+    assert is_lost(none, [x], 3)
+    assert not is_lost(History(frozenset(), frozenset("x")), [x, x], 3)
+    assert not is_lost(x, [none, none], 3)
+    assert not is_lost(x, [y], 3) and rivals(x, {"b": x, "c": y}) == ["c"]
+    assert is_lost(x, [y, y], 3)
 
 
 async def test_a_rescue_names_a_frozen_node_and_loses_nothing_when_it_wakes(tmp_path):

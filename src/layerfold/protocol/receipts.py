@@ -26,6 +26,8 @@ class Proof(msgspec.Struct, frozen=True, kw_only=True):
     """The manifest's text."""
     signature: str
     statements: list[str]
+    key_may_be_lost: bool = False
+    """A rescue found this round beyond its ledger, which may have missed the key that signed the receipts."""
 
 
 def statement(receipt: Receipt) -> str:
@@ -86,7 +88,8 @@ def check(proof: Proof, held: Sequence[Receipt], keyring: Keyring) -> Findings:
     for receipt in own:
         text = statement(receipt)
         # Release 0.1.0's client drops the signature. The record is signed, so it vouches for such a receipt.
-        if is_signed(key, receipt.signature, text.encode()) if receipt.signature else text in recorded:
+        is_vouched = text in recorded and (proof.key_may_be_lost or not receipt.signature)
+        if is_vouched or (receipt.signature and is_signed(key, receipt.signature, text.encode())):
             signed[text] = receipt.phone
         else:
             not_signed.append(receipt.phone)

@@ -126,6 +126,8 @@ class Rescue(Struct, frozen=True):
     """Until then its list of storage nodes may be an old one."""
     is_finished: bool = False
     """Until then it may lack versions that the storage nodes hold, and its open round may be an old one."""
+    number: int = 0
+    """Rises with `has_nodes`. Epochs go back in a rescue, so lists of nodes are ordered by this first."""
 
 
 UNFINISHED_RESCUE = "a rescue has begun: `layerfold nodes declare-lost` must run to its end"
@@ -199,6 +201,9 @@ class Secrets(Struct, frozen=True, omit_defaults=True):
     """For the cluster's whole life. It keeps its tickets' proofs apart from another's under one seal key."""
     lost_rounds: Runs = ()
     """Their tickets may have been issued under keys that a restore or a rescue has forgotten."""
+
+    def was_lost(self, round_number: int) -> bool:
+        return any(first <= round_number <= last for first, last in self.lost_rounds)
 
     def came_back(self, open_round: int, number: int) -> "Secrets":
         """From a backup or an old disk, on which that round was open. The cluster goes on from `number`."""

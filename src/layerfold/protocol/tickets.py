@@ -64,7 +64,7 @@ def _is_of_a_lost_round(text: str, secrets: Secrets) -> bool:
         number = _decoded(text.partition(".")[0]).round
     except ValueError:
         return False
-    return any(first <= number <= last for first, last in secrets.lost_rounds)
+    return secrets.was_lost(number)
 
 
 def verify_any(text: str, secrets: Secrets) -> Ticket:

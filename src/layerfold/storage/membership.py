@@ -33,7 +33,7 @@ async def survey(cluster: Cluster) -> tuple[Nodes, dict[str, messages.NodeInfo]]
     infos = [answer for answer in answers if isinstance(answer, messages.NodeInfo)]
     if not infos:
         raise Unavailable(f"no storage node answered ({answers[0]})")
-    cluster.peers.use(storage := max(infos, key=lambda info: info.epoch).map)
+    cluster.peers.use(storage := max(infos, key=lambda info: info.newness).map)
     return storage.everyone, await cluster.peers.survey(storage.everyone)
 
 

@@ -113,6 +113,8 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     """By its own settings, which say what it is to be added as."""
     epoch: int
     """The storage epoch at which it last read `nodes`. 0 if they come from its settings."""
+    rescued: int = 0
+    """The number of the ledger's last rescue, at that time."""
     synced_epoch: int
     """It does its part, by the rule, for every blob that the ledger named when this epoch began."""
     stranded_blobs: int = 0
@@ -139,6 +141,11 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     @property
     def map(self) -> StorageMap:
         return StorageMap(self.nodes, self.ledger_nodes)
+
+    @property
+    def newness(self) -> tuple[int, int]:
+        """Of `map`."""
+        return self.rescued, self.epoch
 
     def is_at(self, url: str) -> bool:
         return self.url in (url, "")

@@ -333,9 +333,9 @@ def restore(mark_revision: int, old_records: Mapping[str, bytes]) -> Transaction
     return Transaction("restore", {records.ROUND: 0, records.RESTORE: mark_revision}, old_records)
 
 
-def rescue(rescue_id: str) -> Transaction:
+def rescue(rescue_id: str, number: int = 0) -> Transaction:
     once = records.RESCUES + rescue_id
-    puts = {once: b"", records.RESCUE: encode(records.Rescue(rescue_id))} | _NEW_ROSTER
+    puts = {once: b"", records.RESCUE: encode(records.Rescue(rescue_id, number=number))} | _NEW_ROSTER
     return Transaction("rescue", {once: 0}, puts, [under(records.MEMBER), under(records.BEAT)])
 
 

@@ -90,6 +90,7 @@ class MakerRoutes:
             manifest=data.decode(),
             signature=(await self._aggregator.notary.version(view, entry.ref)).signature,
             statements=await asyncio.to_thread(lambda: sorted(map(statement, own))),
+            key_may_be_lost=view.secrets.was_lost(number),
         )
 
     async def figures(self, request: web.Request) -> web.Response:

@@ -22,7 +22,7 @@ async def health(peers: Peers) -> list[NodeHealth]:
 
     answers = await ask_each(peers.all_urls)
     infos = [info for info, _ in answers.values() if isinstance(info, NodeInfo)]
-    storage = peers.map if peers.nodes or not infos else max(infos, key=lambda info: info.epoch).map
+    storage = peers.map if peers.nodes or not infos else max(infos, key=lambda info: info.newness).map
     peers.tell_apart(storage)
     # Settings may list a node that was retired, and lack one that was added.
     urls = list(storage.everyone.values() or answers)

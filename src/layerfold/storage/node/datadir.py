@@ -31,12 +31,13 @@ class Memory(Struct, frozen=True, kw_only=True):
     nodes: dict[str, str] = {}
     ledger_nodes: dict[str, str] = {}
     epoch: int = 0
+    rescued: int = 0
     learner: bool = False
     """Its etcd member may have no vote."""
     rescues: frozenset[str] = frozenset()
     """Under each of these ids an empty node may have voted. The ledger must say so before it is served."""
     follows: frozenset[str] = frozenset()
-    """The rescues that its log took part in, or was copied after."""
+    """The rescues that its ledger had marked when it last served."""
     database_id: int = 0
     """Of etcd's database, when that was last known to be no mere copy of another member's."""
 

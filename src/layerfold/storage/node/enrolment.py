@@ -64,14 +64,19 @@ class Enrolment:
         if records.ROUND in snapshot.entries and rescue and not rescue.has_nodes:
             raise Unavailable(records.UNFINISHED_RESCUE)  # This node's list may be newer than the ledger's.
         storage = msgspec.json.decode(snapshot.entries[records.STORAGE].value, type=records.StorageMap)
-        epoch = snapshot.revision_of(records.STORAGE)
+        state, epoch, rescued = (
+            self._state,
+            snapshot.revision_of(records.STORAGE),
+            rescue.number if rescue else 0,
+        )
         self._peers.use(storage)
-        if snapshot.revision < self._state.epoch:
-            self._state.epoch = 0  # A rescued ledger has gone back, and its next lists will have low numbers.
-        self._state.learn_nodes(storage, epoch)
+        # Whatever this node has heard: that may be of a history that a rescue left behind.
+        state.map, state.epoch, state.rescued = storage, epoch, rescued
         with contextlib.suppress(OSError):  # A full disk needs its sweep most.
-            self._state.data.remember(nodes=storage.nodes, ledger_nodes=storage.ledger_nodes, epoch=epoch)
-        self._state.require_membership()
+            state.data.remember(
+                nodes=storage.nodes, ledger_nodes=storage.ledger_nodes, epoch=epoch, rescued=rescued
+            )
+        state.require_membership()
 
     async def follow_only(self) -> None:
         """All that a ledger node does beside its etcd member. Returns when this is no longer current."""

@@ -87,7 +87,7 @@ class NodeState:
         self.probe_began_s: float | None = None
         remembered = records.StorageMap(data.memory.nodes, data.memory.ledger_nodes)
         self.map = remembered if remembered.nodes and settings.ledger == "etcd" else settings.map
-        self.epoch = data.memory.epoch
+        self.rescued, self.epoch = data.memory.rescued, data.memory.epoch
         self._lock = threading.Lock()
         self._touched: set[int] = set()
         self._written: deque[str] = deque(maxlen=REMEMBERED_WRITES)
@@ -132,9 +132,9 @@ class NodeState:
     def amend_report(self, **changes: bool) -> None:
         self.report = self.report and replace(self.report, **changes)
 
-    def learn_nodes(self, storage: records.StorageMap, epoch: int) -> None:
-        if epoch > self.epoch:
-            self.map, self.epoch = storage, epoch
+    def learn_nodes(self, storage: records.StorageMap, newness: tuple[int, int]) -> None:
+        if newness > (self.rescued, self.epoch):
+            self.map, (self.rescued, self.epoch) = storage, newness
 
     def require_membership(self) -> None:
         if not self.is_member:
@@ -264,6 +264,7 @@ class NodeState:
             ledger_nodes=self.map.ledger_nodes,
             is_ledger_machine=settings.name in settings.ledger_nodes,
             epoch=self.epoch,
+            rescued=self.rescued,
             synced_epoch=self.synced_epoch,
             stranded_blobs=self.stranded_blobs,
             life=self.life,

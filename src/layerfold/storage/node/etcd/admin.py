@@ -12,7 +12,7 @@ from layerfold.protocol import records
 from layerfold.storage import gateway, transactions
 from layerfold.storage.client.ledger import FAIL_WITHOUT_LEADER, NEVER_WRITTEN
 from layerfold.storage.client.peers import Down, Peers, Rejected
-from layerfold.storage.interfaces import Snapshot, Span
+from layerfold.storage.interfaces import Snapshot, Span, under
 from layerfold.storage.settings import address
 
 T = TypeVar("T")
@@ -86,7 +86,9 @@ class EtcdAdmin:
         self.url = client_url
 
     async def mark_rescue(self, rescue_id: str) -> None:
-        await self._call(gateway.TXN, gateway.write_request(transactions.rescue(rescue_id)), gateway.Reply)
+        last = (await self._read(records.RESCUE)).decoded(records.RESCUE, records.Rescue)
+        mark = transactions.rescue(rescue_id, last.number if last else 0)
+        await self._call(gateway.TXN, gateway.write_request(mark), gateway.Reply)
 
     # A member whose file is over its quota refuses every transaction, so the other calls use none.
 
@@ -101,8 +103,10 @@ class EtcdAdmin:
         """Succeeds only if this member has applied all that was committed."""
         await self._call(_RANGE, gateway.Range(NEVER_WRITTEN), dict, timeout_s)
 
-    async def has_marked(self, rescue_id: str) -> bool:
-        return bool((await self._read(records.RESCUES + rescue_id)).entries)
+    async def marked_rescues(self) -> frozenset[str]:
+        return frozenset(
+            key.removeprefix(records.RESCUES) for key in (await self._read(under(records.RESCUES))).entries
+        )
 
     async def voters(self) -> dict[str, str]:
         return (await self._read(records.STORAGE)).required(records.STORAGE, records.StorageMap).voters
@@ -120,7 +124,7 @@ class EtcdAdmin:
             raise
         return revision or found.header.revision, found.kvs
 
-    async def _read(self, key: str) -> Snapshot:
+    async def _read(self, key: str | Span) -> Snapshot:
         found = await self._call(_RANGE, gateway.range_of(key), _Found)
         return gateway.Reply(found.header, responses=[gateway.Result(found)]).snapshot()
 

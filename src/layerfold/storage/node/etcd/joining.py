@@ -6,7 +6,6 @@ import logging
 import random
 import secrets
 import time
-from collections import Counter
 from collections.abc import Mapping
 from typing import NamedTuple
 
@@ -18,7 +17,7 @@ from layerfold.storage import messages
 from layerfold.storage.client.identity import chosen_cluster, is_stranger
 from layerfold.storage.client.peers import Down, Peers, Rejected
 from layerfold.storage.messages import NodeInfo, Position, Report, majority
-from layerfold.storage.node.etcd import folder, startup, unheard
+from layerfold.storage.node.etcd import folder, history, startup, unheard
 from layerfold.storage.node.etcd.admin import (
     TIMEOUT_S,
     EtcdAdmin,
@@ -62,16 +61,21 @@ async def survey(state: NodeState, peers: Peers) -> Survey:
     if answers and not found:
         raise Unavailable(f"{state.data.path} belongs to another cluster than the other nodes' disks")
     for info in found.values():
-        state.learn_nodes(info.map, info.epoch)
+        state.learn_nodes(info.map, info.newness)
     state.require_membership()
-    if state.is_voter:
+    if state.report and state.report.phase == "running" and not state.serving:
         _take_part(state, frozenset[str]().union(*(info.rescues for info in found.values())))
     return {name: info for name, info in found.items() if state.map.voters.get(name) == asked[name]}
 
 
 def _take_part(state: NodeState, rescues: frozenset[str]) -> None:
-    memory = state.data.memory
-    state.data.remember(rescues=memory.rescues | rescues, follows=memory.follows | rescues)
+    state.data.remember(rescues=state.data.memory.rescues | rescues)
+
+
+def _histories(others: Survey) -> dict[str, history.History]:
+    """Of those that have a log, or run."""
+    logged = (info for info in others.values() if info.running or (info.report and info.report.position))
+    return {info.name: history.History(info.follows, info.rescues) for info in logged}
 
 
 async def who_answers(state: NodeState, peers: Peers, others: Survey) -> str:
@@ -120,7 +124,7 @@ class Joining:
         self._state, self._peers = state, peers
         self._name, self._peer_url, self._data = state.settings.name, state.settings.etcd_peer_url, state.data
         self._log = Log(None)
-        self._is_set_aside = False
+        self._is_set_aside = self._has_no_vote = False
         self._first_barrier_s = 0.0
         self._rescue_id = secrets.token_hex(8)
 
@@ -144,19 +148,30 @@ class Joining:
         self._say("running")
         return launch
 
+    @property
+    def _history(self) -> history.History:
+        return history.History(self._data.memory.follows, self._data.memory.rescues)
+
     async def _leave_a_lost_history(self, others: Survey) -> None:
-        """A log that was declared lost can share terms with the rescued one, and Raft would splice them."""
-        logged = (i for i in others.values() if i.running or (i.report and i.report.position))
-        held = Counter(rescue for info in logged for rescue in info.follows - self._data.memory.follows)
-        if self._log.position or self._log.unreadable:
-            if max(held.values(), default=0) < majority(len(self._state.map.voters)):
-                return
+        if not (self._log.position or self._log.unreadable):
+            return
+        if history.is_lost(self._history, _histories(others).values(), len(self._state.map.voters)):
             await self._set_folder_aside()
             # Under its usual name it would be put back if the next start failed. `remember` syncs this.
             await asyncio.to_thread(
-                self._data.etcd_set_aside.rename, self._data.path / f"etcd.lost-{max(held)}"
+                self._data.etcd_set_aside.rename, self._data.path / f"etcd.lost-{secrets.token_hex(4)}"
             )
-        self._data.remember(follows=self._data.memory.follows.union(held))
+            self._data.remember(follows=frozenset(), rescues=frozenset())
+
+    def _require_one_history(self, others: Survey) -> None:
+        """A running member that seems behind has copied its log, and not yet served."""
+        own = self._history
+        found = {n: one for n, one in _histories(others).items() if own.lacks(one) or not others[n].running}
+        if self._log.position and (rivals := history.rivals(own, found)):
+            raise Unavailable(
+                f"its ledger and that of {', '.join(rivals)} were parted by a rescue. "
+                "If this lasts, start the node with the older one empty"
+            )
 
     async def _by_barrier(self, others: Survey) -> Launch | None:
         """The first way in. None if the others have no quorum."""
@@ -174,6 +189,11 @@ class Joining:
         except Unavailable:
             return None
         await self._require_own_url(others)
+        marked = frozenset[str]().union(*(info.follows for info in running))
+        if any(info.rescues - marked for info in running):
+            raise Unavailable("waiting for the others to mark their rescue")
+        self._data.remember(rescues=self._data.memory.rescues & marked)  # The rest were never used.
+        self._require_one_history({info.name: info for info in running})
         self._give_way(others)
         # Said first, or nodes that take the second way in would leave this one out of their count.
         self._say("starting")
@@ -184,7 +204,8 @@ class Joining:
             return None
         self._first_barrier_s = self._first_barrier_s or time.monotonic()
         if entry := snapshot.entries.get(records.STORAGE):
-            state.learn_nodes(msgspec.json.decode(entry.value, type=records.StorageMap), entry.revision)
+            storage = msgspec.json.decode(entry.value, type=records.StorageMap)
+            state.learn_nodes(storage, (state.rescued, entry.revision))
             self._require_vote()
 
         members = await admin.members()
@@ -314,6 +335,10 @@ class Joining:
             raise Unavailable("waiting for a node that has a ledger to start")
         url = f"{others[min(running)].peer_url}/members"
         members = [one.member for one in await self._peers.call(url, None, list[PeerMember], TIMEOUT_S)]
+        me = own_member(members, self._peer_url)
+        self._has_no_vote = not me or me.is_learner
+        if self._has_no_vote:
+            raise Unavailable("it has no vote yet, so the others must make the ledger's majority")
         heard = {info.peer_url for info in others.values()}
         await self._require_none_frozen([one for one in members if heard.isdisjoint(one.peer_urls)])
         await self._announce_rescue(others, members)
@@ -351,6 +376,7 @@ class Joining:
         )
 
     def _decide(self, others: Survey) -> str:
+        self._require_one_history(others)
         reports = {name: info.report for name, info in others.items() if info.report}
         state = self._state
         decision = startup.decide(
@@ -389,7 +415,7 @@ class Joining:
 
     def _report(self, phase: messages.Phase) -> Report:
         memory, position = self._data.memory, None if self._log.is_broken else self._log.position
-        is_learner = memory.learner and (phase == "running" or bool(position))
+        is_learner = memory.learner if phase == "running" or position else self._has_no_vote
         return Report(phase, memory.formed, position, is_learner, original=False)
 
     def _say(self, phase: messages.Phase) -> None:

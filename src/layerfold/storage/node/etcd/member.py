@@ -338,6 +338,8 @@ class Member:
                 state.is_doubted = True
         if state.serving and await self._inspection.may_become_original():
             state.is_doubted = True
+        if state.serving:  # Another member may have marked one more.
+            self._data.remember(follows=await self._own.marked_rescues())
         return None
 
     async def _look_at_peer_ports(self) -> float:
@@ -379,12 +381,14 @@ class Member:
 
     async def _serve(self, others: Survey) -> None:
         cluster = next((info.cluster for info in others.values() if info.formed and info.cluster), "")
-        for rescue_id in sorted(self._data.memory.rescues):
-            if not await self._own.has_marked(rescue_id):
-                await unheard.drop(self._state, self._peers, others)
-                await self._own.mark_rescue(rescue_id)
+        marked, heard = await self._own.marked_rescues(), self._data.memory.rescues
+        for rescue_id in sorted(heard - marked):
+            await unheard.drop(self._state, self._peers, others)
+            await self._own.mark_rescue(rescue_id)
         cluster = cluster or self._data.memory.cluster
-        self._data.remember(formed=True, learner=False, cluster=cluster, rescues=frozenset())
+        self._data.remember(
+            formed=True, learner=False, cluster=cluster, rescues=frozenset(), follows=marked | heard
+        )
         self._state.amend_report(formed=True, learner=False)
         self._bad_starts, self._replaces, self._last_failure = Counter(), False, ""
         self._state.serving = True
