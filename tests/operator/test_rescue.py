@@ -19,7 +19,7 @@ from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import connect, membership, messages, salvage, transactions
 from layerfold.storage.interfaces import Transaction
-from layerfold.storage.node.datadir import DataDir
+from layerfold.storage.node.datadir import DataDir, read_memory
 from layerfold.storage.settings import StorageSettings
 from tests.operator.test_backup import manifest_of
 from tests.operator.test_stuck import status_says, upload
@@ -220,8 +220,34 @@ async def test_a_rescue_keeps_the_storage_nodes_that_its_ledger_never_heard_of(
     await new.ready()
 
 
+async def test_a_rescue_goes_on_from_a_disk_that_missed_a_new_ledger_node(cli, start_cluster):
+    cli.use(cluster := await start_cluster(storage_nodes=1, ledger="etcd", ledger_nodes=3))
+    lagging, kept, old = cluster.ledger_nodes
+    await lagging.kill()
+    await (new := cluster.add_ledger_node()).start()
+    await cli.text("nodes", "replace", old.name, new.name, new.url)
+    await until(lambda: old.name not in read_memory(cluster.storage[0].data_dir).ledger_nodes)
+    await asyncio.gather(old.kill(), cluster.aggregators[0].kill())
+    await lose(cluster, [kept, new])
+    await lagging.start()
+    async with connect([node.url for node in (*cluster.storage, lagging, kept, new)]) as storage:
+        assert await losses.declare_lost(storage, [kept.name, new.name], cluster.operator_key)
+        listed = (await storage.ledger.read(records.STORAGE)).required(records.STORAGE, records.StorageMap)
+    assert sorted(listed.ledger_nodes) == sorted(node.name for node in (lagging, kept, new))
+    await new.ready()
+
+
+async def test_a_rescue_takes_the_seal_key_that_the_aggregators_have(cli, start_cluster):
+    cli.use(cluster := await start_cluster())
+    await cluster.aggregators[0].kill()
+    async with connect(cluster.storage_urls) as storage:
+        assert await storage.ledger.write(Transaction("forget", {}, {records.SEAL: b'"an earlier key"'}))
+    await rescue(cli, cluster)
+    await cli.text("resume", "--last-version", 0, "--without-privacy")
+
+
 async def test_a_node_that_missed_a_rescue_does_not_bring_back_its_list_of_nodes(cli, start_cluster):
-    cli.use(cluster := await start_cluster(ledger_nodes=1))
+    cli.use(cluster := await start_cluster(storage_nodes=1, ledger="etcd", ledger_nodes=1))
     (old,) = cluster.storage
     await old.kill()
     settings = StorageSettings(name=old.name, data_dir=str(old.data_dir), nodes={old.name: old.url})

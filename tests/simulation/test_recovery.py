@@ -16,6 +16,7 @@ from layerfold.operator.backup import Backup, back_up
 from layerfold.operator.restore import restore
 from layerfold.privacy.losses import Word
 from layerfold.protocol import records
+from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.protocol.settings import Retention
 from layerfold.protocol.shipping import EVERYONE, Shipping
@@ -262,6 +263,15 @@ def test_a_backup_keeps_the_receipts_that_lost_disks_took_until_they_expire(tmp_
         assert not saved.exists()
 
     simulate(main)
+
+
+def test_a_rollback_goes_to_no_release_from_before_a_restore():
+    one, two, three = (VersionRef(number, f"v{number}", "") for number in (1, 2, 3))
+    restored = Shipping().release(one, EVERYONE, 0).release(two, EVERYONE, 0).withdrawn(9, 0)
+    with pytest.raises(LayerfoldError, match="version 2 was released before a restore"):
+        (again := restored.release(one, EVERYONE, 0)).rollback_version()
+    assert again.protected() == {1, 2}
+    assert again.release(three, EVERYONE, 0).rollback_version() == 1
 
 
 def test_an_aggregator_that_was_cut_off_through_a_rescue_gives_no_forgotten_receipt():

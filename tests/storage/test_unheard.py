@@ -85,7 +85,7 @@ async def test_a_node_that_starts_during_a_rescue_takes_no_part_in_it(tmp_path):
     nodes = {name: f"http://127.0.0.1:{port}" for name, port in (("a", 1), ("c", 2))}
     settings = StorageSettings(name="c", data_dir=str(tmp_path), nodes=nodes)
     async with DataDir(settings) as data:
-        state = NodeState(settings, data, Mock())
+        state = NodeState(settings, data, Mock(free_bytes=lambda: 1 << 40))
         data.remember(formed=True, cluster="ours")
         survivor = replace(state.info(), name="a", url=nodes["a"], rescues=frozenset("x"))
         peers = Mock(survey=AsyncMock(return_value={"a": survivor}))

@@ -122,7 +122,9 @@ async def finish(
         records.RELEASE: json.encode(shipping(seen).withdrawn(number, time.time())),
         records.SECRETS: json.encode(secrets.came_back(opened.number, number)),
     }
-    await ledger.write(transactions.jump(seen, entry, _round_after(entry, opened, config), config, more))
+    # The seal key may have been replaced since, and only the round that is dropped needed it.
+    after = _round_after(entry, opened, config)
+    await ledger.write(transactions.jump(seen, entry, after, config, more, records.SEAL))
 
 
 def _manifest_key(secrets: records.Secrets) -> str:

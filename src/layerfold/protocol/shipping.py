@@ -54,6 +54,8 @@ class Shipping(Struct, frozen=True):
     trial: Trial | None = None
     earlier: tuple[int, ...] = ()
     """The versions that `target` replaced. A rollback returns to the last."""
+    in_doubt: tuple[int, ...] = ()
+    """Those of `earlier` from before a restore, which may have been rolled back since."""
     history: tuple[Change, ...] = ()
     pins: tuple[int, ...] = ()
 
@@ -95,7 +97,12 @@ class Shipping(Struct, frozen=True):
             return None
         if not (self.target and self.earlier):
             raise LayerfoldError("there is no earlier release to go back to: name a version to release")
-        return self.earlier[-1]
+        if (version := self.earlier[-1]) in self.in_doubt:
+            raise LayerfoldError(
+                f"version {version} was released before a restore or a rescue, and may have been rolled back "
+                "since: name a version to release"
+            )
+        return version
 
     def roll_back(self, to: VersionRef | None, date_s: float) -> "Shipping":
         after = replace(self, target=to, earlier=self.earlier[:-1]) if to else replace(self, trial=None)
@@ -103,7 +110,8 @@ class Shipping(Struct, frozen=True):
 
     def withdrawn(self, number: int, date_s: float) -> "Shipping":
         """After a restore. What the backup shipped may have been withdrawn since, so nothing is shipped."""
-        return replace(self._to_everyone(None), number=number - 1)._noted("restore", None, date_s)
+        after = self._to_everyone(None)
+        return replace(after, number=number - 1, in_doubt=after.earlier)._noted("restore", None, date_s)
 
     def pinned(self, version: int, is_pinned: bool) -> "Shipping":
         pins = {*self.pins, version} if is_pinned else set(self.pins) - {version}
@@ -122,7 +130,8 @@ class Shipping(Struct, frozen=True):
     def _to_everyone(self, ref: VersionRef | None) -> "Shipping":
         past = (*self.earlier, self.target.version) if self.target else self.earlier
         earlier = tuple(version for version in past if ref is None or version != ref.version)
-        return replace(self, target=ref, trial=None, earlier=earlier[-HISTORY:])
+        in_doubt = tuple(version for version in self.in_doubt if version in earlier[-HISTORY:])
+        return replace(self, target=ref, trial=None, earlier=earlier[-HISTORY:], in_doubt=in_doubt)
 
     def _noted(self, action: Action, ref: VersionRef | None, date_s: float) -> "Shipping":
         change = Change(self.number + 1, action, ref.version if ref else None, date_s)

@@ -352,13 +352,14 @@ def jump(
     next_round: records.Round,
     config: records.Config,
     more: Mapping[str, bytes],
+    *gone: str,
 ) -> Transaction:
     """Drops the round that was open, and fences its members."""
     guards = unchanged(seen, records.ROUND, records.CONFIG, records.STORAGE, records.RESCUE, *more)
     puts = {records.version_key(entry.ref.version): encode(entry), records.ROUND: encode(next_round)}
     puts |= {records.CONFIG: encode(config), records.PRUNED: b"", **more} | _NEW_ROSTER
     deletes = map(under, (records.WORK, records.SEQUENCE, records.MEMBER, records.BEAT))
-    return Transaction("jump", guards, puts, list(deletes), records.version_key(entry.ref.version))
+    return Transaction("jump", guards, puts, [*deletes, *gone], records.version_key(entry.ref.version))
 
 
 def admit_early(seen: Seen, makers: Mapping[str, Mapping[str, str]]) -> Transaction:
