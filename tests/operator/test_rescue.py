@@ -281,14 +281,14 @@ async def test_receipts_are_not_disowned_when_a_rescue_lost_their_key(cli, start
     async with connect(cluster.storage_urls) as storage:
         stale = (await storage.ledger.read(records.SECRETS, records.ROUND)).entries
         root_key = (await cli.json("keys", "replace", "root"))["root_key"]
-        await cluster.operator.status()
+        await train_round(cluster)  # The old key signs the round that was open.
         held = [receipt for _, receipt in await train_round(cluster) if receipt.maker == "maker-0"]
         await cluster.aggregators[0].kill()
         assert await storage.ledger.write(Transaction("forget", {}, {k: e.value for k, e in stale.items()}))
     await rescue(cli, cluster)
     await cli.text("keys", "replace", "root")
-    await cli.text("resume", "--last-version", 1, "--without-privacy")
-    await cli.text("receipts", 1, "--maker", "maker-0", "--proof", "proof")
+    await cli.text("resume", "--last-version", 2, "--without-privacy")
+    await cli.text("receipts", 2, "--maker", "maker-0", "--proof", "proof")
     check = "check-receipts", "proof", "held", "--root-key", root_key
     Path("held").write_bytes(msgspec.json.encode(held))
     assert (await cli.json(*check))["in_record"] == len(held) > 0
