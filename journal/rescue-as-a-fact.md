@@ -16,10 +16,10 @@ Eleven bugs came from the gaps between those steps, or from believing the old di
 | Settle | `resume` | The lost rounds are paid for. Makers' keys are believed, and retention runs again. |
 
 Only an empty node knows that its vote can take the ledger back, and it cannot write until it has voted. So the id travels in the surveys that starting nodes make anyway, and the empty node
-waits until each running member shows it. A member that kept serving makes no surveys, and is restarted. A node that was silent gets the id from whichever member confirms its copy.
+waits until each running member shows it. A member that kept serving makes no surveys, and is restarted. A node that was silent waits for the mark.
 Each empty node draws its own id, since an id that it found on a survivor might already be in the old ledger from an earlier rescue. A key for each id keeps a late node from marking it twice.
 
-Each node also remembers the rescues that its log follows. One that starts, and finds a majority of logs following a rescue that its own does not, sets its own aside.
+Each node also remembers the rescues that its ledger has marked. One that starts, and finds another log that went on from its own by a rescue, sets its own aside.
 
 Half of the logs hold every write that a majority had, so with an even number of nodes, the loss of exactly half is no rescue.
 A member that has run since the founding shows no log, so it is restarted before the logs are counted. At first only one that was serving was, and a test then once saw a needless rescue. The likely cause is the moment in which it has stopped serving and still runs.

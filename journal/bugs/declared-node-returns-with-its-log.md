@@ -6,7 +6,7 @@
 
 **Cause.** Both histories were in the same Raft term, so etcd took the old log for a prefix of the new one. Nothing told the node that its log was of another history.
 
-**Fix.** A node remembers the rescues that its log follows, and sets the log aside before it starts if a majority of logs follow one that it lacks.
+**Fix.** A node remembers the rescues that its log follows, and sets the log aside before it starts if a majority of logs follow one that it lacks. That [left two holes](lost-history-passes-for-the-rescued-one.md).
 
 **Test.** `test_a_node_that_was_declared_lost_gives_up_its_ledger_when_it_returns` in `tests/operator/test_rescue.py`.
 

@@ -74,8 +74,8 @@ def _take_part(state: NodeState, rescues: frozenset[str]) -> None:
 
 def _histories(others: Survey) -> dict[str, history.History]:
     """Of those that have a log, or run."""
-    logged = (info for info in others.values() if info.running or (info.report and info.report.position))
-    return {info.name: history.History(info.follows, info.rescues) for info in logged}
+    logged = {n: info for n, info in others.items() if info.running or (info.report and info.report.position)}
+    return {name: history.History(info.follows, info.rescues) for name, info in logged.items()}
 
 
 async def who_answers(state: NodeState, peers: Peers, others: Survey) -> str:
