@@ -7,14 +7,16 @@ import subprocess
 from unittest.mock import AsyncMock, Mock
 
 import psutil
+import pytest
 from msgspec.structs import replace
 
+from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.storage import membership
 from layerfold.storage.messages import Position, Report
 from layerfold.storage.node.datadir import DataDir, read_memory
-from layerfold.storage.node.etcd import joining
-from layerfold.storage.node.etcd.admin import EtcdAdmin
+from layerfold.storage.node.etcd import joining, unheard
+from layerfold.storage.node.etcd.admin import EtcdAdmin, EtcdMember
 from layerfold.storage.node.etcd.history import History, is_lost, rivals
 from layerfold.storage.node.state import NodeState
 from layerfold.storage.settings import StorageSettings, address
@@ -93,6 +95,13 @@ async def test_a_node_that_starts_during_a_rescue_takes_no_part_in_it(tmp_path):
             state.report = Report(phase, True, Position(1, 1))
             await joining.survey(state, peers)
             assert (data.memory.rescues, data.memory.follows) == (taken, set())
+
+
+async def test_no_rescue_begins_beside_a_member_that_woke_after_the_survey():
+    state = Mock(map=records.StorageMap(dict.fromkeys("abc", "")))
+    state.settings.name = "b"
+    with pytest.raises(Unavailable, match="waiting for c"):
+        await unheard.require_few(state, AsyncMock(), {"a": Mock()}, [EtcdMember(3, ["http://c"])])
 
 
 def test_a_log_is_given_up_only_for_one_that_is_known_to_be_later():

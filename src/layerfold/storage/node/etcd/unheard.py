@@ -5,8 +5,8 @@ log with the rescued one, so etcd must drop it. Only one can be dropped, or a mi
 """
 
 import asyncio
-import itertools
 from collections.abc import Mapping, Sequence
+from typing import Literal
 
 from layerfold.errors import Unavailable
 from layerfold.storage.client.peers import Down, Peers
@@ -18,8 +18,9 @@ from layerfold.storage.node.state import NodeState
 async def require_few(
     state: NodeState, peers: Peers, others: Mapping[str, NodeInfo], members: Sequence[EtcdMember]
 ) -> None:
-    """Before an empty member's vote may take the ledger back."""
-    if len(await _may_run(peers, _voters(state, others, members))) > 1:
+    """Before an empty member's vote may take the ledger back. One that answers has woken since the survey."""
+    looks = await _looks(peers, _voters(state, others, members))
+    if "answers" in looks or looks.count("silent") > 1:
         raise Unavailable(_advice(state, others))
 
 
@@ -29,7 +30,7 @@ async def drop(state: NodeState, peers: Peers, others: Mapping[str, NodeInfo]) -
     members = await own.members()
     if not (unheard := _voters(state, others, members)):
         return
-    running = await _may_run(peers, unheard)
+    running = [one for one, look in zip(unheard, await _looks(peers, unheard), strict=True) if look != "down"]
     voters = sum(not member.is_learner for member in members)
     voting = 1 + sum(info.running and not info.learner for info in others.values())
     if voting < majority(size) or len(running) > (voters >= size):
@@ -46,15 +47,15 @@ def _voters(
     return [member for member in members if not member.is_learner and heard.isdisjoint(member.peer_urls)]
 
 
-async def _may_run(peers: Peers, members: Sequence[EtcdMember]) -> list[EtcdMember]:
-    async def may_run(member: EtcdMember) -> bool:
+async def _looks(peers: Peers, members: Sequence[EtcdMember]) -> list[Literal["answers", "silent", "down"]]:
+    async def look(member: EtcdMember) -> Literal["answers", "silent", "down"]:
         try:
             await peers.call(f"{member.peer_urls[0]}/version", None, dict, TIMEOUT_S)
         except Unavailable as error:
-            return not isinstance(error, Down)
-        return True
+            return "down" if isinstance(error, Down) else "silent"
+        return "answers"
 
-    return list(itertools.compress(members, await asyncio.gather(*map(may_run, members))))
+    return await asyncio.gather(*map(look, members))
 
 
 def _advice(state: NodeState, others: Mapping[str, NodeInfo]) -> str:
