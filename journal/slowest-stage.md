@@ -125,7 +125,7 @@ In the model, a cold cluster counted the whole goal in 450 to 480 s: 5,000 and 5
 
 - At a tenth of the storage, those invited before the first slow receipt are more than the round can count: a third to two thirds of them are wasted, and the p99 is 14 to 59 s.
 - Behind a CDN with a tenth of what is needed, the first round counts 15% to 30% of what it carries (0.2.0: 82% after a start), and if it falls so far after a calm round, that round can stay open for its quorum for 40 minutes.
-- A first round of 1,000 behind a jammed CDN is below 75% of the link in some seeds. A strict xfail test marks that. The estimate of the trip dips under the mark for long ones, and the flight trebles at once.
+- A first round of 1,000 behind a jammed CDN is below 75% of the link in some seeds. [That was later mended](bugs/fallen-cdn-kept-a-round-open.md). The estimate of the trip dips under the mark for long ones, and the flight trebles at once.
   We tried keeping trips long until they fall to 85% of the mark. That cured all 5 bad seeds of 20, but behind a sound CDN, phones three times as slow as the model's usual fell from 81% of the goal to 69%, and stayed there in the second round. So it was left out.
 - Behind a sound CDN, a round of 1,000 with phones that slow counts under 85% of the goal in 9 seeds of 20. With two thirds of the CDN needed, its second round counted only 25% to 32% of what the CDN carries, in four seeds.
 - When three of ten load machines ran out of processor, their phones trickled, and aggregators kept nearly all uploads out for 25 s while commits took 0.1 s. The door of the link is the likely cause, since it tells slow phones from a full link only by shutting.

@@ -2,7 +2,6 @@
 
 import pytest
 
-from benchmarks.admission_model import Cluster, WalkIns, play
 from layerfold.aggregator.bodies.buffers import BufferPool
 from layerfold.aggregator.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
@@ -24,14 +23,6 @@ def test_a_phone_cannot_pass_a_full_door_by_saying_that_it_was_cut_off():
     if load.has_room_for_upload(0, False, 4):
         pytest.fail("the door should be shut")
     assert not load.has_room_for_upload(0, True, 4)
-
-
-@known("the first flight follows the last round's trips, and alone jams a CDN that has shrunk so far")
-def test_a_round_closes_in_twice_its_deadline_when_the_cdn_falls_to_a_fortieth():
-    vars(cluster := Cluster(SMALL, 2)).update(slowness=0.5, capacity_per_s={"cdn": 1000})
-    play(cluster, crowds := [WalkIns(cluster, 16)], 1)
-    cluster.capacity_per_s = {"cdn": 1000 / 180 / 40}
-    assert play(cluster, crowds, seconds=2 * SMALL.deadline_s)
 
 
 @known("a body must be whole in memory to be checked before any of it is folded")

@@ -287,7 +287,6 @@ def test_behind_a_jammed_cdn_even_the_first_round_counts_most_of_what_it_carries
     assert min(one.counted for one in play(cluster, crowds * 2, 2)) >= 0.8 * per_s * 545
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known miss: see journal/slowest-stage.md")
 def test_behind_a_jammed_cdn_even_a_small_first_round_counts_most_of_what_it_carries():
     for seed in range(4):
         vars(cluster := Cluster(SMALL, 2, seed)).update(sizes_mb=LEAN, slowness=0.5)
@@ -303,6 +302,14 @@ def test_behind_a_cdn_with_a_tenth_of_what_is_needed_a_round_closes_on_time(calm
     cluster.capacity_per_s = {"cdn": (per_s := 1000 / 180 / 10)}
     [jammed] = play(cluster, crowds, 1)
     assert jammed.seconds < 310 and jammed.counted >= 0.7 * per_s * 275
+
+
+@pytest.mark.parametrize("share", [1 / 20, 1 / 40])
+def test_a_round_closes_on_time_when_the_cdn_falls_to_a_small_share_of_what_is_needed(share):
+    vars(cluster := Cluster(SMALL, 2)).update(slowness=0.5, capacity_per_s={"cdn": 1000})
+    play(cluster, crowds := [WalkIns(cluster, 16)], 1)
+    cluster.capacity_per_s = {"cdn": 1000 / 180 * share}
+    assert play(cluster, crowds, seconds=SMALL.deadline_s + SMALL.quorum_wait_s + 10)
 
 
 def test_behind_a_jammed_cache_that_the_servers_know_nothing_of_the_next_round_is_smaller_and_counts_more():

@@ -1,8 +1,9 @@
 """How many phones may be at work at once behind a CDN, whose link no server sees.
 
 Transfers that share a full link all finish late together, and the first sign of that comes minutes after the
-invitations. So a round sets out with what its schedule needs at the last round's trips, and adds to that only
-as phones come back. If trips turn out long, it keeps at work only as many as came back of late.
+invitations. So a round sets out with scouts, about enough for a quorum. Once one is back it sends what its
+schedule needs at the last round's trips, or fewer if that one was late, and adds to that only as phones come
+back. Once trips have turned out long, it keeps at work only as many as came back of late.
 """
 
 import math
@@ -12,6 +13,10 @@ from layerfold.protocol.settings import RoundSettings
 
 _FIRST_SHARE, _FIRST_LEAST = 1 / 9, 64
 """That share of the goal sets out when no trips are known."""
+_SCOUT_QUORUMS, _LEAST_SCOUTS = 6, 32
+_SCOUT_TRIPS = 0.8
+"""The first scout is due after so many of the last round's trips. Any delay is taken to be the link's, which
+is then given as many phones as it would move in the longest trip."""
 _GROWTH, _EARLY_SHARE = 3, 0.015
 _LONG_SHARE, _LONGER = 0.6, 1.3
 """Trips are long when their median is over this share of the longest, and so many times the last round's."""
@@ -25,6 +30,9 @@ class Flight:
         self._first = math.inf
         if spread_s > settings.phone_s > 0:  # Or there is no time to grow.
             self._first = max(_FIRST_LEAST, aim * max(_FIRST_SHARE, last_trip_s / spread_s))
+        self._scouts, self._were_long = self._first, False
+        if last_trip_s and self._first < math.inf:
+            self._scouts = min(self._first, max(_LEAST_SCOUTS, _SCOUT_QUORUMS * settings.quorum))
         self._counted = deque([(0.0, 0)])
         """The round's count, by the time since its first invitation."""
 
@@ -40,6 +48,10 @@ class Flight:
         return trip_s > max(_LONG_SHARE * self._longest_s, _LONGER * self._last_trip_s)
 
     def most(self, counted: int, trip_s: float, age_s: float) -> float:
+        if not counted:
+            if (late_s := age_s - _SCOUT_TRIPS * self._last_trip_s) > 0:
+                self._first = min(self._first, self._scouts * max(1.0, self._longest_s / late_s))
+            return self._scouts
         history = self._counted
         if history[-1][1] < _EARLY_SHARE * self._first <= counted:
             # The first phones found the link empty, so they show how slow phones are by themselves.
@@ -48,6 +60,9 @@ class Flight:
             history.append((age_s, counted))
         while len(history) > 1 and history[1][0] < age_s - self._longest_s:
             history.popleft()
-        if self.is_long(trip_s):
+        # The estimate dips when a flight comes back together, and growing then would jam the link for good.
+        self._were_long |= self.is_long(trip_s)
+        if self._were_long:
             return max(self._first, counted - history[0][1])
-        return self._first + _GROWTH * counted
+        # Scouts found the link empty, so they show nothing of the room in it.
+        return self._first + _GROWTH * max(0.0, counted - (self._scouts if self._last_trip_s else 0))

@@ -1,0 +1,35 @@
+# A round stayed open for up to two hours after its CDN shrank
+
+**Found by.** The model of admission. It was what [an earlier fix](jammed-cdn-was-fed-more-phones.md) left.
+
+**How it showed.** After a calm round, the CDN fell to a twentieth of what a round needs. A round of 1,000 with a deadline of 300 s then took 850 s, and 6,500 s at a fortieth. One of 5,000 took 1,500 s.
+Behind a CDN with a third of what is needed, a first round of 1,000 counted as little as 35% of what it carried.
+
+**Cause.** A round set out with as many phones as the last round's trips called for. They shared the link evenly, so none finished until nearly all did, and no layer had its quorum.
+In the second case the estimate of the trip dipped under the mark for long ones as the first flight came back, and the flight trebled at once.
+
+**Fix.** A round sends scouts first: six quorums, and at least 32. The rest follow when one is back, and fewer if that one was late. Once trips have been long, a round's flight no longer grows.
+
+All figures are from the model with lean files, as means of one to ten seeds. The rounds are of 1,000 unless stated.
+
+| The CDN | Before | Now |
+|---|---|---|
+| Falls to a half: share of what it carries | 88% | **70%** |
+| Falls to a fifth | 51% | 49% |
+| Falls to a tenth | 61% | 83% |
+| Falls to a twentieth: length of the round | 850 s | 303 s |
+| The same for 5,000, with a deadline of 600 s | 1,504 s | 603 s |
+| Falls to a fortieth | 6,476 s | 303 s |
+| Has a third from the start: the first round's share, in the worst seed | 35% | 77% |
+| Is sound: share of the goal | 100% | 100% |
+| The length of such a round, with usual phones | 264 s | **279 s** |
+| The same for 5,000 | 450 s | **458 s** |
+| Is sound, and the median phone needs more than `phone_s`: three rounds | 83%, 83%, 92% | **72%, 72%, 85%** |
+
+**Test.** `tests/simulation/test_capacity.py`: `test_a_round_closes_on_time_when_the_cdn_falls_to_a_small_share_of_what_is_needed`, and `test_behind_a_jammed_cdn_even_a_small_first_round_counts_most_of_what_it_carries`, which had been an expected failure.
+
+**Cost.** The rows in bold. At a half the scouts are on time, and the whole flight then jams the link later than it used to: one seed of three counted 36%. The constants were chosen on these same cases.
+
+**Tries and wrong guesses.** Scouts in a first round too, where no trip is known, cut the mean share at a third from 71% to 56%. With 64 scouts the round at a fortieth took 1,250 s.
+While scouts earned growth like any phone, a fifth gave 14%, and an older test fell under its limit.
+Letting the flight grow with the share of scouts that are back gave 49% at a fifth, but 59% at a half, and made sound rounds 9% longer. Growth by a quarter or a half after long trips left the worst seed at 64% and 61%.
