@@ -15,5 +15,4 @@ The audit's `arrived` lost its excuse for a body behind another, and now follows
 **Cost.** A phone that is turned away like this and never returns holds a close that begins in the next 4 × `flush_s` until then. One that keeps asking, and never sends again, can hold it for 12 × `flush_s`.
 
 **Tries and wrong guesses.** Letting the whole body end the unfinished one would need no wait, but the protocol promises `in_progress` while the first is moving. A test with a body one byte short failed under TLS: the drain counts records as they come, so it can only rule out a body that is short by more than their overhead.
-
-**What no fix can reach.** Nobody else can know of a body that lies unread on a server which is frozen, dead or out of the cluster. A close that waited for such a server without limit would stop for good with it, so it waits only for the phones that its last beat named.
+We also took the bodies that a dead server's last beat does not name to be beyond any fix. [They are not](body-between-beats-missed-the-close.md).

@@ -8,7 +8,7 @@ import pytest
 from layerfold.aggregator import reach
 from layerfold.aggregator.state.tracker import now_s
 from layerfold.errors import Unavailable
-from layerfold.protocol.messages import Receipt
+from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.protocol.reasons import Refusal
 from tests.simulation.loop import watched
 from tests.simulation.world import counted, simulated
@@ -172,6 +172,22 @@ async def test_a_phone_whose_aggregator_is_fenced_in_the_close_may_send_again(wo
     await asyncio.sleep(0 if fault == "crashed" else 12)
     assert isinstance(await leader.upload(update), Receipt)
     assert (await world.published(1, within_s=10)).round.phones == 2
+
+
+@simulated
+async def test_a_phone_whose_aggregator_died_before_a_beat_could_tell_of_it_may_send_again(world):
+    leader, other = await world.start(goal=1)
+    for phone in ("arrived", "another"):
+        assert isinstance(await leader.check_in(phone), Invitation)
+    await asyncio.sleep(2)
+    other.link.refuses = lambda label: True
+    watched(other.upload(update := world.update("arrived")))
+    await asyncio.sleep(0.1)
+    other.crash()
+    await close_round(world, leader)
+    await asyncio.sleep(9)
+    assert isinstance(await leader.upload(update), Receipt)
+    assert (await world.published(1, within_s=5)).round.phones == 2
 
 
 @simulated

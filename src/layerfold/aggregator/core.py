@@ -89,7 +89,7 @@ class Aggregator:
         self.draining = False
         self.refusals = self.load.refusals
         self._tally: Tally | None = None
-        self._orphans = Orphans(settings.flush_s)
+        self._orphans = Orphans(settings.flush_s, lambda state: self.admission.invited(*state, now_s()))
         self._peers = peers
         self._closing: tuple[Exchange, Closer] | None = None
         self._losses = Losses(2 * settings.poll_s)

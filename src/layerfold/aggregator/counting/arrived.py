@@ -5,6 +5,7 @@ room, or it was turned away unread. That phone must send again, and a closing ro
 """
 
 import asyncio
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from layerfold.aggregator.state.tracker import State
@@ -99,9 +100,13 @@ class Arrived:
 
 
 class Orphans:
-    """The unsaved phones of processes that were fenced, as far as their last beats name them."""
+    """The unsaved phones of processes that were fenced or stopped.
 
-    def __init__(self, flush_s: float) -> None:
+    Their last beats name some. Any other phone that is still out may have brought its body since.
+    """
+
+    def __init__(self, flush_s: float, invited: Callable[[State], int]) -> None:
+        self._invited = invited
         self._patience_s = _ORPHANED_IN_FLUSHES * flush_s
         self._beats = dict[str, Beat]()
         self._last_beats: list[tuple[Beat, float]] = []
@@ -118,5 +123,6 @@ class Orphans:
             for beat, until_s in self._last_beats
             if beat.round == book.number and now_s < until_s and beat.process not in present
             if any(phone not in book.receipts for phone in beat.unsaved)
+            or (not beat.flushed and self._invited(state) > book.counted)
         ]
         return bool(self._last_beats)
