@@ -11,13 +11,13 @@ from functools import partial
 
 import pytest
 
-from layerfold.errors import LayerfoldError
 from layerfold.protocol import records
 from layerfold.storage import membership
 from layerfold.storage.node import disk, refill, scrub, serving, state
 from layerfold.storage.node.disk import Disk
 from layerfold.storage.settings import StorageSettings
 from tests.storage.rig import Node, Rig, until
+from tests.storage.test_membership import run_killed_at_each_step
 from tests.storage.versions import History
 
 
@@ -218,14 +218,21 @@ async def test_the_ledger_starts_after_a_power_cut_on_a_disk_that_it_had_nearly_
             assert await rig.get("a") == b"kept"
 
 
-async def test_a_node_that_could_not_start_again_is_not_renamed(tmp_path, monkeypatch):
+@pytest.mark.parametrize(("free_mib", "is_renamed"), [(250, True), (1, False)])
+async def test_a_full_node_is_replaced_under_its_name_and_renamed_only_if_it_can_start_again(
+    tmp_path, monkeypatch, free_mib, is_renamed
+):
     async with Rig(tmp_path, 3) as rig, one_node_in_this_process(rig, old := rig.nodes[2]):
+        await (history := History(rig)).publish()
+        await history.commit(os.urandom(100_000))
         await rig.ready()
         rig.nodes[2] = new = Node(rig, old.name)
         new.data = tmp_path / "new"
         new.start()
         await new.says("not in the cluster")
-        monkeypatch.setattr(Disk, "free_bytes", lambda _: 1 << 20)
-        with pytest.raises(LayerfoldError, match="give the new node a new name"):
-            await membership.replace(rig.cluster, new.name, new.name, new.url, 15)
-        assert (await rig.storage()).nodes[old.name] == old.url
+        monkeypatch.setattr(Disk, "free_bytes", lambda _: free_mib << 20)
+        command = partial(membership.replace, rig.cluster, new.name, new.name, new.url, 120)
+        lists = await run_killed_at_each_step(monkeypatch, rig, command)
+        assert [len(storage.nodes) for storage in lists] == ([3, 3, 4, 3] if is_renamed else [3, 2, 3])
+        assert lists[-1].nodes[old.name] == new.url
+        await rig.check_outlasts_any_minority(history.needed())

@@ -170,6 +170,21 @@ async def test_rotten_pieces_are_mended_before_a_node_leaves(tmp_path, monkeypat
         await rig.check_outlasts_any_minority([live])
 
 
+async def test_a_node_with_the_last_sound_copy_of_an_older_version_is_read_before_it_goes(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        history, (rotten, *leaving) = History(rig), rig.nodes
+        for _ in range(3):
+            await history.publish()
+        await until(lambda: all(node.blobs().keys() >= history.needed() for node in rig.nodes))
+        for name in history.files[1]:
+            if "manifest" not in name:
+                rotten.blobs()[name].write_bytes(b"rot")
+        for node in leaving:
+            await membership.retire(rig.cluster, node.name, 120)
+            node.wipe()
+        await rig.check_outlasts_any_minority(history.needed())
+
+
 async def test_a_node_that_has_left_is_read_from_and_waited_for_while_it_is_needed(tmp_path, monkeypatch):
     monkeypatch.setattr("layerfold.storage.client.spread.PATIENCE_S", 60)
     async with Rig(tmp_path, 3, ledger_nodes=1) as rig:

@@ -15,6 +15,7 @@ from functools import partial
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import records
 from layerfold.storage import Cluster, messages, roles, transactions
+from layerfold.storage.last_copies import LastCopies
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.settings import checked_name, checked_url
 
@@ -67,11 +68,7 @@ async def replace(cluster: Cluster, old: str, name: str, url: str, patience_s: f
         await _require_this_release(cluster)
         # It has to start again under another name, which a bad disk may not let it.
         if (own := await cluster.peers.info(storage.everyone[name])).fault == "disk":
-            if messages.FULL in own.detail and name in storage.voters:
-                raise LayerfoldError(
-                    f"the disk of {name} is full: free space, or give the new node a new name"
-                )
-            works = messages.FULL in own.detail
+            works = messages.FULL in own.detail and not (own.is_out_of_reserve and name in storage.voters)
     edit = partial(
         roles.replaced, old=old, name=name, url=url, is_ledger_machine=info.is_ledger_machine, old_works=works
     )
@@ -190,6 +187,10 @@ class _Change:
     """The names that the node which goes may have."""
     has_checked: bool = False
 
+    def __post_init__(self) -> None:
+        self._last_copies = LastCopies(self.cluster)
+        self._ledger_machines = set(self.cluster.peers.map.ledger_nodes) - set(self.cluster.peers.nodes)
+
     async def make(self, patience_s: float) -> None:
         deadline = time.monotonic() + patience_s
         while True:
@@ -269,3 +270,7 @@ class _Change:
             if await self.cluster.peers.survey({name: url}):
                 raise Unavailable(why)
             raise LayerfoldError(f"{why}. If its disk still exists, start it and run this again")
+        if name not in self._ledger_machines:
+            peers = self.cluster.peers
+            answers = url not in peers.all_urls and await peers.survey({name: url})
+            await self._last_copies.require_none(peers.urls, url if answers else None)

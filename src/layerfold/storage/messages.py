@@ -131,6 +131,8 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     """The newest that it reads."""
     free_bytes: int | None = None
     """What is left, beyond the reserve for etcd."""
+    is_out_of_reserve: bool = False
+    """So little is left of that reserve that etcd might not start again."""
     certificate_expires_at: float | None = None
     fault: Fault | None = None
     date: float | None = None

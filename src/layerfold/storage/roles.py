@@ -76,7 +76,9 @@ def replaced(
 
 def _renamed(storage: StorageMap, name: str) -> StorageMap:
     if leaving(name) in storage.everyone:
-        raise LayerfoldError(f"an earlier replacement has not ended: retire {leaving(name)} first")
+        raise LayerfoldError(
+            f"an earlier replacement has not ended: run it again, or retire {name} if its new host is gone"
+        )
     return StorageMap(*(with_leaving(nodes, name) for nodes in (storage.nodes, storage.ledger_nodes)))
 
 

@@ -223,9 +223,9 @@ class NodeState:
             return "ready, but `nodes` in its settings is out of date"
         return "ready"
 
-    def _room_bytes(self) -> int | None:
+    def _room_bytes(self, kept_bytes: int = RESERVE_BYTES) -> int | None:
         try:
-            return max(0, self.disk.free_bytes() - RESERVE_BYTES)
+            return max(0, self.disk.free_bytes() - kept_bytes)
         except OSError:
             return None
 
@@ -275,6 +275,7 @@ class NodeState:
             certificate_expires_at=tls.expires_at(settings.cluster_tls),
             ledger_format=records.LEDGER_FORMAT,
             free_bytes=self._room_bytes(),
+            is_out_of_reserve=not self._room_bytes(RESERVE_BYTES // 2),
             fault=self._fault(),
             date=time.time(),
             rescues=memory.rescues,
