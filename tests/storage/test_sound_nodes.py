@@ -2,21 +2,25 @@
 
 import asyncio
 import contextlib
+import mmap
 import os
+import socket
 import subprocess
 import sys
 from pathlib import Path
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
 from layerfold.errors import Unavailable
+from layerfold.protocol import records
 from layerfold.protocol.records import StorageMap
+from layerfold.storage import membership
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.interfaces import Transaction, under
 from layerfold.storage.messages import Position, Report
 from layerfold.storage.node.datadir import DataDir, Memory
-from layerfold.storage.node.etcd import child, folder, joining, member, startup, wal
+from layerfold.storage.node.etcd import child, database, folder, joining, member, startup, wal
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.serving import serve
 from layerfold.storage.settings import StorageSettings
@@ -24,6 +28,7 @@ from layerfold.support.config import load
 from tests.storage.rig import Rig, until
 from tests.storage.test_holding import one_node_in_this_process
 from tests.storage.test_startup import commit_on_two_then_forget_on_one, value_at
+from tests.storage.versions import encode
 
 RUNNING, EMPTY = Report("running", True), Report("waiting", True)
 
@@ -302,3 +307,106 @@ async def test_a_member_that_cannot_call_the_others_keeps_its_folder(tmp_path, m
         finally:
             serving.cancel()
             await asyncio.wait([serving])
+
+
+def elements_of_the_tree(path):
+    """The offsets of the headers that bbolt follows, but for its two checksummed first pages."""
+    offsets, pread = set(), os.pread
+
+    def noting(descriptor, size, offset):
+        if size >= mmap.PAGESIZE:
+            count = int.from_bytes(pread(descriptor, 2, offset + 10), sys.byteorder)
+            offsets.update(range(offset, offset + 16 * count))  # All elements but the last.
+        return pread(descriptor, size, offset)
+
+    with patch("os.pread", noting):
+        assert not database.is_damaged(path)
+    return sorted(offsets)
+
+
+async def test_a_flipped_bit_in_the_tree_of_a_database_is_found(tmp_path):
+    async with Rig(tmp_path, 1) as rig:
+        for size in (10, 500, 9000):
+            await rig.set({f"{size}/{n}": bytes(size) for n in range(10)})
+        await until(lambda: b"9000/9" in (rig.nodes[0].data / "etcd/member/snap/db").read_bytes())
+    path = rig.nodes[0].data / "etcd/member/snap/db"
+    sound, offsets = path.read_bytes(), elements_of_the_tree(path)
+    assert len(offsets) > 400
+    with path.open("r+b", buffering=0) as file:
+        for offset in offsets:
+            os.pwrite(file.fileno(), bytes([sound[offset] ^ 128]), offset)
+            assert database.is_damaged(path), offset
+            os.pwrite(file.fileno(), sound[offset : offset + 1], offset)
+
+
+@pytest.mark.parametrize("ending", ["seq 300; exit 2", "kill -9 $$"])
+async def test_a_damaged_database_gives_up_its_place_however_etcd_ends(tmp_path, monkeypatch, ending):
+    async with Rig(tmp_path, 3) as rig:
+        await rig.set({"x": b"1"})
+        for node in rig.nodes:
+            await value_at(node, "x")
+        for node in rig.nodes:
+            node.kill()
+        best = max(rig.nodes, key=lambda node: (wal.last_position(node.data / "etcd"), node.name))
+        path = best.data / "etcd/member/snap/db"
+        with path.open("r+b") as file:
+            os.pwrite(file.fileno(), b"\x40", elements_of_the_tree(path)[15])
+        (tmp_path / "etcd").write_text(
+            f'#!/bin/sh\n[ "$1" = --version -o ! -e {best.data}/etcd/marked ] '
+            f'&& exec {child.find_etcd()} "$@"\n{ending}\n'
+        )
+        (tmp_path / "etcd").chmod(0o755)
+        (best.data / "etcd/marked").touch()
+        for node in set(rig.nodes) - {best}:
+            node.start()
+        monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+        await rig.start(best)
+        assert await value_at(best, "x") == b"1"
+
+
+async def test_the_cause_of_a_long_crash_dump_is_kept():
+    dumping = ["sh", "-c", "echo starting; echo fatal error: fault; seq 1000; exit 2"]
+    async with child.running(dumping, child.BESIDE_BLOBS) as process:
+        assert child.blame(await process.exited, process.last_words) == "folder"
+
+
+async def test_a_silent_newcomer_holds_up_no_restart(tmp_path):
+    async with Rig(tmp_path, 5) as rig:
+        with socket.create_server(("127.0.0.1", 0)) as silent:
+            nodes = (await rig.storage()).nodes | {"s5": f"http://127.0.0.1:{silent.getsockname()[1]}"}
+            await rig.set({records.STORAGE: encode(StorageMap(nodes)), records.RESHAPED: b"{}"})
+
+            async def all_list_it():
+                return all([(await node.info()).nodes == nodes for node in rig.nodes])
+
+            await until(all_list_it)
+            (restarted := rig.nodes[0]).kill()
+            await rig.start(restarted)
+            assert "ledger_set_aside" not in restarted.log.read_text()
+
+
+async def test_two_disks_lost_while_a_third_node_joins_anew_lose_no_round(tmp_path, monkeypatch):
+    async with Rig(tmp_path, 5) as rig:
+        restarted, lost = rig.nodes[0], rig.nodes[1:3]
+        await rig.set({records.MEMBER + "aa": b"1"})
+        with monkeypatch.context() as slow:
+            slow.setattr(joining.Joining, "_keeps_identity", AsyncMock(return_value=False))  # a silent host
+            slow.setattr(EtcdAdmin, "promote", AsyncMock(side_effect=Unavailable("still catching up")))
+            async with one_node_in_this_process(rig, restarted):
+                await until(lambda: EtcdAdmin.promote.called and wal.last_position(restarted.data / "etcd"))
+                for node in rig.nodes[1:]:
+                    node.wipe() if node in lost else node.kill()
+        for node in rig.nodes:
+            node.start()
+        for node in lost:
+            await node.says("too few nodes have a ledger")
+        await membership.declare_lost(rig.cluster, [node.name for node in lost])
+        await rig.ready()
+        assert (await rig.get(records.MEMBER + "aa"), await rig.get(records.RESCUE)) == (b"1", None)
+
+
+def test_a_member_that_joins_anew_does_not_make_an_allowed_loss_a_rescue():
+    learner = waiting(1, learner=True)
+    assert not startup.may_go_back(5, [waiting(9), waiting(5), learner, EMPTY, EMPTY])
+    assert startup.may_go_back(5, [waiting(9), EMPTY, learner, EMPTY, EMPTY])
+    assert startup.may_go_back(5, [waiting(9), waiting(5), EMPTY, EMPTY, EMPTY])

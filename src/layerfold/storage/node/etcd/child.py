@@ -180,19 +180,22 @@ def blame(status: int, last_words: str) -> Blame:
 class Etcd:
     def __init__(self, process: asyncio.subprocess.Process) -> None:
         self._process = process
-        self._last_lines: deque[str] = deque(maxlen=200)
+        self._last_lines: deque[str] = deque(maxlen=2)
+        self._cause = ""
+        """The first line of Go's dump, which may have thousands."""
         self.exited = asyncio.create_task(self._watch())
 
     async def _watch(self) -> int:
         assert self._process.stdout
         while line := await self._process.stdout.readline():
-            self._last_lines.append(line.decode(errors="replace").strip()[:500])
+            self._last_lines.append(words := line.decode(errors="replace").strip()[:500])
+            if not self._cause and ("panic" in words[:20] or "fatal" in words[:20]):
+                self._cause = words
         return await self._process.wait()
 
     @property
     def last_words(self) -> str:
-        causes = [line for line in self._last_lines if "panic" in line[:20] or "fatal" in line[:20]]
-        return causes[0] if causes else " ".join(list(self._last_lines)[-2:])
+        return self._cause or " ".join(self._last_lines)
 
     async def stop(self) -> None:
         """SIGTERM first, so that a leader hands over."""

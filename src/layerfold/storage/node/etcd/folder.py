@@ -10,7 +10,7 @@ from pathlib import Path
 from layerfold.storage.messages import Position
 from layerfold.storage.node import page_cache
 from layerfold.storage.node.datadir import DataDir
-from layerfold.storage.node.etcd import wal
+from layerfold.storage.node.etcd import database, wal
 from layerfold.support import files
 
 _LOG_FILE_BYTES = 64 << 20
@@ -64,6 +64,10 @@ def database_id(data: DataDir) -> int:
         return (data.etcd / "member/snap/db").stat().st_ino
     except (FileNotFoundError, NotADirectoryError):
         return 0
+
+
+def has_damaged_database(data: DataDir) -> bool:
+    return database.is_damaged(data.etcd / "member/snap/db")
 
 
 def last_change_ns(data: DataDir) -> int:

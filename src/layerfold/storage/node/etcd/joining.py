@@ -13,7 +13,7 @@ import msgspec
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import names, records
-from layerfold.storage import messages
+from layerfold.storage import messages, roles
 from layerfold.storage.client.identity import chosen_cluster, is_stranger
 from layerfold.storage.client.peers import Down, Peers, Rejected
 from layerfold.storage.messages import NodeInfo, Position, Report, majority
@@ -217,7 +217,7 @@ class Joining:
             await self._set_folder_aside()
             self._data.remember(cluster=guide.cluster)
         # An empty log would replay old lists of members, in which a minority of today's may be a quorum.
-        if not me or (reshaped and not position) or not await self._keeps_identity():
+        if not me or (reshaped and not position) or not await self._keeps_identity(members):
             return await self._join_anew(admin, members)
         if not position:
             others = await self._take_turn(members)
@@ -267,13 +267,13 @@ class Joining:
         if stuck := [member.name or member.peer_urls[0] for member in itertools.compress(peers, frozen)]:
             raise Unavailable(f"waiting for {', '.join(stuck)}, frozen, to resume, stop or be retired")
 
-    async def _keeps_identity(self) -> bool:
+    async def _keeps_identity(self, members: list[EtcdMember]) -> bool:
         nodes = self._state.map.voters
         if len(nodes) < startup.STALE_CAMPAIGNS_FROM:
             return True
-        saw = await asyncio.gather(
-            *(self._is_no_candidate(url) for n, url in nodes.items() if n != self._name)
-        )
+        voting = [member.name for member in members if not member.is_learner]  # A newcomer cannot stand.
+        able = (url for n, url in nodes.items() if any(roles.is_listed(one, [n]) for one in voting))
+        saw = await asyncio.gather(*map(self._is_no_candidate, set(able) - {self._state.settings.url}))
         if not all(saw) and time.monotonic() - self._first_barrier_s < STRAGGLERS_S:
             raise Unavailable("waiting for the other members to catch up")
         return all(saw)

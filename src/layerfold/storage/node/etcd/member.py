@@ -44,6 +44,7 @@ REACH_S, REACHED_ALL_S = 60.0, 600.0
 CATCH_UP_S = 60.0
 """A member that can call a working cluster, and takes in nothing for this long, is replaced."""
 RETRY_BROKEN_S = 30.0
+FAULTS_OF_A_BROKEN_FOLDER = 2
 GLANCE_EVERY_S = 10.0
 """Between comparisons of the live keys with one other member's."""
 RECOMPARE_S = 3.0
@@ -153,7 +154,7 @@ class Member:
             faults = self._bad_starts["folder"]
             is_trusted = not (self._replaces or faults or self._bad_starts["unknown"] > 1)
             # Without the others, a log is given up only when it has failed twice, and then only for a while.
-            is_broken = faults > 1 and time.monotonic() - began_s < RETRY_BROKEN_S
+            is_broken = faults >= FAULTS_OF_A_BROKEN_FOLDER and time.monotonic() - began_s < RETRY_BROKEN_S
             try:
                 return await joining.attempt(found._replace(is_trusted=is_trusted, is_broken=is_broken))
             except Unavailable as error:
@@ -212,6 +213,11 @@ class Member:
             else:
                 stop = ended[0].result()
             state.say("member", stop.cause)
+        if not self._was_judged and (stop.replaces or self._bad_starts):
+            with contextlib.suppress(OSError):  # A disk that cannot be read is down, and not empty.
+                if await asyncio.to_thread(folder.has_damaged_database, self._data):
+                    self._bad_starts["folder"] += FAULTS_OF_A_BROKEN_FOLDER
+                    return stop._replace(cause=f"etcd's database is damaged. {stop.cause}")
         return stop
 
     async def _blame(self, process: child.Etcd) -> child.Blame:

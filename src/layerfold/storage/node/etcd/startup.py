@@ -69,8 +69,13 @@ def decide(me: str, nodes: Collection[str], reports: Mapping[str, Report], lost:
 
 
 def may_go_back(size: int, reports: Collection[Report]) -> bool:
-    """Whether a write that a majority had can be in none of these nodes' logs."""
-    return sum(bool(report.position) and not report.learner for report in reports) + majority(size) <= size
+    """Whether a write that a majority had can be in none of these nodes' logs.
+
+    A learner passed the barrier, so a majority of the others had all that it ever held.
+    """
+    voters = size - sum(report.learner for report in reports)
+    logs = sum(bool(report.position) and not report.learner for report in reports)
+    return logs + majority(voters) <= voters
 
 
 def _counted(
