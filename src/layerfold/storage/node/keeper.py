@@ -262,6 +262,7 @@ class Keeper:
         files = self._wanted | {catalogue.entries[version].ref.manifest for version in catalogue.unread}
         sums = self._renewal.owed
         self._refill.keep_only(files | sums)
+        state.forget_writes_before(catalogue.latest)
         owed = sums | {name for name in files if garbage.number_in(name) <= self._latest_at_epoch}
         state.metrics.missing_blobs.set(len(files) + len(sums))
         state.lost_blobs, state.stranded_blobs = len(self._refill.lost), len(self._refill.stranded)

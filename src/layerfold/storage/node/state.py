@@ -28,6 +28,12 @@ HUNG_S = 20.0
 REMEMBERED_WRITES = 50_000
 
 
+def _number_of(file: str) -> int:
+    """Of its version, or of the round that makes that version."""
+    parsed = pieces.parse_blob(file)
+    return parsed[0] if parsed else 0
+
+
 class Metrics:
     def __init__(self) -> None:
         self.registry = CollectorRegistry()
@@ -170,6 +176,12 @@ class NodeState:
     def vouch_for(self, files: Iterable[str]) -> None:
         with self._lock:
             self._written.extend(files)
+
+    def forget_writes_before(self, number: int) -> None:
+        """Only an open round's files are asked about. One that is not vouched for is written again."""
+        with self._lock:
+            while self._written and _number_of(self._written[0]) < number:
+                self._written.popleft()
 
     def vouched_for(self, blobs: Iterable[str]) -> list[str]:
         """What was on the disk before this process started may be damaged, until it has been checked."""
