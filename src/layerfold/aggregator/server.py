@@ -30,7 +30,7 @@ from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import Tracker, now_s
 from layerfold.errors import LayerfoldError
 from layerfold.storage.interfaces import Blobs, Ledger
-from layerfold.support import descriptors, logs, serving, tls
+from layerfold.support import descriptors, heap, logs, serving, tls
 from layerfold.support.sharing import tick
 from layerfold.support.wire import openssl
 from layerfold.trust import seal
@@ -198,6 +198,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
         "closing idle connections": lambda: quick.run(door),
         "forgetting absent aggregators": lambda: absences.forget_old(cluster.ledger),
         "collecting garbage": lambda: _collect_by_the_clock(aggregator.tracker),
+        "trimming the heap": heap.keep_trimmed,
     }
     chores = [asyncio.create_task(aggregator.supervisor.keep(*loop)) for loop in loops.items()]
     running = asyncio.create_task(aggregator.run())

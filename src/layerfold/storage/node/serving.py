@@ -24,7 +24,7 @@ from layerfold.storage.node.keeper import keep
 from layerfold.storage.node.sqlite import SqliteLedger
 from layerfold.storage.node.state import NodeState
 from layerfold.storage.settings import StorageSettings
-from layerfold.support import descriptors, logs
+from layerfold.support import descriptors, heap, logs
 from layerfold.support.supervisor import Supervisor
 
 log = logging.getLogger(__name__)
@@ -93,7 +93,7 @@ async def _serve_once(settings: StorageSettings, listed: StorageMap | None) -> N
         else:
             loops["the care of etcd"] = Member(state, peers).run
             loops["the watch on etcd's leader"] = partial(resign_when_slow, state, peers)
-        await _supervise(state, loops)
+        await _supervise(state, loops | {"trimming the heap": heap.keep_trimmed})
     return state
 
 
