@@ -140,3 +140,16 @@ async def test_only_a_node_that_lost_a_piece_copies_anything(tmp_path, monkeypat
 
         await history.publish()
         await holds_exactly(rig, history.needed())
+
+
+async def test_a_node_remembers_the_writes_of_the_open_round_and_not_of_every_round(tmp_path):
+    async with Rig(tmp_path, 1) as rig:
+        history, storage = History(rig), await rig.storage()
+        for _ in range(3):
+            await history.publish()
+        live, old = await history.commit(b"live"), [entry.ref.manifest for entry in history.entries.values()]
+
+        async def has_forgotten():
+            return await rig.blobs.short_of_copies([*old, live], storage) == old[:2]
+
+        await until(has_forgotten, 30)
