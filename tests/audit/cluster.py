@@ -169,7 +169,7 @@ class Deployed:
 
     def __init__(self, folder, config):
         self.folder, self.config = folder, config
-        self.release = None
+        self.release = self._tls = None
 
     async def command(self, *arguments, check=True):
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "stdin": subprocess.DEVNULL}
