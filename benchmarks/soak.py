@@ -7,6 +7,7 @@ hide a leak. The checker then judges every round. It exits non-zero on a violati
 import argparse
 import asyncio
 import json
+import shutil
 import sys
 import tempfile
 from pathlib import Path
@@ -107,9 +108,10 @@ async def soak(directory: Path, rounds: int) -> list[dict[str, float]]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=int, default=1000)
-    with tempfile.TemporaryDirectory(prefix="soak-") as directory:
-        samples = asyncio.run(soak(Path(directory), parser.parse_args().rounds))
-        report = judge(Path(directory), Report())
+    rounds, directory = parser.parse_args().rounds, Path(tempfile.mkdtemp(prefix="soak-"))
+    print(f"The record and logs are in {directory}, which is kept if the run fails.", flush=True)
+    samples = asyncio.run(soak(directory, rounds))
+    report = judge(directory, Report())
     for detail in report.details:
         print(detail)
     result = {
@@ -118,7 +120,9 @@ def main() -> None:
         "violations": report.violations,
     }
     print(json.dumps(result | {"grown": grown(samples), "kb_per_round": kb_per_round(samples)}))
-    sys.exit(bool(report.violations or grown(samples)))
+    if report.violations or grown(samples):
+        sys.exit(1)
+    shutil.rmtree(directory)
 
 
 if __name__ == "__main__":
