@@ -6,7 +6,7 @@
 
 **Cause.** The explanation knew only of nodes that are down, empty, full or another cluster's.
 
-**Fix.** It quotes a node that calls its own ledger unreadable, damaged or disputed, says to start any node that is down, and advises no `declare-lost` there.
+**Fix.** It quotes a node that calls its own ledger unreadable, damaged, disputed or parted by a rescue, says to start any node that is down, and advises no `declare-lost` there.
 
 **Test.** The cases `an_unreadable_ledger` and `two_ledgers_that_differ` in `tests/operator/test_stalls.py`.
 

@@ -23,6 +23,9 @@ from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import connect, gateway
 from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.interfaces import Transaction
+from layerfold.storage.node.datadir import DataDir
+from layerfold.storage.settings import StorageSettings
+from layerfold.support import config
 from tests.operator.test_stuck import upload
 from tests.storage.rig import until
 from tests.storage.test_connections import Forwarder
@@ -365,6 +368,21 @@ async def two_ledgers_that_differ(case):
     status = await case.status_says("no other node's can decide. Start storage-2.")
     assert "declare-lost" not in status["waiting_for"]
     await down.start()
+
+
+@cause("parted by a rescue", **THREE)
+async def disks_of_two_rescues(case):
+    """Each disk only remembers a rescue. Real ones would have dropped the round."""
+    await case.kill(nodes := case.cluster.storage)
+    for node, rescue in zip(nodes, ("older", "newer", "newer"), strict=True):
+        async with DataDir(config.load(StorageSettings, node.config_path, {})) as disk:
+            disk.remember(follows=frozenset([rescue]))
+    await case.start(nodes[:2])
+    status = await case.status_says("Start storage-2.", first_node="were parted by a rescue")
+    assert "declare-lost" not in status["waiting_for"]
+    await nodes[0].kill()
+    nodes[0].data_dir.rename(nodes[0].directory / "older")
+    await case.start(nodes)
 
 
 @cause("frozen", storage_nodes=5)

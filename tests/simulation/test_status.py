@@ -130,6 +130,26 @@ async def test_counts_do_not_fall_when_every_aggregator_restarts(world):
 
 
 @simulated
+async def test_a_status_that_a_close_overtakes_gives_its_own_rounds_invitations(world):
+    [server] = await world.start(servers=1)
+    for phone in "ab":
+        await server.check_in(phone)
+    health = server.link.health
+
+    async def slow():
+        server.link.health = health
+        await asyncio.gather(*(counted(server, world.update(phone)) for phone in "ab"))
+        await world.published(1)
+        await asyncio.sleep(2)
+        return await health()
+
+    state = await server.core.tracker.fresh()
+    server.link.health = slow
+    status = await Reporter(server.core).status(state, 20)
+    assert (status.round.number, status.round.invited) == (1, 2)
+
+
+@simulated
 async def test_silent_storage_nodes_cost_a_status_only_its_history(world):
     [server] = await world.start(servers=1)
     await asyncio.gather(*(counted(server, world.update(phone)) for phone in "ab"))

@@ -5,8 +5,8 @@ from collections.abc import Sequence
 from layerfold.protocol.operator import Fault, NodeHealth
 from layerfold.storage.messages import majority
 
-_DISPUTED = "no other node's can decide"
-_UNSOUND = ("cannot read the ledger", "copy of the ledger is damaged", _DISPUTED)
+_DISPUTED, _PARTED = "no other node's can decide", "parted by a rescue"
+_UNSOUND = ("cannot read the ledger", "copy of the ledger is damaged", _DISPUTED, _PARTED)
 """A node's words for its own ledger. They have no `Fault`, since release 0.3.0 refuses one that is new."""
 
 
@@ -130,9 +130,10 @@ def _unsound(node: NodeHealth, down: Sequence[str]) -> str:
     remedy = "Mend that disk, or if it is past mending, stop the node and start it with an empty one."
     if _DISPUTED in node.detail:
         remedy = "Stop the node whose disk you distrust, and start it with an empty one."
-    return f"Rounds have stopped, and {kind_of(node)} {node.name} says: {node.detail}. " + (
-        f"Start {', '.join(down)}." if down else remedy
-    )
+    said = f"Rounds have stopped, and {kind_of(node)} {node.name} says: {node.detail}."
+    if down:
+        return f"{said} Start {', '.join(down)}."
+    return said if _PARTED in node.detail else f"{said} {remedy}"
 
 
 def _no_majority(nodes: Sequence[NodeHealth]) -> str:

@@ -97,6 +97,7 @@ class Reporter:
 
     async def status(self, state: State, history_length: int, until_s: float = math.inf) -> Status:
         """It does without the files that storage has not given by `until_s`."""
+        invited = self._aggregator.admission.invited(*state, now_s())  # Before the round can end.
         view, book = state = await self._tracker.with_every_beat(state)
         history_length, date_s = min(history_length, MAX_HISTORY), time.time()
         notes = await self._tracker.ledger.read(absences.KEYS, under(records.STARTS), records.BACKUP)
@@ -104,7 +105,7 @@ class Reporter:
         storage = [_with_starts(node, notes, date_s) for node in await self._tracker.blobs.health()]
         until_s = min(until_s, now_s() + (_FILES_S if outage.reaches_most(storage) else _FILES_IN_OUTAGE_S))
         history, is_whole = await self._history(book.number, max(history_length, _WARNING_HISTORY), until_s)
-        invited, me = self._aggregator.admission.invited(view, book, now_s()), self._aggregator.me
+        me = self._aggregator.me
         layers = [layer.name for layer in book.base.layout.layers]
         refusals = Counter(self._aggregator.refusals)
         for incarnation, beat in view.beats.items():
