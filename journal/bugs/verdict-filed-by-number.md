@@ -8,8 +8,8 @@
 
 **Fix.** Nothing is copied. A layer's file is named by the first version that held it, so the highest such number in a manifest names its weights. Each entry stores that as `first_version`, and for an entry of 0.3.0 it is read from the manifest. The question gathers every comparison of the same weights, and retention keeps a comparison while either side's weights can be shipped. `compare` drops an old comparison only once every maker in it has judged that pair again.
 
-**What did not work.** Asking whenever any maker preferred the other side. It failed two tests for a good reason: after a bad trial that one maker of three had liked, going back to the old release asked too. So the other side counts only against the release, or against a candidate that won.
+**What did not work.** Asking whenever any maker preferred the other side. It failed two tests for a good reason: after a bad trial that one maker of three had liked, going back to the old release asked too. So the other side counts only against the release, or against a candidate that won. Retention at first took an entry of 0.3.0 for its own number, and a model testing the fix lost a verdict that way. It now allows for any earlier one.
 
-**Test.** The last four tests of `tests/operator/test_scores.py`.
+**Test.** The last five tests of `tests/operator/test_scores.py`.
 
 **Cost.** `release` and `promote` read every version's entry, as a status does once a round. A comparison with the release stays listed, with two manifests and its scores, for as long as that release is kept.

@@ -253,3 +253,24 @@ def test_a_comparison_stays_listed_only_while_either_sides_weights_do(kept, list
         for ref in refs
     }
     assert scored.listed(entries, Comparison(4, refs[2], refs[1], 60, "average")).keys() == listed
+
+
+@pytest.mark.parametrize(("old", "compared", "kept"), [(2, 2, 6), (2, 6, 2)])
+def test_a_comparison_stays_listed_for_weights_that_an_earlier_release_may_have_renumbered(
+    old, compared, kept
+):
+    refs = [VersionRef(version, f"v{version}", "") for version in range(9)]
+    first = {old: None, 6: 1}
+    entries = {
+        number: records.VersionEntry(
+            ref=ref,
+            published_at=0,
+            has_weights=number == kept,
+            has_receipts=False,
+            first_version=first.get(number, number),
+        )
+        for number, ref in enumerate(refs)
+    }
+    assert {compared, 8} <= scored.listed(
+        entries, Comparison(8, refs[compared], refs[4], 60, "average")
+    ).keys()

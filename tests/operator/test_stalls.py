@@ -7,6 +7,7 @@ import os
 import re
 import resource
 import signal
+import time
 import tomllib
 from pathlib import Path
 from types import SimpleNamespace
@@ -87,16 +88,14 @@ class Case:
         return connect([node.url for node in nodes or self.cluster.storage])
 
     async def status_says(self, words, stalled=True, ready=False, first_node=""):
-        seen = None
-        async with asyncio.timeout(120):
-            while seen != (True, stalled, ready):
-                status = json.loads((await self.cli.run("status", "--json"))[1])
-                more = status.get("aggregator_errors", ())
-                said = " ".join([status["waiting_for"], *more])
-                is_named = words in said and first_node in status["storage"][0]["detail"]
-                seen = is_named, status["stalled"], await is_ready(self.server)
-                print(seen, said, status["storage"][0]["detail"])
-                await asyncio.sleep(0.2)
+        seen, until_s = None, time.monotonic() + 120
+        while seen != (True, stalled, ready):
+            status = json.loads((await self.cli.run("status", "--json"))[1])
+            said = " ".join([status["waiting_for"], *status.get("aggregator_errors", ())])
+            is_named = words in said and first_node in status["storage"][0]["detail"]
+            seen = is_named, status["stalled"], await is_ready(self.server)
+            assert time.monotonic() < until_s, (seen, said, status["storage"])
+            await asyncio.sleep(0.2)
         return status
 
     async def kill(self, nodes):
@@ -263,11 +262,15 @@ async def a_failed_step(case):
 
 
 @cause("Most storage nodes are out of reach", **THREE)
-async def nodes_out_of_reach_beside_a_running_ledger(case):
+async def nodes_out_of_reach(case):
+    """The ledger is read until its members must be vouched for again, and then has no majority either."""
     for node in (silent := case.cluster.storage[1:]):
         os.kill(node.pid, signal.SIGSTOP)  # Not its etcd.
+    await case.status_says("Mend the network to storage-1, storage-2")
+    await case.server.kill()
+    await case.server.start()
     await case.status_says(
-        "out of reach, though the ledger has its majority. Mend the network to storage-1, st"
+        "has no majority. Start storage-1, storage-2. Mend the network to storage-1, storage-2"
     )
     for node in silent:
         node.resume()

@@ -95,8 +95,12 @@ async def test_a_lost_aggregator_is_missed_though_another_has_its_name(world):
     first = world.new_server(0)
     await asyncio.sleep(20)
     assert len((await status_of(first)).absent) == 1
-    started("elsewhere")
+    third = started("elsewhere")
     await asyncio.sleep(5)
+    assert not (await status_of(first)).absent
+    third.crash()
+    started("at a new address, before it is fenced")
+    await asyncio.sleep(20)
     assert not (await status_of(first)).absent
 
 

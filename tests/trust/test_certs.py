@@ -286,11 +286,11 @@ def test_a_folder_of_release_0_1_0_gets_a_seal_key_and_one_that_lost_its_key_get
 
 def test_a_link_to_a_certificate_that_only_the_host_has_is_kept(tmp_path):
     certs(tmp_path, storage=["s1"], aggregators=["a1"])
-    links = [tmp_path / f"hosts/a1/phones.{kind}" for kind in ("crt", "key")]
+    links = [tmp_path / "hosts/a1" / name for name in ("phones.crt", "phones.key", "ca.crt", "seal.key")]
     for link in links:
         link.unlink()
         link.symlink_to(tmp_path / "on-the-host" / link.name)
     for new_authority in (False, True):
         notes = deployment.write(tmp_path, deployment.read_hosts(tmp_path), new_authority).notes
         assert all(link.is_symlink() and not link.exists() for link in links)
-        assert "phones.crt is yours to renew" in " ".join(notes)
+        assert "phones.crt is yours to renew" in " ".join(notes) and "ca.crt leads to must" in " ".join(notes)

@@ -1,7 +1,9 @@
 """The aggregators that have gone. The ledger remembers each for a week, so that an operator sees it."""
 
 import contextlib
+import math
 import time
+from collections.abc import Iterable
 
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Unavailable
@@ -14,14 +16,26 @@ KEYS = under(records.ABSENT, limit=100)
 _REMEMBERED_S = 7 * 86_400
 
 
-def _named(name: str, view: View) -> int:
-    """One that has restarted is listed twice for a moment, at one address."""
-    return len({member.address for member in view.members.values() if member.name == name})
+def _addresses(name: str, view: View, incarnations: Iterable[str]) -> int:
+    members = (view.members[one] for one in incarnations)
+    return len({member.address for member in members if member.name == name})
 
 
-def of(name: str, why: str, view: View | None) -> Absence:
-    """`view` is from before it went."""
-    return Absence(name, time.time(), why, max(1, _named(name, view)) if view else 1)
+def of(name: str, why: str, view: View | None, incarnations: Iterable[str]) -> Absence:
+    """`view` is from before those incarnations went.
+
+    One that restarts is listed twice for a moment, perhaps at two addresses. Only twins ran at the same time.
+    """
+    if view is None:
+        return Absence(name, time.time(), why)
+
+    def ran_after(one: str, other: str) -> bool:
+        """A view may lack beats."""
+        return (view.revision_of(records.BEAT + one) or math.inf) >= view.revision_of(records.MEMBER + other)
+
+    own = view.members.keys() & set(incarnations)
+    together = (one for one in view.members if any(ran_after(one, it) and ran_after(it, one) for it in own))
+    return Absence(name, time.time(), why, max(1, _addresses(name, view, together)))
 
 
 def current(snapshot: Snapshot, view: View, date_s: float) -> list[Absence]:
@@ -29,7 +43,8 @@ def current(snapshot: Snapshot, view: View, date_s: float) -> list[Absence]:
     return [
         absence
         for absence in snapshot.decoded_under(records.ABSENT, Absence).values()
-        if _named(absence.name, view) < absence.among and date_s - absence.since < _REMEMBERED_S
+        if _addresses(absence.name, view, view.members) < absence.among
+        and date_s - absence.since < _REMEMBERED_S
     ]
 
 

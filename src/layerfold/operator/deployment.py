@@ -16,7 +16,7 @@ from layerfold.operator import settings as operator_settings
 from layerfold.support import config, files
 from layerfold.support.tls import Identity
 from layerfold.trust import seal
-from layerfold.trust.authority import CA_FILE, Authority, is_foreign
+from layerfold.trust.authority import CA_FILE, Authority, is_elsewhere, is_foreign
 from layerfold.trust.hosts import Hosts, Ports, address, listen_address, node_name, peer_port
 from layerfold.trust.keys import create_key
 
@@ -67,6 +67,7 @@ def write(folder: Path, hosts: Hosts, new_authority: bool = False) -> Written:
         _write_operator(folder / "operator", old, hosts, authority)
         _write_hosts(folder / _APPLIED_FILE, hosts)
         notes += [f"{path} is yours to renew or replace, with its key." for path in _foreign(folder, hosts)]
+        notes += _authorities_elsewhere(folder)
         return Written([place for place, contents in before.items() if _contents(place) != contents], notes)
     except OSError as error:
         raise LayerfoldError(f"cannot write to {folder}: {error}") from None
@@ -79,8 +80,15 @@ def left_to_replace(folder: Path) -> list[str]:
     elsewhere = (host for host in hosts.aggregators if not _uses_own_seal_file(_place(folder, host)))
     return [
         *(f"Replace {path} and its key yourself." for path in _foreign(folder, hosts)),
+        *_authorities_elsewhere(folder),
         *(f"Put {seal_key} where the settings of {host} name it." for host in elsewhere),
     ]
+
+
+def _authorities_elsewhere(folder: Path) -> list[str]:
+    places = (*folder.glob("hosts/*"), folder / "operator")
+    links = filter(is_elsewhere, (place / CA_FILE for place in places))
+    return [f"The file that {link} leads to must hold {folder / 'authority' / CA_FILE}." for link in links]
 
 
 def _foreign(folder: Path, hosts: Hosts) -> list[Path]:
@@ -133,6 +141,8 @@ def _write_host(place: Path, host: str, old: Hosts, hosts: Hosts, authority: Aut
 
 
 def _uses_own_seal_file(place: Path) -> bool:
+    if is_elsewhere(place / seal.FILE_NAME):
+        return False
     path = place / _AGGREGATOR_FILE
     return not path.exists() or config.read_toml(path).get("seal_key", seal.FILE_NAME) == seal.FILE_NAME
 

@@ -4,6 +4,7 @@ A round's scores are published with the version that it makes. So a version's po
 next one, and a comparison's result in those of its round.
 """
 
+import math
 from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
@@ -33,13 +34,16 @@ def listed(entries: Mapping[int, VersionEntry], last: Comparison | None) -> dict
     """Those that keep weights or receipts, or the scores of weights that are kept. `last` is the config's."""
     kept = {version for version, entry in entries.items() if entry.has_weights or entry.has_receipts}
     kept |= {version + 1 for version in kept}
-    first = {
-        version: version if entry.first_version is None else entry.first_version
-        for version, entry in entries.items()
-    }
-    shippable = {first[version] for version, entry in entries.items() if entry.has_weights}
+    shippable = {entry.first_version for entry in entries.values() if entry.has_weights}
+    # An entry of release 0.3.0 may have the weights of any version up to its own.
+    old = (version for version, entry in entries.items() if entry.has_weights and entry.first_version is None)
+    last_old, oldest = max(old, default=-1), min((first or 0 for first in shippable), default=math.inf)
+
+    def may_ship(version: int) -> bool:
+        first = entries[version].first_version if version in entries else version
+        return oldest <= version if first is None else first in shippable or first <= last_old
+
     for one in (one for entry in entries.values() for one in filed(entry, last).comparisons):
-        pair = one.candidate.version, one.against.version
-        if not shippable.isdisjoint(first.get(version, version) for version in pair):
+        if any(map(may_ship, pair := (one.candidate.version, one.against.version))):
             kept |= {*pair, one.round}
     return {version: entry for version, entry in entries.items() if version in kept}

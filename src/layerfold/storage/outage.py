@@ -156,6 +156,8 @@ def _no_majority(nodes: Sequence[NodeHealth]) -> str:
         said.append(f"Another cluster's node has the address of {', '.join(strangers)}: stop it.")
     if down or strangers:
         said.append(f"Start {', '.join(sorted(down + strangers))}.")
+    if silent := [node.name for node in nodes if node.fault == "down" and "no answer" in node.detail]:
+        said.append(f"Mend the network to {', '.join(silent)}, if they run.")
     if empty:
         said.append(f"There is no ledger on the disk of {', '.join(empty)}.")
     if full := _with(nodes, "disk"):

@@ -78,7 +78,8 @@ class Authority:
         if not is_foreign(path):
             names = x509.SubjectAlternativeName(map(_alternative_name, dict.fromkeys([*hosts, *LOOPBACK])))
             self._renew(path, names, for_phones)
-        self._add_to(trusted)
+        if not is_elsewhere(trusted):
+            self._add_to(trusted)
         return Identity(str(path), str(path.with_suffix(".key")), None if for_phones else str(trusted))
 
     def _renew(self, path: Path, names: x509.SubjectAlternativeName, for_phones: bool) -> None:
@@ -106,9 +107,13 @@ class Authority:
             files.write(trusted, b"".join(one.public_bytes(_PEM) for one in kept))
 
 
+def is_elsewhere(path: Path) -> bool:
+    """A link to a file that only the host has."""
+    return path.is_symlink() and not path.exists()
+
+
 def is_foreign(path: Path) -> bool:
-    """A link may lead to a file that only the host has."""
-    return not _is_ours(_load(path)[0]) if path.exists() else path.is_symlink()
+    return not _is_ours(_load(path)[0]) if path.exists() else is_elsewhere(path)
 
 
 def _is_ours(certificate: x509.Certificate) -> bool:
