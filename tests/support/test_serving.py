@@ -1,8 +1,10 @@
 """What real servers do with their host's addresses and signals."""
 
+import asyncio
 import os
 import signal
 import socket
+import threading
 
 import pytest
 
@@ -29,3 +31,17 @@ async def test_sighup_is_logged_and_stops_no_server(start_cluster):
         os.kill(node.pid, signal.SIGHUP)
         await until(is_logged)
     assert (await phone_of(cluster, "maker-0", "p").take_part()).round == 1
+
+
+async def test_a_silent_name_server_takes_no_thread_from_other_work(monkeypatch):
+    answers = threading.Event()
+    monkeypatch.setattr(socket, "getaddrinfo", lambda host, *_, **__: answers.wait() and [host])
+    serving.resolve_names_apart()
+    names = [f"node-{number}.invalid" for number in range(40)]
+    looking = asyncio.gather(*(asyncio.get_running_loop().getaddrinfo(name, 1, type=1) for name in names))
+    try:
+        await asyncio.sleep(0)
+        assert await asyncio.wait_for(asyncio.to_thread(int, "7"), 30) == 7
+    finally:
+        answers.set()
+    assert await looking == [[name] for name in names]

@@ -183,6 +183,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     )
     stop = asyncio.Event()
     serving.handle_signals(stop.set)
+    serving.resolve_names_apart()
     await runner.setup()
     _collect_less()
     assert runner.server

@@ -2,7 +2,13 @@
 
 import json
 import logging
+import os
+import queue
+import select
+import threading
 from datetime import UTC, datetime
+
+_MOST_LINES, _PATIENCE_S, _LAST_PATIENCE_S = 10_000, 0.1, 2.0
 
 
 class _JsonLines(logging.Formatter):
@@ -23,8 +29,59 @@ class _JsonLines(logging.Formatter):
         return json.dumps(line, default=str)
 
 
+class _Writer(logging.Handler):
+    """Writes on a thread, since a full pipe or a hung disk would stop a server's loop.
+
+    The caller waits a moment for its line, unless the thread is behind already, so a kill seldom loses one.
+    """
+
+    def __init__(self, descriptor: int) -> None:
+        super().__init__()
+        self._descriptor, self._dropped = descriptor, 0
+        self._lines = queue.SimpleQueue[tuple[str, threading.Event]]()
+        self._last_written = threading.Event()
+        self._last_written.set()
+        threading.Thread(target=self._write_forever, name="logs", daemon=True).start()
+
+    def emit(self, record: logging.LogRecord) -> None:
+        if self._lines.qsize() >= _MOST_LINES:
+            self._dropped += 1
+            return
+        try:
+            text = self._what_was_dropped() + self.format(record) + "\n"
+        except Exception:
+            return self.handleError(record)
+        was_idle, self._last_written = self._last_written.is_set(), threading.Event()
+        self._lines.put((text, self._last_written))
+        if was_idle:
+            self._last_written.wait(_PATIENCE_S)
+
+    def flush(self) -> None:
+        self._last_written.wait(_LAST_PATIENCE_S)
+
+    def _what_was_dropped(self) -> str:
+        lines, self._dropped = self._dropped, 0
+        if not lines:
+            return ""
+        note = {"name": __name__, "levelname": "WARNING", "msg": "logs_dropped", "fields": {"lines": lines}}
+        return self.format(logging.makeLogRecord(note)) + "\n"
+
+    def _write_forever(self) -> None:
+        while True:
+            text, written = self._lines.get()
+            left = text.encode()
+            while left:
+                try:
+                    left = left[os.write(self._descriptor, left) :]
+                except BlockingIOError:
+                    select.select([], [self._descriptor], [])
+                except OSError:
+                    self._dropped, left = self._dropped + 1, b""
+            written.set()
+
+
 def configure(level: int = logging.INFO) -> None:
-    handler = logging.StreamHandler()
+    handler = _Writer(2)
     handler.setFormatter(_JsonLines())
     logging.basicConfig(level=level, handlers=[handler], force=True)
 

@@ -1,10 +1,13 @@
-"""What both servers need from their host: addresses to listen on, and signals."""
+"""What both servers need from their host: addresses to listen on, names, and signals."""
 
 import asyncio
+import functools
 import logging
 import signal
 import socket
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 from layerfold.support import logs
 
@@ -16,6 +19,16 @@ def hosts_to_bind(host: str) -> list[str]:
     if host != "::":
         return [host]
     return ["0.0.0.0", "::"] if socket.has_dualstack_ipv6() else ["0.0.0.0"]
+
+
+def resolve_names_apart() -> None:
+    """By default look-ups take the loop's few threads, so a silent name server would stop all other work."""
+    loop, threads = asyncio.get_running_loop(), ThreadPoolExecutor(32, "names")
+
+    async def getaddrinfo(*where: Any, **how: Any) -> Any:
+        return await loop.run_in_executor(threads, functools.partial(socket.getaddrinfo, *where, **how))
+
+    loop.getaddrinfo = getaddrinfo  # type: ignore[method-assign]
 
 
 def handle_signals(stop: Callable[[], object]) -> None:
