@@ -10,7 +10,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from layerfold.aggregator.bodies import scratch
+from layerfold.aggregator.bodies import receiving, scratch
 from layerfold.aggregator.bodies.reader import BodyReader, BodyStart
 from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.counting.uploads import _check
@@ -122,10 +122,10 @@ def with_settings(tmp_path, *more, **settings):
 async def test_the_chunks_of_slow_uploads_stay_within_memory_mb(tmp_path):
     bodies, ending = with_settings(tmp_path, memory_mb=64), asyncio.Future()
     readers = [Trickle(ending) for _ in range(200)]
-    receiving = asyncio.gather(*(trickle(bodies, *one) for one in enumerate(readers)))
+    trickling = asyncio.gather(*(trickle(bodies, *one) for one in enumerate(readers)))
     await asyncio.sleep(0)
     ending.set_result(Reason.SHORT_BODY)
-    await receiving
+    await trickling
     assert sum(reader.space_bytes for reader in readers) <= (64 << 20) / 10 + 200 * (64 << 10)
 
 
@@ -201,3 +201,34 @@ async def test_an_update_over_a_tenth_of_memory_mb_is_read_back_within_it(tmp_pa
     small_end.set()
     await small
     assert max(totals) <= 14 << 20
+
+
+class Slow:
+    """It begins so quickly that it may keep its buffer, and then brings nothing."""
+
+    def __init__(self):
+        self.has_begun = False
+
+    async def read_into(self, space, patience_s=60):
+        if self.has_begun:
+            return await asyncio.sleep(patience_s, 0)
+        self.has_begun = True
+        return len(space) // 50
+
+
+async def test_slow_uploads_give_their_buffers_up_to_a_large_one_that_is_whole(tmp_path, monkeypatch):
+    async def hold(name):
+        async with bodies.receive(Slow(), (1, name, "digest"), 0, 3 << 20):
+            pass
+
+    monkeypatch.setattr(receiving, "_RECALL_S", 0.1, raising=False)
+    monkeypatch.setattr(receiving, "longest_in_memory_s", lambda _: 10_000)
+    bodies = with_settings(tmp_path, memory_mb=20)
+    holders = [asyncio.create_task(hold(name)) for name in "ab"]
+    await asyncio.sleep(1.2)
+    try:
+        await asyncio.wait_for(receive(bodies, os.urandom(13 << 20)), 30)
+    finally:
+        for holder in holders:
+            holder.cancel()
+        await asyncio.wait(holders)

@@ -28,6 +28,7 @@ class BufferPool:
         self._kept = Counter([least_kept_bytes])
         """By size. The largest counts."""
         self._arriving, self._read_back = _Line(), _Line()
+        self._read_back_bytes = 0
 
     @property
     def _for_arriving_bytes(self) -> int:
@@ -36,6 +37,11 @@ class BufferPool:
     @property
     def spare_share(self) -> float:
         return max(0.0, 1 - self._lent_bytes / max(1, self._for_arriving_bytes))
+
+    @property
+    def is_overdrawn(self) -> bool:
+        """Arriving bodies hold room that has since been kept, and should go to files."""
+        return self._lent_bytes - self._read_back_bytes > self._for_arriving_bytes
 
     @contextlib.contextmanager
     def keeping(self, size_bytes: int) -> Iterator[None]:
@@ -83,8 +89,12 @@ class BufferPool:
         finally:
             granted.cancel()
             if not granted.cancelled():
-                self._lent_bytes -= size_bytes
+                self._count(line, -size_bytes)
             self._serve()
+
+    def _count(self, line: _Line, size_bytes: int) -> None:
+        self._lent_bytes += size_bytes
+        self._read_back_bytes += size_bytes * (line is self._read_back)
 
     def _serve(self) -> None:
         for line, most_bytes in (
@@ -97,6 +107,6 @@ class BufferPool:
                     is_alone = line is self._read_back and not self._lent_bytes
                     if self._lent_bytes + size_bytes > most_bytes and not is_alone:
                         return
-                    self._lent_bytes += size_bytes
+                    self._count(line, size_bytes)
                     granted.set_result(None)
                 line.popleft()

@@ -19,6 +19,8 @@ from layerfold.support.pages import recycled_buffer
 
 _BUFFER_PATIENCE_S = 2.0
 _JUDGE_AFTER_S = 1.0
+_RECALL_S = 4.0
+"""A slow upload looks this often whether its buffer is wanted for one that is whole."""
 _SMALL_BYTES = 64 << 10
 _CHUNK_BYTES = 2 << 20
 _FOR_FILES = 0.1
@@ -116,7 +118,9 @@ class Bodies:
             nonlocal held_bytes
             deadline_s = now_s() + patience_s
             while held_bytes < len(buffer) and (left_s := deadline_s - now_s()) > 0:
-                held_bytes += await reader.read_into(buffer[held_bytes:], left_s)
+                if self._pool.is_overdrawn and len(buffer) > _SMALL_BYTES:
+                    return
+                held_bytes += await reader.read_into(buffer[held_bytes:], min(left_s, _RECALL_S))
 
         # A cut ends this too. The reader says so again once the bytes are in a file.
         with contextlib.suppress(Refusal):
