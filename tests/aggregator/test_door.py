@@ -6,12 +6,14 @@ import socket
 import ssl
 import time
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from aiohttp import web
 
 from layerfold.aggregator.http import door as doors
 from layerfold.aggregator.http.answers import connection_of
+from layerfold.aggregator.http.download import Downloads, Found
 from layerfold.aggregator.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.support.tls import Identity
@@ -182,3 +184,15 @@ async def test_a_connection_that_is_given_back_gets_its_answer_and_is_heard_agai
         door.stop_listening()
         door.close()
     assert given_back == [True] * 201
+
+
+async def test_a_download_of_an_old_file_has_idle_s_before_the_cache_may_end_it():
+    async def send(parts, may_go_on):
+        answers.append(may_go_on())
+
+    answers, load = [], Load(AggregatorSettings(storage=["unused"]))
+    for idle_s in (3600, 0):
+        downloads = Downloads(Mock(load=load), Mock(idle_s=idle_s, download_share=int))
+        downloads._files.may_stay = lambda name: False
+        await downloads.send(Found("old", [], 1, []), Mock(send=send), AsyncMock())
+    assert answers == [True, False]

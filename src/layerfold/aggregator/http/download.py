@@ -72,11 +72,16 @@ class Downloads:
 
     async def send(self, file: Found, connection: Connection, begin: Callable[[], Awaitable[object]]) -> None:
         """For one that is not small. `begin` writes the answer's head, once nothing can refuse it."""
+
+        def may_go_on() -> bool:
+            return now_s() < grace_ends_s or self._files.may_stay(file.name)
+
         self._require_room()
+        grace_ends_s = now_s() + self._door.idle_s
         try:
             with self._load.downloads.carrying(file.size_bytes) as transfer:
                 await begin()
-                await connection.send(file.parts, functools.partial(self._files.may_stay, file.name))
+                await connection.send(file.parts, may_go_on)
                 transfer.has_finished = not connection.is_closing()
         except ConnectionError:
             connection.abort()
