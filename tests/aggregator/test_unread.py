@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import socket
+import struct
 
 import numpy as np
 import pytest
@@ -167,3 +168,16 @@ async def test_a_whole_body_is_counted_though_its_sender_hangs_up_while_it_waits
 
     tries = itertools.count()
     await phones.check_alone_in_its_round(*await until(send_and_hang_up))
+
+
+async def test_a_connection_that_was_reset_still_tells_how_much_had_come():
+    door = Door(settings := AggregatorSettings(storage=["unused"]), Load(settings), 1000)
+    with contextlib.closing(door), socket.create_server(("127.0.0.1", 0)) as listener:
+        with socket.create_connection(listener.getsockname()) as phone:
+            (own := listener.accept()[0]).setblocking(False)
+            phone.sendall(bytes(1000))
+            phone.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        connection, told = Connection(Link(own.detach(), 0, True), b"", door), asyncio.Future()
+        connection.on_drained = told.set_result
+        connection.abort()
+        assert told.done() and told.result() in (1000, 1001)

@@ -20,9 +20,9 @@ from tests.simulation.loop import watched
 from tests.simulation.world import counted, simulated
 
 
-async def ask(world, server, update, method, awaits_continue=False):
+async def ask(world, server, update, method, awaits_continue=False, was_cut=False):
     """The reason of the refusal, and how long it took."""
-    routes, began_s = UploadRoutes(server.core, mock.Mock(), mock.Mock()), now_s()
+    routes, began_s = UploadRoutes(server.core, mock.Mock(upload_share=int), mock.Mock()), now_s()
     ticket = replace(update.ticket, layers=())
     token = tickets.issue(ticket, world.ledger.get(records.SECRETS, records.Secrets).ticket_key)
     with pytest.raises(Refusal) as refused:
@@ -30,7 +30,11 @@ async def ask(world, server, update, method, awaits_continue=False):
             await routes.look_up(token, update.digest)
         else:
             await routes.take(
-                token, update.digest, None, BodyStart(len(update.body), awaits_continue, bytes, bool), None
+                token,
+                update.digest,
+                None,
+                BodyStart(len(update.body), awaits_continue, bytes, bool, was_cut),
+                None,
             )
     return refused.value.reason.value, now_s() - began_s
 
@@ -187,3 +191,24 @@ async def test_a_file_is_not_called_gone_by_a_server_that_has_not_seen_the_model
     ):
         with pytest.raises(Refusal, match=reason):
             await FileCache(tracker).get(name)
+
+
+@simulated
+async def test_a_close_does_not_wait_for_bytes_that_were_turned_away_and_are_refused_for_good(world):
+    leader, other = await world.start(goal=1)
+    update = dataclasses.replace(world.update("faulty"), body=b"no update", digest=names.digest(b"no update"))
+    other.core.load.cannot_store = reach.CANNOT_STORE
+    await ask(world, other, update, "PUT")
+    other.core.load.cannot_store = None
+    with mock.patch.object(world.history, "answered"):
+        assert await other.upload(update) == "bad_format"
+    await counted(leader, world.update("reaches the goal"))
+    await world.published(1, within_s=4)
+
+
+@simulated
+async def test_a_close_does_not_wait_for_a_body_that_was_cut_before_its_handler_began(world):
+    leader, other = await world.start(goal=1)
+    assert (await ask(world, other, world.update("cut"), "PUT", was_cut=True))[0] == "short_body"
+    await counted(leader, world.update("reaches the goal"))
+    await world.published(1, within_s=4)

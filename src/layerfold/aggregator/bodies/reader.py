@@ -25,13 +25,17 @@ class BodyStart(NamedTuple):
     take_early: Callable[[], bytes]
     """Call it once. The rest is still in the connection, which has been taken over."""
     on_end: Callable[[], None]
+    was_cut: bool = False
+    """The connection has ended already, short of the body's end."""
 
     @classmethod
     def of(cls, request: web.BaseRequest, connection: Connection | None) -> "BodyStart":
         """Takes the connection at once, since the parser would drop what has come if the phone hung up."""
         content, expects = request.content, request.headers.get("Expect", "").lower() == "100-continue"
         early = [b"".join(iter(content.read_nowait, b"")) + connection.take_over() if connection else b""]
-        return cls(request.content_length, expects, early.pop, content.feed_eof)
+        return cls(
+            request.content_length, expects, early.pop, content.feed_eof, not (connection or content.is_eof())
+        )
 
 
 class BodyReader:

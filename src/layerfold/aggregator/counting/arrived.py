@@ -27,8 +27,8 @@ class _Body:
     settled: asyncio.Event | None = None
     """Set when the attempt that folded it has ended."""
     lost_s: float | None = None
-    attempts: set[object] = field(default_factory=set)
-    """Those that brought a body which may count. A phone can have several at once."""
+    attempts: dict[object, str] = field(default_factory=dict)
+    """Those that brought a body which may count, with the digest of any that was turned away unread."""
 
 
 class Arrived:
@@ -44,20 +44,20 @@ class Arrived:
 
     def came(self, phone: str, attempt: object, waited_s: float, now_s: float) -> None:
         """The leader's patience rests on the longest wait, so that must not start afresh at the last byte."""
-        self.expect(phone, attempt, waited_s, now_s)
+        self.expect(phone, attempt, "", waited_s, now_s)
         self._bodies[phone].settled = asyncio.Event()
 
-    def expect(self, phone: str, attempt: object, waited_s: float, now_s: float) -> None:
+    def expect(self, phone: str, attempt: object, digest: str, waited_s: float, now_s: float) -> None:
         """The close is to wait for this phone, whether or not its body is in hand."""
         body = self._bodies.setdefault(phone, _Body(now_s - waited_s, now_s))
         body.heard_s = now_s
         if len(body.attempts) < _MOST_ATTEMPTS:
-            body.attempts.add(attempt)
+            body.attempts[attempt] = digest
 
-    def discount(self, phone: str, attempt: object) -> None:
-        """Its body was faulty, or never came whole. That says nothing of the phone's other attempts."""
+    def discount(self, phone: str, attempt: object, refused: str | None = None) -> None:
+        """Its body was faulty, or never came whole. Other attempts stay, unless their digest is `refused`."""
         if body := self._bodies.get(phone):
-            body.attempts.discard(attempt)
+            body.attempts = {one: of for one, of in body.attempts.items() if one != attempt and of != refused}
             if not body.attempts:
                 self.decided(phone)
 

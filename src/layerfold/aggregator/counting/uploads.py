@@ -132,11 +132,11 @@ class Uploads:
     def note_asking(self, ticket: Ticket) -> None:
         self._arrived_in(ticket.round).heard(_phone(ticket), now_s())
 
-    def expect_again(self, upload: Coming, ticket: Ticket) -> Callable[[], None]:
+    def expect_again(self, upload: Coming, ticket: Ticket, digest: str) -> Callable[[], None]:
         """For an upload that is told to try again unread. Call the result if its body never came whole."""
         arrived, phone, attempt = self._arrived_in(ticket.round), _phone(ticket), object()
         if ticket.round >= upload.first_round:
-            arrived.expect(phone, attempt, upload.waited_s(now_s()), now_s())
+            arrived.expect(phone, attempt, digest, upload.waited_s(now_s()), now_s())
         return functools.partial(arrived.discount, phone, attempt)
 
     def identify(self, upload: Coming, ticket: Ticket) -> None:
@@ -149,7 +149,7 @@ class Uploads:
         receiving, received_s = receive(), None
         self.open += 1
         try:
-            with self._arrival(ticket):
+            with self._arrival(ticket, digest):
                 async with receiving as body:
                     received_s = now_s()
                     self.received += 1
@@ -286,7 +286,7 @@ class Uploads:
         return view.round.phase == "open" or (view.round.phase == "closing" and is_awaited)
 
     @contextlib.contextmanager
-    def _arrival(self, ticket: Ticket) -> Iterator[None]:
+    def _arrival(self, ticket: Ticket, digest: str) -> Iterator[None]:
         """Around the time in which a body may be in hand."""
         arrived, phone = self._arrived_in(ticket.round), _phone(ticket)
         try:
@@ -295,7 +295,7 @@ class Uploads:
             if refusal.reason in _OF_THE_PHONE:
                 arrived.decided(phone)
             elif refusal.reason.final or refusal.reason is Reason.DIGEST_MISMATCH:
-                arrived.discount(phone, _attempt())
+                arrived.discount(phone, _attempt(), digest if refusal.reason.final else None)
             raise
         finally:
             state = self._tracker.state

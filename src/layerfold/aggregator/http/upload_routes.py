@@ -123,18 +123,23 @@ class UploadRoutes:
                 is_setback = not isinstance(error, Refusal) or error.reason in _SETBACKS
                 if ticket := (known[0] if known else self._aggregator.notary.signed_ticket(token)):
                     self._uploads.note_asking(ticket)
-                    if is_setback and not upload.has_reader:
-                        self._keep_its_place(ticket, upload, start, connection)
+                    if is_setback and not (upload.has_reader or start.was_cut):
+                        self._keep_its_place(ticket, digest, upload, start, connection)
                 raise
 
     def _keep_its_place(
-        self, ticket: tickets.Ticket, upload: Coming, start: BodyStart, connection: Connection | None
+        self,
+        ticket: tickets.Ticket,
+        digest: str,
+        upload: Coming,
+        start: BodyStart,
+        connection: Connection | None,
     ) -> None:
         """Whether the whole body had come shows only once the connection has been drained."""
         early_bytes = len(start.take_early())
         if start.awaits_continue and not (early_bytes or (connection and connection.has_unread())):
             return
-        never_came = self._uploads.expect_again(upload, ticket)
+        never_came = self._uploads.expect_again(upload, ticket, digest)
 
         def on_drained(dropped_bytes: int) -> None:
             unseen_bytes = _TLS_RECORD_BYTES if self._aggregator.settings.tls else 0

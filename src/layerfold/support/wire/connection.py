@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import fcntl
 import functools
 import logging
 import select
 import socket
 import struct
 import sys
+import termios
 from collections.abc import Callable, Iterator
 from typing import Any, Protocol
 
@@ -65,7 +67,7 @@ class Connection(asyncio.Transport):
         self._is_watched = self._is_paused = self._is_taken = self._is_in_lane = self._is_closing = False
         self._linger_until_s, self._dropped_bytes = 0.0, 0
         self.on_drained: Callable[[int], None] | None = None
-        """Is told how many bytes `linger` dropped, with TLS's own, unless the connection is aborted."""
+        """Is told at the end how many bytes had come and were not read, or a few more."""
         self._moved: list[int] = []
         """By the last job, once it has ended."""
 
@@ -289,7 +291,7 @@ class Connection(asyncio.Transport):
         if not self._has_descriptor:
             return
         self._unsent.clear()
-        self._linger_until_s, self.on_drained = 0.0, None
+        self._linger_until_s = 0.0
         with contextlib.suppress(OSError):  # so that the kernel does not keep what is unsent
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         self._shut_down(socket.SHUT_RDWR)
@@ -316,10 +318,14 @@ class Connection(asyncio.Transport):
             # Some clients end a body with a stray line.
             self._dropped_bytes += self._link.receive([_INBOX], 1, 0)
         self._link.say_goodbye()
+        if self.on_drained:
+            self.on_drained(self._dropped_bytes + self._queued_bytes())
         self._has_descriptor = False
         self._socket.close()
-        if self.on_drained:
-            self.on_drained(self._dropped_bytes)
+
+    def _queued_bytes(self) -> int:
+        """A reset leaves them readable. The kernel takes one off for the stream's end, even if none came."""
+        return int(struct.unpack("i", fcntl.ioctl(self._link.fd, termios.FIONREAD, bytes(4)))[0]) + 1
 
     def _lingered(self, count: int) -> None:
         self._is_in_lane, self._dropped_bytes = False, self._dropped_bytes + count
