@@ -50,6 +50,11 @@ final class Client {
         Hopeless(String message) { super(message); }
     }
 
+    /** A part of the attempt has itself used up all attempts. */
+    private static final class GivenUp extends IOException {
+        GivenUp(String message) { super(message); }
+    }
+
     private interface Attempt<T> {
         T against(URI server) throws IOException, InterruptedException, Refusal, GeneralSecurityException;
     }
@@ -105,8 +110,10 @@ final class Client {
         byte[] bytes;
         try {
             bytes = downloadManifest(invitation, base.get("manifest").text());
-        } catch (Refusal | IOException failure) { // Every attempt has been used.
+        } catch (Refusal | Hopeless failure) {
             throw new Hopeless("the invitation's manifest: " + failure.getMessage());
+        } catch (IOException failure) {
+            throw new GivenUp("the invitation's manifest: " + failure.getMessage());
         }
         String path = "/v1/versions/" + base.get("version").whole();
         Json signature = base.get("signature");
@@ -138,19 +145,19 @@ final class Client {
 
     byte[] download(Json invitation, String name) throws IOException, InterruptedException, Refusal, GeneralSecurityException {
         var held = new ByteArrayOutputStream();
-        return retrying(server -> getTheRest(server.resolve(address(invitation, name)), name, held, PATIENCE));
+        return retrying(server -> getTheRest(server.resolve(address(invitation, name)), name, held, false));
     }
 
     /** A check-in waits for this file, so it comes from the server itself if the CDN fails. */
     private byte[] downloadManifest(Json invitation, String name) throws IOException, InterruptedException, Refusal, GeneralSecurityException {
         if (invitation.get("files_url").text().equals(OWN_FILES)) return download(invitation, name);
-        var held = new ByteArrayOutputStream();
+        ByteArrayOutputStream fromCdn = new ByteArrayOutputStream(), fromServer = new ByteArrayOutputStream(); // The first may be an error page.
         return retrying(server -> {
             try {
-                return getTheRest(server.resolve(address(invitation, name)), name, held, Duration.ofSeconds(FIRST_PATIENCE_SECONDS));
+                return getTheRest(server.resolve(address(invitation, name)), name, fromCdn, true);
             } catch (IOException | Refusal ofCdn) {
                 try {
-                    return getTheRest(server.resolve(OWN_FILES + name), name, held, PATIENCE);
+                    return getTheRest(server.resolve(OWN_FILES + name), name, fromServer, false);
                 } catch (Hopeless own) { // A front end may pass no files.
                     throw ofCdn;
                 }
@@ -163,15 +170,15 @@ final class Client {
         return invitation.get("files_url").text() + name + (suffix.isNull() ? "" : suffix.text());
     }
 
-    private byte[] getTheRest(URI address, String name, ByteArrayOutputStream held, Duration patience)
+    private byte[] getTheRest(URI address, String name, ByteArrayOutputStream held, boolean isBrief)
             throws IOException, InterruptedException, Refusal {
-        var request = HttpRequest.newBuilder(address).timeout(patience);
+        var request = HttpRequest.newBuilder(address).timeout(isBrief ? Duration.ofSeconds(FIRST_PATIENCE_SECONDS) : PATIENCE);
         if (held.size() > 0) request.header("Range", "bytes=" + held.size() + "-");
         var transfer = new Transfer(trust.files, request.build());
         int status = transfer.response.statusCode();
         if (status != 200 && status != 206 && status != 416) throw refusal(transfer);
         if (status != 206) held.reset();
-        transfer.readInto(held);
+        transfer.readInto(held, isBrief ? FIRST_PATIENCE_SECONDS : Long.MAX_VALUE);
         byte[] bytes = held.toByteArray();
         if (name.endsWith("." + Blake3.hex(bytes))) return bytes;
         // With no length, a cut answer looks whole. Asking for the rest tells: 416 means that there is none.
@@ -299,7 +306,7 @@ final class Client {
                 hopeless = 0;
             } catch (IOException | GeneralSecurityException | Json.Malformed failure) {
                 hopeless = failure instanceof Hopeless || !(failure instanceof IOException) ? hopeless + 1 : 0;
-                if (attempts == MAX_ATTEMPTS || hopeless > servers.size()) {
+                if (failure instanceof GivenUp || attempts == MAX_ATTEMPTS || hopeless > servers.size()) {
                     if (failure instanceof Json.Malformed) throw new IOException(failure);
                     throw failure;
                 }

@@ -27,17 +27,19 @@ final class Transfer implements Flow.Subscriber<List<ByteBuffer>> {
 
     byte[] body() throws IOException, InterruptedException {
         var bytes = new ByteArrayOutputStream();
-        readInto(bytes);
+        readInto(bytes, Long.MAX_VALUE);
         return bytes.toByteArray();
     }
 
-    /** What arrived before a failure stays in `bytes`. */
-    void readInto(ByteArrayOutputStream bytes) throws IOException, InterruptedException {
+    /** What arrived before a failure stays in `bytes`. `mostSeconds` is for the whole body. */
+    void readInto(ByteArrayOutputStream bytes, long mostSeconds) throws IOException, InterruptedException {
+        long began = System.nanoTime(), most = TimeUnit.SECONDS.toNanos(mostSeconds);
         response.body().subscribe(this);
         var subscription = (Flow.Subscription) events.take();
         while (true) {
             subscription.request(1);
-            Object event = events.poll(IDLE_SECONDS, TimeUnit.SECONDS);
+            long left = Math.min(TimeUnit.SECONDS.toNanos(IDLE_SECONDS), most - (System.nanoTime() - began));
+            Object event = left > 0 ? events.poll(left, TimeUnit.NANOSECONDS) : null;
             if (event == END) return;
             if (event instanceof Throwable failure) throw new IOException("the answer was cut", failure);
             if (event == null) {

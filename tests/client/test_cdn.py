@@ -49,13 +49,17 @@ async def test_invitations_releases_and_versions_all_use_the_cdn(start_cluster, 
     assert (set(asked.values()), set(misses.values())) == ({3}, {1})
 
 
-@pytest.mark.parametrize("fault", ["busy", "silent", "trickling", "spoiling", "forgetful"])
+@pytest.mark.parametrize("fault", ["busy", "silent", "trickling", "spoiling", "forgetful", "apologising"])
 async def test_check_in_and_latest_answer_while_the_cdn_is_down(start_cluster, fault):
     async def edge(request):
         if fault == "silent":
             await asyncio.Event().wait()
         if fault == "forgetful":
             return refuse(Reason.NOT_FOUND)
+        if fault == "apologising":  # With no length, its page looks like the start of the file.
+            await (answer := web.StreamResponse()).prepare(request)
+            await answer.write(b"<p>Back soon</p>")
+            return answer
         if fault == "trickling":
             await (answer := web.StreamResponse()).prepare(request)
             for byte in await cluster.operator.file(request.match_info["name"].removesuffix(".bin")):
@@ -69,7 +73,7 @@ async def test_check_in_and_latest_answer_while_the_cdn_is_down(start_cluster, f
         cluster = await start_cluster(aggregator_settings={"files_url": str(cdn.make_url("/"))})
         token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject="p")
         phone, reader = (Client(cluster.urls, token, timeouts=Timeouts(first_s=1)) for _ in range(2))
-        async with phone, reader, asyncio.timeout(45):
+        async with phone, reader, asyncio.timeout(30):
             answer, latest = await asyncio.gather(phone.check_in(Profile(2)), reader.latest())
     assert answer.base == latest and phone.next_check_in_at
 

@@ -346,8 +346,11 @@ async def test_java_downloads_from_a_public_cdn_that_stalls_and_then_redirects(
 
     async def edge(request):
         name = request.match_info["name"]
-        if "manifest" in name:  # The phone takes it from the aggregator.
-            return web.Response(status=503)
+        if "manifest" in name:  # The phone gives this endless page up, and asks the aggregator.
+            await (page := web.StreamResponse()).prepare(request)
+            while True:
+                await page.write(b"wait ")
+                await asyncio.sleep(0.2)
         ranges.append(request.headers.get("Range"))
         if len(ranges) > 1:
             raise web.HTTPTemporaryRedirect(f"{cluster.urls[0]}/v1/files/{name}")
@@ -375,7 +378,7 @@ async def test_java_downloads_from_a_public_cdn_that_stalls_and_then_redirects(
         await cdn.close()
     assert done.returncode == 0 and json.loads(done.stdout)["round"] == 1, done.stderr
     assert "went silent" in done.stderr and ranges[:2] == [None, "bytes=100-"]
-    assert "status 503" not in done.stderr
+    assert done.stderr.count("trying again") == 1
 
 
 async def test_java_takes_no_false_answer_for_its_update(classes, start_cluster, tiny_settings, checkpoint):

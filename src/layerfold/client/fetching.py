@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from typing import NamedTuple
 from urllib.parse import urljoin
 
@@ -58,7 +59,7 @@ def _timeout(servers: Servers) -> aiohttp.ClientTimeout:
 
 class _Download:
     def __init__(self, servers: Servers, source: Source, name: str, begun: Begun) -> None:
-        self._servers, self._source, self._name = servers, source, name
+        self._servers, self._path, self._name = servers, source.address(name), name
         self.buffer, self.held_bytes = begun
         self._furthest_bytes, self._fresh_starts = 0, 0
 
@@ -69,20 +70,20 @@ class _Download:
     async def is_whole(self) -> bool:
         return await asyncio.to_thread(names.matches, self._name, self.held)
 
-    async def attempt_either(self, url: str) -> None:
-        """The CDN, briefly, and then the server itself."""
+    async def attempt_either(self, other: "_Download", url: str) -> None:
+        """The CDN, briefly, and then the server, apart: what the CDN sent may be an error page."""
         try:
             with network_setbacks():
                 async with asyncio.timeout(self._servers.timeouts.first_s):
                     return await self.attempt(url)
         except (Setback, LayerfoldError) as of_cdn:
             try:
-                await self.attempt(url, SERVERS_OWN)
+                await other.attempt(url)
             except Setback as own:  # A front end may pass no files.
                 raise (of_cdn if own.hopeless else own) from None
+            self.buffer, self.held_bytes = other.buffer, other.held_bytes
 
-    async def attempt(self, url: str, source: Source | None = None) -> None:
-        address = urljoin(url + "/", (source or self._source).address(self._name))
+    async def attempt(self, url: str) -> None:
         if self.held_bytes == len(self.buffer):
             self.held_bytes = 0
         if self.held_bytes < self._furthest_bytes and self._fresh_starts < _FRESH_STARTS:
@@ -91,7 +92,7 @@ class _Download:
         has_ended_a_pass = False
         try:
             with network_setbacks():
-                is_to_the_end = await self._get_the_rest(address)
+                is_to_the_end = await self._get_the_rest(urljoin(url + "/", self._path))
             if await self.is_whole():
                 return
             if not is_to_the_end and self.held_bytes < len(self.buffer):
@@ -161,8 +162,10 @@ async def fetch(
             return download.held
     try:
         if not (begun and await download.is_whole()):
-            has_two = may_fall_back and source.url != SERVERS_OWN.url
-            attempt = download.attempt_either if has_two else download.attempt
+            attempt: Callable[[str], Awaitable[None]] = download.attempt
+            if may_fall_back and source.url != SERVERS_OWN.url:
+                own = _Download(servers, SERVERS_OWN, name, Begun(uncleared_buffer(most_bytes), 0))
+                attempt = partial(download.attempt_either, own)
             await servers.persist(attempt, servers.timeouts.transfer_patience_s)
     finally:
         if cache and download.held_bytes:
