@@ -13,10 +13,10 @@ from msgspec.structs import replace
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.storage import membership
-from layerfold.storage.messages import Position, Report
+from layerfold.storage.messages import Position, Report, Word
 from layerfold.storage.node.datadir import DataDir, read_memory
-from layerfold.storage.node.etcd import joining, unheard
-from layerfold.storage.node.etcd.admin import EtcdAdmin, EtcdMember
+from layerfold.storage.node.etcd import joining, startup, unheard
+from layerfold.storage.node.etcd.admin import EtcdAdmin, EtcdMember, PeerMember
 from layerfold.storage.node.etcd.history import History, is_lost, rivals
 from layerfold.storage.node.state import NodeState
 from layerfold.storage.settings import StorageSettings, address
@@ -83,18 +83,60 @@ async def test_a_lost_history_stays_lost_when_one_rescued_disk_is_left(tmp_path)
         assert await rig.get("history") == b"rescued"
 
 
-async def test_a_node_that_starts_during_a_rescue_takes_no_part_in_it(tmp_path):
-    nodes = {name: f"http://127.0.0.1:{port}" for name, port in (("a", 1), ("c", 2))}
+@pytest.fixture
+async def state(tmp_path):
+    """Of node c, beside a and b."""
+    nodes = {name: f"http://127.0.0.1:{port}" for port, name in enumerate("abc", 1)}
     settings = StorageSettings(name="c", data_dir=str(tmp_path), nodes=nodes)
     async with DataDir(settings) as data:
-        state = NodeState(settings, data, Mock(free_bytes=lambda: 1 << 40))
         data.remember(formed=True, cluster="ours")
-        survivor = replace(state.info(), name="a", url=nodes["a"], rescues=frozenset("x"))
-        peers = Mock(survey=AsyncMock(return_value={"a": survivor}))
-        for phase, taken in (("waiting", set()), ("running", {"x"})):
-            state.report = Report(phase, True, Position(1, 1))
-            await joining.survey(state, peers)
-            assert (data.memory.rescues, data.memory.follows) == (taken, set())
+        yield NodeState(settings, data, Mock(free_bytes=lambda: 1 << 40))
+
+
+def beside_a_survivor(state, **said):
+    report, url = Report("running", True, Position(1, 1)), state.nodes["a"]
+    survivor = replace(state.info(), name="a", url=url, peer_url="http://a", report=report, **said)
+    return Mock(survey=AsyncMock(return_value={"a": survivor}))
+
+
+async def test_a_node_that_starts_during_a_rescue_takes_no_part_in_it(state):
+    peers = beside_a_survivor(state, rescues=frozenset("x"))
+    for phase, taken in (("waiting", set()), ("running", {"x"})):
+        state.report = Report(phase, True, Position(1, 1))
+        await joining.survey(state, peers)
+        assert (state.data.memory.rescues, state.data.memory.follows) == (taken, set())
+
+
+async def test_a_log_that_went_on_in_a_rescue_follows_it_though_the_power_failed_before_the_mark(state):
+    state.report = Report("running", True, Position(1, 5))
+    await joining.survey(state, peers := beside_a_survivor(state, rescues=frozenset("x")))
+    for position, follows in ((Position(1, 5), set()), (Position(2, 6), {"x"})):
+        with pytest.raises(Unavailable, match="waiting for b"):
+            await joining.Joining(state, peers).attempt(joining.Log(position))
+        assert state.info().follows == follows
+
+
+async def test_an_empty_node_asks_again_whether_it_has_a_vote(state):
+    """etcd lists its members before it has read them all from its log."""
+    peers, listed = beside_a_survivor(state), [PeerMember(1, ["http://a"])]
+    peers.call = AsyncMock(side_effect=lambda url, *_: listed if url.endswith("/members") else state.life)
+    state.word, waiting = Word(state.life, frozenset("bc")), joining.Joining(state, peers)
+    with pytest.raises(Unavailable, match="no vote yet"):
+        await waiting.attempt(joining.Log(None))
+    assert startup.may_go_back(3, [Report("running", True, Position(1, 1)), state.report])
+    listed.append(PeerMember(3, [state.settings.etcd_peer_url]))
+    with pytest.raises(Unavailable, match="the ledger may go back"):
+        await waiting.attempt(joining.Log(None))
+
+
+async def test_a_member_that_ran_on_is_dropped_though_its_link_heals_first(state, monkeypatch):
+    others = beside_a_survivor(state).survey.return_value
+    others["b"] = replace(others["a"], name="b", peer_url="http://b", serving=True)
+    members = [EtcdMember(1, [url]) for url in ("http://a", "http://b", state.settings.etcd_peer_url)]
+    monkeypatch.setattr(EtcdAdmin, "members", AsyncMock(return_value=members))
+    monkeypatch.setattr(EtcdAdmin, "remove", remove := AsyncMock())
+    await unheard.drop(state, Mock(), others)
+    remove.assert_awaited_once_with(members[1])
 
 
 async def test_no_rescue_begins_beside_a_member_that_woke_after_the_survey():

@@ -69,6 +69,8 @@ async def survey(state: NodeState, peers: Peers) -> Survey:
 
 
 def _take_part(state: NodeState, rescues: frozenset[str]) -> None:
+    if rescues and not state.data.memory.rescues:
+        state.data.remember(rescued_from=state.report.position if state.report else None)
     state.data.remember(rescues=state.data.memory.rescues | rescues)
 
 
@@ -136,6 +138,9 @@ class Joining:
     async def attempt(self, found: Log) -> Launch:
         """Raise `Unavailable` with what it is waiting for."""
         self._log, self._is_set_aside, self._state.launched_in = found, False, ""
+        memory = self._data.memory
+        if memory.rescues and found.position not in (None, memory.rescued_from):  # It went on, unmarked.
+            self._data.remember(follows=memory.follows | memory.rescues)
         self._say("waiting")
         try:
             others = await survey(self._state, self._peers)
@@ -313,6 +318,8 @@ class Joining:
             raise Unavailable(
                 f"cannot read the ledger, and the others have no majority: {self._log.unreadable}"
             )
+        if self._has_no_vote and any(info.running for info in others.values()):
+            await self._members(others)  # One that has just started lists too few.
         if self._decide(others) == "found":
             return await self._found(others)
         await self._require_own_url(others)
@@ -333,10 +340,7 @@ class Joining:
         # Declared lost: it starts empty, under its old identity, beside a member that has a log.
         if not running:
             raise Unavailable("waiting for a node that has a ledger to start")
-        url = f"{others[min(running)].peer_url}/members"
-        members = [one.member for one in await self._peers.call(url, None, list[PeerMember], TIMEOUT_S)]
-        me = own_member(members, self._peer_url)
-        self._has_no_vote = not me or me.is_learner
+        members = await self._members(others)
         if self._has_no_vote:
             raise Unavailable("it has no vote yet, so the others must make the ledger's majority")
         heard = {info.peer_url for info in others.values()}
@@ -344,6 +348,13 @@ class Joining:
         await self._announce_rescue(others, members)
         await self._set_folder_aside()
         return self._launch(members)
+
+    async def _members(self, others: Survey) -> list[EtcdMember]:
+        url = min(info.peer_url for info in others.values() if info.running) + "/members"
+        members = [one.member for one in await self._peers.call(url, None, list[PeerMember], TIMEOUT_S)]
+        me = own_member(members, self._peer_url)
+        self._has_no_vote = not me or me.is_learner
+        return members
 
     async def _announce_rescue(self, others: Survey, members: list[EtcdMember]) -> None:
         """If its vote can take the ledger back, no member may serve again before the ledger says so.

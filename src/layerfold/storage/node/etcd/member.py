@@ -295,6 +295,8 @@ class Member:
                 self._data.remember(learner=False)
                 state.amend_report(learner=False)
         await self._own.ping()
+        if self._data.memory.rescues - await self._own.marked_rescues():
+            await unheard.drop(state, self._peers, others)
         self._has_joined = True
         return None
 
@@ -389,7 +391,6 @@ class Member:
         cluster = next((info.cluster for info in others.values() if info.formed and info.cluster), "")
         marked, heard = await self._own.marked_rescues(), self._data.memory.rescues
         for rescue_id in sorted(heard - marked):
-            await unheard.drop(self._state, self._peers, others)
             await self._own.mark_rescue(rescue_id)
         cluster = cluster or self._data.memory.cluster
         self._data.remember(

@@ -71,9 +71,10 @@ def decide(me: str, nodes: Collection[str], reports: Mapping[str, Report], lost:
 def may_go_back(size: int, reports: Collection[Report]) -> bool:
     """Whether a write that a majority had can be in none of these nodes' logs.
 
-    A learner passed the barrier, so a majority of the others had all that it ever held.
+    A learner passed the barrier, so a majority of the others had all that it ever held. An empty node
+    that has only found itself unlisted did not.
     """
-    voters = size - sum(report.learner for report in reports)
+    voters = size - sum(one.learner and (bool(one.position) or one.phase == "running") for one in reports)
     logs = sum(bool(report.position) and not report.learner for report in reports)
     return logs + majority(voters) <= voters
 

@@ -28,9 +28,11 @@ async def drop(state: NodeState, peers: Peers, others: Mapping[str, NodeInfo]) -
     """Before the rescued ledger's first write. A firewall can refuse calls too, so it drops one if it can."""
     own, size = EtcdAdmin(peers, state.settings.etcd_client_url), len(state.map.voters)
     members = await own.members()
+    others = {name: info for name, info in others.items() if not info.serving}  # One that serves has run on.
     if not (unheard := _voters(state, others, members)):
         return
-    running = [one for one, look in zip(unheard, await _looks(peers, unheard), strict=True) if look != "down"]
+    looks = await _looks(peers, unheard) if len(unheard) > 1 else ["silent"]
+    running = [one for one, look in zip(unheard, looks, strict=True) if look != "down"]
     voters = sum(not member.is_learner for member in members)
     voting = 1 + sum(info.running and not info.learner for info in others.values())
     if voting < majority(size) or len(running) > (voters >= size):

@@ -1,0 +1,15 @@
+# A power cut before a rescue's mark let the declared disk's log be spliced in
+
+**Found by** a model trying to break the rescue's newest fixes.
+
+**How it showed.** The survivor and an emptied node had elected a leader. The power failed, all three hosts started, and the ledgers then differed with none to decide.
+
+**Cause.** A log followed a rescue only from the mark, but it parts from the old history at the election, some seconds sooner.
+
+**Fix.** A node notes where its log ends when it hears of a rescue. If the log has moved at the next start, it follows that rescue. The member that took no part is now dropped as soon as there is a leader, before the copies are compared, and also if its link has healed meanwhile.
+
+**Test.** `test_a_log_that_went_on_in_a_rescue_follows_it_though_the_power_failed_before_the_mark` and `test_a_member_that_ran_on_is_dropped_though_its_link_heals_first` in `tests/storage/test_unheard.py`.
+
+**Cost.** One more field in a node's memory.
+
+**Tries and wrong guesses.** This gap had been seen on paper and judged to last a second. With a silent host each survey waits for it, so it lasted several.
