@@ -105,7 +105,7 @@ async def run(options, folder):
             new, old = [await centre.scores(ref.version, asked.precision) for ref in refs]
             differences += [(figures, new[m] - old[m]) for m, figures in result.makers.items()]
             verdicts.append((result.verdict, round(np.mean([new[m][0] - old[m][0] for m in MAKERS]), 4)))
-    medians = [round(each.median.loss, 3) for each in curves]
+    medians = [each.median and round(each.median.loss, 3) for each in curves]
     return {
         "curves": summary(points),
         "paired": summary(differences),

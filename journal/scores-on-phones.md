@@ -69,7 +69,7 @@ A publisher that cannot read the last round's file releases no scores, since it 
 `benchmarks/phone_scores.py`, one run of each. `benchmarks/parts.md` has the coverage of the loss.
 
 - Without privacy, top-1 and top-3 were covered in 202 and 196 of 211 points, and in 94 and 90 of 98 comparisons. The curves' mean error was under 0.0001 nats. All 11 verdicts were "better", as the centre found, down to a gain of 0.007 nats. No alarm was raised.
-- The paired differences were 0.0012 nats too low on average, a sixth of their half-width. The centre's own text is a sample, and it computes in float32 where phones use bfloat16 if their processor has it. The cause was not isolated.
+- The paired differences were 0.0012 nats too low on average, a sixth of their half-width. The centre's own text is a sample, and it computes in float32 where phones use bfloat16 if their processor has it. Neither [turned out to matter](bugs/paired-scores-seemed-too-low.md).
 - With ε = 8, all three verdicts were "unclear", for true gains of 0.002 or less. The curves were 0.13 nats too high on average, with half-widths of 1.0. That is too coarse for small makers. Pooling rounds would help, and is sound there because a phone's turns are far apart. It is not built.
 
 Not tested: a real phone, scores under the fault injector (the simulated storms check every round's figures against what counted phones sent), and what a comparison's downloads do to a round of 5,000.

@@ -6,7 +6,7 @@
 
 **Cause.** That maker's weights were cut to between 0.6 and 0.9 for most of the run, which is too little for `status` to name. Few of its phones reach the lower blocks, and those are not like the rest, so it leans there honestly. Those blocks hardly move, but counted fully in its trust. Its loss followed the cut up and down, and stood about 0.15 higher than with no cut.
 
-**Fix.** A lean is multiplied by its block's limit by reach. Where every phone reaches every block, nothing changes. That maker then ends at 4.79 and not 5.06. **The fix is partial:** its loss still rose once by 0.046, in rounds 650 to 750, and by no more than 0.013 after that.
+**Fix.** A lean is multiplied by its block's limit by reach. Where every phone reaches every block, nothing changes. That maker then ends at 4.79 and not 5.06. Its loss still rose once by 0.046, which took [a second fix](leans-that-cancel-had-an-honest-maker-cut.md).
 
 **Test.** `test_a_maker_is_not_cut_for_leaning_on_a_block_that_reach_holds_back`, in `tests/learning/test_makers.py`.
 
