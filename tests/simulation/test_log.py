@@ -64,6 +64,18 @@ async def test_a_dead_aggregators_log_is_replayed_before_the_close(world):
     assert world.history.landed["replay"] == 1
 
 
+@pytest.mark.parametrize("victim", [1, 2])
+@simulated
+async def test_a_log_is_replayed_before_the_close_though_a_survivor_cannot_store(world, victim):
+    servers = await world.start(servers=4, goal=4)
+    for server in servers[1:]:
+        if server is not servers[victim]:
+            server.link.refuses, server.core.load.cannot_store = lambda label: label == "put", "it cannot"
+    await log_some(world, servers[victim])
+    servers[victim].crash()
+    await world.until(lambda: not logs(world), what="the replay")
+
+
 @simulated
 async def test_an_aggregator_that_misses_the_flush_has_its_log_replayed(world):
     leader, slow = await start_firewalled(world, goal=4)

@@ -102,6 +102,10 @@ def logs_to_replay(view: View, owners: Collection[str], me: str, stuck: bool = F
     able = sorted(one for one in view.members if not sealed or one in view.round.reducers) or [
         view.leader or ""
     ]
+    # Not every member knows who is in trouble, so the choice stays, and the leader steps in.
+    troubled = [one for one, beat in view.beats.items() if beat.trouble and view.leader == me]
     return [
-        one for one in owners if (sealed or one not in view.members) and able[int(one, 16) % len(able)] == me
+        one
+        for one in owners
+        if (sealed or one not in view.members) and able[int(one, 16) % len(able)] in (me, *troubled)
     ]
