@@ -196,3 +196,15 @@ async def test_a_download_of_an_old_file_has_idle_s_before_the_cache_may_end_it(
         downloads._files.may_stay = lambda name: False
         await downloads.send(Found("old", [], 1, []), Mock(send=send), AsyncMock())
     assert answers == [True, False]
+
+
+async def test_an_upload_that_waited_at_the_door_is_heard_though_its_phone_has_gone():
+    async def note(request):
+        heard.set()
+        return web.Response()
+
+    heard = asyncio.Event()
+    async with serving(note) as address:
+        ask(address, "PUT /v1/updates/a").close()
+        time.sleep(0.5)
+        await asyncio.wait_for(heard.wait(), 30)

@@ -181,3 +181,21 @@ async def test_a_connection_that_was_reset_still_tells_how_much_had_come():
         connection.on_drained = told.set_result
         connection.abort()
         assert told.done() and told.result() in (1000, 1001)
+
+
+@pytest.mark.asyncio(loop_scope="module")
+async def test_a_whole_body_is_counted_though_its_sender_had_gone_before_its_handler_began(phones):
+    [upload], [server] = await phones.cohort((1,), prefix="gone-"), phones.cluster.aggregators
+    head = f"PUT {upload.path} HTTP/1.0\r\nAuthorization: Bearer {upload.ticket}\r\n"
+    server.pause()
+    try:
+        async with connect(phones) as connection:
+            await connection.send(f"{head}Content-Length: {len(upload.body)}\r\n\r\n".encode() + upload.body)
+        await connection.writer.wait_closed()
+    finally:
+        server.resume()
+
+    async def has_its_receipt():
+        return (answer := await phones.look_up(upload)).status == 200 and answer
+
+    await phones.check_alone_in_its_round(upload, await until(has_its_receipt))

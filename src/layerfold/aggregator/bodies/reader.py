@@ -32,7 +32,10 @@ class BodyStart(NamedTuple):
     def of(cls, request: web.BaseRequest, connection: Connection | None) -> "BodyStart":
         """Takes the connection at once, since the parser would drop what has come if the phone hung up."""
         content, expects = request.content, request.headers.get("Expect", "").lower() == "100-continue"
-        early = [b"".join(iter(content.read_nowait, b"")) + connection.take_over() if connection else b""]
+        if connection:
+            early = [b"".join(iter(content.read_nowait, b"")) + connection.take_over()]
+        else:
+            early = [b"".join(content._buffer)]  # Reading would raise the connection's loss.
         return cls(
             request.content_length, expects, early.pop, content.feed_eof, not (connection or content.is_eof())
         )
@@ -42,12 +45,13 @@ class BodyReader:
     def __init__(
         self,
         start: BodyStart,
-        connection: Connection,
+        connection: Connection | None,
         idle_s: float,
         upload: Coming,
         is_wanted: Callable[[], bool],
         on_last_byte: Callable[[], None],
     ) -> None:
+        """With no connection, the whole body must be in `start`."""
         self.upload, self._on_last_byte, upload.has_reader = upload, on_last_byte, True
         self._connection, self._idle_s, self._is_wanted = connection, idle_s, is_wanted
         self._awaits_continue = start.awaits_continue
@@ -61,15 +65,16 @@ class BodyReader:
 
         If the body cannot be finished, this raises once it has given out every byte that came.
         """
-        if self._awaits_continue:
+        if self._awaits_continue and self._connection:
             self._awaits_continue, self._heard_s = False, now_s()
             self._connection.write(b"HTTP/1.1 100 Continue\r\n\r\n")
         count = min(len(space), len(self._early))
         space[:count], self._early = self._early[:count], self._early[count:] or memoryview(b"")
         heard_s = now_s()
         if count < len(space):
+            assert self._connection
             if not count:
-                self._require_alive()
+                self._require_alive(self._connection)
             left_s = self._idle_s if count else self._heard_s + self._idle_s - now_s()
             wait_s = min(patience_s, self._idle_s / 3, max(left_s, self._idle_s / 30))
             following_bytes = self._unread_bytes - len(space)
@@ -87,13 +92,13 @@ class BodyReader:
             self._on_last_byte()
         return count
 
-    def _require_alive(self) -> None:
+    def _require_alive(self, connection: Connection) -> None:
         if self._is_wanted():
             self._wanted_s = now_s()
         # A phone that is about to finish may do so, and can then read its answer. A trickle ends here.
         if now_s() - self._wanted_s > self._idle_s:
             raise Refusal(Reason.ROUND_CLOSING, "the round closed while the body was arriving", 0)
-        if self._connection.has_ended and self._connection.was_stopped:
+        if connection.has_ended and connection.was_stopped:
             raise Refusal(Reason.IN_PROGRESS, "this upload fell silent, and the phone has asked again since")
-        if self._connection.has_ended:
+        if connection.has_ended:
             raise Refusal(Reason.SHORT_BODY, "the body ended before its Content-Length")

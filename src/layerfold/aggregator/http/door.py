@@ -176,7 +176,8 @@ class Door:
             await asyncio.sleep(0)
 
     def _welcome(self, connection: Connection, waited_s: float) -> None:
-        if waited_s > _LONG_WAIT_S:
+        # An upload that is whole counts, even if nobody waits for its receipt.
+        if waited_s > _LONG_WAIT_S and not connection.held.startswith((b"PUT ", b"PATCH ")):
             connection.read()  # which finds out if the phone has gone
         if not connection.is_closing():
             connection.attach(self._make_protocol())

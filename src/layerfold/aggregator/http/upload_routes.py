@@ -36,14 +36,7 @@ _RATE_WINDOW_S = 10.0
 _BODIES_A_WINDOW = 10
 _TLS_RECORD_BYTES = 16 << 10
 """OpenSSL may hold the start of one."""
-_SETBACKS = (
-    Reason.UNAVAILABLE,
-    Reason.BEHIND,
-    Reason.DRAINING,
-    Reason.IN_PROGRESS,
-    Reason.RATE_LIMITED,
-    Reason.SHORT_BODY,
-)
+_SETBACKS = (Reason.UNAVAILABLE, Reason.BEHIND, Reason.DRAINING, Reason.IN_PROGRESS, Reason.RATE_LIMITED)
 """An upload that is told one of these unread keeps its place in a close. `overloaded` gives it none."""
 
 
@@ -175,13 +168,13 @@ class UploadRoutes:
 
         @contextlib.asynccontextmanager
         async def take_body() -> AsyncIterator[memoryview]:
-            if connection is None or connection.is_closing():
+            if start.was_cut or (connection and connection.is_closing()):
                 raise Refusal(Reason.SHORT_BODY, "the connection has ended")
             is_wanted = functools.partial(self._uploads.is_wanted, ticket)
             on_last_byte = functools.partial(self._uploads.note_whole, ticket, upload)
             idle_s = self._aggregator.settings.idle_s
             async with contextlib.AsyncExitStack() as stack:
-                with self._arrivals.arriving(key, connection):
+                with self._arrivals.arriving(key, connection) if connection else contextlib.nullcontext():
                     reader = BodyReader(start, connection, idle_s, upload, is_wanted, on_last_byte)
                     receiving = self._bodies.receive(reader, key, offset_bytes, total_bytes)
                     body = await stack.enter_async_context(receiving)
