@@ -7,6 +7,7 @@
 **Cause.** A close waited only for the phones that a fenced aggregator's last beat named.
 
 **Fix.** It also waits its 2 × `flush_s` while fewer phones are counted than were invited, unless that aggregator had said that it was done with the round. That covers bodies that lay unread in its sockets too.
+A model trying to break this found that with `fence_after_s` over `flush_s` the seal came before the fence, and so before that wait began. A close now gives a member that has not finished at least the time to be fenced.
 
 **Test.** `tests/simulation/test_arrived.py`: `test_a_phone_whose_aggregator_died_before_a_beat_could_tell_of_it_may_send_again`.
 

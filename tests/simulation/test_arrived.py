@@ -174,9 +174,12 @@ async def test_a_phone_whose_aggregator_is_fenced_in_the_close_may_send_again(wo
     assert (await world.published(1, within_s=10)).round.phones == 2
 
 
+@pytest.mark.parametrize("fence_after_s", [2.5, 8])
 @simulated
-async def test_a_phone_whose_aggregator_died_before_a_beat_could_tell_of_it_may_send_again(world):
-    leader, other = await world.start(goal=1)
+async def test_a_phone_whose_aggregator_died_before_a_beat_could_tell_of_it_may_send_again(
+    world, fence_after_s
+):
+    leader, other = await world.start(goal=1, aggregator={"fence_after_s": fence_after_s})
     for phone in ("arrived", "another"):
         assert isinstance(await leader.check_in(phone), Invitation)
     await asyncio.sleep(2)
@@ -185,7 +188,7 @@ async def test_a_phone_whose_aggregator_died_before_a_beat_could_tell_of_it_may_
     await asyncio.sleep(0.1)
     other.crash()
     await close_round(world, leader)
-    await asyncio.sleep(9)
+    await asyncio.sleep(6.5 + fence_after_s)
     assert isinstance(await leader.upload(update), Receipt)
     assert (await world.published(1, within_s=5)).round.phones == 2
 

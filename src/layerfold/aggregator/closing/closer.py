@@ -109,7 +109,8 @@ class Closer:
             self._reducer = self._shares = None
         if view.round.phase == "closing":
             quiet_s = self._quiet.unchanged_s(book.number, view.sequences)
-            if not (leads and rules.may_seal(view, quiet_s, self._flush_s)):
+            fenced_in_s = self._settings.fence_after_s + _POLLS_A_GAP * self._settings.poll_s
+            if not (leads and rules.may_seal(view, quiet_s, self._flush_s, fenced_in_s)):
                 return leads and await self._plan(state)
             reducers = view.reducers or plan.reducers(view, book)
             unsettled = tuple(sorted(rules.unflushed(view)))

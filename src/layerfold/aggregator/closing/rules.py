@@ -45,10 +45,14 @@ def unflushed(view: View) -> list[str]:
     return [one for one, beat in view.beats.items() if not (beat.round == view.round.number and beat.flushed)]
 
 
-def may_seal(view: View, quiet_s: float, flush_s: float) -> bool:
-    """`quiet_s` is the time since the round began to close, or since a commit last landed in it."""
+def may_seal(view: View, quiet_s: float, flush_s: float, fenced_in_s: float) -> bool:
+    """`quiet_s` is the time since the round began to close, or since a commit last landed in it.
+
+    The wait for a silent member's phones begins only at its fence, so the seal must not come before that.
+    """
     commits_s = [view.beats[member].commit_s for member in unflushed(view)]
-    return not commits_s or quiet_s >= flush_s + min(_LONGEST_FLUSH_S, _COMMITS_A_FLUSH * max(commits_s))
+    more_s = max(_COMMITS_A_FLUSH * max(commits_s, default=0.0), fenced_in_s - flush_s)
+    return not commits_s or quiet_s >= flush_s + min(_LONGEST_FLUSH_S, more_s)
 
 
 def patience_s(largest_values: int, flush_s: float) -> float:
