@@ -6,8 +6,8 @@
 
 **Cause.** A comparison had just been limited to half of the round's time left, which was none.
 
-**Fix.** It has 10 s in that case.
+**Fix.** Each download has 10 s in that case, and scoring has no limit, as in 0.3.0. At first the 10 s were for everything, and a second tester found that a phone which needs 6 s for a version still compared nothing.
 
 **Test.** `tests/client/test_comparing_late.py`.
 
-**Cost.** None.
+**Cost.** Such a round closes once a layer has its quorum, so a phone that compares may miss it.
