@@ -2,7 +2,7 @@
 
 **Found by** a model trying to break the rescue's newest fixes.
 
-**How it showed.** By the manual's steps, `declare-lost` said that the ledger had not gone back. `latest` fell from 3 to 0, and versions 2 and 3 were published again. With one emptied node the rescue hung instead. Neither fix had been released.
+**How it showed.** By the manual's steps, `declare-lost` said that the ledger had not gone back. `latest` fell from 3 to 0, and versions 2 and 3 were published again. That took no fault in one rescue of four, and no race at all if the survivor had missed a `nodes replace`. With one emptied node the rescue hung instead. Neither fix had been released.
 
 **Cause.** [One fix](rescue-after-a-ledger-node-was-replaced.md) made an empty node call itself a learner if the survivor's etcd did not list it. etcd answers that call before it has read its members from its log, and the node never asked again. The other fix, made at the same time, left learners out of the count that decides whether a ledger may go back, since a learner has passed the barrier. This one had not.
 
