@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 from aiohttp import web
-from aiohttp.test_utils import TestServer
+from aiohttp.test_utils import RawTestServer, TestServer
 
 from layerfold.operator.client import OperatorClient
 
@@ -41,3 +41,14 @@ async def test_a_command_goes_to_a_ready_aggregator_first(states, asked):
         for server in servers:
             await server.close()
     assert paused == [asked]
+
+
+async def test_a_large_rounds_receipts_may_take_longer_than_another_answer():
+    async def slowly(request):
+        await asyncio.sleep(1.5)
+        return web.json_response([])
+
+    async with RawTestServer(slowly) as server:
+        assert (
+            await OperatorClient([str(server.make_url(""))], "", patience_s=0, timeout_s=1).receipts(1) == []
+        )

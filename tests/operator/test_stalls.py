@@ -193,6 +193,23 @@ async def most_storage_nodes_down(case):
     await case.start(down)
 
 
+@cause("most storage nodes are down", **THREE, ledger_nodes=3, aggregator_settings={})
+async def most_storage_nodes_die_beside_two_idle_aggregators(case):
+    await (other := case.cluster.add_aggregator()).start()
+    await other.ready()
+    await case.kill(down := case.cluster.storage[1:])
+    status = await case.cli.json("status")
+    assert status["stalled"] and "most storage nodes are down" in status["waiting_for"]
+    assert not any("cannot reach" in each for each in status["warnings"])
+    await case.status_says("most storage nodes are down")
+    await until(lambda: is_stalled_by_its_own_word(case.cluster))
+    await case.start(down)
+
+
+async def is_stalled_by_its_own_word(cluster):
+    return (await cluster.status()).stalled
+
+
 @cause("Too few storage nodes", "`cannot write`", **THREE)
 async def disks_that_cannot_write(case):
     def limit_files(most_bytes):

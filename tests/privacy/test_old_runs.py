@@ -15,7 +15,9 @@ def history(kinds):
         if kind != "-" or spent:
             rho, since = (rho, None) if kind == "-" else (rho + (since is None), since or version)
             listed = () if kind == "n" else None
-            spent = Spending(epsilon=1, delta=1e-7, rho=rho, private_since=since, unprotected=listed)
+            period = since and SimpleNamespace(first_version=since)
+            done = {"period": period, "rounds": version - since + 1} if since else {}
+            spent = Spending(epsilon=1, delta=1e-7, rho=rho, private_since=since, unprotected=listed, **done)
         manifests.append(SimpleNamespace(version=version, privacy=spent, is_private=kind != "-"))
     return manifests
 
@@ -40,3 +42,10 @@ async def test_exactly_the_plain_rounds_stay_listed_and_a_lost_manifest_unlists_
 async def test_a_long_history_takes_few_reads():
     kinds, reads = "-" * 3000 + "p" * 3000 + "-" * 3000 + "p" * 3000 + "n" * 3000, []
     assert len(await listed(history(kinds), 12_000, reads)) == 6000 and len(reads) < 60
+
+
+async def test_the_rounds_that_a_restore_skipped_stay_listed():
+    manifests = history("pppp-")
+    for manifest in manifests[3:]:
+        manifest.version += 10
+    assert await listed(manifests, 15, []) == [*range(3, 13), 15]

@@ -59,7 +59,9 @@ async def test_one_aggregator_that_is_cut_off_does_not_say_that_rounds_have_stop
     second.crash()
     await asyncio.sleep(40)
     alone = await status_of(first)
-    assert alone.stalled and "Mend the network to b, c" in alone.waiting_for
+    assert (
+        alone.stalled and "though the ledger has its majority. Mend the network to b, c" in alone.waiting_for
+    )
 
 
 @simulated
@@ -75,8 +77,9 @@ async def test_nodes_that_have_just_died_are_not_said_to_be_reached_by_others(wo
     assert not any("others can" in each for status in statuses for each in status.warnings)
 
 
+@pytest.mark.parametrize("twins_address", ["there", "aggregator-0"])
 @simulated
-async def test_a_lost_aggregator_is_missed_though_another_has_its_name(world):
+async def test_a_lost_aggregator_is_missed_though_another_has_its_name(world, twins_address):
     def started(address):
         server = world.new_server(0)
         server.link.listen = lambda name, answer: listen(server, name, answer, address)
@@ -85,9 +88,9 @@ async def test_a_lost_aggregator_is_missed_though_another_has_its_name(world):
     async def listen(server, name, answer, address):
         return replace(await type(server.link).listen(server.link, address, answer), name=name)
 
-    [first], second = await world.start(servers=1), started("there")
+    [first], second = await world.start(servers=1), started(twins_address)
     await asyncio.sleep(5)
-    assert "2 aggregators are named aggregator-0" in (await status_of(first)).warnings[0]
+    assert "Several aggregators are named aggregator-0" in " ".join((await status_of(first)).warnings)
     second.crash()
     await asyncio.sleep(20)
     assert [one.name for one in (await status_of(first)).absent] == ["aggregator-0"]

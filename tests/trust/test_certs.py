@@ -280,6 +280,11 @@ def test_a_folder_of_release_0_1_0_gets_a_seal_key_and_one_that_lost_its_key_get
     for path in paths:
         path.write_text(tomli_w.dumps({key: value for key, value in toml(path).items() if key != "seal_key"}))
     certs(tmp_path)
+    assert not contents(tmp_path, "seal.key"), "the key may be given on the command line"
+    (tmp_path / "applied.toml").unlink()
+    for path in paths:
+        path.write_text(tomli_w.dumps({key: value for key, value in toml(path).items() if key != "seal_key"}))
+    certs(tmp_path)
     assert len(keys := list(contents(tmp_path, "seal.key").values())) == 3 and len(set(keys)) == 1
     assert [toml(path)["seal_key"] for path in paths] == ["seal.key"] * 2
 

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import time
+from collections import Counter
 from collections.abc import Iterable
 
 from layerfold.aggregator.state.view import View
@@ -16,35 +17,35 @@ KEYS = under(records.ABSENT, limit=100)
 _REMEMBERED_S = 7 * 86_400
 
 
-def _addresses(name: str, view: View, incarnations: Iterable[str]) -> int:
-    members = (view.members[one] for one in incarnations)
-    return len({member.address for member in members if member.name == name})
-
-
-def of(name: str, why: str, view: View | None, incarnations: Iterable[str]) -> Absence:
-    """`view` is from before those incarnations went.
-
-    One that restarts is listed twice for a moment, perhaps at two addresses. Only twins ran at the same time.
-    """
-    if view is None:
-        return Absence(name, time.time(), why)
+def _twins(view: View, incarnation: str) -> int:
+    """How many of its name ran beside it, itself included. One that restarts is listed twice for a moment."""
 
     def ran_after(one: str, other: str) -> bool:
         """A view may lack beats."""
         return (view.revision_of(records.BEAT + one) or math.inf) >= view.revision_of(records.MEMBER + other)
 
-    own = view.members.keys() & set(incarnations)
-    together = (one for one in view.members if any(ran_after(one, it) and ran_after(it, one) for it in own))
-    return Absence(name, time.time(), why, max(1, _addresses(name, view, together)))
+    named = (one for one, member in view.members.items() if member.name == view.members[incarnation].name)
+    return sum(ran_after(one, incarnation) and ran_after(incarnation, one) for one in named)
+
+
+def of(name: str, why: str, view: View | None, incarnations: Iterable[str]) -> Absence:
+    """`view` is from before those incarnations went."""
+    among = [_twins(view, one) for one in incarnations if one in view.members] if view else []
+    return Absence(name, time.time(), why, max([1, *among]))
+
+
+def shared_names(view: View) -> list[str]:
+    """Unless `view` is whole, one that has just restarted may be among them."""
+    return sorted({member.name for one, member in view.members.items() if _twins(view, one) > 1})
 
 
 def current(snapshot: Snapshot, view: View, date_s: float) -> list[Absence]:
     """A record stays when its aggregator returns, and is overwritten when it goes again."""
+    present = Counter(member.name for member in view.members.values())
     return [
         absence
         for absence in snapshot.decoded_under(records.ABSENT, Absence).values()
-        if _addresses(absence.name, view, view.members) < absence.among
-        and date_s - absence.since < _REMEMBERED_S
+        if present[absence.name] < absence.among and date_s - absence.since < _REMEMBERED_S
     ]
 
 

@@ -29,6 +29,8 @@ T = TypeVar("T")
 _HEAD_START_S = 0.5
 _CHOICE_S = 3.0
 _ATTEMPTS = 50
+_RECEIPTS_TIMEOUTS = 8
+"""A server reads all of a round's receipts before it answers."""
 
 
 class Pins(TypedDict, total=False):
@@ -220,7 +222,8 @@ class OperatorClient:
     ) -> bytes:
         headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json", **more}
         body = None if message is None else msgspec.json.encode(message)
-        timeout = aiohttp.ClientTimeout(total=3600, connect=self._timeout_s, sock_read=self._timeout_s)
+        silence_s = self._timeout_s * (_RECEIPTS_TIMEOUTS if path.startswith("/v1/receipts/") else 1)
+        timeout = aiohttp.ClientTimeout(total=3600, connect=self._timeout_s, sock_read=silence_s)
         async with aiohttp.ClientSession(
             headers=headers, timeout=timeout, request_class=ProxiedRequest
         ) as session:

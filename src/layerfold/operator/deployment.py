@@ -156,8 +156,10 @@ def _seal_key(folder: Path, hosts: Hosts) -> Path | None:
     copies = [path for place in places if (path := place / seal.FILE_NAME).exists()]
     if not copies:
         # Release 0.1.0 wrote aggregators' settings, but had no seal key.
+        is_newer = (folder / _APPLIED_FILE).exists()
         has_one = any(
-            "seal_key" in config.read_toml(path) for path in folder.glob(f"hosts/*/{_AGGREGATOR_FILE}")
+            is_newer or "seal_key" in config.read_toml(path)
+            for path in folder.glob(f"hosts/*/{_AGGREGATOR_FILE}")
         )
         return None if has_one else seal.create_if_absent(places[0] / seal.FILE_NAME)
     if others := [one for one in copies if seal.load(one).fingerprint != seal.load(copies[0]).fingerprint]:

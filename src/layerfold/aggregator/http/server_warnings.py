@@ -1,7 +1,6 @@
 """Names each server that is gone or unwell, and what helps. No I/O."""
 
 import statistics
-from collections import Counter
 from collections.abc import Iterator, Sequence
 
 from layerfold.protocol.operator import Absence, AggregatorHealth, NodeHealth
@@ -30,12 +29,6 @@ def warnings(
         f"If it is gone for good, run `layerfold nodes forget {one.name}`."
         for one in absent
     ]
-    named = Counter(name for name, _ in {(one.name, one.peer_address) for one in aggregators})
-    found += [
-        f"{count} aggregators are named {name}, so they cannot be told apart. Give each its own `name`."
-        for name, count in named.items()
-        if count > 1
-    ]
     if cut_off:
         found.append(outage.one_misses(cut_off, outage.unreached(storage)))
     for node in storage:
@@ -60,6 +53,10 @@ def warnings(
     elif {"both", "ledger"} <= {node.holds for node in storage}:
         found.append("The ledger is half moved. Run `layerfold nodes move-ledger` again to finish.")
     return [*found, *_cut_off(aggregators), *_wrong_clocks(aggregators, storage)]
+
+
+def shared(names: Sequence[str]) -> list[str]:
+    return [f"Several aggregators are named {name}. Give each its own `name`." for name in names]
 
 
 def _cut_off(aggregators: Sequence[AggregatorHealth]) -> Iterator[str]:

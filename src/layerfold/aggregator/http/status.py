@@ -144,6 +144,7 @@ class Reporter:
             waiting_for=obstacle or diagnosis.waiting_for(view, book, invited, now_s()),
             stalled=bool(obstacle) or diagnosis.is_stalled(view, book, now_s()),
             warnings=server_warnings.warnings(members, absent, storage, name if is_cut_off else None)
+            + server_warnings.shared(absences.shared_names(view))
             + distrust
             + ([useless] if useless else [])
             + diagnosis.warnings(layers, history[-_WARNING_HISTORY:])
