@@ -9,7 +9,7 @@ ON_ITS_WAY_S = 1.0
 LOGGED_WITHIN_S = 0.25
 # After one of these the close waits for the phone, for this many times `flush_s` at least.
 GIVEN_UP, WAITS_IN_FLUSHES = ("unavailable", "behind", "draining", "in_progress", "rate_limited"), 4
-OF_THE_PHONE = ("maker_full", "key_revoked")
+REJOINED_WITHIN_S = 15
 
 
 def reason(event):
@@ -39,18 +39,31 @@ def had_arrived(event, closing_at):
     return is_certain or event["at"] + ON_ITS_WAY_S < closing_at
 
 
-def was_out(history, server, first, last, flush_s):
-    """The server was out of the cluster at some time between those, or frozen past the close's patience."""
+def upsets_of(history, server):
     host = urlsplit(server).hostname
-    upsets = sorted((e["at"], e["what"]) for e in history.ops["upset"] if e["host"] == host)
-    before = [what for at, what in upsets if at <= first]
-    after = [(at, what) for at, what in upsets if at > first]
-    # One that joins again had been fenced, and if no log says when, it may have been at any time.
-    is_out = before[-1:] != ["joined"] or any(at < last + 1 or what == "joined" for at, what in after[:1])
-    return is_out or any(
+    return sorted((e["at"], e["what"]) for e in history.ops["upset"] if e["host"] == host)
+
+
+def was_lost(history, server, first, last, flush_s):
+    """The server left the cluster between those times, or was frozen past the close's patience."""
+    return any(first < at < last + 1 for at, _ in upsets_of(history, server)) or any(
         server in e["servers"] and e["start"] < last and e["end"] > max(first, e["start"] + flush_s / 2)
         for e in history.ops["frozen"]
     )
+
+
+def could_not_keep_its_place(history, answer, refusal, others):
+    """For a body that was given up: its server was no member then, or its resend met a revoked key."""
+    upsets = upsets_of(history, answer["server"])
+    before = [what for at, what in upsets if at <= answer["start"]]
+    after = [(at, what) for at, what in upsets if at > answer["start"]]
+    # A fence whose answer was lost is in no log, and shows only when the server joins again.
+    rejoined = any(what == "joined" and at < refusal["end"] + REJOINED_WITHIN_S for at, what in after[:1])
+    is_revoked = any(
+        reason(one) == "key_revoked" and answer["start"] < one["end"] and one["start"] < refusal["end"]
+        for one in others
+    )
+    return before[-1:] != ["joined"] or rejoined or is_revoked
 
 
 def refusal_of(event, closing, answers):
@@ -80,9 +93,10 @@ def check_arrivals(history, report):
             continue
         report.seen["bodies waiting at a close"] += closing["at"] < answer["end"]
         report.seen["whole bodies given up"] += reason(answer) in GIVEN_UP
-        if phone_of(answer) in counted or any(reason(one) in OF_THE_PHONE for one in others):
+        if phone_of(answer) in counted or any(reason(one) == "maker_full" for one in others):
             continue
         if refusal := refusal_of(event, closing, others):
-            excused = was_out(history, answer["server"], answer["start"], refusal["end"], closing["flush_s"])
+            excused = was_lost(history, answer["server"], answer["start"], refusal["end"], closing["flush_s"])
+            excused |= refusal is not answer and could_not_keep_its_place(history, answer, refusal, others)
             report.seen["bodies lost with their server"] += excused
             report.require(excused, "arrived", "closing began at", closing["at"], "after", event)

@@ -62,9 +62,11 @@ def _phone(ticket: Ticket) -> str:
     return phone_key(ticket.maker, ticket.phone)
 
 
-def _attempt() -> int:
-    """Each request has a task of its own. Keeping that would keep its body."""
-    return id(asyncio.current_task())
+def _attempt() -> str:
+    """Each request has a task of its own, and no two tasks get one name."""
+    task = asyncio.current_task()
+    assert task
+    return task.get_name()
 
 
 def _stale(ticket: Ticket) -> Refusal:
