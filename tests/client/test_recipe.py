@@ -63,9 +63,9 @@ def test_a_stored_recipe_no_longer_asks_for_int8():
 async def test_importance_is_asked_for_in_a_way_that_older_phones_pass_over(
     start_cluster, tiny_settings, tiny_checkpoint
 ):
-    cluster = await start_cluster(replace(tiny_settings, goal=1, quorum=1, max_maker_share=1))
-    for number, usual in (1, ()), (2, (0, 1)):
-        token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject=f"p{number}")
+    cluster = await start_cluster(replace(tiny_settings, goal=5, quorum=5, max_maker_share=1))
+    for phone, (number, usual) in enumerate([(1, ())] * 5 + [(2, (0, 1))]):
+        token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject=f"p{phone}")
         async with Client(cluster.urls, token) as client, asyncio.timeout(60):
             while getattr(invitation := await client.check_in(Profile(9)), "round", 0) < number:
                 await asyncio.sleep(0.05)

@@ -2,8 +2,11 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from tests.learning.test_makers import ANY, Crowd
+from benchmarks.admission_model import Cluster, Fleet, play
+from tests.learning.test_makers import ANY, THIN, WANTED, Crowd, Story
+from tests.simulation.test_recall import QUICK
 
 
 @pytest.mark.xfail(reason="a push of 0.3% of the clip looks like honest text", strict=True)
@@ -32,3 +35,19 @@ def test_a_maker_that_pushes_to_and_fro_is_named():
         deltas[:20] += 0.3 * sign * push
         server.close([server.count(f"m{i // 20}", ANY, 1, {0: each}) for i, each in enumerate(deltas)])
     assert [concern.maker for concern in server.policy.concerns()] == ["m0"]
+
+
+@pytest.mark.xfail(reason="rare phones are recalled only once they have come by themselves")
+def test_one_phone_in_a_thousand_keeps_the_low_layers_fed_from_the_third_round():
+    cluster = Cluster(replace(QUICK, goal=150, quorum=4), servers=2)
+    cluster.slowness = 0.03
+    fleet = [Fleet(cluster, 20_000, rare=0.001)]
+    play(cluster, fleet, 2)
+    assert not any(one.starved for one in play(cluster, fleet, 60))
+
+
+@pytest.mark.xfail(reason="the clip is a multiple of a median, however few phones that is of", strict=True)
+def test_a_published_clip_does_not_show_one_phones_norm():
+    story = Story()
+    story.round(1, times=0.7, thin_makers=0)
+    assert story.server.policy.clip(THIN) != pytest.approx(3 * 0.7 * np.linalg.norm(WANTED), rel=1e-4)

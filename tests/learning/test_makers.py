@@ -203,8 +203,8 @@ def test_by_default_a_makers_phones_are_told_its_own_usual_norms():
     story.round(15, times=2)
     state, settings, usual = story.server.state, story.server.settings, np.linalg.norm(WANTED)
     policy = Policy(state, LAYOUT, settings)
-    assert policy.usual_norms("odd") == pytest.approx((2 * usual, 0, 0), rel=0.01)
-    assert policy.usual_norms("honest-0") == pytest.approx((usual,) * 3, rel=0.01)
+    assert policy.usual_norms("odd") == pytest.approx((2 * usual, usual, usual), rel=0.05)
+    assert policy.usual_norms("honest-0") == pytest.approx((usual,) * 3, rel=0.05)
     off = replace(settings, recipe=replace(settings.recipe, importance=False))
     assert policy.usual_norms("new") == Policy(state, LAYOUT, off).usual_norms("odd") == ()
 
@@ -222,3 +222,11 @@ def test_a_maker_that_pushes_faintly_for_long_is_named_until_it_has_stopped():
     assert [concern.maker for concern in crowd.server.policy.concerns()] == ["m0"]
     crowd.play(60)
     assert crowd.server.policy.concerns() == []
+
+
+@pytest.mark.parametrize("thin_makers", [0, 8])
+def test_no_invitation_shows_the_norm_of_a_few_phones(thin_makers):
+    story = Story()
+    story.round(4, times=2, thin_makers=thin_makers)
+    others = np.linalg.norm(WANTED) if thin_makers else 0
+    assert story.server.policy.usual_norms("odd")[THIN] == pytest.approx(others, rel=0.05)

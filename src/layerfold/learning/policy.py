@@ -56,11 +56,9 @@ class Policy:
         self._weight_per_example = min(max(WEIGHT_PER_EXAMPLE, least), MAX_WEIGHT / self._max_examples)
         self._factors = weighting.factors(state.coverage, by_device=learning.weights == "device")
         self._credits = votes.credits(state.makers, state.median_norms)
-        self._usual_norms = {
-            name: tuple(float(f"{norm:.3g}") for norm in maker.norms)
-            for name, maker in state.makers.items()
-            if settings.recipe.importance
-        }
+        self._usual_norms = votes.shown_norms(
+            state.makers if settings.recipe.importance else {}, state.median_norms
+        )
         self._meters = {
             index: Meter(layout.layers[index], pace.probe)
             for index, pace in self._paces.items()

@@ -37,6 +37,10 @@ CHANCE_PHONES = 4.0
 LEAST_CREDIT = 1e-4
 NAMED_CREDIT = 0.25
 """A maker with less credit is named in `status`."""
+SHOWN_PHONES, SHOWN_MAKERS = 5, 3
+"""Phones are shown only a median of so many. One phone's norms would let them test a guess at its text."""
+SHOWN_STEPS = 8
+"""To a doubling. A median's own noise must blur these, or each maker would keep a bias of its own."""
 
 
 class Maker(Struct, frozen=True):
@@ -56,6 +60,8 @@ class Maker(Struct, frozen=True):
     lean_variances: list[float] = []
     habits: tuple[float, float, float] = (0.0, 0.0, 0.0)
     """See `leans.habits`. These only name a maker, and never cut it."""
+    norm_phones: list[int] = []
+    """How many phones each of `norms` is the median of. Empty up to release 0.3.0."""
 
 
 class Concern(Struct, frozen=True):
@@ -71,7 +77,7 @@ def observe(
     zeros, ones = [0.0] * cohort.layer_count, [1.0] * cohort.layer_count
     makers = {name: replace(old, reaching=[MEMORY * n for n in old.reaching]) for name, old in known.items()}
     norms, reaching = cohort.median_norms(), cohort.by_maker_and_reach().cumsum(axis=1)
-    excess = _excess(cohort)
+    excess, senders = _excess(cohort), cohort.by_maker_and_layer((cohort.norm > 0).astype(np.int64))
     for index, name in enumerate(cohort.makers):
         old = makers.get(name) or Maker(0, 0.0, zeros, zeros, ones)
         owed = np.array(old.credits) / np.maximum(excess[index] / MAX_EXCESS, 1 / MAX_RISE)
@@ -81,6 +87,7 @@ def observe(
             norms=np.where(norms[index] > 0, norms[index], old.norms).tolist(),
             reaching=(reaching[index] + old.reaching).tolist(),
             credits=np.clip(owed, LEAST_CREDIT, 1).tolist(),
+            norm_phones=np.where(norms[index] > 0, senders[index], old.norm_phones or 0).astype(int).tolist(),
         )
     earlier = {name: known.get(name, maker) for name, maker in makers.items()}
     before = _leans(earlier)
@@ -160,6 +167,20 @@ def usual_norms(
     earlier, voted = (_voted_norms(makers, len(old), max(old) or guess) for makers in (before, now))
     least = np.minimum(earlier, np.divide(old, MAX_FALL)) * (voted > 0)
     return list(map(_slowly, old, np.maximum(voted, least).tolist()))
+
+
+def shown_norms(makers: Mapping[str, Maker], usual: Sequence[float]) -> dict[str, tuple[float, ...]]:
+    """Each maker's own norms, roughly. Where it had few phones, the usual ones, which the clips show too."""
+    shared = np.multiply(usual, sum(np.greater(each.norms, 0) for each in makers.values()) >= SHOWN_MAKERS)
+
+    def rough(norm: float) -> float:
+        return norm and float(f"{2 ** (round(SHOWN_STEPS * math.log2(norm)) / SHOWN_STEPS):.3g}")
+
+    def shown(maker: Maker) -> list[float]:
+        is_own = np.greater_equal(maker.norm_phones or 0, SHOWN_PHONES) & np.greater(maker.norms, 0)
+        return list(np.where(is_own, maker.norms, shared).tolist())
+
+    return {name: tuple(map(rough, shown(maker))) for name, maker in makers.items()}
 
 
 def without_stale_norms(makers: Mapping[str, Maker], coverage: Mapping[str, Coverage]) -> dict[str, Maker]:
