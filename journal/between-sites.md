@@ -121,7 +121,7 @@ mostly the kernel's TCP. The cipher is 6% of a profile of the whole benchmark.
 A ledger call with TLS costs the client 2.5 ms against 2.3, and five etcd members 12.3 against 10.0 (a busy machine). Connections are kept, so
 there was little to gain, and it was left on aiohttp.
 
-One start of five nodes in that benchmark never became ready, and its logs were not kept. Over 400 further starts did not repeat it.
+One start of five nodes in that benchmark never became ready, and its logs were not kept. Over 400 further starts did not repeat it. Nor did 76 more after [the start-up rule](start-up-rule.md) was mended, on loopback.
 
 ## Downloads crowded out commits
 

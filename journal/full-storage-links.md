@@ -64,6 +64,17 @@ second run it was mostly out of reach for about 50 s, and then recovered by itse
 32 aggregators on storage links of 500 Mbit/s, with the ledger's own traffic weighing ten times too much. Giving etcd's ports priority on the
 link should end it, and was not tried.
 
+With [pieces](coded-storage.md), the pacer and confirmed reads, it was run again on four busy cores, once each. Every run verified, had receipts in each 10 s after the first, and had no rejoin and no aggregator's warning.
+
+| `scaling.py 32 --set give_up_s=60` | Round, s | Each node's longest spell with no answer from its own member, s |
+|---|---|---|
+| `--storage-mbit 50` | 247 | Not recorded |
+| `--storage-mbit 25 --phones-each 50` | 199 | 3, 9, 13, 121 and over 125 |
+| The same, with the pacer's floor at 25 kB/s | 217 | 5, 15, 39, 43 and 86 |
+
+So the ledger as a whole went on answering, but **single members are still starved**, and their nodes are not ready meanwhile. We guessed that the floor was the cause, since 32 connections at 250 kB/s are more than such a link carries.
+A tenth of it did not end the spells, and was not kept.
+
 ## Giving up too soon
 
 An aggregator retires when a commit has been failing for `give_up_s`. One early failure started that clock. A later try could then

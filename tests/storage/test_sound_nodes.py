@@ -11,11 +11,12 @@ from pathlib import Path
 from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
+from msgspec.structs import replace
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.protocol.records import StorageMap
-from layerfold.storage import membership
+from layerfold.storage import gateway, membership
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.interfaces import Transaction, under
 from layerfold.storage.messages import Position, Report
@@ -265,9 +266,12 @@ async def test_nothing_rests_on_a_member_that_has_yet_to_hear_that_it_votes(tmp_
         self._data.remember(learner=True)
         raise Unavailable("the answer was lost")
 
+    for wait in ("VOUCHED_S", "REVOUCH_S"):  # The client last heard that it serves, as after a quick restart.
+        monkeypatch.setattr(f"layerfold.storage.client.ledger.{wait}", 600)
     async with Rig(tmp_path, 5) as rig:
         unaware, forgetful, lagging = rig.nodes[0], rig.nodes[1:3], rig.nodes[3:]
         await rig.set({"x": b"1"})
+        await until(lambda: rig.ledger._call(unaware.url, gateway.read_request("x")))
         monkeypatch.setattr(member.Member, "_join", never_hears)
         async with one_node_in_this_process(rig, unaware):
             admin = EtcdAdmin(rig.peers, (await until(unaware.info)).ledger_url)
@@ -281,7 +285,8 @@ async def test_nothing_rests_on_a_member_that_has_yet_to_hear_that_it_votes(tmp_
                 written = await rig.ledger.write(Transaction("commit", {}, {"x": b"2"}))
             for forget in put_back:
                 forget()
-        await rig.start(*rig.nodes)
+        unaware.start()
+        await rig.start(*forgetful, *lagging)
         assert not written or await rig.get("x") == b"2"
 
 
@@ -368,6 +373,24 @@ async def test_the_cause_of_a_long_crash_dump_is_kept():
     dumping = ["sh", "-c", "echo starting; echo fatal error: fault; seq 1000; exit 2"]
     async with child.running(dumping, child.BESIDE_BLOBS) as process:
         assert child.blame(await process.exited, process.last_words) == "folder"
+
+
+async def test_a_learner_that_is_shown_an_old_list_of_members_still_gets_its_vote(tmp_path, monkeypatch):
+    members, old_lists = EtcdAdmin.members, []
+
+    async def once_from_a_hung_member(admin):
+        found = await members(admin)
+        if old_lists or not any(one.is_learner for one in found):
+            return found
+        old_lists.append([replace(one, is_learner=False) for one in found])
+        return old_lists[0]
+
+    async with Rig(tmp_path, 3) as rig:
+        monkeypatch.setattr(joining.Joining, "_keeps_identity", AsyncMock(return_value=False))
+        monkeypatch.setattr(EtcdAdmin, "members", once_from_a_hung_member)
+        async with one_node_in_this_process(rig, rig.nodes[0]):
+            await until(lambda: old_lists)
+            await until(rig.nodes[0].is_ready, 45)
 
 
 async def test_a_silent_newcomer_holds_up_no_restart(tmp_path):

@@ -23,7 +23,7 @@ PATIENCE_S = 0.6
 """Then the same request also goes to the next node. A request to a dead etcd leader is never answered."""
 PAUSE_S = 0.1
 VOUCHED_S = 2.0
-"""A node that has not answered for this long may have restarted, and is asked again whether it serves."""
+"""A node that has not answered for this long is asked again whether it serves."""
 REVOUCH_S = 10.0
 """So is any node this often, since it may stop serving while its etcd member runs on."""
 REMEMBERED_RECORDS = 200_000
@@ -232,7 +232,7 @@ class LedgerClient:
 
     async def _call(self, url: str, request: gateway.Request) -> gateway.Reply:
         endpoint, until_s, at_most_until_s, listed = self._vouched.get(url, _Vouched())
-        if url == self._only and (own := self._own_endpoint()):
+        if own := url == self._only and self._own_endpoint():
             endpoint = own
         elif time.monotonic() > min(until_s, at_most_until_s) or listed != self._peers.map:
             info = await self._peers.info(url, DEADLINE_S)
@@ -248,6 +248,8 @@ class LedgerClient:
             reply = await self._peers.call(
                 endpoint + gateway.TXN, request, gateway.Reply, DEADLINE_S, FAIL_WITHOUT_LEADER
             )
+            if not own and endpoint in self._peers.not_serving:
+                raise Unavailable("its etcd member does not serve")
         except Unavailable as error:
             self._vouched.pop(url, None)
             if isinstance(error, Rejected) and _is_malformed(error):

@@ -87,6 +87,8 @@ class Peers:
         """Empty until the ledger's lists have been seen."""
         self.ledger_wait_s = 0.0
         """How long the last call to the ledger took."""
+        self.not_serving: set[str] = set()
+        """Ledger URLs, by each node's last word. Every new connection asks, so no restart is missed."""
         self.deleting: asyncio.Task[None] | None = None
         self._own_cluster, self._chosen_cluster = own_cluster, ""
         self._last_cluster = ""
@@ -187,6 +189,7 @@ class Peers:
                 raise Stranger(messages.misdirected(info))
         else:
             self._owners |= {url: url, info.ledger_url: url, info.peer_url: url}
+            (self.not_serving.discard if info.serving else self.not_serving.add)(info.ledger_url)
         return info
 
     async def survey(

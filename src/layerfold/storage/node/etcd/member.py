@@ -289,12 +289,12 @@ class Member:
         if self._data.memory.learner and voting:
             guide = max(voting, key=lambda info: (info.serving, random.random()))
             admin = EtcdAdmin(self._peers, guide.ledger_url)
-            if me := own_member(await admin.members(), self._settings.etcd_peer_url):
-                if me.is_learner:
-                    await admin.promote(me)
-                self._data.remember(learner=False)
-                state.amend_report(learner=False)
-        await self._own.ping()
+            me = own_member(await admin.members(), self._settings.etcd_peer_url)
+            if me and me.is_learner:
+                await admin.promote(me)
+        await self._own.ping()  # A learner fails this. The guide's list may be old, and proves nothing.
+        self._data.remember(learner=False)
+        state.amend_report(learner=False)
         if self._data.memory.rescues - await self._own.marked_rescues():
             await unheard.drop(state, self._peers, others)
         self._has_joined = True
