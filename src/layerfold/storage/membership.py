@@ -45,13 +45,13 @@ async def add(cluster: Cluster, name: str, url: str, patience_s: float = PATIENC
     """
     url, info = await _checked_newcomer(cluster, name, url)
     edit = partial(roles.added, name=name, url=url, is_ledger_machine=info.is_ledger_machine)
-    await _Change(cluster, edit, {url}).make(patience_s)
+    await _Change(cluster, edit, {name: url}).make(patience_s)
 
 
 async def retire(cluster: Cluster, name: str, patience_s: float = PATIENCE_S) -> None:
     """Return once the other nodes no longer need this one, dead or alive."""
     await survey(cluster)
-    await _Change(cluster, partial(roles.retired, name=name), set(), {name}).make(patience_s)
+    await _Change(cluster, partial(roles.retired, name=name), {}, {name}).make(patience_s)
 
 
 async def replace(cluster: Cluster, old: str, name: str, url: str, patience_s: float = PATIENCE_S) -> None:
@@ -72,7 +72,7 @@ async def replace(cluster: Cluster, old: str, name: str, url: str, patience_s: f
     edit = partial(
         roles.replaced, old=old, name=name, url=url, is_ledger_machine=info.is_ledger_machine, old_works=works
     )
-    await _Change(cluster, edit, {url}, goes).make(patience_s)
+    await _Change(cluster, edit, {name: url}, goes).make(patience_s)
 
 
 async def move_ledger(cluster: Cluster, machines: Nodes, patience_s: float = PATIENCE_S) -> None:
@@ -85,7 +85,7 @@ async def move_ledger(cluster: Cluster, machines: Nodes, patience_s: float = PAT
     if not cluster.peers.map.ledger_nodes:
         await _require_this_release(cluster, silent_too=True)
     roles.check_move(cluster.peers.map, urls)
-    await _Change(cluster, partial(roles.toward, machines=urls), set(urls.values())).make(patience_s)
+    await _Change(cluster, partial(roles.toward, machines=urls), urls).make(patience_s)
 
 
 async def declare_lost(cluster: Cluster, names: Collection[str]) -> None:
@@ -175,14 +175,19 @@ async def _require_this_release(cluster: Cluster, silent_too: bool = False) -> N
         raise LayerfoldError(f"every node must be running this release, and {', '.join(unfit)} is not")
 
 
+def _checkers(nodes: Nodes, found: Mapping[str, messages.NodeInfo]) -> list[str]:
+    """The URLs of those that can say which of their files are sound. Releases up to 0.3.0 cannot."""
+    return [url for name, url in nodes.items() if name in found and found[name].url]
+
+
 @dataclass
 class _Change:
     """Each step follows from the ledger's lists alone, so a change that was cut short goes on from there."""
 
     cluster: Cluster
     edit: Edit
-    newcomers: Collection[str]
-    """URLs. Once one is listed, nothing goes on until it is ready."""
+    newcomers: Nodes
+    """Once one is listed, nothing goes on until it is ready."""
     leavers: Collection[str] = ()
     """The names that the node which goes may have."""
     has_checked: bool = False
@@ -224,6 +229,8 @@ class _Change:
             for name in retired.keys() & set(self.leavers):
                 await self._require_not_needed(name, retired[name], found)
             return True
+        if set(old.nodes.values()) - set(new.nodes.values()) and not _checkers(new.nodes, found):
+            raise LayerfoldError("the nodes that stay run an older release: upgrade them first")
         # The first write shuts out other changes, and has every node check its pieces.
         if not (revision := await ledger.write(transactions.reshape(epoch, old, retired))):
             return False
@@ -254,7 +261,7 @@ class _Change:
         )
         # A majority would do if no piece were rotten. Each that can still find and mend one is waited for.
         able = {url for url in storing & at.keys() if at[url].ready or at[url].is_mending}
-        awaited = able.union(url for url in self.newcomers if url in old.everyone.values())
+        awaited = able.union(url for _, url in self.newcomers.items() & old.everyone.items())
         if renamed := {url for name, url in old.voters.items() if new.voters.get(roles.leaving(name)) == url}:
             # Its etcd restarts. If the others are no majority, the start-up rule then waits for every node.
             awaited |= voting if len(whole & voting - renamed) < messages.majority(len(voting)) else set()
@@ -270,7 +277,7 @@ class _Change:
             if await self.cluster.peers.survey({name: url}):
                 raise Unavailable(why)
             raise LayerfoldError(f"{why}. If its disk still exists, start it and run this again")
-        if name not in self._ledger_machines:
-            peers = self.cluster.peers
-            answers = url not in peers.all_urls and await peers.survey({name: url})
-            await self._last_copies.require_none(peers.urls, url if answers else None)
+        peers = self.cluster.peers
+        if name not in self._ledger_machines and url not in peers.all_urls:  # or its host was reinstalled
+            answers = await peers.survey({name: url})
+            await self._last_copies.require_none(_checkers(peers.nodes, found), url if answers else None)
