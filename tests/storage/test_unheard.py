@@ -1,8 +1,6 @@
 """A rescue, and the declared nodes that still have their disks."""
 
-import contextlib
 import signal
-import socket
 import subprocess
 from unittest.mock import AsyncMock, Mock
 
@@ -19,7 +17,7 @@ from layerfold.storage.node.etcd import joining, startup, unheard
 from layerfold.storage.node.etcd.admin import EtcdAdmin, EtcdMember, PeerMember
 from layerfold.storage.node.etcd.history import History, is_lost, rivals
 from layerfold.storage.node.state import NodeState
-from layerfold.storage.settings import StorageSettings, address
+from layerfold.storage.settings import StorageSettings
 from tests.storage.rig import Rig, until
 
 
@@ -138,6 +136,18 @@ async def test_a_member_that_ran_on_is_dropped_though_its_link_heals_first(state
     await unheard.drop(state, Mock(), others)
     remove.assert_awaited_once_with(members[1])
 
+    others["a"] = replace(others["a"], report=Report("waiting", True))  # so the leader has b's vote
+    await unheard.drop(state, Mock(), others)
+    remove.assert_awaited_once()
+
+
+async def test_a_log_that_returns_has_a_member_in_an_unmarked_rescue_start_again(state):
+    peers = beside_a_survivor(state, rescues=frozenset("x"))
+    peers.call = AsyncMock(return_value=state.life)
+    state.word = Word(state.life, frozenset("b"))
+    with pytest.raises(Unavailable, match="waiting for a to restart etcd"):
+        await joining.Joining(state, peers).attempt(joining.Log(Position(9, 9)))
+
 
 async def test_no_rescue_begins_beside_a_member_that_woke_after_the_survey():
     state = Mock(map=records.StorageMap(dict.fromkeys("abc", "")))
@@ -172,27 +182,18 @@ async def test_a_rescue_names_a_frozen_node_and_loses_nothing_when_it_wakes(tmp_
 
 
 async def test_a_rescue_waits_while_two_declared_members_may_run(tmp_path):
+    """Their hosts refuse calls, as a firewall can."""
     async with Rig(tmp_path, 5) as rig:
-        emptied, *cut_off = rig.nodes[2:]
-        ports = [address((await node.info()).peer_url) for node in cut_off]
+        emptied, first, _ = lost = rig.nodes[2:]
         for node in rig.nodes:
             node.kill()
         emptied.wipe()
-        with contextlib.ExitStack() as holes:
-            holes.enter_context(dropping_calls(ports[0]))
-            with dropping_calls(ports[1]):
-                for node in rig.nodes[:3]:
-                    node.start()
-                await declared(
-                    rig, rig.nodes[2:], lambda info: "s3, s4, which may only be cut off" in info.detail
-                )
-            await declared(rig, rig.nodes[2:], lambda info: info.serving)
-            members = await EtcdAdmin(rig.peers, (await emptied.info()).ledger_url).members()
-        assert sorted(member.name for member in members) == ["s0", "s1", "s2", "s4"]
-
-
-@contextlib.contextmanager
-def dropping_calls(port):
-    """The kernel drops new calls while a port's queue is full."""
-    with socket.create_server(port, backlog=0), socket.create_connection(port):
-        yield
+        first.wipe()
+        for node in rig.nodes[:3]:
+            node.start()
+        await declared(rig, lost, lambda info: "s3, s4, which may only be cut off" in info.detail)
+        first.start()
+        await declared(rig, lost, lambda info: info.serving)
+        await until(first.is_ready)
+        members = await EtcdAdmin(rig.peers, (await emptied.info()).ledger_url).members()
+        assert sorted(member.name for member in members) == ["s0", "s1", "s2", "s3"]

@@ -329,8 +329,15 @@ class Joining:
         state, current = self._state, generation(self._state, others)
         running = {name: info.launched_in for name, info in others.items() if info.running}
         stale = startup.to_stop(len(state.map.voters), running, current)
+        if self._log.position:  # Only a member that starts can tell whether its log went on in a rescue.
+            known = self._data.memory.rescues
+            stale += [
+                name for name, own in running.items() if own != current and others[name].rescues - known
+            ]
         # One that is declared lost may be unable to stop.
-        if stale := [name for name in stale if not (name in state.lost and others[name].serving)]:
+        if stale := [
+            name for name in dict.fromkeys(stale) if not (name in state.lost and others[name].serving)
+        ]:
             for name in stale:
                 await self._restart(others[name])
             raise Unavailable(f"waiting for {', '.join(stale)} to restart etcd")
