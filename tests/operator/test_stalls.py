@@ -364,8 +364,8 @@ async def a_damaged_ledger(case):
                 return True
 
         await until(is_refused)
-    await case.first_node_says("its copy of the ledger is damaged")
-    await case.fill_round()
+    status = await case.status_says("storage-0 says: its copy of the ledger is damaged")
+    assert status["waiting_for"].endswith("Start storage-2.")
     await down.start()
 
 
