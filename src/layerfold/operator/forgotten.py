@@ -57,7 +57,7 @@ async def versions(
     named, markers, last = await source.manifests(), await source.markers(), opened.base
     readable = await source.whole(named | {name for name in markers if number_in(name) > last.version})
     data = dict(await each(sorted(readable), lambda name: _read(source, name), at_once=8))
-    manifests = {name: decode_manifest(data[name]) for name in named & readable}
+    manifests = {name: decode_manifest(data[name]) for name in sorted(named & readable)}
     said = {msgspec.json.decode(data[name], type=VersionRef) for name in markers & readable}
     marked = _marked({ref.manifest for ref in said}, manifests, last)
     unmarked, has_rival = _unmarked(manifests, marked[-1] if marked else last.manifest)
