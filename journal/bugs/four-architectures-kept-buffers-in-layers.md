@@ -6,7 +6,7 @@
 
 **Cause.** A file does not say which tensors are buffers, and `init` did not know these names. Two are renamed as they load, so the name that it did know was not in the file.
 
-**Fix.** `init` has a table of such names by `model_type`. `benchmarks/architectures.py` now fails on any buffer in a layer. The table also has five types that transformers' source shows to have the same buffers, and that were not run.
+**Fix.** `init` has a table of such names by `model_type`. `benchmarks/architectures.py` now fails on any buffer in a layer. The table also has eight types that transformers' source shows to have the same buffers, and of which a model testing this fix found three.
 
 **Test.** `test_the_buffers_of_apertus_are_frozen`, in `tests/models/test_constants.py`. The benchmark failed on all four before.
 

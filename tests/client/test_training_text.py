@@ -102,10 +102,11 @@ def test_no_trained_token_is_held_out_once_a_file_has_grown_or_lost_its_front():
         trained[start:end] |= ~marks
 
 
-def test_no_trained_token_is_held_out_once_a_file_with_an_end_of_text_token_has_grown():
+@pytest.mark.parametrize("merging", [[], [0], [0, 0]])
+def test_no_trained_token_is_held_out_once_a_file_with_an_end_of_text_token_has_grown(merging):
     trained, leaked = set(), set()
     for end in range(200, 3000):
-        tokens = np.array([*range(2, end), Letters.eos_token_id])  # As `read_tokens` gives a file.
+        tokens = np.array([*range(2, end), *merging, Letters.eos_token_id])  # As `read_tokens` gives a file.
         marks = is_held_out(tokens)
         leaked |= trained.intersection(tokens[marks].tolist()) - {Letters.eos_token_id}
         trained.update(tokens[~marks].tolist())

@@ -230,3 +230,14 @@ def test_no_invitation_shows_the_norm_of_a_few_phones(thin_makers):
     story.round(4, times=2, thin_makers=thin_makers)
     others = np.linalg.norm(WANTED) if thin_makers else 0
     assert story.server.policy.usual_norms("odd")[THIN] == pytest.approx(others, rel=0.05)
+
+
+def test_a_newcomer_is_not_named_for_leaning_while_the_model_learns_its_text():
+    crowd = Crowd()
+    crowd.play(60)
+    state = crowd.server.state
+    makers = {name: each for name, each in state.makers.items() if name != "m0"}
+    crowd.server.state = replace(state, makers=makers)
+    crowd.server.policy = Policy(crowd.server.state, crowd.server.layout, crowd.server.settings)
+    crowd.play(120, push=0.005)
+    assert crowd.server.policy.concerns() == []

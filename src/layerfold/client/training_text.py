@@ -20,6 +20,8 @@ from layerfold.protocol.recipe import Recipe
 _ABOUT_THE_FOLDER = re.compile(r"(read[ _-]?me|licen[cs]e)([ ._-].*)?|notice|copying", re.IGNORECASE)
 _CONTEXT_NAMES = ("max_position_embeddings", "max_seq_len", "max_target_positions", "n_positions")
 _HASHED_TOKENS, _PASSAGE_TOKENS, _ONE_IN = 8, 64, 10
+_UNSETTLED_TOKENS = 3
+"""The end-of-text token, and those before it that merge with added text, as "." does with a newline."""
 
 
 class Text:
@@ -73,18 +75,18 @@ def is_held_out(tokens: NDArray[np.int64]) -> NDArray[np.bool_]:
     A hash of the next few tokens decides where a passage starts and whether it is held out. So a passage
     keeps its side with nothing saved: in every round, as text is added, and on every phone that has it.
     What may have been trained on at a file's ends is never held out: the tokens that were hashed, and a first
-    passage, which may have lost its start. The last token may be an end-of-text token, whose place is taken
-    by text that is added. So a run that includes it decides nothing.
+    passage, which may have lost its start. The last few tokens change as text is added, so a run that
+    includes one decides nothing.
     """
-    if len(tokens) <= _HASHED_TOKENS:
+    if len(tokens) < _HASHED_TOKENS + _UNSETTLED_TOKENS:
         return np.zeros(len(tokens), np.bool_)
-    runs = np.lib.stride_tricks.sliding_window_view(tokens[:-1].astype("<i8"), _HASHED_TOKENS)
+    runs = np.lib.stride_tricks.sliding_window_view(tokens[:-_UNSETTLED_TOKENS].astype("<i8"), _HASHED_TOKENS)
     hashes = np.fromiter(map(xxh3_64_intdigest, runs), np.uint64, len(runs))
     starts = np.union1d([0], np.flatnonzero(hashes % _PASSAGE_TOKENS == 0))
     is_held, lengths = (hashes[starts] >> 32) % _ONE_IN == 0, np.diff(starts, append=len(tokens))
     is_held[0] &= len(starts) == 1
     offsets = np.arange(len(tokens)) - np.repeat(starts, lengths)
-    return np.asarray(np.repeat(is_held, lengths) & (offsets >= _HASHED_TOKENS))
+    return np.asarray(np.repeat(is_held, lengths) & (offsets >= _HASHED_TOKENS - 1 + _UNSETTLED_TOKENS))
 
 
 def _window(recipe: Recipe, module: nn.Module) -> int:

@@ -28,12 +28,12 @@ CANCELLED_SHARE = 0.5
 SURPLUS_OVER_NOISE = 0.3
 """The most that pushes beyond those bounds may add to a round's mean, as a share of its noise."""
 HABIT_MEMORY = 0.98
-FREE_HABITS = (0.006, 0.003)
-"""A steady one and an alternating one. Honest makers' reached half of these on the narrow model."""
+FREE_HABITS = (0.009, 0.003)
+"""A steady one and an alternating one. Honest makers' reached 0.007 and 0.002 on the narrow model."""
 USUAL_HABITS = 6.0
 """Over the median maker's, and over the deviation of chance."""
-HABITS_AFTER_ROUNDS = 50
-"""Until then honest makers lean steadily too, since their losses change fast."""
+HABITS_AFTER_ROUNDS, NEWCOMER_ROUNDS = 50, 500
+"""Until then an honest maker leans steadily too, as its loss changes. A trained model is slower to move."""
 _MOST_IN_FREE_HABITS = 3
 """So that a hard push is forgotten about 55 rounds after it ends."""
 _LONGEST, _LENGTH_STEPS = 16, 256
@@ -112,17 +112,21 @@ def trust(leans: Reals, variances: Reals) -> Reals:
     return np.asarray(bound / np.maximum(lean, bound))
 
 
-def habits(old: Reals, leans: Reals, variances: Reals, number: int) -> Reals:
+def habits(old: Reals, leans: Reals, variances: Reals, number: int, is_settled: NDArray[np.bool_]) -> Reals:
     """By maker: its long memory of the mean lean, the same with every other round's reversed, and chance.
 
     An honest maker leans along the steps only while its loss falls, so over many rounds its leans cancel.
     """
     layers = np.maximum(np.count_nonzero((leans != 0) | (variances > 0), axis=1), 1)
     mean, variance = leans.sum(axis=1) / layers, variances.sum(axis=1) / layers**2
-    new = np.column_stack([mean, mean * (-1) ** number, variance]) * (number > HABITS_AFTER_ROUNDS)
+    new = np.column_stack([mean, mean * (-1) ** number, variance]) * is_settled[:, None]
     most = _MOST_IN_FREE_HABITS * np.array([*FREE_HABITS, np.inf])
     kept, added = (np.power(share, [1, 1, 2]) for share in (HABIT_MEMORY, 1 - HABIT_MEMORY))
     return np.asarray(np.clip(kept * old + added * new, -most, most))
+
+
+def settled_after(first_round: int) -> int:
+    return first_round + min(NEWCOMER_ROUNDS, HABITS_AFTER_ROUNDS * first_round) - 1
 
 
 def is_habitual(habits: Reals) -> NDArray[np.bool_]:

@@ -60,6 +60,7 @@ class Maker(Struct, frozen=True):
     lean_variances: list[float] = []
     habits: tuple[float, float, float] = (0.0, 0.0, 0.0)
     """See `leans.habits`. These only name a maker, and never cut it."""
+    first_round: int = 1
     norm_phones: list[int] = []
     """How many phones each of `norms` is the median of. Empty up to release 0.3.0."""
 
@@ -79,9 +80,10 @@ def observe(
     norms, reaching = cohort.median_norms(), cohort.by_maker_and_reach().cumsum(axis=1)
     excess, senders = _excess(cohort), cohort.by_maker_and_layer((cohort.norm > 0).astype(np.int64))
     for index, name in enumerate(cohort.makers):
-        old = makers.get(name) or Maker(0, 0.0, zeros, zeros, ones)
+        old = makers.get(name) or Maker(0, 0.0, zeros, zeros, ones, first_round=number)
         owed = np.array(old.credits) / np.maximum(excess[index] / MAX_EXCESS, 1 / MAX_RISE)
         makers[name] = Maker(
+            first_round=old.first_round,
             last_round=number,
             examples=float(np.median(cohort.examples[cohort.maker == index])),
             norms=np.where(norms[index] > 0, norms[index], old.norms).tolist(),
@@ -94,7 +96,9 @@ def observe(
     now, rows = np.zeros_like(before), [list(makers).index(name) for name in cohort.makers]
     if rows:
         now[:, rows] = pushes.leans, pushes.variances
-    found = *leans.remembered(*before, *now), leans.habits(_habits(earlier), now[0], now[1], number).tolist()
+    is_settled = np.array([number > leans.settled_after(each.first_round) for each in makers.values()], bool)
+    habits = leans.habits(_habits(earlier), now[0], now[1], number, is_settled)
+    found = *leans.remembered(*before, *now), habits.tolist()
     return {
         name: replace(
             makers[name], leans=lean.tolist(), lean_variances=variance.tolist(), habits=tuple(habit)
