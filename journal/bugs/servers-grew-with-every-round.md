@@ -1,0 +1,26 @@
+# Both servers grew with every round
+
+**Found by.** A model that ran the first soak, of 0.1.0. It saw 3 to 6 kB a round, and explained under 1 kB.
+
+**How it showed.** On the code before this fix, an aggregator grew by 9.5 kB a round from round 440 to 920. A storage node grew by about 10, on either side of one fall of 14 MB.
+
+**Cause.** Each server's `tracemalloc` and `mallinfo2` were read as the soak ran.
+
+| Where | What | Now |
+|---|---|---|
+| Storage node | It remembered the names of its last 50,000 writes, to vouch for them. That takes over a thousand rounds to fill. | It forgets those below the latest version. Only an open round's are asked about. |
+| Aggregator | Live memory in the C heap was nearly level, while free gaps in it grew by 4 to 9 kB a round. Most of their bytes were in gaps of 30 to 130 kB. What pins them was not found. | Both servers call `malloc_trim` once a minute. |
+| Both | Caches that fill in the first few hundred rounds, such as 128 shards of receipts. | Unchanged, since they are bounded. |
+| Storage node and leader | An entry for each kept version, of about 0.4 kB in a node's index. A node also reads them all again every ten minutes. | Open. |
+
+The first guess for the aggregator was the cache of receipts, which was at the top of every short trace. It was only filling.
+
+**What is left.** Memory still does not level off. From round 440 to 920 the servers now grow by 2.7 and 2.9 kB a round. From 1,000 to 2,000 an aggregator grows by 2.7 kB, and a storage node by 5.7, most of it in steps of 1 to 2 MB.
+The entries explain only a part of that. Neither keeping them on disk nor a soak under a retention was tried. Descriptors are level.
+
+**Test.** `test_a_node_remembers_the_writes_of_the_open_round_and_not_of_every_round` in `tests/storage/test_repair.py`, and `tests/support/test_heap.py`. `tests/known_issues/test_memory.py` shows the entries.
+
+**Cost.** A trim takes each heap's lock, and its pages are faulted in again when they are needed. That was not timed.
+
+**Runs.** Three soaks were ended early on purpose, to change the code. A fourth stalled for 45 s in round 64, with no fault, and its logs were lost, so the soak now keeps them.
+The fifth ran to its end, with one close of 20 s. Both had a fault, since mended, by which a phone that hung up early could hold a close for 20 to 60 s. That is the probable cause.
