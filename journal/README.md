@@ -7,7 +7,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 ## Removing the causes of bugs
 
 - [What a backup folder may believe](backup-folder.md)
-- [Gradient importance by default, which we took back](importance-by-default.md)
+- [Gradient importance without drift](importance-by-default.md)
 - [A rescue is a fact in the ledger](rescue-as-a-fact.md)
 
 ## Counting and closing

@@ -2,6 +2,7 @@
 
 import contextlib
 from functools import partial
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -9,7 +10,9 @@ from layerfold.errors import Unavailable
 from layerfold.protocol.records import StorageMap
 from layerfold.storage import membership, roles
 from layerfold.storage.node.disk import Disk
-from tests.storage.rig import Node, Rig
+from layerfold.storage.node.etcd import joining, wal
+from layerfold.storage.node.etcd.admin import EtcdAdmin
+from tests.storage.rig import Node, Rig, until
 from tests.storage.test_changes import named, risks, walk
 from tests.storage.test_holding import one_node_in_this_process
 from tests.storage.versions import History
@@ -40,3 +43,19 @@ async def test_a_cluster_whose_disks_are_all_full_takes_a_larger_one(tmp_path, m
         history.put = put_and_fill
         await history.publish(layer_bytes=200_000)
         await membership.replace(rig.cluster, "s2", new.name, new.url, 20)
+
+
+@pytest.mark.xfail(reason="two logs of four voters are no quorum", raises=AssertionError)
+async def test_two_disks_lost_while_a_third_node_joins_anew_need_no_command(tmp_path, monkeypatch):
+    async with Rig(tmp_path, 5) as rig:
+        restarted, lost = rig.nodes[0], rig.nodes[1:3]
+        with monkeypatch.context() as slow:
+            slow.setattr(joining.Joining, "_keeps_identity", AsyncMock(return_value=False))  # a silent host
+            slow.setattr(EtcdAdmin, "promote", AsyncMock(side_effect=Unavailable("still catching up")))
+            async with one_node_in_this_process(rig, restarted):
+                await until(lambda: EtcdAdmin.promote.called and wal.last_position(restarted.data / "etcd"))
+                for node in rig.nodes[1:]:
+                    node.wipe() if node in lost else node.kill()
+        for node in rig.nodes:
+            node.start()
+        await until(lost[0].is_ready, 20)
