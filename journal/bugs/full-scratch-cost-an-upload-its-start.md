@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Tries and wrong guesses.** The lead was that such a phone parks its file again, and keeps the disk full. It does not: a file whose write failed holds nothing.
+**Tries and wrong guesses.** The guess was that such a phone parks its file again, and keeps the disk full. It does not: a file whose write failed holds nothing.

@@ -1,7 +1,7 @@
 # The audit blamed servers for its own lag
 
 **Found by.** A model running the audit of 0.3.0, ten runs at a time on a busy machine. Both seeds of `cramped-tls` stalled, with 14 flags of `exactly_once` and 114 receipts unchecked.
-They were put down to the harness without proof, and passed once each run had a session of its own.
+They were put down to the harness without proof, and passed once each run had a Unix session (`setsid`) of its own.
 
 **How it showed.** The same source and seeds, with no such session, ran on three cores beside a soak and some tests. Both stalled again: 90 s without every `/readyz`, and one flag each.
 
