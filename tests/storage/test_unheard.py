@@ -141,6 +141,18 @@ async def test_a_member_that_ran_on_is_dropped_though_its_link_heals_first(state
     remove.assert_awaited_once()
 
 
+async def test_a_rescue_with_nobody_to_drop_needs_only_etcds_own_majority(state, monkeypatch):
+    """Of four listed nodes, one has no vote, so two make the majority."""
+    others = beside_a_survivor(state).survey.return_value
+    others["b"] = replace(others["a"], name="b", peer_url="http://b", report=Report("waiting", True))
+    state.map = records.StorageMap(state.nodes | {"d": "http://d"})
+    members = [EtcdMember(1, [url]) for url in ("http://a", "http://b", state.settings.etcd_peer_url)]
+    monkeypatch.setattr(EtcdAdmin, "members", AsyncMock(return_value=members))
+    monkeypatch.setattr(EtcdAdmin, "remove", remove := AsyncMock())
+    await unheard.drop(state, Mock(), others)
+    remove.assert_not_awaited()
+
+
 async def test_a_log_that_returns_has_a_member_in_an_unmarked_rescue_start_again(state):
     peers = beside_a_survivor(state, rescues=frozenset("x"))
     peers.call = AsyncMock(return_value=state.life)

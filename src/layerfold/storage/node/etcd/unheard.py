@@ -28,7 +28,10 @@ async def drop(state: NodeState, peers: Peers, others: Mapping[str, NodeInfo]) -
     own, size = EtcdAdmin(peers, state.settings.etcd_client_url), len(state.map.voters)
     members = await own.members()
     # One that serves has run on. It takes part only if the leader needed its vote.
-    for rescuers in ([info for info in others.values() if not info.serving], list(others.values())):
+    starting = [info for info in others.values() if not info.serving]
+    if not _voters(state, starting, members):
+        return
+    for rescuers in (starting, list(others.values())):
         if 1 + sum(info.running and not info.learner for info in rescuers) >= majority(size):
             break
     else:
