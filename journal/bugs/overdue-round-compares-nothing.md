@@ -6,8 +6,10 @@
 
 **Cause.** A comparison had just been limited to half of the round's time left, which was none.
 
-**Fix.** Each download has 10 s in that case, and scoring has no limit, as in 0.3.0. At first the 10 s were for everything, and a second tester found that a phone which needs 6 s for a version still compared nothing.
+**Fix.** It has 10 s in that case.
 
 **Test.** `tests/client/test_comparing_late.py`.
 
-**Cost.** Such a round closes once a layer has its quorum, so a phone that compares may miss it.
+**Cost.** A phone that needs 6 s for a version still compares nothing then.
+
+**Tries and wrong guesses.** Giving each download 10 s, and scoring no limit, mended that. A model trying to break it then lost a slow phone's update to the close, which is worse, so it was taken back.

@@ -1,5 +1,4 @@
 import asyncio
-import time
 
 from msgspec.structs import replace
 
@@ -12,14 +11,11 @@ from layerfold.protocol.scores import Score
 SCORE = Score(1.0, 0.5, 0.5)
 
 
-async def test_a_phone_compares_in_a_round_that_waits_for_it_past_the_deadline(
-    start_cluster, tiny_settings, monkeypatch
-):
+async def test_a_phone_compares_in_a_round_that_waits_for_it_past_the_deadline(start_cluster, tiny_settings):
     cluster = await start_cluster(replace(tiny_settings, deadline_s=1))
     await asyncio.sleep(1.5)
     token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject="p")
     async with Client(cluster.urls, token) as client:
         invitation = await client.invitation(Profile(2))
         asked = replace(invitation, compare=Compare((invitation.base,), "float32"))
-        monkeypatch.setattr("layerfold.client.comparing._OVERDUE_S", 3)
-        assert await compare(client, asked, lambda _: time.sleep(3.5) or SCORE) == {0: SCORE}
+        assert await compare(client, asked, lambda _: SCORE) == {0: SCORE}

@@ -12,7 +12,7 @@ from layerfold.protocol.messages import Invitation
 from layerfold.protocol.scores import Score
 
 _OVERDUE_S = 10.0
-"""For each download, in a round that invites past its deadline, and so has no time to halve."""
+"""For a round that invites past its deadline, and so has no time to halve."""
 
 
 async def compare(
@@ -26,12 +26,12 @@ async def compare(
     if not (asked := invitation.compare):
         return {}
     found: dict[int, Score | None] = dict.fromkeys(ref.version for ref in asked.versions)
-    is_overdue = not invitation.deadline_s
     with contextlib.suppress(LayerfoldError, TimeoutError):
-        async with asyncio.timeout(None if is_overdue else client.seconds_left(invitation) / 2):
+        async with asyncio.timeout(
+            client.seconds_left(invitation) / 2 if invitation.deadline_s else _OVERDUE_S
+        ):
             for ref in asked.versions:
-                async with asyncio.timeout(_OVERDUE_S if is_overdue else None):
-                    model = await client.download(ref, asked.known_precision, keep=False)
+                model = await client.download(ref, asked.known_precision, keep=False)
                 found[ref.version] = await in_thread(partial(scorer, model))
                 del model
     return found
