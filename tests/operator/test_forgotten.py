@@ -114,13 +114,14 @@ def test_versions_with_no_marker_yet_keep_their_numbers(closed_twice):
     simulate(main)
 
 
-@pytest.mark.parametrize(("closed_twice", "is_marked"), [(False, False), (True, False), (False, True)])
-def test_a_rescue_that_is_tried_again_does_not_take_up_its_own_new_number(closed_twice, is_marked):
+@pytest.mark.parametrize(("closed_twice", "markers"), [(False, 0), (True, 0), (False, 1), (False, 2)])
+def test_a_rescue_that_is_tried_again_does_not_take_up_its_own_new_number(closed_twice, markers):
     """Lost rounds are counted from the last version found, so they would cost no privacy budget."""
 
     async def main(world):
         disks, opened, secrets, manifests = await three_rounds(world)
-        if not is_marked:
+        is_marked = markers == 2  # The first marker is version 3's, and the second the rescue's own.
+        if not markers:
             del disks[garbage.marker(world.history.refs[3])[0]]
         stray = {"reverted_to": 0} if closed_twice else {"version": 5, "previous": "lost"}
         ref, data = sign_manifest(replace(manifests[3], **stray), secrets)

@@ -364,7 +364,9 @@ async def a_damaged_ledger(case):
                 return True
 
         await until(is_refused)
-    status = await case.status_says("storage-0 says: its copy of the ledger is damaged")
+    words = "its copy of the ledger is damaged"
+    status = await case.status_says(f"storage-0 says: {words}", first_node=words)
+    assert not await is_ready(case.cluster.storage[0])
     assert status["waiting_for"].endswith("Start storage-2.")
     await down.start()
 

@@ -72,7 +72,9 @@ async def test_a_failing_loop_is_named_stops_no_write_and_leaks_nothing(
             await history.publish()
             await history.commit(os.urandom(100_000))
         await rig.ready()
-        versions = history.files[0] | history.files[1]  # Each node writes a version's marker for itself.
-        await until(lambda: all(one.blobs().keys() >= versions for one in rig.nodes))
+        versions = history.files[0] | history.files[1]
+        await until(lambda: node.blobs().keys() >= versions)
+        markers = {name for name in versions if "-published." in name}  # Each node writes these for itself.
+        await until(lambda: all(one.blobs().keys() >= markers for one in rig.nodes))
         await rig.check_outlasts_any_minority(history.needed())
         await until(lambda: open_descriptors() < before + FAILURES)
