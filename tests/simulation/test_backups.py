@@ -7,16 +7,18 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
 from layerfold.operator import losses
 from layerfold.operator.backup import Backup, back_up
 from layerfold.operator.backup_folder import Folder
-from layerfold.operator.rekey import with_new_keys
+from layerfold.operator.rekey import endorse, with_new_keys
 from layerfold.operator.restore import fresh_number, restored_settings
 from layerfold.privacy.losses import Word
 from layerfold.protocol import records, scored
+from layerfold.protocol.keyring import is_signed
 from layerfold.protocol.operator import Evaluation
 from layerfold.protocol.scores import Comparison, Score
 from layerfold.protocol.settings import Retention
@@ -24,6 +26,8 @@ from layerfold.storage import salvage
 from layerfold.trust.keys import trusted
 from tests.simulation.test_recovery import BUDGET, HOUR_S, OPERATOR, Holdings, Operator
 from tests.simulation.world import counted, simulate
+
+ROOT = Ed25519PrivateKey.from_private_bytes(bytes([2] * 32))
 
 
 def with_operator(test):
@@ -252,6 +256,52 @@ async def test_a_rescue_trusts_its_own_operator_and_no_key_that_the_disks_show_r
         await losses.settle(operator.link, operator.link, Word(2))
     replace_keys()
     assert await losses.settle(operator.link, operator.link, Word(2))
+
+
+async def endorsed(operator, **choices):
+    return await endorse(operator.link, ROOT, "", **{"new_keys": True} | choices)
+
+
+@pytest.mark.parametrize("how", ["restore", "restore of an older one", "rescue", "two rescues"])
+def test_a_key_that_was_withdrawn_in_the_lost_rounds_is_vouched_for_no_further(how, tmp_path):
+    async def main(world):
+        await (operator := Operator(world, tmp_path)).start()
+        leaked = (await endorsed(operator, new_keys=False)).manifest_key
+        await operator.train()
+        old, stale = await taken(operator), (world.ledger.revision, dict(world.ledger.entries))
+        await endorsed(operator)
+        await asyncio.sleep(5)
+        for _ in range(3):
+            await operator.train()
+        if "older" in how:
+            await taken(operator)
+        with mock.patch.object(operator, "_resume"):
+            await (restored(operator, old) if "restore" in how else operator.rescue(stale))
+            if how == "two rescues":
+                await operator.rescue((world.ledger.revision, world.ledger.entries))
+        if how != "restore":  # Nothing that is left knows of it then.
+            with pytest.raises(LayerfoldError, match="were replaced"):
+                await endorsed(operator, new_keys=False, never_leaked=True)
+        ring, number = await endorsed(operator), operator.round.number
+        assert [n for n in (1, 2, 3, 4, number) if ring.receipt_key(n) == leaked] == [1, 2]
+        core = world.new_server(0).core
+        view, _ = await core.tracker.fresh()
+        for entry in world.ledger.versions().values():
+            ref = await core.notary.version(view, entry.ref)
+            assert is_signed(ring.manifest_key, ref.signature, world.storage.find(ref.manifest))
+
+    simulate(main)
+
+
+@with_operator
+async def test_a_key_stays_good_for_the_rounds_that_the_disks_show_it_signed(world, operator):
+    key = (await endorsed(operator, new_keys=False)).manifest_key
+    stale = world.ledger.revision, dict(world.ledger.entries)
+    for _ in range(3):
+        await operator.train()
+    with mock.patch.object(operator, "_resume"):
+        await operator.rescue(stale)
+    assert (await endorsed(operator)).receipt_key(4) == key
 
 
 @with_operator

@@ -152,6 +152,7 @@ def _loss(opened: records.Round, config: records.Config, known: Manifest, new: V
         next_budget=budget,
         settings_version=opened.base.version,
         is_rescue=True,
+        replaced_key=config.loss.replaced_key if config.loss else "",
         is_repeated=config.loss is not None or bool(is_later and (has_changed or not known.round)),
     )
 

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator.catalogue import current_round
 from layerfold.protocol import keyring, records, tokens
+from layerfold.protocol.privacy import Loss
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Ledger
 from layerfold.support import files
@@ -23,10 +24,25 @@ def _public(private: bytes) -> str:
     return tokens.public_hex(Ed25519PrivateKey.from_private_bytes(private))
 
 
-def with_new_keys(secrets: records.Secrets, open_round: int) -> records.Secrets:
-    old = records.RetiredKeys(secrets.ticket_key, secrets.manifest_key, open_round)
+def _is_known_replaced(secrets: records.Secrets, loss: Loss | None) -> bool:
+    return loss is not None and loss.replaced_key == _public(secrets.manifest_key)
+
+
+def _last_own_round(secrets: records.Secrets, open_round: int, loss: Loss | None) -> int:
+    """Keys that came back may have been withdrawn in the lost rounds, and have signed none since."""
+    if not (loss and secrets.may_be_replaced):
+        return open_round
+    was_open = min((first for first, last in secrets.lost_rounds if last > loss.version), default=open_round)
+    return was_open if _is_known_replaced(secrets, loss) else max(was_open, loss.version)
+
+
+def with_new_keys(secrets: records.Secrets, open_round: int, loss: Loss | None = None) -> records.Secrets:
     keys = {"ticket_key": os.urandom(32), "manifest_key": os.urandom(32)}
-    return replace(secrets, **keys, retired=(*secrets.retired, old), may_be_replaced=False)
+    last = _last_own_round(secrets, open_round, loss)
+    old = [records.RetiredKeys(secrets.ticket_key, secrets.manifest_key, last)]
+    if last < open_round:  # The last entry also says up to where versions must be signed again.
+        old.append(records.RetiredKeys(secrets.ticket_key, keys["manifest_key"], open_round))
+    return replace(secrets, **keys, retired=(*secrets.retired, *old), may_be_replaced=False)
 
 
 def keyring_of(secrets: records.Secrets, authorities: str, number: int, open_round: int) -> keyring.Keyring:
@@ -91,12 +107,18 @@ async def endorse(
         config = snapshot.required(records.CONFIG, records.Config)
         root_key = tokens.public_hex(root)
         check_root(root_key, config, secrets, new_root)
-        if secrets.may_be_replaced and not (new_keys or never_leaked):
+        if new_keys:
+            secrets = with_new_keys(secrets, open_round, config.loss)
+        elif _is_known_replaced(secrets, config.loss):
+            raise LayerfoldError(
+                "a later version or backup shows that these keys were replaced: run `layerfold keys replace`"
+            )
+        elif secrets.may_be_replaced and not never_leaked:
             raise LayerfoldError(
                 "these keys came back with a backup or an old disk, and may have leaked and been replaced "
                 "since: run `layerfold keys replace`, which also endorses"
             )
-        secrets = with_new_keys(secrets, open_round) if new_keys else replace(secrets, may_be_replaced=False)
+        secrets = replace(secrets, may_be_replaced=False)
         ring = keyring_of(secrets, authorities, number_from(_next_number(secrets, root_key)), open_round)
         signed = keyring.sign(ring, root)
         if await ledger.write(transactions.keys(snapshot, replace(secrets, keyring=signed))):

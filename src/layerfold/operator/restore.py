@@ -15,7 +15,7 @@ from layerfold.operator.backup_folder import Index
 from layerfold.operator.first_round import FirstRound, refuse_if_it_has_a_model
 from layerfold.privacy import record
 from layerfold.privacy.blinding import new_salt
-from layerfold.protocol import numbering, records, weights
+from layerfold.protocol import numbering, records, tokens, weights
 from layerfold.protocol.maker_keys import require_own_keys
 from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.protocol.privacy import Loss
@@ -47,6 +47,17 @@ def fresh_number(backup: Backup, date_s: float, above: int | None = None) -> int
     return numbering.after_jump(max(used, above or 0), date_s)
 
 
+def _replaced_key(backup: Backup) -> str:
+    """The backup's manifest key, if the folder shows that another has taken its place."""
+    secrets, indexes = backup.index.secrets, backup.of_this_cluster()
+    public = tokens.public_hex(weights.signing_key(secrets))
+    is_retired = any(
+        old.ticket_key == secrets.ticket_key for index in indexes for old in index.secrets.retired
+    )
+    was_known = any(index.config.loss and index.config.loss.replaced_key == public for index in indexes)
+    return public if is_retired or was_known else ""
+
+
 def _lost_rounds(backup: Backup) -> tuple[Manifest, Loss]:
     """By every backup in the folder: the highest account, and the loss that follows it."""
     indexes, manifests = backup.of_this_cluster(), [backup.folder.manifest(backup.index)]
@@ -61,6 +72,7 @@ def _lost_rounds(backup: Backup) -> tuple[Manifest, Loss]:
         manifest="",
         open_budget=(newest.open_settings or newest.config.settings).budget,
         next_budget=newest.config.settings.budget,
+        replaced_key=_replaced_key(backup),
         is_repeated=is_unsure or newest.config.loss is not None,
     )
     return known, loss

@@ -118,7 +118,7 @@ class Loss(Struct, frozen=True, kw_only=True):
     """The open round may have been published once already. Only a rescue by release 0.3.0 left it open."""
     is_rescue: bool = False
     replaced_key: str = ""
-    """The ledger's manifest key, if the disks show that later versions were signed with another."""
+    """The ledger's manifest key, if later versions or backups show that it was replaced."""
     is_repeated: bool = False
     """An earlier loss was not paid for yet."""
     settlement: Settlement | None = None

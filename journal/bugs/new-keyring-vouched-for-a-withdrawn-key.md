@@ -1,0 +1,15 @@
+# After a restore or a rescue, the new keyring vouched for a withdrawn key
+
+**Found by** a model testing the operator's tools, as a lead. It was then shown on real processes.
+
+**How it showed.** A key was replaced in round 2, and a backup or a disk from before that came back. After the manual's `keys replace`, the root vouched for the old key in rounds 3 and 4 and in the first new round, so its thief could sign receipts for them. A restore of an older backup also let `resume` and `keys endorse --never-leaked` take a key that a newer backup listed as replaced, and a second rescue forgot what the first had seen.
+
+**Cause.** A retired key was good up to the open round, whose number had jumped over everything that was lost.
+
+**Fix.** A key that came back is good only up to the last round that a disk or a backup shows to be its own. The new key takes the rounds after that. A restore looks for the key among those that the folder's backups have retired, the finding outlasts a second loss, and `endorse` heeds it as `resume` does.
+
+**Test.** `test_a_key_that_was_withdrawn_in_the_lost_rounds_is_vouched_for_no_further` in `tests/simulation/test_backups.py`. The next test there keeps the key for the rounds that it did sign.
+
+**Cost.** A true receipt of a round that was lost checks only under the keyring of its day. Such a round has no record to check it against.
+
+**Tries and wrong guesses.** Always ending the key at the old ledger's open round is simpler, but after a plain rescue a retry would get its receipt with another signature. A second lead, that a version which a lost `revert` made has no verdicts, did not show in four cases on real processes: [verdicts go by weights](verdict-filed-by-number.md), and a rescue reads those from each manifest.
