@@ -6,10 +6,12 @@ hide a leak. The checker then judges every round. It exits non-zero on a violati
 
 import argparse
 import asyncio
+import contextlib
 import json
 import shutil
 import sys
 import tempfile
+import time
 from pathlib import Path
 from statistics import linear_regression
 
@@ -28,6 +30,19 @@ GROWTH = 1.2
 SLACK = {"mb": 4, "fds": 20, "files": 30}
 """A measure grew if its peak in the last quarter is over GROWTH times that in the second, plus this."""
 MAY_GROW = ("round", "version_files")
+LIMITS = {"etcd_log_mb": 2 * 64 + SLACK["mb"]}
+"""These grow in steps up to a known size, so every sample is held to that. A file of etcd's log is 64 MB."""
+PURGED_WITHIN_S = 35
+
+
+def kept_log_bytes(data_dir: Path, now_unix: float) -> int:
+    """etcd keeps two files. When it begins a third, the oldest stays until its next purge, one every 30 s."""
+    files = []
+    for path in sorted(data_dir.rglob("*.wal")):
+        with contextlib.suppress(FileNotFoundError):
+            files.append(path.stat())
+    is_purge_pending = len(files) > 2 and now_unix - files[-2].st_mtime < PURGED_WITHIN_S
+    return sum(file.st_size for file in files[is_purge_pending:])
 
 
 def measure(cluster: LocalCluster) -> dict[str, float]:
@@ -46,23 +61,24 @@ def measure(cluster: LocalCluster) -> dict[str, float]:
     blobs = [[names.parse(path.name) for path in node.data_dir.rglob("*")] for node in cluster.storage]
     for measure, kind in (("sum_files", names.SumName), ("version_files", names.VersionFileName)):
         sample[measure] = max(sum(isinstance(blob, kind) for blob in held) for held in blobs)
-    for measure, pattern in (("etcd_database_mb", "db"), ("etcd_log_mb", "*.wal")):
-        sizes = (
-            sum(path.stat().st_size for path in node.data_dir.rglob(pattern)) for node in cluster.storage
-        )
-        sample[measure] = max(sizes) / 1e6
+    disks = [node.data_dir for node in cluster.storage]
+    sample["etcd_database_mb"] = max(path.stat().st_size for disk in disks for path in disk.rglob("db")) / 1e6
+    sample["etcd_log_mb"] = max(kept_log_bytes(disk, time.time()) for disk in disks) / 1e6
     return sample
 
 
 def grown(samples: list[dict[str, float]]) -> list[str]:
     quarter = len(samples) // 4
-    return [
-        name
-        for name in samples[0]
-        if name not in MAY_GROW
-        and max(sample[name] for sample in samples[-quarter:])
-        > GROWTH * max(sample[name] for sample in samples[quarter : 2 * quarter]) + SLACK[name.split("_")[-1]]
-    ]
+
+    def has_grown(name: str) -> bool:
+        values = [sample[name] for sample in samples]
+        if name in LIMITS:
+            return max(values) > LIMITS[name]
+        return (
+            max(values[-quarter:]) > GROWTH * max(values[quarter : 2 * quarter]) + SLACK[name.split("_")[-1]]
+        )
+
+    return [name for name in samples[0] if name not in MAY_GROW and has_grown(name)]
 
 
 def kb_per_round(samples: list[dict[str, float]]) -> dict[str, float]:

@@ -24,4 +24,4 @@ The entries explain only a part of that. Neither keeping them on disk nor a soak
 
 **Runs.** Three soaks were ended early on purpose, to change the code. A fourth stalled for 45 s in round 64, with no fault, and its logs were lost, so the soak now keeps them.
 The fifth ran to its end, with one close of 20 s. Both had a fault, since mended, by which a phone that hung up early could hold a close for 20 to 60 s. That is the probable cause.
-The script counted the fifth as failed too: etcd's log was 192 MB in one sample, probably a file that was caught before its purge. No limit was changed.
+The script counted the fifth as failed too, for [a file that etcd had not yet purged](the-soak-took-etcds-purge-for-a-leak.md).
