@@ -8,7 +8,7 @@ from benchmarks.admission_model import Cluster, Fleet, play
 from benchmarks.long_study import suite
 from layerfold.client.training import Trainer
 from layerfold.errors import LayerfoldError
-from tests.learning.test_makers import ANY, THIN, WANTED, Crowd, Story
+from tests.learning.test_makers import ANY, Crowd
 from tests.models.tiny import TOKENS, opened, saved
 from tests.simulation.test_recall import QUICK
 
@@ -48,13 +48,6 @@ def test_one_phone_in_a_thousand_keeps_the_low_layers_fed_from_the_third_round()
     fleet = [Fleet(cluster, 20_000, rare=0.001)]
     play(cluster, fleet, 2)
     assert not any(one.starved for one in play(cluster, fleet, 60))
-
-
-@pytest.mark.xfail(reason="the clip is a multiple of a median, however few phones that is of", strict=True)
-def test_a_published_clip_does_not_show_one_phones_norm():
-    story = Story()
-    story.round(1, times=0.7, thin_makers=0)
-    assert story.server.policy.clip(THIN) != pytest.approx(3 * 0.7 * np.linalg.norm(WANTED), rel=1e-4)
 
 
 @pytest.mark.xfail(run=False, reason="one maker's rose by 0.029. It takes 40 minutes: use --runxfail")

@@ -7,10 +7,12 @@ from msgspec.structs import replace
 from benchmarks.server import Server
 from layerfold.aggregator.http.learning_warnings import warnings
 from layerfold.learning.policy import Policy
+from layerfold.learning.state import initial_state
 from layerfold.learning.votes import Concern
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.messages import CountedLayer, Profile, Receipt
+from layerfold.protocol.recipe import RecipeSettings
 from layerfold.protocol.settings import RoundSettings
 
 LAYOUT = Layout(tuple(Layer(f"blocks.{index}", (TensorSpec(f"w{index}", (4, 8)),)) for index in range(3)))
@@ -56,7 +58,7 @@ def test_huge_values_on_a_thin_layer_move_neither_its_clip_nor_its_rate(honest_r
     story.round(15, times=-1e6)
     assert story.server.state.paces[THIN].rate <= rate
     story.round(15, times=-1e6)
-    assert story.server.policy.clip(THIN) == pytest.approx(3 * np.linalg.norm(WANTED))
+    assert story.server.policy.clip(THIN) == pytest.approx(3 * np.linalg.norm(WANTED), rel=0.02)
     said = warnings(story.server.policy.concerns(), ["bottom", "middle", "top"])
     assert said[0].startswith("The phones of odd send values over 1000 times the other makers' for bottom,")
     assert all(is_honest(story.round()) for _ in range(5))
@@ -68,7 +70,7 @@ def test_a_layer_that_only_the_faulty_maker_trains_keeps_a_sane_clip():
     first = story.server.policy.rules([])[THIN].pace.rate
     for _ in range(20):
         story.round(15, times=1e6, thin_makers=0)
-    assert story.server.policy.clip(THIN) == pytest.approx(3 * np.linalg.norm(WANTED))
+    assert story.server.policy.clip(THIN) == pytest.approx(3 * np.linalg.norm(WANTED), rel=0.02)
     assert story.server.rates[THIN] <= first
 
 
@@ -241,3 +243,47 @@ def test_a_newcomer_is_not_named_for_leaning_while_the_model_learns_its_text():
     crowd.server.policy = Policy(crowd.server.state, crowd.server.layout, crowd.server.settings)
     crowd.play(120, push=0.005)
     assert crowd.server.policy.concerns() == []
+
+
+@pytest.mark.parametrize(("phones", "norms"), [(1, (0.1, 0.7)), (3, (0.1, 0.7)), (4, (0.7, 0.72))])
+def test_no_clip_shows_the_norm_of_a_few_phones_or_any_norm_exactly(phones, norms):
+    def clips(times):
+        story = Story()
+        story.round(phones, times=times, thin_makers=0)
+        return [story.server.policy.clip(layer) for layer in range(3)]
+
+    assert clips(norms[0]) == clips(norms[1])
+    assert clips(0.7)[THIN] == pytest.approx(
+        3 * np.linalg.norm(WANTED) * (0.7 if phones == 4 else 1), rel=0.05
+    )
+
+
+def after_rounds_at(rates, faulty=""):
+    """The policy after each round. The phones follow the recipe, and at a lower rate `c` leaves out layer 0."""
+    state = initial_state(LAYOUT)
+    for number, rate in enumerate(rates):
+        settings = RoundSettings(quorum=2, recipe=RecipeSettings(rate=rate))
+        receipts = [
+            Receipt(1, maker, "", "", 1, ANY, (CountedLayer(layer, norm, 256, 0.0, 0),))
+            for maker in "abc" * 2
+            for norm in [rate * (1e6 if maker in faulty and number else 1)]
+            for layer in range(maker == "c" and rate < rates[0], 3)
+        ]
+        state = Policy(state, LAYOUT, settings).advance(receipts, {})
+        yield Policy(state, LAYOUT, settings), receipts
+
+
+@pytest.mark.parametrize("rates", [(1e-20, 3e-5), (1e-8, 3e-5), (3e-5, 1e-20)])
+def test_no_maker_is_blamed_or_slowed_for_following_a_new_recipe_rate(rates):
+    clips = []
+    for policy, receipts in after_rounds_at([rates[0]] * 2 + [rates[1]] * 100):
+        assert policy.concerns() == [] and policy.weight("a", ANY, 1, 1) >= 256
+        assert policy.rules(receipts)[1].most == 0.2
+        clips.append(policy.clip(1))
+    assert max(np.divide(clips[1:], clips[:-1])) < 1.501
+    assert clips[-1] == pytest.approx(max(1e-12, 3 * rates[1]), rel=0.05, abs=0)
+
+
+def test_a_faulty_maker_is_still_named_while_the_clip_catches_up_with_the_recipe():
+    for policy, _ in list(after_rounds_at([1e-20] + [3e-5] * 5, faulty="c"))[1:]:
+        assert policy.concerns() == [Concern("c", "outsized", (0, 1, 2))]

@@ -164,11 +164,13 @@ def test_makers_that_are_enrolled_but_silent_do_not_shrink_the_step(live):
 
 def test_the_clip_falls_steeply_only_in_two_rounds_rises_slowly_and_ignores_zeros():
     state, clips = None, []
-    falls = [[0, 0, 1e-6]] * 2 + [[7]] + [[1e-30] * 3] * 2
+    falls = [[0, 0, 1.04e-6]] * 2 + [[7]] + [[1e-30] * 3] * 2
     for norms in ([0, 0, 0], [2, 2, 1e9], [0, 0, 0], [1e6] * 3, [0, 0, 1e-6], [7], *falls):
-        state = policy(state).advance([receipt([0], norm=norm) for norm in norms], {})
+        state = policy(state, quorum=1).advance([receipt([0], norm=norm) for norm in norms], {})
         clips.append(policy(state).clip(0))
-    assert clips == pytest.approx([3e-5, 6, 6, 9, 3, 4.5, 1.5, 3e-6, 4.5e-6, 1.5e-6, 1e-12], rel=1e-9, abs=0)
+    assert clips == pytest.approx(
+        [3e-5, 6, 6, 9, 3, 4.5, 1.5, 3.12e-6, 4.68e-6, 1.56e-6, 1e-12], rel=1e-9, abs=0
+    )
 
 
 def test_a_phone_cannot_buy_weight_with_its_example_count():
@@ -276,7 +278,7 @@ def test_a_state_of_the_first_format_keeps_its_clips_and_prices():
     after = policy(decode_state(msgspec.json.encode(old)))
     assert (after.clip(0), after.prices("a", ANY, (), late=False)[0]) == (6, 1)
     assert after.rules([receipt([0])])[0].pace == Pace(MUON.first)
-    new = after.advance([receipt([0])], {})
+    new = after.advance([receipt([0])] * 2, {})
     assert (new.format, new.rounds, new.median_norms) == (3, 701, [1, 2, 2, 2, 2, 2])
 
 
@@ -342,7 +344,7 @@ def test_no_limit_takes_a_rate_to_0(steps):
     assert Rule(1.0, Pace(0.0, 1.0, steps), most=0.0).after(1.0, 0.0).rate > 0
 
 
-def sound(layers, makers="abc", norm=1e-4):
+def sound(layers, makers="abc", norm=1.03e-4):
     return [receipt(layers, maker, norm=norm) for maker in makers for _ in range(3)]
 
 
@@ -358,13 +360,15 @@ def sound(layers, makers="abc", norm=1e-4):
 )
 def test_one_makers_absurd_norm_does_not_set_a_layers_first_clip(first_round):
     state = policy().advance(first_round, {})
-    assert policy(state).clip(0) == pytest.approx(3e-4)
+    assert policy(state).clip(0) == pytest.approx(3.09e-4)
     after = policy(policy(state).advance(sound([0, 1, 2]), {}))
-    assert after.clip(0) == pytest.approx(3e-4) and after.concerns() == []
+    assert after.clip(0) == pytest.approx(3.09e-4) and after.concerns() == []
 
 
 def test_a_faint_layer_is_believed_once_two_makers_report_it():
-    assert policy(policy().advance(sound([1]) + sound([0], "ab", 1e-9), {})).clip(0) == pytest.approx(3e-9)
+    assert policy(policy().advance(sound([1]) + sound([0], "ab", 2**-30), {})).clip(0) == pytest.approx(
+        3 * 9.31e-10
+    )
 
 
 def test_makers_that_stopped_training_a_layer_lose_their_say_on_its_clip():

@@ -55,7 +55,9 @@ class Policy:
         )
         self._weight_per_example = min(max(WEIGHT_PER_EXAMPLE, least), MAX_WEIGHT / self._max_examples)
         self._factors = weighting.factors(state.coverage, by_device=learning.weights == "device")
-        self._credits = votes.credits(state.makers, state.median_norms)
+        self._lag = self._phone_rate / state.phone_rate if state.phone_rate else 1.0
+        self._sound_norms = votes.sound_norms(state.makers, state.median_norms, self._lag)
+        self._credits = votes.credits(state.makers, self._sound_norms)
         self._usual_norms = votes.shown_norms(
             state.makers if settings.recipe.importance else {}, state.median_norms
         )
@@ -116,14 +118,14 @@ class Policy:
     def _observe(self, cohort: Cohort, pushes: Pushes) -> tuple[dict[str, votes.Maker], list[float]]:
         """The makers and the usual norms, with this round added."""
         state = self._state
-        known = votes.without_stale_norms(state.makers, state.coverage)
+        known = votes.without_stale_norms(state.makers, state.coverage, self._lag)
         seen = votes.observe(known, cohort, pushes, state.rounds + 1)
-        return seen, votes.usual_norms(state.median_norms, known, seen, self._phone_rate)
+        return seen, votes.usual_norms(state.median_norms, known, seen, self._phone_rate, self._quorum)
 
     def concerns(self) -> list[votes.Concern]:
         """For `status`. A maker that has fallen silent is soon left out."""
         state = self._state
-        found = votes.concerns(state.makers, state.median_norms, state.median_examples)
+        found = votes.concerns(state.makers, self._sound_norms, state.median_examples)
         return [each for each in found if state.rounds - state.makers[each.maker].last_round < NAMED_ROUNDS]
 
     def rules(self, receipts: Sequence[Receipt]) -> list[rates.Rule]:
@@ -140,7 +142,8 @@ class Policy:
 
         pushes = self._pushes(cohort)
         seen, usual = self._observe(cohort, pushes)
-        faulty = np.array([votes.outsized(each, usual) for each in cohort.median_norms()], bool)
+        sound = votes.sound_norms(seen, usual, self._lag)
+        faulty = np.array([votes.outsized(each, sound) for each in cohort.median_norms()], bool)
         faulty &= self._learning.weights != "examples"  # No cut would ever end the wait.
         allowed = np.where(
             faulty.reshape(shares.shape), phones / 10, np.maximum(self._max_share, TAKEN_OVER * phones)
@@ -238,6 +241,7 @@ class Policy:
         return LearningState(
             rounds=state.rounds + 1,
             median_norms=usual,
+            phone_rate=votes.followed_rate(state.phone_rate, self._phone_rate),
             median_examples=votes.usual_examples(state.median_examples, seen),
             controllers=dict(sorted(controllers.items())),
             coverage=coverage,

@@ -16,7 +16,9 @@ class LearningState(Struct, frozen=True, kw_only=True):
     format: int = LEARNING_FORMAT
     rounds: int = 0
     median_norms: list[float]
-    """By layer: the median of the makers' medians. 0 until some phone has trained the layer."""
+    """By layer: the median of the makers' medians, roughly. 0 until several phones have trained the layer."""
+    phone_rate: float = 0.0
+    """The `recipe.rate` that those stand for. It rises no faster than they can. 0 up to release 0.3.0."""
     median_examples: float = 0.0
     controllers: dict[str, steering.Controller] = {}
     coverage: dict[str, weighting.Coverage] = {}

@@ -11,6 +11,7 @@ from typing import Literal
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
+from numpy.typing import ArrayLike
 
 from layerfold.learning import leans
 from layerfold.learning.cohort import Cohort, Reals
@@ -35,6 +36,8 @@ MAX_EXCESS = 3.0
 CHANCE_PHONES = 4.0
 """So many phones too many on a layer are only the luck of the draw."""
 LEAST_CREDIT = 1e-4
+LEAST_PHONE_RATE = 1e-50
+"""Any lower one gives deltas of 0 in float32."""
 NAMED_CREDIT = 0.25
 """A maker with less credit is named in `status`."""
 SHOWN_PHONES, SHOWN_MAKERS = 5, 3
@@ -164,35 +167,69 @@ def _voted_norms(makers: Mapping[str, Maker], layer_count: int, expected: float)
     return voted
 
 
+def _rough(norm: float) -> float:
+    return norm and float(f"{2 ** (round(SHOWN_STEPS * math.log2(norm)) / SHOWN_STEPS):.3g}")
+
+
+def _on_shared_layers(makers: Mapping[str, Maker], quorum: int) -> dict[str, Maker]:
+    """Without the norms of layers that only a few phones have trained, and too few to step them."""
+    phones = sum(np.greater(each.norms, 0) * (each.norm_phones or 0) for each in makers.values())
+    is_shared = phones >= min(quorum, SHOWN_PHONES)
+    return {name: _with_norms(maker, is_shared) for name, maker in makers.items()}
+
+
+def _with_norms(maker: Maker, is_kept: ArrayLike) -> Maker:
+    return replace(maker, norms=np.multiply(maker.norms, is_kept).tolist())
+
+
 def usual_norms(
-    old: Sequence[float], before: Mapping[str, Maker], now: Mapping[str, Maker], guess: float
+    old: Sequence[float], before: Mapping[str, Maker], now: Mapping[str, Maker], guess: float, quorum: int
 ) -> list[float]:
-    """A rise is slow, so a steep fall needs two rounds' word. `guess` is for when no norm is known."""
-    earlier, voted = (_voted_norms(makers, len(old), max(old) or guess) for makers in (before, now))
-    least = np.minimum(earlier, np.divide(old, MAX_FALL)) * (voted > 0)
-    return list(map(_slowly, old, np.maximum(voted, least).tolist()))
+    """A rise is slow, so a steep fall needs two rounds' word. `guess` is for when no norm is known.
+
+    Every phone can read these in the clips, and a median is some phone's own norm. So they are rough.
+    """
+    earlier, voted = (
+        _voted_norms(_on_shared_layers(makers, quorum), len(old), max(old) or guess).tolist()
+        for makers in (before, now)
+    )
+    return [
+        _slowly(norm, vote and max(_rough(vote), min(_rough(last) or norm, norm / MAX_FALL)))
+        for norm, last, vote in zip(old, earlier, voted, strict=True)
+    ]
+
+
+def followed_rate(old: float, asked: float) -> float:
+    """The recipe's rate, as far as the usual norms can have followed it."""
+    return _slowly(old, max(asked, LEAST_PHONE_RATE))
+
+
+def sound_norms(makers: Mapping[str, Maker], usual: Sequence[float], lag: float) -> list[float]:
+    """What a maker's norms are judged by. The usual ones may be `lag` times too low for the recipe's rate."""
+    if lag <= 1 or not any(usual):
+        return list(usual)
+    voted = _voted_norms(makers, len(usual), lag * max(usual))
+    return list(np.clip(voted, usual, np.multiply(usual, lag)).tolist())
 
 
 def shown_norms(makers: Mapping[str, Maker], usual: Sequence[float]) -> dict[str, tuple[float, ...]]:
     """Each maker's own norms, roughly. Where it had few phones, the usual ones, which the clips show too."""
     shared = np.multiply(usual, sum(np.greater(each.norms, 0) for each in makers.values()) >= SHOWN_MAKERS)
 
-    def rough(norm: float) -> float:
-        return norm and float(f"{2 ** (round(SHOWN_STEPS * math.log2(norm)) / SHOWN_STEPS):.3g}")
-
     def shown(maker: Maker) -> list[float]:
         is_own = np.greater_equal(maker.norm_phones or 0, SHOWN_PHONES) & np.greater(maker.norms, 0)
         return list(np.where(is_own, maker.norms, shared).tolist())
 
-    return {name: tuple(map(rough, shown(maker))) for name, maker in makers.items()}
+    return {name: tuple(map(_rough, shown(maker))) for name, maker in makers.items()}
 
 
-def without_stale_norms(makers: Mapping[str, Maker], coverage: Mapping[str, Coverage]) -> dict[str, Maker]:
-    """A maker has no say on a layer that its phones have long stopped training."""
+def without_stale_norms(
+    makers: Mapping[str, Maker], coverage: Mapping[str, Coverage], lag: float
+) -> dict[str, Maker]:
+    """A maker has no say on a layer that its phones last trained long ago, or at a far higher rate."""
     recent = {name: np.sum(each.trainers, axis=0) > FORGOTTEN_PHONES for name, each in coverage.items()}
     return {
-        name: replace(maker, norms=np.multiply(maker.norms, recent.get(name, 1)).tolist())
-        for name, maker in makers.items()
+        name: _with_norms(maker, recent.get(name, True) & (FAR * lag > 1)) for name, maker in makers.items()
     }
 
 
