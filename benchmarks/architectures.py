@@ -50,12 +50,16 @@ SMALL = {
 HEADS = {8: "head_dim d_head qk_rope_head_dim qk_nope_head_dim v_head_dim"}
 DEPTH = {4: "num_hidden_layers n_layer n_layers num_layers decoder_layers encoder_layers"}
 WIDE = {256: "hidden_size"}
+_INKLING2 = {"unpadded_vocab_size": WORDS, "swa_head_dim": 8, "n_layers_per_attn_res_block": 2}
+_INKLING2 |= {"swa_num_attention_heads": 4, "swa_num_key_value_heads": 4}
 SPECIAL = {
     "dbrx": {
         "attn_config": {"kv_n_heads": 4, "rope_theta": 1e4, "clip_qkv": 8.0},
         "ffn_config": {"hidden_size": 32, "ffn_hidden_size": 32},
     },
     "dots1": {"n_shared_experts": 1},
+    "inkling2_loop_text": _INKLING2,
+    "inkling2_text": _INKLING2,
     "kimi_linear": {"num_experts_per_token": 2},
     "lfm2_moe": {"layer_types": ["conv", "full_attention"] * 2, "num_hidden_layers": 4},
     "mamba2": {"num_heads": 8, "head_dim": 8, "n_groups": 1},

@@ -7,6 +7,7 @@ import pytest
 import torch
 import transformers
 from safetensors.torch import load_file, save_file
+from transformers import core_model_loading
 
 from layerfold.client.training import Trainer
 from layerfold.errors import LayerfoldError
@@ -39,6 +40,38 @@ async def check_one_step(source, load, out, trained, **options):
         torch.testing.assert_close(result.get_parameter(name), start - 0.5 * start.grad if moves else start)
         moved += moves
     assert moved and len(trainer.blocks()) >= 2
+
+
+INKLING2 = dict(unpadded_vocab_size=22, head_dim=8, swa_head_dim=8, moe_intermediate_size=16)
+INKLING2 |= dict(swa_num_attention_heads=4, swa_num_key_value_heads=2, num_key_value_heads=2)
+INKLING2 |= dict(intermediate_size=32, n_routed_experts=4, num_experts_per_tok=2, n_layers_per_attn_res_block=2)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_a_head_that_is_cut_and_cast_as_it_loads_can_be_trained(tmp_path, dtype):
+    module = type(saved(tmp_path, "inkling2_text", **INKLING2)).from_pretrained(tmp_path, dtype=dtype)
+    layout = opened(tmp_path).layout
+
+    def loss(tokens):
+        return module(tokens, use_cache=False).logits.float().square().mean()
+
+    loss(TOKENS).backward()
+    wanted, head = -0.5 * module.lm_head.weight.grad.float(), len(layout.layers) - 1
+    delta = Trainer(module, layout, loss, rate=0.5).train([TOKENS], [head])[head]
+    found = torch.from_numpy(weights.split(layout.layers[head], delta)["model.llm.unembed.weight"])
+    torch.testing.assert_close(found, torch.cat([wanted, torch.zeros(2, 16)]), rtol=0.02, atol=1e-9)
+
+
+@pytest.mark.parametrize("compute", [lambda x: x + 1, lambda x: 2 * x, torch.abs, torch.round])
+def test_a_head_that_is_computed_as_it_loads_is_refused(tmp_path, monkeypatch, compute):
+    module, rule = saved(tmp_path, "inkling2_text", **INKLING2), core_model_loading.Inkling2UnpadVocab
+    convert = rule.convert
+    monkeypatch.setattr(
+        rule, "convert", lambda *given, **named: {k: compute(v) for k, v in convert(*given, **named).items()}
+    )
+    trainer = Trainer(module, opened(tmp_path).layout, lambda x: module(x, use_cache=False).logits.mean())
+    with pytest.raises(LayerfoldError, match="has no way back"):
+        trainer.train([TOKENS], [len(trainer.parameters) - 1])
 
 
 @pytest.mark.parametrize(

@@ -48,19 +48,35 @@ class _Link:
         if not self.convert:
             return [values[target] for target in self.targets.values()]
         sizes = [spec.size for spec in self.sources]
-        positions = zip(torch.split(torch.arange(sum(sizes)), sizes), self.sources, strict=True)
         flat, seen = torch.zeros(sum(sizes)), torch.zeros(sum(sizes), dtype=torch.bool)
         count = 0
-        for name, places in self.convert([piece.view(spec.shape) for piece, spec in positions]).items():
+        for name, places in self._moved(torch.arange(sum(sizes))).items():
             count += places.numel()
-            if not places.is_floating_point():
-                flat[places], seen[places] = values[self.targets[name]], True
+            if (found := self._cast_places(name) if places.is_floating_point() else places) is not None:
+                flat[found], seen[found] = values[self.targets[name]], True
         if int(seen.sum()) != count:
             raise LayerfoldError(
                 f"the module computes its weights from {self.sources[0].name!r}, so a change has no way "
                 "back: give `init` a copy that the module's save_pretrained wrote"
             )
         return list(torch.split(flat, sizes))
+
+    def _moved(self, flat: Tensor) -> dict[str, Tensor]:
+        pieces = zip(torch.split(flat, [spec.size for spec in self.sources]), self.sources, strict=True)
+        return self.to_module([piece.view(spec.shape) for piece, spec in pieces])
+
+    def _cast_places(self, name: str) -> Tensor | None:
+        """For a rule that casts to the module's type, positions go a byte at a time, which bfloat16 holds.
+
+        None if the rule does more than move values.
+        """
+        size = sum(spec.size for spec in self.sources)
+        places = torch.zeros(self.targets[name].shape, dtype=torch.int64)
+        for shift in range(0, size.bit_length(), 8):
+            places += self._moved((torch.arange(size) >> shift) & 255)[name].long() << shift
+        trial = torch.randint(-127, 128, (size,), generator=torch.Generator().manual_seed(0)) / 16
+        is_inside = bool(((places >= 0) & (places < size)).all())
+        return places if is_inside and torch.equal(self._moved(trial)[name].float(), trial[places]) else None
 
 
 class Binding:
