@@ -124,7 +124,7 @@ def test_a_forged_token_learns_neither_of_a_visit_nor_of_the_phones_wait():
         admission, request = server.core.admission, CheckIn(Profile(2, reach=0))
         await server.check_in("anyone")
         # As in a large fleet, where few phones reach layer 0.
-        admission._round.rare_reach, admission._rare_places = 0, 100
+        admission._round.rare_reach, admission._round.check_ins, admission._rare_places = 0, None, 100
         admission._returns.recall = Recall(usual_s=10_000, round_s=10)
         genuine = token("deep", "acme")
         forged = genuine.rpartition(".")[0] + "." + token("other", "acme").rpartition(".")[2]

@@ -213,9 +213,34 @@ def test_forty_phones_that_do_as_they_are_told_fill_quick_rounds():
     simulate(main)
 
 
-def test_one_phone_in_a_thousand_keeps_the_low_layers_fed_from_the_fourth_round():
+def one_in_a_thousand(**fleet):
     cluster = Cluster(replace(QUICK, goal=150, quorum=4), servers=2)
     cluster.slowness = 0.03
-    fleet = [Fleet(cluster, 20_000, rare=0.001)]
-    play(cluster, fleet, 3)  # Eight are needed, and only nine have ever come by the end of these.
-    assert not any(one.starved for one in play(cluster, fleet, 60))
+    return cluster, [Fleet(cluster, 20_000, rare=0.001, **fleet)]
+
+
+def test_one_phone_in_a_thousand_keeps_the_low_layers_fed_from_the_third_round():
+    cluster, fleet = one_in_a_thousand()
+    play(cluster, fleet, 2)  # Eight are needed, and only seven have ever come by the end of these.
+    assert not any(one.starved for one in play(cluster, fleet, 61))
+
+
+def test_rare_phones_that_come_in_the_first_round_feed_the_low_layers_from_then_on():
+    cluster, fleet = one_in_a_thousand(within_s=15)
+    assert not any(one.starved for one in play(cluster, fleet, 8))
+
+
+def test_a_new_server_does_not_send_the_rare_phones_away():
+    cluster, fleet = one_in_a_thousand()
+    play(cluster, fleet, 15)
+    cluster.lose_server(with_its_phones=False)
+    cluster.start_server()
+    assert not any(one.starved for one in play(cluster, fleet, 8))
+
+
+def test_a_short_round_does_not_send_the_rare_phones_away():
+    cluster, fleet = one_in_a_thousand()
+    play(cluster, fleet, 15)
+    cluster.book.is_due = lambda _: cluster.book.counted >= 60
+    assert play(cluster, fleet, 1)[0].counted < 120
+    assert not any(one.starved for one in play(cluster, fleet, 8))

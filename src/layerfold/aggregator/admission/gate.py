@@ -6,7 +6,7 @@ to what its slowest stage can carry (`pace`), and draws lots for those places (`
 
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from layerfold.aggregator.admission import lots
 from layerfold.aggregator.admission.draw import Draw
@@ -21,6 +21,7 @@ from layerfold.aggregator.state.others import Others
 from layerfold.aggregator.state.view import View
 from layerfold.protocol.messages import ComeBackReason
 from layerfold.protocol.records import Beat, Limit
+from layerfold.protocol.settings import RoundSettings
 from layerfold.support.supervisor import Supervisor
 
 _OFFER_S = 5.0
@@ -37,13 +38,26 @@ _RECALLED_A_PLACE = 2
 def rare_reach(book: Book, before: int) -> int:
     """The highest layer that too few of a large round's phones could reach, or -1.
 
-    Phones that were rare `before` had help, so they are common only at twice as many.
+    Phones that were rare `before` had help, so they are common only at twice as many. A round that was cut
+    short says nothing of them.
     """
     quorum = book.settings.quorum
     if book.counted < _LARGE_IN_QUORUMS * quorum:
-        return -1
+        return before if book.settings.goal >= _LARGE_IN_QUORUMS * quorum else -1
     reaches, few = sorted(Counter(book.by_reach).elements()), _RARE_QUORUMS * quorum
     return max(reaches[few - 1] - 1, min(before, reaches[2 * few - 1] - 1))
+
+
+def guessed_rare_reach(check_ins: Mapping[int, int], settings: RoundSettings) -> int:
+    """The same from check-ins by reach, for a server that has seen no round end.
+
+    Other servers may have recalled the rare ones, so they are common only at twice as many.
+    """
+    few = 2 * _RARE_QUORUMS * settings.quorum * sum(check_ins.values()) / settings.goal
+    for reach in sorted(check_ins) if settings.goal >= _LARGE_IN_QUORUMS * settings.quorum else ():
+        if (few := few - check_ins[reach]) <= 0:
+            return reach - 1
+    return -1
 
 
 class _Round:
@@ -62,6 +76,8 @@ class _Round:
         self.rare_reach: int = rare_reach(last.book, last.rare_reach) if last else -1
         """Phones that reach this far down skip the lottery, until there are enough of them."""
         self.rare_recalled: set[int] = set()
+        self.check_ins = None if last else Counter[int]()
+        """By reach, in a server's first round. By its end, rare phones would have been sent away for a day."""
 
 
 class Admission:
@@ -152,6 +168,9 @@ class Admission:
     ) -> float:
         """When this phone should check in next, whether or not it was invited just now."""
         current = self._follow(view, book, now_s)
+        if current.check_ins is not None and applicant.is_proven:
+            current.check_ins[min(applicant.reach, len(book.by_layer))] += 1
+            current.rare_reach = guessed_rare_reach(current.check_ins, book.settings)
         has_room = len(current.rare_recalled) < _RECALLED_A_PLACE * self._rare_places
         is_rare = applicant.reach <= current.rare_reach and is_genuine()
         if is_needed := is_rare and (has_room or applicant.mark in current.rare_recalled):
