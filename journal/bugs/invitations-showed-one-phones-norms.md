@@ -14,4 +14,4 @@
 
 **Tries and wrong guesses.** Steps of 41% were proposed. They were not run: a maker would stay on one step for many rounds, with an error larger than the differences between makers that had made training drift.
 
-**Still open.** A manifest's clip is three times the usual norm, as it has been in every release. On a layer that one phone alone has trained, that can be its norm.
+A manifest's clip had [the same leak](a-clip-showed-one-phones-norm.md).

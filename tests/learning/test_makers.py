@@ -259,7 +259,7 @@ def test_no_clip_shows_the_norm_of_a_few_phones_or_any_norm_exactly(phones, norm
 
 
 def after_rounds_at(rates, faulty=""):
-    """The policy after each round. The phones follow the recipe, and at a lower rate `c` leaves out layer 0."""
+    """The policy after each round. Phones follow the recipe, and at a lower rate `c` skips layer 0."""
     state = initial_state(LAYOUT)
     for number, rate in enumerate(rates):
         settings = RoundSettings(quorum=2, recipe=RecipeSettings(rate=rate))
