@@ -43,8 +43,9 @@ async def check_one_step(source, load, out, trained, **options):
 
 
 INKLING2 = dict(unpadded_vocab_size=22, head_dim=8, swa_head_dim=8, moe_intermediate_size=16)
-INKLING2 |= dict(swa_num_attention_heads=4, swa_num_key_value_heads=2, num_key_value_heads=2)
-INKLING2 |= dict(intermediate_size=32, n_routed_experts=4, num_experts_per_tok=2, n_layers_per_attn_res_block=2)
+INKLING2 |= dict(intermediate_size=32, swa_num_attention_heads=4, swa_num_key_value_heads=2)
+INKLING2 |= dict(n_layers_per_attn_res_block=2)
+INKLING2 |= dict(num_key_value_heads=2, n_routed_experts=4, num_experts_per_tok=2)
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])

@@ -77,7 +77,7 @@ class _Round:
         """Phones that reach this far down skip the lottery, until there are enough of them."""
         self.rare_recalled: set[int] = set()
         self.check_ins = None if last else Counter[int]()
-        """By reach, in a server's first round. By its end, rare phones would have been sent away for a day."""
+        """By reach, in a server's first round. By its end, rare phones would be away for a day."""
 
 
 class Admission:
