@@ -14,12 +14,30 @@ from layerfold.storage.interfaces import under
 from tests.simulation.world import counted, simulate
 
 
+class Ordered(set):
+    """A set whose order is given. Another's would depend on the process's hash seed."""
+
+    def __init__(self, names):
+        super().__init__(names)
+        self._names = names
+
+    def __iter__(self):
+        return iter(self._names)
+
+    def __and__(self, other):
+        return Ordered([name for name in self if name in other])
+
+
 class Disks(dict):
+    is_backward = False
+
     async def markers(self):
         return {name for name in self if "-published." in name}
 
     async def manifests(self):
-        return {name for name in self if "-manifest." in name}
+        """In the other order each time, as a second process may have them."""
+        self.is_backward = not self.is_backward
+        return Ordered(sorted((name for name in self if "-manifest." in name), reverse=self.is_backward))
 
     async def whole(self, blobs):
         return self.keys() & blobs
