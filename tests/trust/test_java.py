@@ -38,15 +38,18 @@ from tests.trust.test_renewal import sign_again
 
 pytestmark = pytest.mark.skipif(not shutil.which("javac"), reason="needs a JDK, 17 or later")
 
+EXAMPLE = Path(__file__).parents[2] / "examples/java"
+
+
+def compiled(source, folder):
+    flags = ["-J-XX:TieredStopAtLevel=1", "--release", "17"]
+    subprocess.run(["javac", *flags, "-d", folder, *source.glob("*.java")], check=True)
+    return folder
+
 
 @pytest.fixture(scope="module")
 def classes(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("classes")
-    sources = (Path(__file__).parents[2] / "examples/java").glob("*.java")
-    subprocess.run(
-        ["javac", "-J-XX:TieredStopAtLevel=1", "--release", "17", "-d", folder, *sources], check=True
-    )
-    return folder
+    return compiled(EXAMPLE, tmp_path_factory.mktemp("classes"))
 
 
 @pytest.fixture
@@ -432,3 +435,23 @@ async def test_java_waits_out_a_busy_keyring_a_drain_and_a_balancer(
         done = await java_phone(classes, cluster, [url], f"root:{tokens.public_hex(root)}")
     await check_round(cluster, checkpoint, done)
     assert drained_at_s[2] - drained_at_s[0] >= 0.6
+
+
+async def test_java_does_not_check_in_again_once_its_manifest_has_used_every_attempt(
+    start_cluster, tiny_settings, checkpoint, tmp_path
+):
+    """Thirty attempts take a quarter of an hour, so this phone is built with three."""
+    source = shutil.copytree(EXAMPLE, tmp_path / "java")
+    client = source / "Client.java"
+    client.write_text(client.read_text("utf-8").replace("MAX_ATTEMPTS = 30", "MAX_ATTEMPTS = 3"), "utf-8")
+    classes, asked = compiled(source, source), []
+    cluster = await start_cluster(tiny_settings, checkpoint)
+
+    async def without_files(request, forward):
+        asked.append(request.path.split("/")[2])
+        return web.Response(status=503) if asked[-1] == "files" else await forward()
+
+    async with front_end(cluster.urls[0], without_files) as url:
+        done = await java_phone(classes, cluster, [url])
+    assert done.returncode == 1 and "the invitation's manifest" in done.stderr
+    assert asked[asked.index("files") :] == ["files"] * 3
