@@ -4,13 +4,10 @@ import asyncio
 import time
 
 import pytest
-from aiohttp import web
-from aiohttp.test_utils import RawTestServer
 from msgspec.structs import replace
 
 from layerfold.client import Client
 from layerfold.client.comparing import compare
-from layerfold.operator.client import OperatorClient
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import Compare, Profile
 from layerfold.protocol.scores import Score
@@ -28,23 +25,3 @@ async def test_a_slow_phone_compares_in_an_overdue_round(start_cluster, tiny_set
         asked = replace(invitation, compare=Compare((invitation.base,), "float32"))
         monkeypatch.setattr("layerfold.client.comparing._OVERDUE_S", 3)
         assert await compare(client, asked, lambda _: time.sleep(3.5) or SCORE) == {0: SCORE}
-
-
-@pytest.mark.xfail(reason="a server that has frozen looks like one that reads a large round")
-async def test_a_client_in_use_leaves_a_frozen_server_as_soon_for_receipts_as_for_anything_else():
-    asked, thawed = [], asyncio.Event()
-
-    async def freezes_once(request):
-        if request.path.startswith("/v1/receipts/"):
-            asked.append(request.path)
-            if len(asked) == 2:
-                await thawed.wait()
-        return web.json_response([])
-
-    async with RawTestServer(freezes_once) as first, RawTestServer(freezes_once) as second:
-        client = OperatorClient([str(one.make_url("")) for one in (first, second)], "", timeout_s=1)
-        await client.receipts(1)
-        try:
-            assert await asyncio.wait_for(client.receipts(1), 5) == []
-        finally:
-            thawed.set()

@@ -52,3 +52,42 @@ async def test_a_large_rounds_receipts_may_take_longer_than_another_answer():
         assert (
             await OperatorClient([str(server.make_url(""))], "", patience_s=0, timeout_s=1).receipts(1) == []
         )
+
+
+async def test_a_server_that_answers_for_its_health_is_given_the_time_for_receipts():
+    checks, enough = [], asyncio.Event()
+
+    async def works_on(request):
+        if request.path != "/healthz":
+            await enough.wait()
+        elif len(checks) == 2:
+            enough.set()
+        checks.append(request.path)
+        return web.json_response([])
+
+    async with RawTestServer(works_on) as server:
+        client = OperatorClient([str(server.make_url(""))], "", patience_s=0, timeout_s=1)
+        assert await client.receipts(1) == []
+    assert checks == ["/healthz"] * 3 + ["/v1/receipts/1"]
+
+
+async def test_a_client_in_use_does_not_wait_out_a_frozen_server_for_receipts(monkeypatch):
+    monkeypatch.setattr("layerfold.operator.client._RECEIPTS_TIMEOUTS", 3600)
+    served, frozen, thawed = [], [], asyncio.Event()
+
+    async def answer(request):
+        if request.host in frozen:
+            await thawed.wait()
+        if request.path.startswith("/v1/receipts/"):
+            served.append(request.host)
+        return web.json_response([])
+
+    async with RawTestServer(answer) as first, RawTestServer(answer) as second:
+        client = OperatorClient([str(one.make_url("")) for one in (first, second)], "", timeout_s=1)
+        await client.receipts(1)
+        frozen.append(served[-1])
+        try:
+            assert await asyncio.wait_for(client.receipts(1), 30) == []
+            assert served[-1] not in frozen
+        finally:
+            thawed.set()

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import ssl
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import Any, TypedDict, TypeVar
 from urllib.parse import quote
 
@@ -222,22 +222,48 @@ class OperatorClient:
     ) -> bytes:
         headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json", **more}
         body = None if message is None else msgspec.json.encode(message)
-        silence_s = self._timeout_s * (_RECEIPTS_TIMEOUTS if path.startswith("/v1/receipts/") else 1)
+        is_long = path.startswith("/v1/receipts/")
+        silence_s = self._timeout_s * (_RECEIPTS_TIMEOUTS if is_long else 1)
         timeout = aiohttp.ClientTimeout(total=3600, connect=self._timeout_s, sock_read=silence_s)
         async with aiohttp.ClientSession(
             headers=headers, timeout=timeout, request_class=ProxiedRequest
         ) as session:
 
             async def attempt(url: str) -> bytes:
-                async with session.request(
-                    method, url + path, data=body, ssl=self._ssl_context or True, allow_redirects=False
-                ) as response:
+                async with (
+                    self._unless_frozen(session, url) if is_long else contextlib.nullcontext(),
+                    session.request(
+                        method, url + path, data=body, ssl=self._ssl_context or True, allow_redirects=False
+                    ) as response,
+                ):
                     if response.status >= 300:
                         raise judge(response.status, await read_problem(response))
                     return await response.read()
 
             self._failover = self._failover or Failover(await self._ready_first(session))
             return await self._failover.persist(attempt, self._patience_s)
+
+    @contextlib.asynccontextmanager
+    async def _unless_frozen(self, session: aiohttp.ClientSession, url: str) -> AsyncIterator[None]:
+        """Times out if `/healthz` does. A server that is only working on a long answer still gives that."""
+
+        async def watch() -> None:
+            while True:
+                await asyncio.sleep(self._timeout_s)
+                try:
+                    async with asyncio.timeout(self._timeout_s):
+                        (await session.get(f"{url}/healthz", ssl=self._ssl_context or True)).close()
+                except TimeoutError:
+                    return limit.reschedule(0)
+                except (aiohttp.ClientError, OSError):
+                    continue  # A server that drains takes no new call, and still answers the old one.
+
+        async with asyncio.timeout(None) as limit:
+            watching = asyncio.create_task(watch())
+            try:
+                yield
+            finally:
+                watching.cancel()
 
     async def _ready_first(self, session: aiohttp.ClientSession) -> list[str]:
         """Each silent server would cost a whole time-out, in the outages where commands are most urgent."""
