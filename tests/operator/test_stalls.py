@@ -161,7 +161,7 @@ async def a_failed_scratch_disk(case):
         sending = asyncio.ensure_future(
             session.put(f"/v1/updates/{'0' * 64}", data=stalling(), headers=headers)
         )
-        await case.status_says(f"mend {folder}")
+        await case.status_says(f"mend {folder}", ready=True)
         sending.cancel()
         await asyncio.gather(sending, return_exceptions=True)
     folder.unlink()

@@ -227,3 +227,24 @@ async def test_a_failed_scratch_disk_stops_invitations_only_while_another_server
         assert isinstance(await server.check_in(phone), Invitation)
         await counted(server, world.update(phone))
     await world.published(1)
+
+
+@simulated
+async def test_failed_scratch_disks_do_not_take_the_last_server_from_a_balancer(world):
+    first, second = (server.core for server in await world.start())
+
+    async def unready():
+        await asyncio.sleep(2)
+        return [bool(core.why_unready) for core in (first, second)]
+
+    first.load.trouble = "its scratch disk failed"
+    assert await unready() == [True, False]
+    second.load.trouble = "its scratch disk failed"
+    assert await unready() == [False, False]
+    first.load.has_stalled = True
+    assert await unready() == [True, False]
+    first.load.trouble, first.load.has_stalled = None, False
+    assert await unready() == [False, True]
+    world.servers[0].crash()
+    await asyncio.sleep(10)
+    assert second.why_unready is None

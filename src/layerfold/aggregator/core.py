@@ -138,10 +138,19 @@ class Aggregator:
             raise Refusal(Reason.UNAVAILABLE, "this server has not joined the cluster")
         if why := self.load.cannot_store or (self.tracker.state and self.tracker.state.book.failure):
             raise Refusal(Reason.UNAVAILABLE, why)
-        # Prompt uploads need no scratch disk, so its failure matters only while another server is well.
-        others = (beat for one, beat in view.beats.items() if one != self.me.id)
-        if self.load.trouble and not all(beat.trouble for beat in others):
+        if self.load.trouble and self._is_another_well(view):
             raise Refusal(Reason.UNAVAILABLE, self.load.trouble)
+
+    def _is_another_well(self, view: View) -> bool:
+        """Only slow uploads need a scratch disk, so a server without one is better than none."""
+        return not all(beat.trouble for one, beat in view.beats.items() if not self.me or one != self.me.id)
+
+    @property
+    def why_unready(self) -> str | None:
+        """Why a balancer should send nothing here."""
+        state = self.tracker.state
+        gives_way = self.load.has_stalled or not state or self._is_another_well(state.view)
+        return self.trouble or (self.load.trouble if gives_way else None)
 
     def _report(self, trouble: str | None) -> None:
         if trouble != self.trouble:

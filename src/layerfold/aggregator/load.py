@@ -176,9 +176,11 @@ class Load:
         """When the last phones that were kept out had been invited."""
         self.trouble: str | None = None
         """What is wrong with this machine, if phones should go to another."""
+        self.has_stalled = False
+        """That trouble is a disk that does not answer."""
         self.misses_storage = False
         self.cannot_store: str | None = None
-        """The same for its way to storage. It then takes no upload at all."""
+        """What is wrong with its way to storage. It then takes no upload at all."""
 
     def plan(self, settings: RoundSettings) -> None:
         self.is_paced = bool(settings.invite_s)

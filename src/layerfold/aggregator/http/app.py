@@ -52,12 +52,12 @@ async def _health(request: web.Request) -> web.Response:
 
 async def _readiness(request: web.Request) -> web.Response:
     aggregator = request.app[AGGREGATOR]
-    why = "this server is stopping" if aggregator.draining else aggregator.trouble or aggregator.load.trouble
+    why = "this server is stopping" if aggregator.draining else aggregator.why_unready
     if why:
         return json_answer(
             Refusal(Reason.DRAINING if aggregator.draining else Reason.UNAVAILABLE, why).problem, 503
         )
-    failing = aggregator.supervisor.failing
+    failing = list(filter(None, [*aggregator.supervisor.failing, aggregator.load.trouble]))
     return json_answer({"ready": True, "failing": failing} if failing else {"ready": True})
 
 

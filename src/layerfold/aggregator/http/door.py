@@ -203,6 +203,6 @@ class Door:
             self._load.observe(sent, received, took_s, now_s())
             self.downloads.limit(self._load.headroom.downloads_bytes_per_s)
             metrics.upload_kernel_bytes.set(figures[1].gathering_bytes)
-            self._load.trouble = bodies.disk.trouble
+            self._load.trouble, self._load.has_stalled = bodies.disk.trouble, bodies.disk.is_stalled
             self._use_credentials()
             before, before_s = figures, before_s + took_s
