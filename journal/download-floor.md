@@ -73,6 +73,6 @@ more on an idle machine, so we counted them, at that round's 14 phones a second.
 | A 64th, and the last steps do not count as hurried | 112 | 0.531 |
 | **Both** | **73** | **0.505** |
 
-The Zen 3 figures at the top are from before this. With a 16th, about a hundred stalled peers use up the budget until `idle_s` cuts them off, and others meanwhile send in steps of 64 KiB.
+The Zen 3 figures at the top are from before this. With a 16th, about a hundred stalled peers used up the budget, so a share must now [be earned](bugs/stalled-readers-hold-the-kernels-budget.md).
 
 A nap of 40 ms cost 6% more than one of 20, since more links then count as hurried and cancel it. Napping whatever the links' speed would gain 2 to 6%, and would hold a CDN to one buffer a nap.

@@ -234,6 +234,7 @@ static void serve(Lane *lane, Link *link) {
 
     pthread_mutex_lock(&lane->lock);
     lane->moved += link->moved - before;
+    if (link->job == SEND) link->sent_bytes += link->moved - before;
     lane->held_until_s = Py_MAX(lane->held_until_s, began_s - SAVED_S) + lane->byte_s * (link->moved - before);
     lane->gathering_bytes += link_held_bytes(link) - reserved_bytes;
     REQUIRE(0 <= lane->gathering_bytes && lane->gathering_bytes <= lane->most_gathering_bytes);

@@ -139,9 +139,10 @@ static void tell_limit(Link *link, int size) {
 }
 
 /* The limit falls toward the job's end, so that a peer that never reads cannot have a whole file in the kernel with
- * no job to answer for it. */
+ * no job to answer for it. It rises with what the peer has taken, since the kernel gives nothing back if it stalls. */
 static void limit_queue(Link *link) {
-    link->queue_bytes = Py_MIN(link->share_bytes, (link->wanted - link->moved) / 4 * 3);
+    Py_ssize_t earned_bytes = FREE_QUEUE_BYTES + link->sent_bytes / 4;
+    link->queue_bytes = Py_MIN(Py_MIN(link->share_bytes, earned_bytes), (link->wanted - link->moved) / 4 * 3);
     tell_limit(link, link->queue_bytes);
 }
 

@@ -50,6 +50,7 @@ typedef struct Link {
     unsigned long tls_error;
     int wake_bytes, queue_bytes; /* what the kernel may now hold, coming in and going out */
     int share_bytes;             /* what the next step may raise either to */
+    Py_ssize_t sent_bytes;       /* by a lane, in all the link's jobs */
     Py_ssize_t credit_bytes; /* what the peer may still waste: see `charge` */
 
     /* Records that the socket had no room for. Their plain bytes count as moved once all have gone. */
