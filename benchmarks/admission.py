@@ -8,7 +8,18 @@ from collections import Counter
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.admission_model import DAY_S, FLOAT32, LEAN, MAKERS, TICK_S, Cluster, Fleet, WalkIns, play
+from benchmarks.admission_model import (
+    DAY_S,
+    FLOAT32,
+    LEAN,
+    MAKERS,
+    TICK_S,
+    Cluster,
+    Fleet,
+    Roamers,
+    WalkIns,
+    play,
+)
 from layerfold.protocol.settings import RoundSettings
 
 USUAL = RoundSettings()
@@ -248,6 +259,18 @@ def nagging(new):
         print("  turns a phone:", {kind: round(count, 1) for kind, count in kinds.items()})
 
 
+def roaming(new):
+    """Twenty phones keep each server's time, and ask another server in each round."""
+    rules = replace(USUAL, goal=100, quorum=2, deadline_s=60, invite_s=36, phone_s=18, quorum_wait_s=6)
+    for servers in 3, 8:
+        cluster = new(rules, servers)
+        cluster.slowness, fleet = 0.1, Fleet(cluster, 5000)
+        play(cluster, [fleet], 20)
+        _span(f"{servers} servers", rounds := play(cluster, [fleet, Roamers(cluster, 20)], 150))
+        turns = Counter(isinstance(name, str) for one in rounds for name in one.names)
+        print(f"  turns a phone: obedient {turns[False] / 5000:.1f}, roaming {turns[True] / 20:.1f}")
+
+
 def reach(new):
     for rare in (0.003, 0.0005):
         cluster = new(USUAL)
@@ -258,7 +281,7 @@ def reach(new):
 
 STUDIES = {
     study.__name__: study
-    for study in (calm, short, large, slow, outage, site, makers, surges, small, nagging, reach)
+    for study in (calm, short, large, slow, outage, site, makers, surges, small, nagging, roaming, reach)
 } | {
     **{
         stage: functools.partial(_overload, stage=stage) for stage in ("storage", "download", "upload", "cdn")

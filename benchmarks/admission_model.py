@@ -189,9 +189,9 @@ class Cluster:
         self._due_s = self._closed_s = None
         self.visits, self.check_ins, self._waits_s, self._outside_s = {}, 0, [], []
 
-    def check_in(self, maker, name, reach=0, uploads=True):
+    def check_in(self, maker, name, reach=0, uploads=True, server=None):
         """Return how long the phone is told to wait, and its trip if it sets out on one."""
-        server = self.servers[int(self.rng.random() * len(self.servers))]
+        server = server or self.servers[int(self.rng.random() * len(self.servers))]
         view, book, now_s, visit, admission = server.view, self.book, self.now_s, None, server.admission
         applicant = Applicant.of(view, maker, name, PROFILES[reach])
         self.check_ins += 1
@@ -418,6 +418,24 @@ class Fleet:
             if phone not in self.absent:
                 wait_s, visit = cluster.check_in(MAKERS[self.makers[phone]], phone, self.reaches[phone])
                 self._book(phone, cluster.now_s + max(wait_s, sum(visit.needs_s) if visit else 0))
+
+
+class Roamers:
+    """Phones that keep each server's time, but only with that server. They ask one server a round."""
+
+    def __init__(self, cluster, size):
+        self._cluster, self._size = cluster, size
+        self._due_s, self._asked_in = defaultdict(float), {}
+
+    def tick(self):
+        cluster = self._cluster
+        for phone in range(self._size):
+            server = min(cluster.servers, key=lambda one, phone=phone: self._due_s[phone, one])
+            is_due = cluster.now_s >= self._due_s[phone, server] and cluster.rng.random() < 0.1
+            if is_due and self._asked_in.get(phone) != cluster.book.number:
+                wait_s, _ = cluster.check_in(MAKERS[phone % 9], f"roams{phone}", server=server)
+                self._due_s[phone, server] = cluster.now_s + wait_s
+                self._asked_in[phone] = cluster.book.number
 
 
 def play(cluster, crowds, rounds=None, seconds=None, each_tick=lambda: None):

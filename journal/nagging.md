@@ -50,8 +50,7 @@ In two days of 2 million phones that sleep, one that asked every 30 s had 8 turn
 Without rests more phones come back. `layerfold bench fleet --tls` gave 27,000 check-ins and 51 core-s a round on a busy machine, with the reserve lowered from 2 to 1.75. 0.2.0 had 16,000 and 36, and the target is 50.
 The extra ones came from [the benchmark's first rush](come-back-times.md#a-rush).
 
-**What remains.** A phone that is never caught early is never reported. One that asks each aggregator twice and then waits is in that many draws. A cure needs a signed time that the phone
-brings back, which phones of earlier releases do not, or shared state for every check-in.
+**What remains.** A phone that is neither caught early nor invited is never reported, so it may have a draw at each aggregator. [It no longer has a turn from each](bugs/a-phone-had-a-turn-from-each-aggregator.md).
 
 ## What a stranger can learn
 

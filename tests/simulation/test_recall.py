@@ -8,9 +8,10 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.admission_model import Cluster, Fleet, play
+from benchmarks.admission_model import PROFILES, Cluster, Fleet, Roamers, play
 from layerfold.aggregator.admission import recall
 from layerfold.aggregator.admission.census import FleetSize
+from layerfold.aggregator.admission.lots import Applicant
 from layerfold.client.phone import told_wait_s
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import CheckIn, Invitation
@@ -139,6 +140,34 @@ def test_a_phone_that_keeps_asking_gains_nothing_by_moving_from_server_to_server
         assert phones.turns_of("roving") / 6 <= phones.turns_of("polite") / 270
 
     simulate(main)
+
+
+def test_a_phone_that_keeps_each_servers_time_does_not_get_a_turn_from_each():
+    cluster = Cluster(QUICK, servers=6)
+    cluster.slowness, fleet = 0.03, Fleet(cluster, 2000)
+    play(cluster, [fleet], 5)
+    rounds = play(cluster, [fleet, Roamers(cluster, 10)], 30)
+    turns = Counter(isinstance(name, str) for one in rounds for name in one.names)
+    assert turns[True] / 10 <= 1.75 * turns[False] / 2000
+
+
+def test_a_winner_is_held_to_its_time_by_other_servers_but_only_from_the_next_round():
+    cluster, fleet = quick_fleet(5000)
+    play(cluster, fleet, 4)
+    first, second = cluster.servers
+    for name in map(str, itertools.count()):
+        wait_s, visit = cluster.check_in("maker-0", name, uploads=False, server=first)
+        if visit and wait_s > 100:
+            break
+        play(cluster, fleet, seconds=0.1)
+    phone = Applicant.of(cluster.view, "maker-0", name, PROFILES[0], is_proven=True)
+    due_s, number, barred_in = cluster.now_s + wait_s, cluster.book.number, set()
+    while cluster.now_s < due_s - wait_s * recall.LEEWAY:
+        if second.admission._returns.is_barred(phone, cluster.now_s):
+            barred_in.add(cluster.book.number)
+        play(cluster, fleet, seconds=0.1)
+    assert number not in barred_in and number + 2 in barred_in
+    assert not second.admission._returns.is_barred(phone, cluster.now_s)
 
 
 def test_rounds_fill_even_if_no_phone_keeps_its_time():

@@ -307,6 +307,8 @@ class Beat(Struct, frozen=True, kw_only=True):
     """Maker -> about how many of its phones are away, where the beats have come to add up to far fewer."""
     early: dict[int, float] = {}
     """Of a few phones that just came too soon: a keyed hash -> the seconds that it was told to wait."""
+    winners: dict[int, float] = {}
+    """The same of a few that were just invited."""
     check_ins_per_s: float = 0.0
     limit: Limit | None = None
     """Why it invites fewer phones than the round wants."""

@@ -175,7 +175,8 @@ class Admission:
         is_rare = applicant.reach <= current.rare_reach and is_genuine()
         if is_needed := is_rare and (has_room or applicant.mark in current.rare_recalled):
             current.rare_recalled.add(applicant.mark)
-        return self._returns.send_away_s(applicant, is_needed, is_genuine, now_s)
+        has_won = applicant.is_proven and applicant.phone in current.invited
+        return self._returns.send_away_s(applicant, is_needed, has_won, is_genuine, now_s)
 
     def rounds_s(self, rounds: int) -> float:
         """About how long so many rounds take."""
@@ -191,6 +192,7 @@ class Admission:
             away=dict(self._returns.away),
             fleet=self._returns.fleet.to_tell,
             early=self._returns.early,
+            winners=self._returns.winners,
             check_ins_per_s=round(self._returns.arriving_per_s, 1),
             limit=self._limit,
             trips=current.trips,
@@ -216,7 +218,7 @@ class Admission:
                 self._round = _Round(book, self._window_s, last, self._load.has_cdn, now_s)
             is_late = book.elapsed_s(now_s) > _CATCHING_UP_WINDOWS * self._window_s
             self._catches_up_s = now_s + _CATCHING_UP_WINDOWS * self._window_s if is_late else -math.inf
-            self._returns.last_round_s = now_s - last.seen_s if last else math.inf
+            self._returns.new_round(now_s - last.seen_s if last else math.inf)
             self._pace.new_round()
             self._load.plan(book.settings)
         assert self._round

@@ -8,7 +8,8 @@ from msgspec import Struct
 
 from layerfold.protocol.records import Beat
 
-MOST_EARLY = 32
+MOST_TOLD = 32
+"""Of early phones, and of winners."""
 
 
 class Others(Struct, frozen=True, kw_only=True):
@@ -23,10 +24,17 @@ class Others(Struct, frozen=True, kw_only=True):
     fleet: dict[str, int] = {}
     """The most that any reports."""
     early: dict[int, float] = {}
+    winners: dict[int, float] = {}
     check_ins_per_s: float = 0.0
     committing: int = 0
     commits_s: float = 0.0
     """How many have committed of late, and the sum of what a commit takes each."""
+
+
+def _a_few(waits_s: Iterable[dict[int, float]]) -> dict[int, float]:
+    """From each in turn, so that no server's phones always go untold."""
+    in_turn = itertools.chain.from_iterable(itertools.zip_longest(*(one.items() for one in waits_s)))
+    return dict(itertools.islice(filter(None, in_turn), MOST_TOLD))
 
 
 def pool(beats: Iterable[Beat], round_number: int, process: str) -> Others:
@@ -54,7 +62,8 @@ def pool(beats: Iterable[Beat], round_number: int, process: str) -> Others:
         trips_s=sum(beat.trips * beat.trip_s for beat in current),
         away=away,
         fleet=fleet,
-        early=dict(itertools.islice((one for beat in beats for one in beat.early.items()), MOST_EARLY)),
+        early=_a_few(beat.early for beat in beats),
+        winners=_a_few(beat.winners for beat in beats),
         check_ins_per_s=sum(beat.check_ins_per_s for beat in beats),
         committing=sum(beat.receipt_s > 0 for beat in beats),
         commits_s=sum(beat.receipt_s for beat in beats),
