@@ -14,4 +14,5 @@
 
 **Tries and wrong guesses.** The room was first given up at the body's last byte. Waiting uploads took it in the instant before the reading asked for it.
 
-**What is left.** An update larger than the whole pool, which is seven tenths of `memory_mb` or about 1 GB by default, still gets a buffer outside it, one at a time. All of a body is checked before any is folded, since a sum cannot give a part back. Checking it from a mapped file would put a stalled or failing scratch disk under the lock of the sums, and so under every receipt. Refusing it would stop a cluster that works.
+**What is left.** An update larger than the whole pool, which is seven tenths of `memory_mb` or about 1 GB by default, still gets a buffer outside it, one at a time. All of a body is checked before any is folded, since a sum cannot give a part back. Checking it from a mapped file would put a stalled or failing scratch disk under the lock of the sums, and so under every receipt. Folding it a layer at a time would do the same, since no commit may come between two layers. Refusing it would stop a cluster that works.
+So while it is folded the body is in memory, on the disk or refused, and each breaks a promise. The first does the least harm.

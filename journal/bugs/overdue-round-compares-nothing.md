@@ -13,3 +13,6 @@
 **Cost.** A phone that needs 6 s for a version still compares nothing then.
 
 **Tries and wrong guesses.** Giving each download 10 s, and scoring no limit, mended that. A model trying to break it then lost a slow phone's update to the close, which is worse, so it was taken back.
+
+**Why no longer limit is safe.** Scores travel in the update, and an overdue round closes as soon as other phones fill its quorum. So no server can tell a phone how long it has, and the manual puts the update first.
+Scores sent after the update would need a second message, with its own place in the privacy account, in a round that is by then sealed.
