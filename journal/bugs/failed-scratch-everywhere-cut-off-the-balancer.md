@@ -1,6 +1,6 @@
 # Failed scratch disks on every aggregator took them all from the balancer
 
-**Found by.** A model reading what [the fix for invitations](failed-scratch-everywhere-stopped-invitations.md) had left.
+**Found by.** It was left by [the fix for invitations](failed-scratch-everywhere-stopped-invitations.md).
 
 **How it showed.** Every `/readyz` was 503, so a balancer would also have cut off downloads, receipts, prompt uploads and the operator. None of those needs the disk.
 

@@ -1,6 +1,6 @@
 # A frozen server held a request for receipts for two minutes
 
-**Found by.** A model trying to break the clients' fixes.
+**Found by.** It was left by [the fix that gave receipts more time](makers-requests-had-no-deadline.md).
 
 **How it showed.** An `OperatorClient` had used a server, which then froze. `receipts` waited 120 s before it asked another, where other calls wait 15 s.
 
