@@ -237,6 +237,40 @@ async def test_a_rescue_goes_on_from_a_disk_that_missed_a_new_ledger_node(cli, s
     await new.ready()
 
 
+async def test_a_rescue_goes_on_from_a_ledger_node_that_missed_a_retirement(cli, start_cluster):
+    cli.use(cluster := await start_cluster(storage_nodes=1, ledger="etcd", ledger_nodes=4))
+    lagging, *lost, retired = cluster.ledger_nodes
+    await lagging.kill()
+    await cli.text("nodes", "retire", retired.name)
+    await until(lambda: retired.name not in read_memory(cluster.storage[0].data_dir).ledger_nodes)
+    await asyncio.gather(retired.kill(), cluster.aggregators[0].kill())
+    await lose(cluster, lost)
+    await lagging.start()
+    async with connect([node.url for node in (*cluster.storage, lagging, *lost)]) as storage:
+        assert await losses.declare_lost(storage, [node.name for node in lost], cluster.operator_key)
+    await asyncio.gather(*(node.ready() for node in (lagging, *lost)))
+
+
+async def test_a_rescue_goes_on_from_a_disk_that_knows_none_of_the_other_ledger_nodes(cli, start_cluster):
+    cli.use(cluster := await start_cluster(storage_nodes=1, ledger="etcd", ledger_nodes=3))
+    (lagging, *olds), news = cluster.ledger_nodes, []
+    await lagging.kill()
+    for old in olds:
+        news.append(new := cluster.add_ledger_node())
+        await new.start()
+        await cli.text("nodes", "replace", old.name, new.name, new.url)
+        await old.kill()
+    await until(lambda: olds[1].name not in read_memory(cluster.storage[0].data_dir).ledger_nodes)
+    await cluster.aggregators[0].kill()
+    await lose(cluster, news)
+    await lagging.start()
+    async with connect([node.url for node in (*cluster.storage, lagging, *news)]) as storage:
+        assert await losses.declare_lost(storage, [node.name for node in news], cluster.operator_key)
+        listed = (await storage.ledger.read(records.STORAGE)).required(records.STORAGE, records.StorageMap)
+    assert sorted(listed.ledger_nodes) == sorted(node.name for node in (lagging, *news))
+    await asyncio.gather(*(node.ready() for node in (lagging, *news)))
+
+
 async def test_a_rescue_takes_the_seal_key_that_the_aggregators_have(cli, start_cluster):
     cli.use(cluster := await start_cluster())
     await cluster.aggregators[0].kill()

@@ -278,7 +278,8 @@ class Model(NamedTuple):
     def report(self, state, node):
         is_old, is_learner = self.rule == "0.3.0", node.standing == "learner"
         if node.phase not in ("waiting", "cleared"):
-            return Report(node.phase, node.formed, learner=is_learner)
+            position = None if node.blank or node.phase == "running" else node.position
+            return Report(node.phase, node.formed, position, is_learner)
         if node.unreadable:
             return Report("waiting", node.formed) if is_old else None
         # It said so for all but a moment of the time that it tried the barrier without a quorum.

@@ -71,7 +71,7 @@ async def test_a_node_holds_no_place_while_it_looks_for_a_quorum_among_half_of_f
             learner=False,
             serving=False,
             follows=set(),
-            rescues=set(),
+            in_rescue=False,
         )
         for name, one in reports.items()
     }

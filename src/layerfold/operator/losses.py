@@ -60,13 +60,13 @@ async def declare_lost(cluster: Cluster, lost: Collection[str], operator_key: Ed
 
 
 async def _take_newest_nodes(cluster: Cluster, seen: Snapshot, rescue: records.Rescue) -> None:
-    """A ledger node's disk may have missed changes of the nodes. The storage nodes remember them."""
+    """The disk that is left may have missed changes of the nodes, which others remember."""
     storage, (_, found) = seen.required(records.STORAGE, records.StorageMap), await membership.survey(cluster)
     lists = {info.newness: info.map for info in found.values()}
     lists[rescue.number, seen.revision_of(records.STORAGE)] = storage
     (number, _), newest = max(lists.items())
     puts = {records.RESCUE: json.encode(replace(rescue, has_nodes=True, number=number + 1))}
-    if storage.ledger_nodes and newest != storage:
+    if newest != storage:
         puts |= transactions.reshape(0, newest, {}).puts
     await cluster.ledger.write(transactions.recall(seen, puts))
 

@@ -86,6 +86,8 @@ class Report(Struct, frozen=True):
     """Its database has not come from another member's since all agreed."""
     damaged: bool = False
     """Its member votes and does not serve, until the others can spare it."""
+    in_rescue: bool = False
+    """Its log may be from a rescue's first steps, when etcd had so few voters that one was a quorum."""
 
 
 class Word(Struct, frozen=True):
@@ -136,9 +138,8 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     certificate_expires_at: float | None = None
     fault: Fault | None = None
     date: float | None = None
-    rescues: frozenset[str] = frozenset()
-    """Those that it will mark in the ledger before it serves."""
     follows: frozenset[str] = frozenset()
+    """The rescues that its ledger has marked."""
 
     @property
     def map(self) -> StorageMap:
@@ -160,6 +161,10 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     @property
     def is_mending(self) -> bool:
         return self.detail.startswith(MENDING)
+
+    @property
+    def in_rescue(self) -> bool:
+        return bool(self.report and self.report.in_rescue)
 
     @property
     def starting(self) -> bool:

@@ -12,7 +12,6 @@ from msgspec import Struct
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.names import digest
-from layerfold.storage.messages import Position
 from layerfold.storage.node.disk import MOVED
 from layerfold.storage.settings import StorageSettings
 from layerfold.support import files
@@ -35,12 +34,10 @@ class Memory(Struct, frozen=True, kw_only=True):
     rescued: int = 0
     learner: bool = False
     """Its etcd member may have no vote."""
-    rescues: frozenset[str] = frozenset()
-    """Under each of these ids an empty node may have voted. The ledger must say so before it is served."""
-    rescued_from: Position | None = None
-    """Where its log ended when it heard of those."""
+    in_rescue: bool = False
+    """It has taken part in a rescue, and not served since."""
     follows: frozenset[str] = frozenset()
-    """The rescues that its ledger has marked, or in which its log has gone on."""
+    """The rescues that its ledger has marked."""
     database_id: int = 0
     """Of etcd's database, when that was last known to be no mere copy of another member's."""
 

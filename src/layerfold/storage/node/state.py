@@ -290,6 +290,5 @@ class NodeState:
             is_out_of_reserve=not self._room_bytes(RESERVE_BYTES // 2),
             fault=self._fault(),
             date=time.time(),
-            rescues=memory.rescues,
             follows=memory.follows,
         )

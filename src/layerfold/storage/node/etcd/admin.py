@@ -109,6 +109,9 @@ class EtcdAdmin:
         )
 
     async def voters(self) -> dict[str, str]:
+        rescue = (await self._read(records.RESCUE)).decoded(records.RESCUE, records.Rescue)
+        if rescue and not rescue.has_nodes:
+            raise Unavailable(records.UNFINISHED_RESCUE)  # The ledger's list may be old.
         return (await self._read(records.STORAGE)).required(records.STORAGE, records.StorageMap).voters
 
     async def page(

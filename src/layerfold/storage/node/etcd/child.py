@@ -27,6 +27,8 @@ log = logging.getLogger(__name__)
 _PR_SET_PDEATHSIG = 1
 _PR_SET_TIMERSLACK = 29
 STOP_TIMEOUT_S = 1.0
+AS_THE_ONLY_VOTER = "--force-new-cluster"
+"""etcd removes the other members for good, and drops the entries that it does not know to be committed."""
 
 
 class Tuning(NamedTuple):

@@ -86,6 +86,10 @@ class Inspection:
             state.amend_report(original=True)
         return Finding(verdict, sorted(differing))
 
+    async def finds_damage(self) -> bool:
+        """By the checksums alone."""
+        return bool((await copies(self._own, []))[0].damaged)
+
     async def agrees_on_live_keys(self, witness: NodeInfo) -> bool:
         """A wrong revision makes a guard fail on one member alone, and all its later revisions differ."""
         revision, mine = await self._own.page(under(records.LIVE), 0, TIMEOUT_S)

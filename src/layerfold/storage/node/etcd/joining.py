@@ -17,7 +17,7 @@ from layerfold.storage import messages, roles
 from layerfold.storage.client.identity import chosen_cluster, is_stranger
 from layerfold.storage.client.peers import Down, Peers, Rejected
 from layerfold.storage.messages import NodeInfo, Position, Report, majority
-from layerfold.storage.node.etcd import folder, history, startup, unheard
+from layerfold.storage.node.etcd import folder, history, startup, wal
 from layerfold.storage.node.etcd.admin import (
     TIMEOUT_S,
     EtcdAdmin,
@@ -42,6 +42,7 @@ Survey = Mapping[str, NodeInfo]
 class Launch(NamedTuple):
     peer_urls: Mapping[str, str]
     founding_token: str | None = None
+    begins_rescue: bool = False
 
 
 async def survey(state: NodeState, peers: Peers) -> Survey:
@@ -63,21 +64,16 @@ async def survey(state: NodeState, peers: Peers) -> Survey:
     for info in found.values():
         state.learn_nodes(info.map, info.newness)
     state.require_membership()
-    if state.report and state.report.phase == "running" and not state.serving:
-        _take_part(state, frozenset[str]().union(*(info.rescues for info in found.values())))
     return {name: info for name, info in found.items() if state.map.voters.get(name) == asked[name]}
 
 
-def _take_part(state: NodeState, rescues: frozenset[str]) -> None:
-    if rescues and not state.data.memory.rescues:
-        state.data.remember(rescued_from=state.report.position if state.report else None)
-    state.data.remember(rescues=state.data.memory.rescues | rescues)
-
-
 def _histories(others: Survey) -> dict[str, history.History]:
-    """Of those that have a log, or run."""
-    logged = {n: info for n, info in others.items() if info.running or (info.report and info.report.position)}
-    return {name: history.History(info.follows, info.rescues) for name, info in logged.items()}
+    """Of those that run, or have a log. No log is given up for a rescue that was cut short."""
+    return {
+        name: info.follows
+        for name, info in others.items()
+        if info.running or (info.report and info.report.position and not info.in_rescue)
+    }
 
 
 async def who_answers(state: NodeState, peers: Peers, others: Survey) -> str:
@@ -128,7 +124,6 @@ class Joining:
         self._log = Log(None)
         self._is_set_aside = self._has_no_vote = False
         self._first_barrier_s = 0.0
-        self._rescue_id = secrets.token_hex(8)
 
     @property
     def is_outdated(self) -> bool:
@@ -138,9 +133,6 @@ class Joining:
     async def attempt(self, found: Log) -> Launch:
         """Raise `Unavailable` with what it is waiting for."""
         self._log, self._is_set_aside, self._state.launched_in = found, False, ""
-        memory = self._data.memory
-        if memory.rescues and found.position not in (None, memory.rescued_from):  # It went on, unmarked.
-            self._data.remember(follows=memory.follows | memory.rescues)
         self._say("waiting")
         try:
             others = await survey(self._state, self._peers)
@@ -150,29 +142,29 @@ class Joining:
         except BaseException:
             self._say("waiting")
             raise
-        self._say("running")
+        self._say("starting" if launch.begins_rescue else "running")  # Nobody joins an unmarked ledger.
         return launch
-
-    @property
-    def _history(self) -> history.History:
-        return history.History(self._data.memory.follows, self._data.memory.rescues)
 
     async def _leave_a_lost_history(self, others: Survey) -> None:
         if not (self._log.position or self._log.unreadable):
             return
-        if history.is_lost(self._history, _histories(others).values(), len(self._state.map.voters)):
+        if history.is_lost(
+            self._data.memory.follows, _histories(others).values(), len(self._state.map.voters)
+        ):
             await self._set_folder_aside()
             # Under its usual name it would be put back if the next start failed. `remember` syncs this.
             await asyncio.to_thread(
                 self._data.etcd_set_aside.rename, self._data.path / f"etcd.lost-{secrets.token_hex(4)}"
             )
-            self._data.remember(follows=frozenset(), rescues=frozenset())
+            self._data.remember(follows=frozenset())
 
     def _require_one_history(self, others: Survey) -> None:
-        """A running member that seems behind has copied its log, and not yet served."""
-        own = self._history
-        found = {n: one for n, one in _histories(others).items() if own.lacks(one) or not others[n].running}
-        if self._log.position and (rivals := history.rivals(own, found)):
+        """One that is behind gives up its log once it sees this one, unless that has never been served."""
+        own, has_served = self._data.memory.follows, not self._data.memory.in_rescue
+        rivals = sorted(
+            n for n, other in _histories(others).items() if other - own or (has_served and own - other)
+        )
+        if self._log.position and rivals:
             raise Unavailable(
                 f"its ledger and that of {', '.join(rivals)} were parted by a rescue. "
                 "If this lasts, start the node with the older one empty"
@@ -182,9 +174,12 @@ class Joining:
         """The first way in. None if the others have no quorum."""
         state, size = self._state, len(self._state.map.voters)
         running = [info for info in others.values() if info.running and not info.learner]
+        # A member that was cut off through a rescue may still run.
+        running = [info for info in running if not any(info.follows < one.follows for one in running)]
         formed = [info for info in running if info.formed]
+        is_rescue = all(info.in_rescue for info in running)
         # etcd may not list this node, or may list a learner.
-        if not formed or len(running) < majority(size - 1):
+        if not formed or (len(running) < majority(size - 1) and not is_rescue):
             return None
         guide = random.choice([info for info in formed if info.serving] or formed)
         admin = EtcdAdmin(self._peers, guide.ledger_url)
@@ -194,10 +189,6 @@ class Joining:
         except Unavailable:
             return None
         await self._require_own_url(others)
-        marked = frozenset[str]().union(*(info.follows for info in running))
-        if any(info.rescues - marked for info in running):
-            raise Unavailable("waiting for the others to mark their rescue")
-        self._data.remember(rescues=self._data.memory.rescues & marked)  # The rest were never used.
         self._require_one_history({info.name: info for info in running})
         self._give_way(others)
         # Said first, or nodes that take the second way in would leave this one out of their count.
@@ -217,13 +208,15 @@ class Joining:
         me, memory = own_member(members, self._peer_url), self._data.memory
         reshaped = snapshot.revision_of(records.RESHAPED)
         belongs = memory.cluster in (guide.cluster, "") and memory.epoch >= reshaped
-        position = self._log.position if self._log.is_trusted and belongs else None
+        position = self._own_position if self._log.is_trusted and belongs else None
         if not memory.formed and not position:
             await self._set_folder_aside()
             self._data.remember(cluster=guide.cluster)
+        self._data.remember(follows=guide.follows, in_rescue=memory.in_rescue or is_rescue)
         # An empty log would replay old lists of members, in which a minority of today's may be a quorum.
-        if not me or (reshaped and not position) or not await self._keeps_identity(members):
-            return await self._join_anew(admin, members)
+        has_changed = reshaped or guide.follows or memory.in_rescue
+        if not me or (has_changed and not position) or not await self._keeps_identity(members):
+            return await self._join_anew(admin, members, is_rescue)
         if not position:
             others = await self._take_turn(members)
             await self._set_folder_aside()
@@ -260,7 +253,10 @@ class Joining:
             others = await survey(self._state, self._peers)
             self._give_way(others)
             patient = time.monotonic() - self._first_barrier_s < TURN_S
-            if not any(i.starting or (patient and i.running and not i.serving) for i in others.values()):
+            joining = (
+                i for i in others.values() if i.running and (i.learner if i.in_rescue else not i.serving)
+            )
+            if not (any(info.starting for info in others.values()) or (patient and any(joining))):
                 break
             await asyncio.sleep(0.1)
         await self._require_none_frozen(members)
@@ -292,7 +288,7 @@ class Joining:
             return isinstance(error, Down)
         return True
 
-    async def _join_anew(self, admin: EtcdAdmin, members: list[EtcdMember]) -> Launch:
+    async def _join_anew(self, admin: EtcdAdmin, members: list[EtcdMember], is_rescue: bool) -> Launch:
         """As a learner. One node at a time, or the voters left would be a minority of the nodes."""
         others = await self._take_turn(members)
         await admin.ping()
@@ -301,7 +297,7 @@ class Joining:
         voters = [member for member in members if not member.is_learner]
         if any(member.is_learner and member.peer_urls[0] in alive for member in members):
             raise Unavailable("waiting for another node to join first: etcd takes one learner at a time")
-        if me in voters and len(voters) < len(self._state.map.voters):
+        if me in voters and len(voters) < len(self._state.map.voters) and not is_rescue:
             awaited = sorted(self._state.map.voters.keys() - {member.name for member in voters})
             raise Unavailable(f"waiting for {', '.join(awaited)} to join first, or to be retired")
         await self._set_folder_aside()
@@ -320,31 +316,26 @@ class Joining:
             )
         if self._has_no_vote and any(info.running for info in others.values()):
             await self._members(others)  # One that has just started lists too few.
-        if self._decide(others) == "found":
+        if await self._decide(others) == "found":
             return await self._found(others)
         await self._require_own_url(others)
         self._say("starting")
         others = await survey(self._state, self._peers)
-        self._decide(others)
+        if await self._decide(others) == "rescue":
+            self._data.remember(in_rescue=True)
+            await asyncio.to_thread(wal.commit_all, self._data.etcd)
+            return Launch({self._name: self._peer_url}, begins_rescue=True)
         state, current = self._state, generation(self._state, others)
         running = {name: info.launched_in for name, info in others.items() if info.running}
         stale = startup.to_stop(len(state.map.voters), running, current)
-        if self._log.position:  # Only a member that starts can tell whether its log went on in a rescue.
-            known = self._data.memory.rescues
-            stale += [
-                name for name, own in running.items() if own != current and others[name].rescues - known
-            ]
         # One that is declared lost may be unable to stop.
-        if stale := [
-            name for name in dict.fromkeys(stale) if not (name in state.lost and others[name].serving)
-        ]:
-            for name in stale:
-                await self._restart(others[name])
-            raise Unavailable(f"waiting for {', '.join(stale)} to restart etcd")
+        await self._stop(
+            [others[name] for name in stale if not (name in state.lost and others[name].serving)]
+        )
         state.launched_in = current
-        if self._report("starting").position:
+        if self._own_position and not self._log.is_broken:
             return Launch({self._name: self._peer_url})
-        # Declared lost: it starts empty, under its old identity, beside a member that has a log.
+        # Declared lost: it starts empty, under its old identity, beside logs that have every write.
         if not running:
             raise Unavailable("waiting for a node that has a ledger to start")
         members = await self._members(others)
@@ -352,7 +343,10 @@ class Joining:
             raise Unavailable("it has no vote yet, so the others must make the ledger's majority")
         heard = {info.peer_url for info in others.values()}
         await self._require_none_frozen([one for one in members if heard.isdisjoint(one.peer_urls)])
-        await self._announce_rescue(others, members)
+        # One that has run on may remember this member's vote and log.
+        await self._stop(
+            [i for i in others.values() if i.serving or (i.running and not (i.report and i.report.position))]
+        )
         await self._set_folder_aside()
         return self._launch(members)
 
@@ -363,44 +357,23 @@ class Joining:
         self._has_no_vote = not me or me.is_learner
         return members
 
-    async def _announce_rescue(self, others: Survey, members: list[EtcdMember]) -> None:
-        """If its vote can take the ledger back, no member may serve again before the ledger says so.
+    async def _stop(self, members: list[NodeInfo]) -> None:
+        voters = self._state.map.voters
+        for info in members:
+            await self._peers.call(voters[info.name] + messages.RESTART, info.life, bool, TIMEOUT_S)
+        if members:
+            raise Unavailable(f"waiting for {', '.join(info.name for info in members)} to restart etcd")
 
-        Each takes the id from its next survey. One that has run on may make none, or show no log.
-        """
-
-        def has_run_on(info: NodeInfo) -> bool:
-            return info.serving or (
-                info.running and not (info.rescues or (info.report and info.report.position))
-            )
-
-        if stale := list(filter(has_run_on, others.values())):
-            await asyncio.gather(*map(self._restart, stale))
-            raise Unavailable(f"waiting for {stale[0].name} to restart etcd")
-        reports = [info.report for info in others.values() if info.report]
-        if not startup.may_go_back(len(self._state.map.voters), reports):
-            return
-        await unheard.require_few(self._state, self._peers, others, members)
-        if self._rescue_id not in self._data.memory.rescues:
-            _take_part(self._state, frozenset([self._rescue_id]))
-            raise Unavailable("telling the others that the ledger may go back")
-        for info in others.values():
-            if (info.running or info.starting) and self._rescue_id not in info.rescues:
-                raise Unavailable(f"waiting for {info.name} to hear that the ledger may go back")
-
-    async def _restart(self, info: NodeInfo) -> None:
-        await self._peers.call(
-            self._state.map.voters[info.name] + messages.RESTART, info.life, bool, TIMEOUT_S
-        )
-
-    def _decide(self, others: Survey) -> str:
+    async def _decide(self, others: Survey) -> str:
         self._require_one_history(others)
         reports = {name: info.report for name, info in others.items() if info.report}
         state = self._state
         decision = startup.decide(
             self._name, state.map.voters, reports | {self._name: self._report("waiting")}, state.lost
         )
-        if decision.action == "wait":
+        if decision.action == "stop others":
+            await self._stop([info for info in others.values() if info.running])
+        if decision.reason:
             raise Unavailable(decision.reason)
         return decision.action
 
@@ -428,13 +401,18 @@ class Joining:
             await asyncio.to_thread(folder.set_aside, self._data)
 
     @property
+    def _own_position(self) -> Position | None:
+        """Of a log that may start beside others."""
+        return None if self._data.memory.in_rescue else self._log.position
+
+    @property
     def _is_down(self) -> bool:
         return bool(self._log.unreadable) and self._name not in self._state.lost
 
     def _report(self, phase: messages.Phase) -> Report:
         memory, position = self._data.memory, None if self._log.is_broken else self._log.position
         is_learner = memory.learner if phase == "running" or position else self._has_no_vote
-        return Report(phase, memory.formed, position, is_learner, original=False)
+        return Report(phase, memory.formed, position, is_learner, original=False, in_rescue=memory.in_rescue)
 
     def _say(self, phase: messages.Phase) -> None:
         # Until it is read again, the folder that was set aside may come back.

@@ -12,11 +12,13 @@ import time
 from collections import Counter
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.storage import roles
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.messages import majority
-from layerfold.storage.node.etcd import certificates, child, folder, space, unheard
+from layerfold.storage.node.etcd import certificates, child, folder, space, startup
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, is_frozen
 from layerfold.storage.node.etcd.inspection import Inspection
 from layerfold.storage.node.etcd.joining import (
@@ -83,6 +85,8 @@ class Member:
         self._last_failure = ""
         self._has_joined = self._was_judged = False
         """Of the running member."""
+        self._unmarked = ""
+        """The id of the rescue that it begins."""
 
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
@@ -173,6 +177,7 @@ class Member:
     async def _live(self, launch: Launch) -> None:
         """Run etcd until it exits or must not go on."""
         state, self._has_joined, self._was_judged = self._state, False, False
+        self._unmarked = secrets.token_hex(8) if launch.begins_rescue else ""
         state.metrics.etcd_starts.inc()
         state.say("member", "catching up with the ledger")
         self._inspection.before_start(is_founder=bool(launch.founding_token))
@@ -195,9 +200,11 @@ class Member:
         tuning = child.BESIDE_BLOBS if state.holds_blobs else child.ON_ITS_OWN_MACHINE
         async with contextlib.AsyncExitStack() as stack:
             copies = stack.enter_context(certificates.copies_of(self._tls.current())) if self._tls else None
+            identity = copies.identity if copies else None
             command = child.command(
-                self._settings, self._data.etcd, *launch, copies.identity if copies else None
+                self._settings, self._data.etcd, launch.peer_urls, launch.founding_token, identity
             )
+            command += [child.AS_THE_ONLY_VOTER] if launch.begins_rescue else []
             descriptors = copies.descriptors if copies else ()
             process = await stack.enter_async_context(child.running(command, tuning, descriptors))
             watches = [asyncio.create_task(one) for one in (self._watch(), self._follow_tls(copies))]
@@ -276,9 +283,12 @@ class Member:
         state, voters = self._state, self._state.map.voters
         if self._founding_failed(others):
             return _Stop("another founder restarted", same_life=True)
-        voting = [info for info in others.values() if info.running and not info.learner]
+        running = [
+            info for info in others.values() if info.running and not info.follows < self._data.memory.follows
+        ]
+        voting = [info for info in running if not info.learner]
         closed = await self._closed_peer_ports(others)
-        if len(voting) + 1 < majority(len(voters)):
+        if len(voting) + 1 < majority(len(voters)) and not self._data.memory.in_rescue:
             awaited = sorted(voters.keys() - {self._settings.name, *(info.name for info in voting)})
             state.say("member", f"no ledger majority: waiting for {', '.join(awaited)}")
         elif closed:
@@ -295,10 +305,32 @@ class Member:
         await self._own.ping()  # A learner fails this. The guide's list may be old, and proves nothing.
         self._data.remember(learner=False)
         state.amend_report(learner=False)
-        if self._data.memory.rescues - await self._own.marked_rescues():
-            await unheard.drop(state, self._peers, others)
+        if self._unmarked and (stop := await self._mark_rescue(others)):
+            return stop
+        if self._data.memory.in_rescue:
+            await self._require_rescuers()
         self._has_joined = True
         return None
+
+    async def _mark_rescue(self, others: Survey) -> _Stop | None:
+        """The others then give up their logs."""
+        has_rival = any(info.report and info.report.position and not info.learner for info in others.values())
+        if has_rival and await self._inspection.finds_damage():
+            self._bad_starts["folder"] += FAULTS_OF_A_BROKEN_FOLDER
+            return _Stop("its copy of the ledger is damaged, so another must begin the rescue")
+        await self._own.mark_rescue(self._unmarked)
+        self._data.remember(follows=await self._own.marked_rescues())
+        self._state.report = self._state.report and replace(self._state.report, phase="running")
+        self._unmarked = ""
+        return None
+
+    async def _require_rescuers(self) -> None:
+        listed = self._state.map.voters
+        joined = {member.name for member in await self._own.members() if not member.is_learner}
+        if len(joined) < startup.rescuers_needed(len(listed)):
+            awaited = f"waiting for {', '.join(sorted(listed.keys() - joined))} to join the rescue"
+            self._state.say("member", awaited)
+            raise Unavailable(awaited)
 
     async def _compare(self, others: Survey) -> _Stop | None:
         """Serve if this member's copy is sound. If not it votes on, since its log has checksums."""
@@ -342,12 +374,12 @@ class Member:
         if await who_answers(state, self._peers, found) not in (state.life, ""):
             return _Stop(twin_words(state))
         for witness in found.values():
+            if witness.serving and self._data.memory.follows < witness.follows:
+                return _Stop("the others have rescued the ledger without it")
             if state.serving and witness.serving and not await self._inspection.agrees_on_live_keys(witness):
                 state.is_doubted = True
         if state.serving and await self._inspection.may_become_original():
             state.is_doubted = True
-        if state.serving:  # Another member may have marked one more.
-            self._data.remember(follows=await self._own.marked_rescues())
         return None
 
     async def _look_at_peer_ports(self) -> float:
@@ -374,6 +406,11 @@ class Member:
         return [info.name for info in itertools.compress(serving, closed)]
 
     async def _is_only_waiting(self, others: Survey) -> bool:
+        if self._data.memory.in_rescue:  # If it has lost its quorum, it must begin anew.
+            with contextlib.suppress(Unavailable):
+                await self._own.ping()
+                return True
+            return False
         if sum(info.serving for info in others.values()) >= majority(len(self._state.map.voters)):
             return False
         return not await is_frozen(self._peers, self._settings.etcd_peer_url)
@@ -389,14 +426,9 @@ class Member:
 
     async def _serve(self, others: Survey) -> None:
         cluster = next((info.cluster for info in others.values() if info.formed and info.cluster), "")
-        marked, heard = await self._own.marked_rescues(), self._data.memory.rescues
-        for rescue_id in sorted(heard - marked):
-            await self._own.mark_rescue(rescue_id)
-        cluster = cluster or self._data.memory.cluster
-        self._data.remember(
-            formed=True, learner=False, cluster=cluster, rescues=frozenset(), follows=marked | heard
-        )
-        self._state.amend_report(formed=True, learner=False)
+        cluster, marked = cluster or self._data.memory.cluster, await self._own.marked_rescues()
+        self._data.remember(formed=True, learner=False, cluster=cluster, in_rescue=False, follows=marked)
+        self._state.amend_report(formed=True, learner=False, in_rescue=False)
         self._bad_starts, self._replaces, self._last_failure = Counter(), False, ""
         self._state.serving = True
         self._state.say("member", "")

@@ -17,6 +17,10 @@ A learner has no vote, so it takes no place. A node that cannot read its log giv
 From five nodes up, a candidate can keep old votes and later win with this node's. So by the first way, every
 running member must have seen the barrier, or else this node catches up as a learner before it votes. By the
 second, members that ran on while another stopped must stop too.
+
+With fewer than half of the logs there is only a rescue, on an operator's word. The best log starts as the
+only voter of its etcd, and the ledger marks that it may have gone back. The other nodes give up their logs
+and join as learners, and none serves until they are enough. A rescue that is cut short begins anew.
 """
 
 from collections.abc import Collection, Mapping
@@ -29,7 +33,7 @@ NO_LEDGER = "no node has a readable ledger: restore a disk, or a backup into new
 
 
 class Decision(NamedTuple):
-    action: Literal["found", "start", "wait"]
+    action: Literal["found", "start", "wait", "stop others", "rescue"]
     reason: str = ""
 
 
@@ -41,25 +45,22 @@ def decide(me: str, nodes: Collection[str], reports: Mapping[str, Report], lost:
         return Decision("wait", f"waiting for {_listed(silent)}") if silent else Decision("found")
     if awaited := [name for name in silent if name not in lost]:
         return Decision("wait", f"no ledger majority: waiting for {_listed(awaited)}")
+    if may_go_back(len(nodes), reports.values()):
+        return _rescue(me, nodes, reports, lost)
 
+    reports = {name: _outside_a_rescue(report) for name, report in reports.items()}
     voters = [name for name in nodes if not (name in reports and reports[name].learner)]
     counted = _counted(voters, reports, lost)
     active = {name for name, report in counted.items() if report.phase != "waiting" and name != me}
     places = majority(len(voters)) - len(active)
     logs = {name: report.position for name, report in counted.items() if name not in active}
     empty = sorted(name for name, position in logs.items() if position is None)
-    if len(empty) == len(counted):
-        return Decision("wait", NO_LEDGER)
     able = [name for name in logs if name not in empty or name in lost]
     if len(able) < places:
         # An empty node may be one that never joined. A quorum of the others is then one fewer.
         if len(voters) % 2 == 0 and empty and len(able) + 1 == places and logs.get(me):
             return Decision("start")
-        return Decision(
-            "wait",
-            f"too few nodes have a ledger: waiting for the disks of {_listed(sorted(silent + empty))}. "
-            "If those are gone, start the nodes empty and run `layerfold nodes declare-lost`",
-        )
+        return _too_few([*silent, *empty])
     able.sort(key=lambda name: (logs[name] or Position(0, 0), name), reverse=True)
     chosen = able[: max(0, places)]
     # A learner may have got its vote and not know. Among an even number, the others would then need it.
@@ -74,9 +75,52 @@ def may_go_back(size: int, reports: Collection[Report]) -> bool:
     A learner passed the barrier, so a majority of the others had all that it ever held. An empty node
     that has only found itself unlisted did not.
     """
-    voters = size - sum(one.learner and (bool(one.position) or one.phase == "running") for one in reports)
-    logs = sum(bool(report.position) and not report.learner for report in reports)
-    return logs + majority(voters) <= voters
+    logs = [one for one in reports if _has_log(one) and not one.in_rescue]
+    learners = sum(one.learner for one in logs)
+    return len(logs) - learners + majority(size - learners) <= size - learners
+
+
+def rescuers_needed(size: int) -> int:
+    """With fewer voters, etcd's quorum could be a minority of the nodes."""
+    return max(majority(size), size - 1)
+
+
+def _rescue(
+    me: str, nodes: Collection[str], reports: Mapping[str, Report], lost: Collection[str]
+) -> Decision:
+    active = {name: one for name, one in reports.items() if one.phase != "waiting" and name != me}
+    if rescuers := sorted(name for name, one in active.items() if one.in_rescue):
+        return Decision("wait", f"waiting to join the rescue beside {_listed(rescuers)}")
+    logs = {name: one.position for name, one in reports.items() if one.position and not one.learner}
+    if not (logs or active):
+        return Decision("wait", NO_LEDGER)
+    able = {name for name, one in reports.items() if _has_log(one) or name in lost}
+    if len(able) < majority(len(nodes)):
+        return _too_few(set(nodes) - able)
+    if len(reports) < rescuers_needed(len(nodes)):
+        silent = _listed(sorted(set(nodes) - set(reports)))
+        return Decision("wait", f"waiting for {silent}: a rescue needs all but one started, if need be empty")
+    if active:
+        return Decision("stop others", f"waiting for {_listed(sorted(active))} to restart etcd")
+    best = max(logs, key=lambda name: (logs[name], name))
+    return Decision("rescue") if me == best else Decision("wait", f"waiting for {best} to begin the rescue")
+
+
+def _has_log(report: Report) -> bool:
+    """A member that started empty does not say how far it has come."""
+    return bool(report.position) or report.phase == "running"
+
+
+def _outside_a_rescue(report: Report) -> Report:
+    return Report(report.phase, report.formed) if report.in_rescue else report
+
+
+def _too_few(awaited: Collection[str]) -> Decision:
+    return Decision(
+        "wait",
+        f"too few nodes have a ledger: waiting for the disks of {_listed(sorted(awaited))}. "
+        "If those are gone, start the nodes empty and run `layerfold nodes declare-lost`",
+    )
 
 
 def _counted(

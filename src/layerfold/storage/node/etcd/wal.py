@@ -1,12 +1,15 @@
-"""Finds the last entry of a stopped etcd member's log, which etcd itself tells only once it has a quorum."""
+"""A stopped etcd member's log. etcd tells where that ends, and commits it, only once it has a quorum."""
 
 import contextlib
+import os
 from collections.abc import Iterator
 from pathlib import Path
 
 from layerfold.storage.messages import Position
 
-_ENTRY, _SNAPSHOT = 2, 5
+_ENTRY, _STATE, _SNAPSHOT = 2, 3, 5
+_SECTOR_BYTES = 512
+_TERMS_AHEAD = 1 << 24
 
 
 def last_position(folder: Path) -> Position | None:
@@ -16,6 +19,49 @@ def last_position(folder: Path) -> Position | None:
     except (FileNotFoundError, NotADirectoryError):
         return None
     return next(filter(None, (_end_of(path.read_bytes()) for path in sorted(paths, reverse=True))), None)
+
+
+def commit_all(folder: Path) -> None:
+    """Note in the log that all of it is committed, and move to a term that no other member has reached.
+
+    After a crash the log's own note lags, even behind what the database has applied.
+    """
+    with max((folder / "member/wal").glob("*.wal")).open("r+b", buffering=0) as file:
+        size_bytes, checksum = _whole_part(file.read())
+        file.truncate(size_bytes)
+        term, index = last_position(folder) or Position(0, 0)
+        state = b"\x08%b\x18%b" % (_as_varint(term + _TERMS_AHEAD), _as_varint(index))
+        record = b"\x08%c\x10%b\x1a%c%b" % (_STATE, _as_varint(_crc32c(state, checksum)), len(state), state)
+        padding = -len(record) % 8
+        header = len(record).to_bytes(7, "little") + bytes([padding and 0x80 | padding])
+        os.pwrite(file.fileno(), header + record + bytes(padding), size_bytes)
+        os.fsync(file.fileno())
+
+
+def _whole_part(log: bytes) -> tuple[int, int]:
+    """Its size and its last checksum. As for etcd, a record is torn if a sector of zeros has spoiled it."""
+    size_bytes = checksum = 0
+    with contextlib.suppress(LookupError):
+        for record in map(bytes, _records(memoryview(log))):
+            numbers, payload = _fields(memoryview(record))
+            may_be_torn = size_bytes and (record[-1] == 0 or bytes(_SECTOR_BYTES) in record)
+            if may_be_torn and not (payload and numbers[2] == _crc32c(payload, checksum)):
+                break
+            size_bytes, checksum = size_bytes + 8 + len(record) + -len(record) % 8, numbers[2]
+    return size_bytes, checksum
+
+
+def _crc32c(data: bytes | memoryview, checksum: int) -> int:
+    checksum ^= 0xFFFFFFFF
+    for byte in data:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = checksum >> 1 ^ 0x82F63B78 * (checksum & 1)
+    return checksum ^ 0xFFFFFFFF
+
+
+def _as_varint(value: int) -> bytes:
+    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + _as_varint(value >> 7)
 
 
 def _end_of(log: bytes) -> Position | None:

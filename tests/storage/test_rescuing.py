@@ -1,0 +1,265 @@
+"""A rescue, and the declared nodes that still have their disks."""
+
+import asyncio
+import itertools
+import signal
+import subprocess
+from unittest.mock import AsyncMock
+
+import psutil
+import pytest
+
+from layerfold.errors import Unavailable
+from layerfold.protocol import records
+from layerfold.storage import membership
+from layerfold.storage.messages import Position, Report, majority
+from layerfold.storage.node.datadir import read_memory
+from layerfold.storage.node.etcd import startup, wal
+from layerfold.storage.node.etcd.admin import EtcdAdmin
+from layerfold.storage.node.etcd.history import is_lost
+from layerfold.storage.node.etcd.member import Member
+from tests.storage.rig import Rig, until
+from tests.storage.test_sound_nodes import one_node_in_this_process
+from tests.storage.test_startup import overwrite, value_at
+
+
+async def declared(rig, lost, condition):
+    async def holds():
+        await membership.declare_lost(rig.cluster, [node.name for node in lost])
+        return condition(await lost[0].info())
+
+    for node in rig.nodes[: len(rig.nodes) // 2 + 1]:
+        await until(node.info)
+    await until(holds)
+
+
+async def test_a_declared_member_that_ran_on_is_shut_out_of_the_rescued_ledger(tmp_path):
+    """A member that was cut off returns with its old log, and with no node having looked at it."""
+    async with Rig(tmp_path, 3) as rig:
+        survivor, emptied, away = rig.nodes
+        survivor.kill()
+        await rig.set({"lost": b"history"})
+        (etcd,) = psutil.Process(away.process.pid).children()
+        command = etcd.cmdline()
+        away.kill()
+        emptied.wipe()
+        survivor.start()
+        emptied.start()
+        await declared(rig, [emptied, away], lambda info: info.serving)
+        await rig.set({"rescued": b"history"})
+
+        with subprocess.Popen(command) as old:
+            try:
+                await until(lambda: old.poll() is not None, 30)
+            finally:
+                old.kill()
+        assert old.returncode == 0, "etcd exits with 0 when it hears that it was removed"
+
+        await rig.start(away)
+        members = await EtcdAdmin(rig.peers, (await away.info()).ledger_url).members()
+        assert sorted(member.name for member in members if not member.is_learner) == ["s0", "s1", "s2"]
+        emptied.kill()
+        assert (await rig.get("lost"), await rig.get("rescued")) == (None, b"history")
+
+
+async def test_a_lost_history_stays_lost_when_one_rescued_disk_is_left(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        survivor, emptied, away = rig.nodes
+        survivor.kill()
+        for count in range(20):
+            await rig.set({"history": b"lost %d" % count})
+        away.kill()
+        emptied.wipe()
+        survivor.start()
+        emptied.start()
+        await declared(rig, [emptied, away], lambda info: info.serving)
+        await rig.set({"history": b"rescued"})
+        await until(lambda: read_memory(survivor.data).follows)
+        emptied.wipe()
+        for node in (away, emptied):
+            node.start()
+        await until(lambda: any(away.data.glob("etcd.lost-*")), 30)
+        await declared(rig, [emptied, away], lambda info: info.serving)
+        assert await rig.get("history") == b"rescued"
+
+
+async def voters_of(node):
+    members = await EtcdAdmin(node.rig.peers, (await node.info()).ledger_url).members()
+    return sorted(member.name for member in members if not member.is_learner)
+
+
+def is_serving(info):
+    return info.serving
+
+
+@pytest.mark.parametrize("step", ["before the mark", "before anyone joins", "before it serves"])
+async def test_a_rescue_that_the_power_cuts_short_begins_anew(tmp_path, monkeypatch, step):
+    """Then a declared node returns with a longer log."""
+    async with Rig(tmp_path, 3) as rig:
+        survivor, emptied, away = rig.nodes
+        await rig.set({"history": b"rescued"})
+        await value_at(survivor, "history")
+        survivor.kill()
+        for count in range(20):
+            await rig.set({"history": b"lost %d" % count})
+        away.kill()
+        emptied.wipe()
+        emptied.start()
+        held = AsyncMock(side_effect=Unavailable("held"))
+        with monkeypatch.context() as slow:
+            slow.setattr(Member, "_mark_rescue" if step == "before the mark" else "_serve", held)
+            if step == "before anyone joins":  # It looks like a twin of itself to the other node.
+                slow.setattr(Member, "_life_of", AsyncMock(return_value="another"))
+            async with one_node_in_this_process(rig, survivor):
+                if step == "before anyone joins":
+                    await declared(rig, [emptied, away], lambda info: "another node answers" in info.detail)
+                else:
+                    await declared(rig, [emptied, away], lambda _: held.called)
+                emptied.kill()
+        assert read_memory(survivor.data).in_rescue
+        for node in rig.nodes:
+            node.start()
+        await until(away.info)
+        await declared(rig, [emptied, away], is_serving)
+        await until(lambda: all(read_memory(node.data).follows for node in rig.nodes))
+        await rig.ready()
+        assert [await value_at(node, "history") for node in rig.nodes] == [b"rescued"] * 3
+        assert await rig.get(records.RESCUE)
+        assert any(away.data.glob("etcd.lost-*/member/wal/*.wal"))
+
+
+@pytest.mark.parametrize("is_torn", [False, True])
+async def test_a_rescue_keeps_the_last_write_of_a_disk_that_lost_power(tmp_path, is_torn):
+    """etcd notes that an entry is committed only along with the next."""
+    async with Rig(tmp_path, 3) as rig:
+        survivor, *lost = rig.nodes
+        await rig.set({"last": b"write"})
+        await value_at(survivor, "last")
+        survivor.kill()
+        if is_torn:
+            (path,) = survivor.data.glob("etcd/member/wal/*.wal")
+            with path.open("r+b") as log:
+                log.seek(sum(8 + len(one) + -len(one) % 8 for one in wal._records(memoryview(log.read()))))
+                log.write(
+                    (2048).to_bytes(8, "little") + b"\x08\x02\x10\x07\x1a\xf9\x0f\x08\x00\x10\x09\x18\x7f"
+                )
+        for node in lost:
+            node.wipe()
+        for node in rig.nodes:
+            node.start()
+        await declared(rig, lost, is_serving)
+        await rig.ready()
+        assert [await value_at(node, "last") for node in rig.nodes] == [b"write"] * 3
+
+
+async def test_a_rescue_goes_on_from_the_second_log_if_the_best_is_damaged(tmp_path):
+    async with Rig(tmp_path, 5) as rig:
+        second, best, *lost = rig.nodes
+        await rig.set({"kept": b"a value to keep"})
+        await until(lambda: b"a value to keep" in (best.data / "etcd/member/snap/db").read_bytes())
+        await value_at(second, "kept")
+        second.kill()
+        await rig.set({"later": b"1"})
+        await value_at(best, "later")
+        best.kill()
+        overwrite(best.data / "etcd/member/snap/db", b"a value to keep", b"a value to kelp")
+        for node in lost:
+            node.wipe()
+        for node in rig.nodes:
+            node.start()
+        await declared(rig, lost, is_serving)
+        assert (await rig.get("kept"), await rig.get("later")) == (b"a value to keep", None)
+
+
+def test_only_a_rescue_starts_fewer_than_half_of_the_logs():
+    """Every state of up to five nodes, with the word given. A rescue has one founder, and nobody runs."""
+    kinds = [None, Report("waiting", True), Report("starting", True), Report("running", True)]
+    kinds += [Report("waiting", True, Position(1, entry)) for entry in (1, 2)]
+    kinds += [Report(phase, True, Position(9, 1), in_rescue=True) for phase in ("waiting", "running")]
+    rescues = 0
+    for size in range(2, 6):
+        for chosen in itertools.combinations_with_replacement(kinds, size):
+            nodes = [str(index) for index in range(size)]
+            reports = {name: one for name, one in zip(nodes, chosen, strict=True) if one}
+            waiting = [name for name, one in reports.items() if one.phase == "waiting"]
+            actions = {name: startup.decide(name, nodes, reports, nodes).action for name in waiting}
+            logs = sum(
+                not one.in_rescue and bool(one.position or one.phase == "running") for one in reports.values()
+            )
+            founders = [name for name in waiting if actions[name] == "rescue"]
+            assert "start" not in actions.values() or 2 * logs >= size
+            if founders:
+                (founder,), rescues = founders, rescues + 1
+                assert 2 * logs < size and len(waiting) == len(reports) >= max(majority(size), size - 1)
+                assert reports[founder].position == max(
+                    one.position for one in reports.values() if one.position
+                )
+                assert "rescue" not in {
+                    startup.decide(name, nodes, reports, ()).action for name in waiting
+                } or (sum(bool(one.position) for one in reports.values()) >= majority(size))
+    assert rescues
+
+
+def test_a_log_is_given_up_only_for_one_that_is_known_to_be_later():
+    none, x, y = map(frozenset, ("", "x", "y"))
+    assert is_lost(none, [x], 3)
+    assert not is_lost(x, [x, x], 3)
+    assert not is_lost(x, [none, none], 3)
+    assert not is_lost(x, [y], 3)
+    assert is_lost(x, [y, y], 3)
+
+
+async def test_a_rescue_does_without_a_declared_node_that_is_only_frozen(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        survivor, emptied, frozen = rig.nodes
+        survivor.kill()
+        await rig.set({"only": b"on the frozen disk"})
+        frozen.signal(signal.SIGSTOP)
+        emptied.wipe()
+        survivor.start()
+        emptied.start()
+        await declared(rig, [emptied, frozen], is_serving)
+        frozen.signal(signal.SIGCONT)
+        await until(lambda: any(frozen.data.glob("etcd.lost-*/member/wal/*.wal")))
+        await rig.ready()
+        emptied.kill()
+        assert await rig.get("only") is None
+        assert await rig.get(records.RESCUE)
+
+
+async def test_five_nodes_are_rescued_twice_beside_one_dead_host(tmp_path):
+    """The list of nodes has changed, so no emptied node may keep its identity."""
+    async with Rig(tmp_path, 5) as rig:
+        *running, dead = rig.nodes
+        await rig.set({records.RESHAPED: b"{}", records.STORAGE: await rig.get(records.STORAGE)})
+        await asyncio.gather(*(value_at(node, records.RESHAPED) for node in running))
+        dead.kill()
+        for emptied in (running[2:], running[:2]):
+            for node in running:
+                node.wipe() if node in emptied else node.kill()
+            for node in running:
+                node.start()
+            await declared(rig, [*emptied, dead], is_serving)
+            await rig.ready(*running)
+            assert await voters_of(emptied[0]) == ["s0", "s1", "s2", "s3"]
+        running[0].kill()
+        await rig.start(running[0])
+        assert len(read_memory(running[0].data).follows) == 2
+
+
+async def test_a_rescue_waits_while_two_declared_nodes_are_silent(tmp_path):
+    """Two of three voters would be a quorum, and a minority of the nodes."""
+    async with Rig(tmp_path, 5) as rig:
+        emptied, first, _ = lost = rig.nodes[2:]
+        for node in rig.nodes:
+            node.kill()
+        emptied.wipe()
+        first.wipe()
+        for node in rig.nodes[:3]:
+            node.start()
+        await declared(rig, lost, lambda info: "s3, s4: a rescue needs all but one" in info.detail)
+        first.start()
+        await declared(rig, lost, lambda info: info.serving)
+        await until(first.is_ready)
+        members = await EtcdAdmin(rig.peers, (await emptied.info()).ledger_url).members()
+        assert sorted(member.name for member in members) == ["s0", "s1", "s2", "s3"]
