@@ -52,6 +52,9 @@ async def survey(state: NodeState, peers: Peers) -> Survey:
     asked = {**(own.voters if memory.formed and state.epoch else own.everyone), **state.map.voters}
     asked.pop(state.settings.name, None)
     answers = await peers.survey(asked, strangers=True)
+    if asked and not answers and state.map.ledger_nodes:  # All may have been replaced while it was down.
+        asked |= {name: url for name, url in state.map.nodes.items() if name != state.settings.name}
+        answers = await peers.survey(asked, strangers=True)
     by_url = {url: answers.get(name) for name, url in asked.items()}
     # A new node has an id once `nodes add` has invited it.
     is_known = memory.formed or any(i.formed and i.cluster == memory.cluster for i in answers.values())
@@ -348,6 +351,7 @@ class Joining:
             [i for i in others.values() if i.serving or (i.running and not (i.report and i.report.position))]
         )
         await self._set_folder_aside()
+        self._data.remember(follows=max((others[name].follows for name in running), key=len))
         return self._launch(members)
 
     async def _members(self, others: Survey) -> list[EtcdMember]:

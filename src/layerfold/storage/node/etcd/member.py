@@ -374,7 +374,7 @@ class Member:
         if await who_answers(state, self._peers, found) not in (state.life, ""):
             return _Stop(twin_words(state))
         for witness in found.values():
-            if witness.serving and self._data.memory.follows < witness.follows:
+            if self._data.memory.follows < witness.follows and not witness.in_rescue:
                 return _Stop("the others have rescued the ledger without it")
             if state.serving and witness.serving and not await self._inspection.agrees_on_live_keys(witness):
                 state.is_doubted = True
@@ -426,7 +426,8 @@ class Member:
 
     async def _serve(self, others: Survey) -> None:
         cluster = next((info.cluster for info in others.values() if info.formed and info.cluster), "")
-        cluster, marked = cluster or self._data.memory.cluster, await self._own.marked_rescues()
+        cluster = cluster or self._data.memory.cluster
+        marked = self._data.memory.follows | await self._own.marked_rescues()
         self._data.remember(formed=True, learner=False, cluster=cluster, in_rescue=False, follows=marked)
         self._state.amend_report(formed=True, learner=False, in_rescue=False)
         self._bad_starts, self._replaces, self._last_failure = Counter(), False, ""
