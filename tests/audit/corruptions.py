@@ -465,6 +465,27 @@ def close_over_a_body_that_was_told_to_try_again(events, data):
     )
 
 
+def lose_a_server_and_seal(events, loss, waited_s):
+    """The body came just before closing began, and its phone never heard from that server."""
+    closing_at, answer = punctual(events, None, 503, -0.4)
+    answer |= {"status": None, "error": "ServerDisconnectedError"}
+    times = dict.fromkeys(["at", "acknowledged_at"], answer["start"])
+    sealed = next(event for event in events if event["op"] == "sealed" and event["round"] == answer["round"])
+    sealed["at"] = answer["start"] + waited_s
+    events += [{"op": "whole", **times, "asked_for": True, "answer": answer}, loss(closing_at)]
+
+
+@caught_by("arrived")
+def seal_too_soon_after_a_fence(events, data):
+    lose_a_server_and_seal(events, lambda at: {"op": "upset", "at": at, "host": "sound", "what": "fenced"}, 9)
+
+
+@caught_by("arrived")
+def seal_too_soon_over_a_frozen_server(events, data):
+    frozen = {"op": "frozen", "servers": ["http://sound"]}
+    lose_a_server_and_seal(events, lambda at: frozen | {"start": at, "end": at + 9}, 4)
+
+
 @caught_by("old_phones")
 def give_an_old_phone_a_receipt_that_is_not_counted(events, data):
     event = answered(events, "update")[0] | {
