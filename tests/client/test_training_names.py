@@ -6,6 +6,7 @@ import peft
 import pytest
 import torch
 import transformers
+from msgspec.structs import replace
 from safetensors.torch import load_file, save_file
 from transformers import core_model_loading
 
@@ -138,3 +139,29 @@ def test_a_tie_that_init_was_told_to_part_is_refused(tmp_path):
     module.lm_head.weight = module.model.embed_tokens.weight
     with pytest.raises(LayerfoldError, match=r"--tie \S*lm_head\.weight|--tie \S*embed_tokens\.weight"):
         trainer_of(module, opened(tmp_path))
+
+
+@pytest.mark.parametrize("is_one_parameter", [False, True])
+def test_a_tied_tensor_gets_the_gradient_of_each_of_its_uses_once(tmp_path, is_one_parameter):
+    module = saved(tmp_path, "llama", tie_word_embeddings=True)
+    module(input_ids=TOKENS, labels=TOKENS).loss.backward()
+    wanted, layout = -0.5 * module.lm_head.weight.grad, opened(tmp_path, head=["model.embed_tokens"]).layout
+    if not is_one_parameter:
+        module.lm_head.weight = torch.nn.Parameter(module.lm_head.weight.detach().clone())
+    layout = replace(layout, tied={"lm_head.weight": "model.embed_tokens.weight"})
+    trainer = Trainer(module, layout, lambda x: module(input_ids=x, labels=x).loss, rate=0.5)
+    found = weights.split(layout.layers[-1], trainer.train([TOKENS], [2])[2])["model.embed_tokens.weight"]
+    torch.testing.assert_close(torch.from_numpy(found), wanted)
+
+
+def test_an_adapter_whose_head_is_a_view_of_its_embedding_must_freeze_both(tmp_path):
+    base = saved(tmp_path / "base", "llama", tie_word_embeddings=True)
+    targets = ["q_proj", "embed_tokens", "lm_head"]
+    module = peft.get_peft_model(base, peft.LoraConfig(r=2, target_modules=targets, ensure_weight_tying=True))
+    module.save_pretrained(tmp_path / "in")
+    with pytest.raises(LayerfoldError, match="share their memory in the module"):
+        trainer_of(module, opened(tmp_path / "in"))
+    checkpoint = opened(tmp_path / "in", freeze=["*.embed_tokens", "*.lm_head"])
+    trainer = trainer_of(module, checkpoint)
+    trainer.load(checkpoint.tensors)
+    assert trainer.train([TOKENS], [0, 1]).keys() == {0, 1}

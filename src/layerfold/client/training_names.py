@@ -96,7 +96,7 @@ class Binding:
         }
         inner = _unwrapped(module)
         adapter = _adapter_tensors(inner)
-        self._required = adapter or dict(module.named_parameters())
+        self._required, self._is_adapter = adapter or dict(module.named_parameters()), bool(adapter)
         self._links = list(_links(inner, list(specs.values()), own | adapter))
         in_layers = {spec.name for layer in layout.layers for spec in layer.tensors}
         self.buffers = [
@@ -175,6 +175,14 @@ class Binding:
                             f"{other} and {name} are one parameter in the module, and the cluster would "
                             f"train them apart: {remedy} at `init`"
                         )
+        sharing: dict[int, str] = {}
+        for target, name in first_name.items() if self._is_adapter else ():
+            other = sharing.setdefault(target.data_ptr(), name) if target.numel() else name
+            if other != name and (name in layer_of or other in layer_of):
+                raise LayerfoldError(
+                    f"{other} and {name} share their memory in the module, and the cluster would train them "
+                    "apart: give both to --freeze at `init`, or make the adapter without ensure_weight_tying"
+                )
         linked = {self._stored(spec) for link in self._links for spec in link.sources}
         for name, index in layer_of.items():
             if name not in linked and not any(re.search(pattern, name) for pattern in self._dropped):
@@ -197,11 +205,12 @@ class Binding:
         in_order = [id(each) for name in names if name in holder for each in holder[name].targets.values()]
         if len(holder) == len(names) and in_order == [*map(id, changes)]:
             return flat  # Most modules: a copy would double the memory of the deltas.
-        values = {
-            self._stored(spec): value.flatten()
-            for link in links
-            for spec, value in zip(link.sources, link.to_file(changes), strict=True)
-        }
+        values: dict[str, Tensor] = {}
+        # A tied tensor that the module holds as several parameters gets the change of each, once.
+        distinct = {(self._stored(link.sources[0]), *map(id, link.targets.values())): link for link in links}
+        for link in distinct.values():
+            for name, value in zip(map(self._stored, link.sources), link.to_file(changes), strict=True):
+                values[name] = values[name] + value.flatten() if name in values else value.flatten()
         return torch.cat(
             [values[spec.name] if spec.name in values else torch.zeros(spec.size) for spec in layer.tensors]
         )
@@ -238,14 +247,15 @@ def _adapter_tensors(module: Any) -> dict[str, Tensor]:
     wrapped = isinstance(module, peft.PeftModel)
     name = (module.active_adapters if wrapped else module.active_adapters())[0]
     own = module.state_dict(keep_vars=True)
-    by_address = {tensor.data_ptr(): tensor for tensor in own.values()}
+    by_place = {_place(tensor): tensor for tensor in own.values()}
     saved = peft.get_peft_model_state_dict(module, own, name, save_embedding_layers=False)
     prefix = "" if wrapped else "base_model.model."
-    return {
-        prefix + key: by_address[tensor.data_ptr()]
-        for key, tensor in saved.items()
-        if tensor.data_ptr() in by_address
-    }
+    return {prefix + key: by_place[_place(each)] for key, each in saved.items() if _place(each) in by_place}
+
+
+def _place(tensor: Tensor) -> tuple[object, ...]:
+    """The address alone would not tell a matrix from its transpose."""
+    return tensor.data_ptr(), tensor.shape, tensor.stride()
 
 
 def _links(module: nn.Module, specs: Sequence[TensorSpec], own: Mapping[str, Tensor]) -> Iterator[_Link]:
