@@ -11,14 +11,16 @@
 | Storage node | It remembered the names of its last 50,000 writes, to vouch for them. That takes over a thousand rounds to fill. | It forgets those below the latest version. Only an open round's are asked about. |
 | Aggregator | Live memory in the C heap was nearly level, while free gaps in it grew by 4 to 9 kB a round. Most of their bytes were in gaps of 30 to 130 kB. What pins them was not found. | Both servers call `malloc_trim` once a minute. |
 | Both | Caches that fill in the first few hundred rounds, such as 128 shards of receipts. | Unchanged, since they are bounded. |
-| Storage node and leader | An entry for each kept version, of about 0.4 kB in a node's index. A node also reads them all again every ten minutes. | Open. |
+| Storage node | An entry for each kept version, and a second copy of all of them at each rereading. | They lie in its catalogue on disk, and are read a page at a time. |
+| Leader | An entry for each kept version. | Open. |
 
 The first guess for the aggregator was the cache of receipts, which was at the top of every short trace. It was only filling.
 
 **What is left.** Memory still does not level off. From round 440 to 920 the servers now grow by 2.7 and 2.9 kB a round. From 1,000 to 2,000 an aggregator grows by 2.7 kB, and a storage node by 5.7, most of it in steps of 1 to 2 MB.
-The entries explain only a part of that. Neither keeping them on disk nor a soak under a retention was tried. Descriptors are level.
+Descriptors are level. Those figures are from before the entries moved to disk. For that, one node was given 8,000 small versions with no aggregator, once each way.
+Its resident memory at 1,000, 4,000 and 8,000 was 90.9, 93.4 and 95.6 MB before, and 89.6, 90.6 and 90.6 after.
 
-**Test.** `test_a_node_remembers_the_writes_of_the_open_round_and_not_of_every_round` in `tests/storage/test_repair.py`, and `tests/support/test_heap.py`. `tests/known_issues/test_memory.py` shows the entries.
+**Test.** `test_a_node_remembers_the_writes_of_the_open_round_and_not_of_every_round` in `tests/storage/test_repair.py`, and `tests/support/test_heap.py`. `test_a_nodes_memory_does_not_grow_with_the_versions_that_are_kept`, in the first, is for the entries.
 
 **Cost.** A trim takes each heap's lock, and its pages are faulted in again when they are needed. That was not timed.
 

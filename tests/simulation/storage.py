@@ -127,7 +127,7 @@ class StorageNode:
         sums, entries = ledger.read(*garbage.SUM_KEYS), ledger.versions()
         await storage.dawdle()
         storage.remove(self, garbage.garbage_sums(held, sums))
-        catalogue.update(entries, complete=True)
+        catalogue.update(entries, 0, catalogue.latest)
         for version in sorted(catalogue.unread):
             if data := storage.find(entries[version].ref.manifest):
                 catalogue.read(version, parsed_manifest(data))

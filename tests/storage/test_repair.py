@@ -1,14 +1,16 @@
 import os
+import tracemalloc
 
 import pytest
 from msgspec.structs import replace
 
 from layerfold.protocol import names, records
-from layerfold.storage import garbage, salvage
+from layerfold.storage import garbage, paging, salvage
 from layerfold.storage.coding.pieces import blob_of
 from layerfold.storage.interfaces import Entry, Snapshot
 from layerfold.storage.node.index import Catalogue
 from tests.storage.rig import Rig, a_sum, until
+from tests.storage.test_holding import one_node_in_this_process
 from tests.storage.versions import History, encode, make_version, round_after
 
 NAMED = a_sum(b"named", sequence=1, round=8)
@@ -47,7 +49,7 @@ def test_which_sums_are_garbage(name, without, is_garbage):
 def test_no_version_file_is_swept_while_a_manifest_is_unread_or_above_the_latest(tmp_path):
     catalogue = Catalogue(tmp_path / "scratch")
     entry, manifest, _ = make_version(3, None)
-    catalogue.update({3: entry}, complete=True)
+    catalogue.update({3: entry}, 0, 3)
     assert not catalogue.can_sweep(1)
     catalogue.read(3, manifest)
     assert [catalogue.can_sweep(number) for number in (1, 3, 4)] == [True, True, False]
@@ -153,3 +155,31 @@ async def test_a_node_remembers_the_writes_of_the_open_round_and_not_of_every_ro
             return await rig.blobs.short_of_copies([*old, live], storage) == old[:2]
 
         await until(has_forgotten, 30)
+
+
+def test_a_nodes_memory_does_not_grow_with_the_versions_that_are_kept(tmp_path):
+    catalogue = Catalogue(tmp_path / "catalogue")
+    tracemalloc.start()
+    try:
+        for number in range(1000):
+            entry, manifest, _ = make_version(number, None)
+            catalogue.update({number: entry}, number, number)
+            catalogue.read(number, manifest)
+            catalogue.changed.clear()
+        held_bytes = tracemalloc.get_traced_memory()[0]
+    finally:
+        tracemalloc.stop()
+    assert held_bytes < 100_000
+
+
+async def test_retention_is_followed_across_the_pages_of_the_ledger(tmp_path, monkeypatch):
+    monkeypatch.setattr(paging, "_ENTRIES_A_READ", 2)
+    async with Rig(tmp_path, 1, ledger="sqlite") as rig, one_node_in_this_process(rig, rig.nodes[0]):
+        history = History(rig)
+        for _ in range(9):
+            await history.publish()
+        await holds_exactly(rig, history.needed())
+        for gone in ([1, 4], [2, 3, 7]):  # Within a page, and between two.
+            await rig.set({records.PRUNED: b""}, list(map(records.version_key, gone)))
+            history.files = {number: files for number, files in history.files.items() if number not in gone}
+            await holds_exactly(rig, history.needed())

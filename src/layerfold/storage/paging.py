@@ -1,6 +1,6 @@
 """Reads and writes more records than one call to the ledger can take."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import AsyncIterator, Iterator, Mapping
 
 from layerfold.protocol import records
 from layerfold.storage import gateway
@@ -34,16 +34,21 @@ async def values_under(ledger: Ledger, prefix: str) -> list[bytes]:
     return found
 
 
-async def by_version(ledger: Ledger, prefix: str = records.VERSION, first: int = 0) -> dict[int, Entry]:
+async def pages(
+    ledger: Ledger, prefix: str = records.VERSION, first: int = 0
+) -> AsyncIterator[dict[int, Entry]]:
     """From version `first` on, in rising order. A later page may be of a later revision."""
-    found: dict[int, Entry] = {}
     while True:
         span = Span(records.version_key(first, prefix), under(prefix).end, _ENTRIES_A_READ)
         page = (await ledger.read(span)).entries
-        found |= {int(key.removeprefix(prefix)): page[key] for key in sorted(page)}
+        yield (found := {int(key.removeprefix(prefix)): page[key] for key in sorted(page)})
         if len(page) < _ENTRIES_A_READ:
-            return found
+            return
         first = max(found) + 1
+
+
+async def by_version(ledger: Ledger, prefix: str = records.VERSION, first: int = 0) -> dict[int, Entry]:
+    return {version: entry async for page in pages(ledger, prefix, first) for version, entry in page.items()}
 
 
 async def version_entries(ledger: Ledger, first: int = 0) -> dict[int, records.VersionEntry]:

@@ -4,6 +4,8 @@ import sqlite3
 from collections.abc import Mapping
 from pathlib import Path
 
+import msgspec
+
 from layerfold.protocol import records
 from layerfold.protocol.messages import Manifest
 from layerfold.storage.garbage import number_in, version_files
@@ -18,7 +20,6 @@ class Catalogue:
     """
 
     def __init__(self, scratch: Path) -> None:
-        self.entries: dict[int, records.VersionEntry] = {}
         self.latest = -1
         self.unread: set[int] = set()
         """Versions whose manifest must be given to `read`."""
@@ -30,27 +31,40 @@ class Catalogue:
         self._database.executescript("""
             PRAGMA journal_mode = OFF;
             PRAGMA synchronous = OFF;
+            CREATE TABLE entries (version INTEGER PRIMARY KEY, entry BLOB);
             CREATE TABLE needs (name TEXT, version INTEGER, PRIMARY KEY (name, version)) WITHOUT ROWID;
             CREATE INDEX by_version ON needs (version);
             BEGIN;
         """)
         scratch.unlink()
 
-    def update(self, entries: Mapping[int, records.VersionEntry], complete: bool) -> None:
-        """Take every entry above `latest`, or if `complete` every entry that there is."""
-        for version in self.entries.keys() - entries.keys() if complete else ():
-            del self.entries[version]
+    def update(self, entries: Mapping[int, records.VersionEntry], first: int, last: int) -> None:
+        """Take these as all that the ledger has from version `first` to `last`."""
+        execute = self._database.execute
+        known = execute("SELECT version FROM entries WHERE version BETWEEN ? AND ?", [first, last])
+        for version in [version for (version,) in known if version not in entries]:
+            execute("DELETE FROM entries WHERE version = ?", [version])
             self.unread.discard(version)
             self._set_files(version, set())
         for version, entry in entries.items():
-            if self.entries.get(version) != entry:
-                self.entries[version] = entry
+            if self.entry(version) != entry:
+                execute("REPLACE INTO entries VALUES (?, ?)", [version, msgspec.json.encode(entry)])
                 self.unread.add(version)
         self.latest = max([self.latest, *entries])
 
+    def entry(self, version: int) -> records.VersionEntry | None:
+        row = self._database.execute("SELECT entry FROM entries WHERE version = ?", [version]).fetchone()
+        return records.decode_entry(row[0]) if row else None
+
+    def unread_manifests(self) -> list[str]:
+        """Their names, newest first."""
+        entries = map(self.entry, sorted(self.unread, reverse=True))
+        return [entry.ref.manifest for entry in entries if entry]
+
     def read(self, version: int, manifest: Manifest) -> None:
-        self._set_files(version, set(version_files(self.entries[version], manifest)))
-        self.unread.discard(version)
+        if entry := self.entry(version):
+            self._set_files(version, set(version_files(entry, manifest)))
+            self.unread.discard(version)
 
     def files_of(self, version: int) -> set[str]:
         return {

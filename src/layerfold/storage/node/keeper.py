@@ -141,7 +141,7 @@ class Keeper:
         self._report()
         if has_work := self._renewal.owed or self._wanted or catalogue.unread:
             self._busy_until = time.monotonic() + BUSY_S
-        elif self._pruned_revision == snapshot.revision_of(records.PRUNED) or not catalogue.entries:
+        elif self._pruned_revision == snapshot.revision_of(records.PRUNED) or catalogue.latest < 0:
             self._sweep_at = time.monotonic() + SWEEP_S
         return bool(progress and has_work)
 
@@ -185,12 +185,16 @@ class Keeper:
         complete = time.monotonic() >= self._reread_at + (0.0 if is_pruned else REREAD_S)
         if not complete and round_revision == self._round_revision:
             return
-        entries = await paging.version_entries(self._ledger, 0 if complete else catalogue.latest + 1)
-        catalogue.update(entries, complete)
+        first, count = 0 if complete else catalogue.latest + 1, 0
+        async for page in paging.pages(self._ledger, first=first):
+            entries = {version: records.decode_entry(entry.value) for version, entry in page.items()}
+            catalogue.update(entries, first, last := max(entries, default=first - 1))
+            first, count = last + 1, count + len(entries)
+        catalogue.update({}, first, catalogue.latest)
         self._round_revision = round_revision
         if complete:
             self._pruned_revision = pruned_revision
-            self._reread_at = time.monotonic() + len(entries) * REREAD_S_PER_VERSION
+            self._reread_at = time.monotonic() + count * REREAD_S_PER_VERSION
 
     async def _match_versions(self) -> set[str]:
         catalogue, stored = self._catalogue, set[str]()
@@ -202,7 +206,7 @@ class Keeper:
             await asyncio.to_thread(self._compare_folders)
         if self._wanted:
             newest_first = sorted(self._wanted, key=garbage.number_in, reverse=True)
-            marked = (catalogue.entries.get(garbage.number_in(n)) for n in self._wanted if "-published." in n)
+            marked = (catalogue.entry(garbage.number_in(n)) for n in self._wanted if "-published." in n)
             markers = dict(garbage.marker(entry.ref) for entry in marked if entry)
             stored |= await self._refill.copy(newest_first, markers, hurries=not self._state.synced_epoch)
             self._wanted -= stored
@@ -214,10 +218,9 @@ class Keeper:
     def _read_manifests(self) -> list[str]:
         """Return the names of those that are not on this disk, newest first."""
         absent = []
-        for version in sorted(self._catalogue.unread, reverse=True):
-            name = self._catalogue.entries[version].ref.manifest
+        for name in self._catalogue.unread_manifests():
             try:
-                self._catalogue.read(version, decode_manifest(self._disk.load(name)))
+                self._read_fetched(name, self._disk.load(name))
             except (OSError, BadBlob):
                 absent.append(name)
         return absent
@@ -259,7 +262,7 @@ class Keeper:
 
     def _report(self) -> None:
         state, catalogue = self._state, self._catalogue
-        files = self._wanted | {catalogue.entries[version].ref.manifest for version in catalogue.unread}
+        files = self._wanted.union(catalogue.unread_manifests())
         sums = self._renewal.owed
         self._refill.keep_only(files | sums)
         state.forget_writes_before(catalogue.latest)
