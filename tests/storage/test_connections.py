@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import os
 import socket
 import threading
@@ -133,3 +134,14 @@ def test_every_address_includes_ipv4_whatever_the_hosts_default(monkeypatch):
         caller = stack.enter_context(socket.create_connection(("127.0.0.1", port), 60))
         caller.sendall(b"x")
         assert caller.recv(1) == b"x"
+
+
+async def test_a_survey_that_is_cancelled_at_once_leaves_no_call_unawaited(recwarn):
+    async with connect(["http://127.0.0.1:1"], None) as cluster:
+        survey = asyncio.create_task(cluster.peers.survey({"a": "http://127.0.0.1:1"}))
+        await asyncio.sleep(0)
+        survey.cancel()
+        await asyncio.gather(survey, return_exceptions=True)
+    del survey
+    gc.collect()
+    assert not [warning for warning in recwarn if "Peers.info" in str(warning.message)]

@@ -25,6 +25,8 @@ MANIFESTS = "/v1/manifests"  # GET: the names of its manifests, or of their piec
 
 CLUSTER_HEADER = "Layerfold-Cluster"
 """The id of the caller's cluster, if it knows it."""
+CALLER_HEADER = "Layerfold-Caller"
+"""NAME=URL of the node that calls, by its settings."""
 STRANGER = "that node belongs to another cluster: stop it, or if it is the right one, restart this program"
 BATCH_HEADER = "Layerfold-Blobs"
 """NAME:SIZE,NAME:SIZE,... in the order of the body."""
@@ -111,6 +113,8 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     peer_url: str
     nodes: dict[str, str]
     ledger_nodes: dict[str, str] = {}
+    elsewhere: dict[str, str] = {}
+    """Listed names under which a node has lately called it that has another URL. Only for showing."""
     is_ledger_machine: bool = False
     """By its own settings, which say what it is to be added as."""
     epoch: int
@@ -156,7 +160,12 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     @property
     def is_sound(self) -> bool:
         """Ready, or it would be with more room."""
-        return self.ready or self.detail == FULL
+        return self.ready or self.is_full
+
+    @property
+    def is_full(self) -> bool:
+        """And nothing else is wrong. A disk that fills by itself stops a little above the reserve."""
+        return self.detail.endswith(FULL)
 
     @property
     def is_mending(self) -> bool:

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Mapping
 
 from layerfold.errors import Unavailable
 from layerfold.protocol.operator import NodeHealth
@@ -30,16 +31,21 @@ async def health(peers: Peers) -> list[NodeHealth]:
         url for url, (info, _) in answers.items() if isinstance(info, NodeInfo) and not info.is_at(url)
     ]
     answers |= await ask_each([url for url in urls if url not in answers or url in misdirected])
-    return [_described(url, *answers[url], storage) for url in urls]
+    elsewhere = {name: url for info in infos for name, url in {**info.elsewhere, info.name: info.url}.items()}
+    return [_described(url, *answers[url], storage, elsewhere) for url in urls]
 
 
-def _described(url: str, info: NodeInfo | Unavailable, date: float, storage: StorageMap) -> NodeHealth:
+def _described(
+    url: str, info: NodeInfo | Unavailable, date: float, storage: StorageMap, elsewhere: Mapping[str, str]
+) -> NodeHealth:
     name = next((name for name, listed in storage.everyone.items() if listed == url), url)
     holds = storage.holds(name)
     if isinstance(info, Stranger):
         return NodeHealth(name, url, False, str(info), fault="stranger", holds=holds)
     if isinstance(info, Unavailable):
-        why = "nothing listens at its address" if isinstance(info, Down) else info
+        why = "nothing listens at its address" if isinstance(info, Down) else str(info)
+        if (other := elsewhere.get(name)) and other != url:
+            why = f"{why}, and a node of that name runs at {other}"
         return NodeHealth(name, url, False, f"unreachable: {why}", fault="down", holds=holds)
     return NodeHealth(
         info.name,

@@ -5,7 +5,7 @@ import errno
 import ssl
 import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping
-from typing import Any, TypeVar
+from typing import Any, ParamSpec, TypeVar
 from weakref import WeakSet
 
 import aiohttp
@@ -23,6 +23,7 @@ from layerfold.support import tls
 from layerfold.support.sharing import spawn
 from layerfold.support.wire.credentials import Credentials
 
+P = ParamSpec("P")
 T = TypeVar("T")
 
 INFO_S = 2.0
@@ -72,12 +73,17 @@ class _Connector(aiohttp.TCPConnector):
 class Peers:
     """Nothing is sent to another cluster's node, or believed from one.
 
-    A client takes the cluster of most of its URLs, and keeps it for life. A node gives `own_cluster`.
+    A client takes the cluster of most of its URLs, and keeps it for life. A node gives the last two.
     """
 
     def __init__(
-        self, urls: Iterable[str], identity: tls.Identity | None, own_cluster: Callable[[], str] | None = None
+        self,
+        urls: Iterable[str],
+        identity: tls.Identity | None,
+        own_cluster: Callable[[], str] | None = None,
+        caller: str = "",
     ) -> None:
+        self._caller = {messages.CALLER_HEADER: caller} if caller else {}
         self._seeds = list(dict.fromkeys(map(checked_url, urls)))
         if not self._seeds:
             raise LayerfoldError("this needs a storage node, and `storage` in the settings lists none")
@@ -196,7 +202,7 @@ class Peers:
         self, nodes: Mapping[str, str], timeout_s: float = INFO_S, strangers: bool = False
     ) -> dict[str, messages.NodeInfo]:
         """The nodes that answer, and to the right name."""
-        asked = (_or_none(self.info(url, timeout_s, strangers)) for url in nodes.values())
+        asked = (_or_none(self.info, url, timeout_s, strangers) for url in nodes.values())
         answers = zip(nodes, await asyncio.gather(*asked), strict=True)
         return {name: info for name, info in answers if info and info.name == name}
 
@@ -224,11 +230,11 @@ class Peers:
 
     async def _sound(self, peer: Peer) -> None:
         for _ in range(1 if peer.round_trip_s else 2):  # The first answer waits for a handshake too.
-            peer.is_silent = not await _or_none(self.info(peer.url))
+            peer.is_silent = not await _or_none(self.info, peer.url)
 
     async def _anyones_info(self, url: str, timeout_s: float) -> messages.NodeInfo:
         began_s = time.monotonic()
-        info = await self.call(url + messages.NODE, None, messages.NodeInfo, timeout_s)
+        info = await self.call(url + messages.NODE, None, messages.NodeInfo, timeout_s, self._caller)
         self.at(url).answered_in(time.monotonic() - began_s)
         self.at(url).is_older = info.ledger_format < messages.PIECES_FORMAT
         return info
@@ -246,7 +252,7 @@ class Peers:
 
     async def _choose_cluster(self) -> None:
         async def ask(url: str) -> None:
-            answers[url] = await _or_none(self._anyones_info(url, INFO_S))
+            answers[url] = await _or_none(self._anyones_info, url, INFO_S)
 
         answers: dict[str, messages.NodeInfo | None] = {}
         tasks = [asyncio.create_task(ask(url)) for url in self._seeds]
@@ -272,8 +278,9 @@ class Peers:
         )
 
 
-async def _or_none(answer: Awaitable[T]) -> T | None:
+async def _or_none(ask: Callable[P, Awaitable[T]], *args: P.args, **kwargs: P.kwargs) -> T | None:
+    """It makes the call itself, since its task may be cancelled before it has begun."""
     try:
-        return await answer
+        return await ask(*args, **kwargs)
     except Unavailable:
         return None

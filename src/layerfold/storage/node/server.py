@@ -106,6 +106,8 @@ class _Handler:
         if folder == messages.BLOBS:
             self._send_blob(state, name)
         elif self.path == messages.NODE:
+            if self.headers.get(messages.CLUSTER_HEADER, "") in ("", state.data.memory.cluster):
+                state.called_by(*self.headers.get(messages.CALLER_HEADER, "").partition("=")[::2])
             self._reply_json(state.info())
         elif self.path == messages.PUBLISHED:
             self._reply_json(state.disk.published())

@@ -79,6 +79,7 @@ async def _serve_once(settings: StorageSettings, listed: StorageMap | None) -> N
             state.map.everyone.values(),
             settings.cluster_tls,
             lambda: data.memory.cluster if data.memory.formed else "",
+            f"{settings.name}={settings.url}",
         )
         stack.push_async_callback(peers.close)
         stack.callback(server.listen(state, embedded, descriptors.raise_limit()).close)

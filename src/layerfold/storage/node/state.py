@@ -24,6 +24,7 @@ from layerfold.support import logs, tls
 log = logging.getLogger(__name__)
 
 DISK_FAILURE_SHOWN_S = 10.0
+CALLER_SHOWN_S = 15.0
 HUNG_S = 20.0
 REMEMBERED_WRITES = 50_000
 
@@ -99,6 +100,7 @@ class NodeState:
         self._written: deque[str] = deque(maxlen=REMEMBERED_WRITES)
         self._obstacles = {"member": "starting", "space": "", "ledger": "", "blobs": "starting", "loops": ""}
         self._disk_failure = ("", 0.0)
+        self._elsewhere: dict[str, tuple[str, float]] = {}
         self.metrics = Metrics()
         self.metrics.ready.set_function(lambda: self.info().ready)
         self.metrics.free_bytes.set_function(disk.free_bytes)
@@ -153,6 +155,11 @@ class NodeState:
         """The operator's word, which counts where the addresses in its settings cannot decide."""
         if not self.data.memory.formed and not self.launched_in:
             self.data.remember(cluster=cluster)
+
+    def called_by(self, name: str, url: str) -> None:
+        """A node whose address has changed keeps calling the others, and nobody else can know where it is."""
+        if self.map.everyone.get(name, url) != url:
+            self._elsewhere = self._elsewhere | {name: (url, time.monotonic() + CALLER_SHOWN_S)}
 
     def say(self, part: str, obstacle: str) -> None:
         """Record what keeps this part from being ready: "" if nothing does."""
@@ -258,7 +265,7 @@ class NodeState:
         return "empty" if is_empty else None
 
     def info(self) -> messages.NodeInfo:
-        settings, memory = self.settings, self.data.memory
+        settings, memory, now_s = self.settings, self.data.memory, time.monotonic()
         mending = f"{messages.MENDING} {self.mending_blobs} blobs" if self.mending_blobs else ""
         others = (words for part, words in self._obstacles.items() if part != "blobs")
         # A disk that takes nothing is why a refill does not end.
@@ -274,6 +281,7 @@ class NodeState:
             peer_url=settings.etcd_peer_url,
             nodes=self.map.nodes,
             ledger_nodes=self.map.ledger_nodes,
+            elsewhere={name: url for name, (url, end_s) in self._elsewhere.items() if now_s < end_s},
             is_ledger_machine=settings.name in settings.ledger_nodes,
             epoch=self.epoch,
             rescued=self.rescued,
