@@ -1,10 +1,12 @@
-# A cluster whose disks are all full cannot be given a larger one
-
-**Open.** No fix was tried, for lack of time.
+# A cluster whose disks were all full could not be given a larger one
 
 - **Found by** a model testing the changes of nodes. 0.3.0 does the same.
 - **How it showed.** `nodes replace` onto a larger disk stopped halfway with "too few nodes are caught up". Nothing was lost.
-- **Cause.** Each step waits until a majority hold what the last list needs, and a full node cannot store the whole copies that it owes. Also, a disk that fills by itself stops a little above the reserve
-  and says "cannot write", which `NodeInfo.is_sound` does not take for full.
-- **The way round.** Free space or set a retention first.
-- **Test.** `test_a_cluster_whose_disks_are_all_full_takes_a_larger_one`, in `tests/known_issues/test_storage.py`.
+- **Cause.** Each step waits until a majority do their part, and a full node cannot store the whole copies that it owes. Also, a disk that fills by itself stops a little above the reserve
+  and says "cannot write", which the command did not take for full.
+- **Fix.** Full nodes count toward that majority. That is safe while a node is added: a loss that spares the newcomer is covered by its part, and one that takes it takes one fewer of the rest than before.
+  Before a node that answers leaves, and in any `retire`, the command instead has the full nodes hash their pieces, and applies the rule for a write to the new list (`LastCopies.require_durable`).
+- **Test.** `tests/storage/test_full_cluster.py`: two replacements in a row, each killed at every step; a dead node beside full ones; and a `retire` that must wait, once for a newcomer and once for a rotten piece.
+- **Cost.** Only when most nodes are full: the command lists every kept file on every node, a few times.
+- **Tries and wrong guesses.** Two were dropped on paper. Letting a full node call itself caught up after a census fails beside a dead node, since only the command knows the next list. Excusing full nodes in every step of
+  `replace` is unsafe when the "new" node has long been listed, which makes it a retirement. The first count asked for the `published` markers too, and never ended: full nodes have none, and need none.

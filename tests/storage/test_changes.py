@@ -141,3 +141,7 @@ def test_an_unsafe_move_that_an_older_release_began_can_be_finished():
     target = named("l", 5)
     for step in walk(StorageMap(named("s", 9)), partial(roles.toward, machines=target))[1:]:
         roles.check_move(step, target)
+
+
+def test_a_node_whose_settings_list_the_one_that_it_replaced_keeps_its_url_when_it_leaves():
+    assert roles.with_leaving({"a": NEW, "a.leaving": "http://old:1"}, "a") == {"a.leaving": NEW}

@@ -1,11 +1,13 @@
+import asyncio
 import os
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import records
-from layerfold.storage import membership
+from layerfold.storage import connect, membership, messages
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from tests.storage.rig import Node, Rig, until
 from tests.storage.versions import History, encode
@@ -265,3 +267,73 @@ async def test_a_node_is_not_renamed_while_the_ledger_needs_its_vote(tmp_path):
         with pytest.raises(LayerfoldError, match="s0: no answer"):
             await membership.replace(rig.cluster, new.name, new.name, new.url, 15)
         assert await rig.storage() == before
+
+
+async def test_the_only_node_is_replaced_under_its_name(tmp_path, monkeypatch):
+    async with Rig(tmp_path, 1) as rig:
+        history, [old] = History(rig), rig.nodes
+        rig._stack.callback(old.kill)
+        await history.publish()
+        await history.commit(os.urandom(100_000))
+        rig.nodes = [new := Node(rig, old.name)]
+        new.data = tmp_path / "new"
+        new.start()
+        await until(lambda: rig.peers.info(new.url, strangers=True))
+        command = partial(membership.replace, rig.cluster, "s0", "s0", new.url, 120)
+        with pytest.raises(LayerfoldError, match=f'"s0.leaving" = "{old.url}"'):
+            await command()
+
+        new.wipe()
+        old.kill()
+        new.data, empty = old.data, new.data  # Its only disk must not be called a stranger's.
+        new.start()
+        await until(new.info)
+        async with connect([new.url], None) as cluster:
+            with pytest.raises(LayerfoldError, match=f"start it with its disk at {old.url}"):
+                await membership.replace(cluster, "s0", "s0", new.url, 120)
+        new.kill()
+        new.data, rig.nodes = empty, [old]
+        await rig.start(old)
+
+        old.name, rig.nodes = "s0.leaving", [old, new]
+        new.start()
+        await until(new.info)
+        lists = await run_killed_at_each_step(monkeypatch, rig, command)
+        assert [len(storage.nodes) for storage in lists] == [1, 1, 2, 1]
+        assert lists[-1].nodes == {"s0": new.url}
+        old.wipe()
+        new.kill()
+        await rig.start(new)  # with settings that still name the old one
+        await rig.check_outlasts_any_minority(history.needed())
+        await history.publish()
+
+
+async def test_a_node_that_freezes_while_it_hashes_holds_no_change_past_its_wait(tmp_path, monkeypatch):
+    monkeypatch.setattr(membership, "LAST_STEP_S", 0)
+    async with Rig(tmp_path, 3) as rig:
+        await History(rig).publish()
+        await membership.retire(rig.cluster, "s2", 120)
+        call = rig.peers.call
+
+        async def never_hashed(url, *arguments):
+            return await (asyncio.Future() if url.endswith(messages.CHECK) else call(url, *arguments))
+
+        monkeypatch.setattr(rig.peers, "call", never_hashed)
+        with pytest.raises(LayerfoldError, match="gave up after 3 s"):
+            await asyncio.wait_for(membership.retire(rig.cluster, "s2", 3), 60)
+
+
+async def test_a_node_whose_address_has_changed_is_shown_and_taken_back(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        await (history := History(rig)).publish()
+        await history.commit(os.urandom(100_000))
+        rig.nodes.pop().kill()
+        moved = newcomer(rig, "s2")  # on the same disk
+
+        async def is_shown():
+            return f"a node of that name runs at {moved.url}" in (await rig.blobs.health())[2].detail
+
+        await until(is_shown, 60)
+        await membership.replace(rig.cluster, "s2", "s2", moved.url, 120)
+        assert {(node.url, node.ready) for node in await rig.blobs.health()} >= {(moved.url, True)}
+        await rig.check_outlasts_any_minority(history.needed())

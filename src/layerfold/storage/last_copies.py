@@ -1,15 +1,21 @@
-"""Makes sure that a node which has left the list has the last sound copy of no version's file."""
+"""What a change of the nodes looks for itself, so that the node which goes takes nothing needed with it."""
 
 import asyncio
 import contextlib
 import random
 import time
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from functools import partial
 
 from layerfold.errors import Lost, Unavailable
 from layerfold.protocol import records
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import Cluster, garbage, messages, paging
+from layerfold.storage.client.blobs import NAMES_PER_REQUEST
+from layerfold.storage.coding import pieces
+from layerfold.storage.coding.census import Census
+from layerfold.support.tasks import each
 
 TURN_S = 5.0
 FILES_A_CALL = 16
@@ -26,6 +32,7 @@ class LastCopies:
         """Later versions were never written to the node that left."""
         self._needs: dict[int, tuple[records.VersionEntry, set[str]]] = {}
         self._cleared: set[str] = set()
+        self._hashed: dict[str, set[str]] = defaultdict(set)
 
     async def require_none(self, listed: Sequence[str], leaver: str | None) -> None:
         """Work for a turn, and raise `Unavailable` while any file is in doubt. `leaver` is None if silent.
@@ -33,7 +40,10 @@ class LastCopies:
         A node mends what this makes it find, and reads from the one that left if it must.
         """
         until_s = time.monotonic() + TURN_S
-        files = await self._files(until_s) - self._cleared
+        entries = await paging.version_entries(self._cluster.ledger)
+        self._newest = newest = max(entries, default=-1) if self._newest is None else self._newest
+        older = {version: entry for version, entry in entries.items() if version <= newest}
+        files = await self._files(older, until_s) - self._cleared
         queue = random.sample(list(files), len(files))
 
         async def work(url: str) -> None:
@@ -49,12 +59,35 @@ class LastCopies:
         if count := len(files - self._cleared):
             raise Unavailable(f"{count} files have not yet been found sound on a node that stays. {_ADVICE}")
 
-    async def _files(self, until_s: float) -> set[str]:
-        entries, files = await paging.version_entries(self._cluster.ledger), set[str]()
-        self._newest = max(entries, default=-1) if self._newest is None else self._newest
+    async def require_durable(self, nodes: Mapping[str, str]) -> None:
+        """Raise `Unavailable` unless these nodes hold all that the ledger needs, by the rule for a write."""
+        ledger, peers = self._cluster.ledger, self._cluster.peers
+        files = await self._files(await paging.version_entries(ledger), time.monotonic() + TURN_S)
+        blobs = [name for name in files if "-published." not in name]  # A node makes those from the ledger.
+        blobs += garbage.live_sums(await ledger.read(*garbage.SUM_KEYS))
+        urls = [nodes[name] for name in await peers.survey(nodes)]
+
+        async def count(url: str, some: list[str], census: Census[str]) -> None:
+            stored = await peers.call(url + messages.STORED, some, list[str], HASHING_S)
+            # A whole copy is one of many, but there may be no piece to spare.
+            if cut := {pieces.blob_of(name) for name in stored if pieces.parse(name)} - self._hashed[url]:
+                await peers.call(url + messages.CHECK, list(cut), bool, HASHING_S)
+                self._hashed[url] |= cut
+                stored = await peers.call(url + messages.STORED, some, list[str], HASHING_S)
+            census.add(url, stored)
+
+        for start in range(0, len(blobs), NAMES_PER_REQUEST):
+            some, census = blobs[start : start + NAMES_PER_REQUEST], Census(nodes.values())
+            await each(urls, partial(count, some=some, census=census), len(urls))
+            if short := [blob for blob in some if not census.is_durable(blob)]:
+                raise Unavailable(
+                    f"the nodes that stay have too few pieces of {short[0]}, and no room for more: "
+                    "make room, or use `layerfold nodes replace`, first for any node that is down"
+                )
+
+    async def _files(self, entries: Mapping[int, records.VersionEntry], until_s: float) -> set[str]:
+        files = set[str]()
         for version, entry in entries.items():
-            if version > self._newest:
-                break
             if version not in self._needs or self._needs[version][0] != entry:  # Retention changes entries.
                 try:
                     manifest = decode_manifest(bytes(await self._cluster.blobs.get(entry.ref.manifest)))

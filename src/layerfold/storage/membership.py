@@ -4,9 +4,13 @@ A blob is durable under the list that it was written for. After one node comes o
 minority of the new list. After two it may not. So the list changes by one node at a time, and only once a
 majority do their part (`coding/rule.py`) for every blob from before the last change. Before a storage node
 goes, the others check what they hold, so that damage is mended while it still counts.
+
+A full node may never do its part. A newcomer that does its own leaves every blob as safe as it was, so it is
+added without that. For any other step the command then counts the pieces itself.
 """
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
@@ -22,6 +26,8 @@ from layerfold.storage.settings import checked_name, checked_url
 PATIENCE_S = 600.0
 STOPPING_S = 15.0
 STARTING_S = 20.0
+LAST_STEP_S = 10.0
+"""How long a step that is under way may run past the wait."""
 PAUSE_S = 0.2
 Nodes = Mapping[str, str]
 Edit = Callable[[records.StorageMap], records.StorageMap]
@@ -121,7 +127,8 @@ def _require_known(nodes: Nodes, names: Collection[str]) -> None:
 
 async def _checked_newcomer(cluster: Cluster, name: str, url: str) -> tuple[str, messages.NodeInfo]:
     url = checked_url(url)
-    members = list((await survey(cluster))[1].values())
+    nodes, found = await survey(cluster)
+    members = list(found.values())
     try:
         info = await cluster.peers.info(url, 10.0, strangers=True)
     except Unavailable as error:
@@ -132,11 +139,20 @@ async def _checked_newcomer(cluster: Cluster, name: str, url: str) -> tuple[str,
         raise LayerfoldError(f"{name} has the URL {info.url} in its own settings, and joins under no other")
     if any(node.ledger == "sqlite" for node in (info, *members)):
         raise LayerfoldError("an SQLite ledger has one node: back it up, and restore it into an etcd cluster")
+    # A node that lists only itself founds a cluster, and this one can list the other by no name but that.
+    succeeds_the_only = list(nodes) == [name] and nodes[name] != url
+    if succeeds_the_only and not members:
+        raise LayerfoldError(f"{name} is the only node: start it with its disk at {nodes[name]} first")
+    if succeeds_the_only and info.nodes.get(roles.leaving(name)) != nodes[name]:
+        raise LayerfoldError(
+            f"{name} is the only node, so start the new one with an empty data_dir, and with "
+            f'"{roles.leaving(name)}" = "{nodes[name]}" beside itself under [nodes]'
+        )
     if info.formed and info.cluster and all(info.cluster != member.cluster for member in members):
         raise LayerfoldError(
             f"{name} belongs to another cluster: give it an empty data_dir, and list these nodes"
         )
-    if cluster.peers.map.everyone.get(name) != url:
+    if nodes.get(name) != url and not succeeds_the_only:  # That one can find it only once it is renamed.
         await _introduce(cluster, name, url)
     return url, info
 
@@ -146,7 +162,7 @@ async def _introduce(cluster: Cluster, name: str, url: str) -> None:
     deadline = time.monotonic() + STARTING_S
     while not (info := await cluster.peers.info(url, 10.0, strangers=True)).epoch:
         if time.monotonic() > deadline:
-            raise LayerfoldError(f"{name} has not found this cluster, so nothing was changed: {info.detail}")
+            raise LayerfoldError(f"{name} has not found this cluster, so it was not added: {info.detail}")
         if info.url:  # An older release has to find it alone.
             await cluster.peers.call(url + messages.INVITE, cluster.peers.cluster, bool, 5.0)
         await asyncio.sleep(PAUSE_S)
@@ -197,15 +213,19 @@ class _Change:
         self._ledger_machines = set(self.cluster.peers.map.ledger_nodes) - set(self.cluster.peers.nodes)
 
     async def make(self, patience_s: float) -> None:
-        deadline = time.monotonic() + patience_s
-        while True:
-            try:
-                if await self._step():
-                    return
-            except Unavailable as error:
-                if time.monotonic() > deadline:
-                    raise Unavailable(f"gave up after {patience_s:g} s: {error}") from None
-            await asyncio.sleep(PAUSE_S)
+        deadline, why = time.monotonic() + patience_s, ""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(patience_s + LAST_STEP_S):
+                while not why or time.monotonic() < deadline:
+                    try:
+                        why = ""
+                        if await self._step():
+                            return
+                    except Unavailable as error:
+                        why = str(error)
+                    await asyncio.sleep(PAUSE_S)
+        why = why or "a step has not ended. `layerfold nodes list` shows any node that is silent"
+        raise Unavailable(f"gave up after {patience_s:g} s: {why}")
 
     async def _step(self) -> bool:
         ledger, peers = self.cluster.ledger, self.cluster.peers
@@ -217,7 +237,7 @@ class _Change:
         if self.leavers and (old.everyone | retired).keys().isdisjoint(self.leavers):
             _require_known(old.everyone, sorted(self.leavers))
         new, found = self.edit(old), await peers.survey(old.everyone)
-        guide = self._require_caught_up(old, new, found, epoch)
+        guide = await self._require_caught_up(old, new, found, epoch)
         admin = EtcdAdmin(peers, guide.ledger_url)
         members = [member for member in await admin.members() if member.name]
         for name in (member.name for member in members if not member.is_learner):
@@ -231,6 +251,8 @@ class _Change:
             return True
         if set(old.nodes.values()) - set(new.nodes.values()) and not _checkers(new.nodes, found):
             raise LayerfoldError("the nodes that stay run an older release: upgrade them first")
+        for name, url in self.newcomers.items() & new.everyone.items() - old.everyone.items():
+            await _introduce(self.cluster, name, url)
         # The first write shuts out other changes, and has every node check its pieces.
         if not (revision := await ledger.write(transactions.reshape(epoch, old, retired))):
             return False
@@ -246,7 +268,7 @@ class _Change:
         await ledger.write(transactions.reshape(revision, new, gone or retired))
         return False
 
-    def _require_caught_up(
+    async def _require_caught_up(
         self,
         old: records.StorageMap,
         new: records.StorageMap,
@@ -256,20 +278,27 @@ class _Change:
         """Return a voter that stays."""
         at = {old.everyone[name]: info for name, info in found.items()}
         whole = {url for url, info in at.items() if info.synced_epoch >= epoch and info.is_sound}
+        full = {url for url, info in at.items() if info.epoch >= epoch and info.is_full}
         storing, voting = (
             set(a.values()) & set(b.values()) for a, b in ((old.nodes, new.nodes), (old.voters, new.voters))
         )
         # A majority would do if no piece were rotten. Each that can still find and mend one is waited for.
         able = {url for url in storing & at.keys() if at[url].ready or at[url].is_mending}
         awaited = able.union(url for _, url in self.newcomers.items() & old.everyone.items())
+        done = whole | full - awaited
         if renamed := {url for name, url in old.voters.items() if new.voters.get(roles.leaving(name)) == url}:
             # Its etcd restarts. If the others are no majority, the start-up rule then waits for every node.
-            awaited |= voting if len(whole & voting - renamed) < messages.majority(len(voting)) else set()
-        if awaited - whole or any(len(whole & s) < messages.majority(len(s)) for s in (storing, voting)):
-            behind = (name for name, url in old.everyone.items() if url not in whole)
+            awaited |= voting if len(done & voting - renamed) < messages.majority(len(voting)) else set()
+        if awaited - done or any(len(done & s) < messages.majority(len(s)) for s in (storing, voting)):
+            behind = (name for name, url in old.everyone.items() if url not in done)
             lagging = (f"{name}: {found[name].detail if name in found else 'no answer'}" for name in behind)
             raise Unavailable(f"too few nodes are caught up ({'; '.join(sorted(lagging))})")
-        return at[min(whole & voting)]
+        if len(whole & storing) < messages.majority(len(storing)):
+            # One that is dead takes nothing away, and one that must leave first is read from afterwards.
+            leaver_answers = not storing.issuperset(at.keys() & old.nodes.values())
+            if not self.newcomers or (leaver_answers and self.newcomers.items() <= old.everyone.items()):
+                await self._last_copies.require_durable(new.nodes)
+        return at[min(done & voting)]
 
     async def _require_not_needed(self, name: str, url: str, found: Mapping[str, messages.NodeInfo]) -> None:
         if count := max(info.stranded_blobs for info in found.values()):

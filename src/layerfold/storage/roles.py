@@ -83,7 +83,9 @@ def _renamed(storage: StorageMap, name: str) -> StorageMap:
 
 
 def with_leaving(nodes: Mapping[str, str], name: str) -> dict[str, str]:
-    return {leaving(name) if other == name else other: url for other, url in nodes.items()}
+    """A node's settings may still list the one that it replaced."""
+    rest = _without(nodes, leaving(name))
+    return {leaving(name) if other == name else other: url for other, url in rest.items()}
 
 
 def toward(storage: StorageMap, machines: Mapping[str, str]) -> StorageMap:
