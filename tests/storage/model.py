@@ -279,7 +279,7 @@ class Model(NamedTuple):
         is_old, is_learner = self.rule == "0.3.0", node.standing == "learner"
         if node.phase not in ("waiting", "cleared"):
             position = None if node.blank or node.phase == "running" else node.position
-            return Report(node.phase, node.formed, position, is_learner)
+            return Report(node.phase, node.formed, position, is_learner, is_spared=is_learner)
         if node.unreadable:
             return Report("waiting", node.formed) if is_old else None
         # It said so for all but a moment of the time that it tried the barrier without a quorum.
@@ -325,7 +325,7 @@ class Model(NamedTuple):
 def own_report(node, hides_learners):
     is_learner = node.standing == "learner" and not node.blank
     position = None if node.blank or (is_learner and hides_learners) else node.position
-    return Report("waiting", node.formed, position, is_learner)
+    return Report("waiting", node.formed, position, is_learner, is_spared=is_learner)
 
 
 def outline(state):

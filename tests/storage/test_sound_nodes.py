@@ -408,22 +408,22 @@ async def test_a_silent_newcomer_holds_up_no_restart(tmp_path):
             assert "ledger_set_aside" not in restarted.log.read_text()
 
 
-async def test_two_disks_lost_while_a_third_node_joins_anew_lose_no_round(tmp_path, monkeypatch):
+@pytest.mark.parametrize("step", ["remove", "add_learner", "promote"])
+async def test_two_disks_lost_while_a_third_node_joins_anew_lose_no_round(tmp_path, monkeypatch, step):
     async with Rig(tmp_path, 5) as rig:
         restarted, lost = rig.nodes[0], rig.nodes[1:3]
         await rig.set({records.MEMBER + "aa": b"1"})
         with monkeypatch.context() as slow:
             slow.setattr(joining.Joining, "_keeps_identity", AsyncMock(return_value=False))  # a silent host
-            slow.setattr(EtcdAdmin, "promote", AsyncMock(side_effect=Unavailable("still catching up")))
+            slow.setattr(EtcdAdmin, step, held := AsyncMock(side_effect=Unavailable("held")))
             async with one_node_in_this_process(rig, restarted):
-                await until(lambda: EtcdAdmin.promote.called and wal.last_position(restarted.data / "etcd"))
+                await until(
+                    lambda: held.called and (step != "promote" or wal.last_position(restarted.data / "etcd"))
+                )
                 for node in rig.nodes[1:]:
                     node.wipe() if node in lost else node.kill()
         for node in rig.nodes:
             node.start()
-        for node in lost:
-            await node.says("too few nodes have a ledger")
-        await membership.declare_lost(rig.cluster, [node.name for node in lost])
         await rig.ready()
         assert (await rig.get(records.MEMBER + "aa"), await rig.get(records.RESCUE)) == (b"1", None)
 

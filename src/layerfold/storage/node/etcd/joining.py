@@ -303,13 +303,12 @@ class Joining:
         if me in voters and len(voters) < len(self._state.map.voters) and not is_rescue:
             awaited = sorted(self._state.map.voters.keys() - {member.name for member in voters})
             raise Unavailable(f"waiting for {', '.join(awaited)} to join first, or to be retired")
+        self._data.remember(learner=True)
         await self._set_folder_aside()
         for member in members:
             if member is me or member.is_learner or member.name == self._name:
                 await admin.remove(member)
-        members = await admin.add_learner(self._peer_url)
-        self._data.remember(learner=True)
-        return self._launch(members)
+        return self._launch(await admin.add_learner(self._peer_url))
 
     async def _by_best_logs(self, others: Survey) -> Launch:
         """The second way in, and the founding of a new cluster."""
@@ -338,7 +337,7 @@ class Joining:
         state.launched_in = current
         if self._own_position and not self._log.is_broken:
             return Launch({self._name: self._peer_url})
-        # Declared lost: it starts empty, under its old identity, beside logs that have every write.
+        # It starts empty, under its old identity, beside logs that have every write.
         if not running:
             raise Unavailable("waiting for a node that has a ledger to start")
         members = await self._members(others)
@@ -351,7 +350,7 @@ class Joining:
             [i for i in others.values() if i.serving or (i.running and not (i.report and i.report.position))]
         )
         await self._set_folder_aside()
-        self._data.remember(follows=max((others[name].follows for name in running), key=len))
+        self._data.remember(learner=False, follows=max((others[name].follows for name in running), key=len))
         return self._launch(members)
 
     async def _members(self, others: Survey) -> list[EtcdMember]:
@@ -416,7 +415,15 @@ class Joining:
     def _report(self, phase: messages.Phase) -> Report:
         memory, position = self._data.memory, None if self._log.is_broken else self._log.position
         is_learner = memory.learner if phase == "running" or position else self._has_no_vote
-        return Report(phase, memory.formed, position, is_learner, original=False, in_rescue=memory.in_rescue)
+        return Report(
+            phase,
+            memory.formed,
+            position,
+            is_learner,
+            original=False,
+            is_spared=memory.learner,
+            in_rescue=memory.in_rescue,
+        )
 
     def _say(self, phase: messages.Phase) -> None:
         # Until it is read again, the folder that was set aside may come back.

@@ -55,13 +55,16 @@ def decide(me: str, nodes: Collection[str], reports: Mapping[str, Report], lost:
     places = majority(len(voters)) - len(active)
     logs = {name: report.position for name, report in counted.items() if name not in active}
     empty = sorted(name for name, position in logs.items() if position is None)
-    able = [name for name in logs if name not in empty or name in lost]
+    # A learner can leave an allowed loss with half of the voters. The other half then has every write.
+    spared = {name for name, report in reports.items() if report.is_spared}
+    is_allowed = spared and len({*empty, *silent} - spared) <= len(nodes) - majority(len(nodes))
+    able = [name for name in logs if name not in empty or name in lost or is_allowed]
     if len(able) < places:
         # An empty node may be one that never joined. A quorum of the others is then one fewer.
         if len(voters) % 2 == 0 and empty and len(able) + 1 == places and logs.get(me):
             return Decision("start")
         return _too_few([*silent, *empty])
-    able.sort(key=lambda name: (logs[name] or Position(0, 0), name), reverse=True)
+    able.sort(key=lambda name: (logs[name] or Position(-1, 0), name), reverse=True)
     chosen = able[: max(0, places)]
     # A learner may have got its vote and not know. Among an even number, the others would then need it.
     if me in chosen or (reports[me].learner and reports[me].position and len(nodes) % 2 == 0):
@@ -75,9 +78,10 @@ def may_go_back(size: int, reports: Collection[Report]) -> bool:
     A learner passed the barrier, so a majority of the others had all that it ever held. An empty node
     that has only found itself unlisted did not.
     """
-    logs = [one for one in reports if _has_log(one) and not one.in_rescue]
-    learners = sum(one.learner for one in logs)
-    return len(logs) - learners + majority(size - learners) <= size - learners
+    usable = [one for one in reports if not one.in_rescue]
+    voters = size - sum(one.is_spared or (one.learner and _has_log(one)) for one in usable)
+    logs = sum(_has_log(one) and not one.learner for one in usable)
+    return logs + majority(voters) <= voters
 
 
 def rescuers_needed(size: int) -> int:
