@@ -288,6 +288,10 @@ async def test_nothing_rests_on_a_member_that_has_yet_to_hear_that_it_votes(tmp_
         unaware.start()
         await rig.start(*forgetful, *lagging)
         assert not written or await rig.get("x") == b"2"
+        await rig.ready(unaware)
+        assert "ledger_set_aside" in unaware.log.read_text(), (
+            "it holds entries that the others went on without"
+        )
 
 
 async def test_a_member_that_cannot_call_the_others_keeps_its_folder(tmp_path, monkeypatch):

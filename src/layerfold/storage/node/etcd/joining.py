@@ -211,7 +211,9 @@ class Joining:
         me, memory = own_member(members, self._peer_url), self._data.memory
         reshaped = snapshot.revision_of(records.RESHAPED)
         belongs = memory.cluster in (guide.cluster, "") and memory.epoch >= reshaped
-        position = self._own_position if self._log.is_trusted and belongs else None
+        # The second way leaves out a learner's log, so one that had its vote may differ from what came after.
+        was_left_out = memory.learner and me and not me.is_learner
+        position = self._own_position if self._log.is_trusted and belongs and not was_left_out else None
         if not memory.formed and not position:
             await self._set_folder_aside()
             self._data.remember(cluster=guide.cluster)
