@@ -9,13 +9,12 @@ Eleven bugs came from the gaps between those steps, or from believing the old di
 
 | Step | Who | What holds afterwards |
 |---|---|---|
-| Announce | The empty node whose vote is needed | Every running member has the rescue's id on its disk, and none is serving. |
-| Mark | Each member, before it serves | etcd has dropped a member that took no part. The ledger has the id, and no aggregator is a member. Those that ran before exit. Storage nodes sweep nothing. |
+| Mark | The node with the best log, [before any other joins it](rescue-from-one-voter.md) | The ledger has the rescue's id, and no aggregator is a member. Those that ran before exit. Storage nodes sweep nothing. |
 | List the nodes | `declare-lost` | The ledger has the newest list of storage nodes that any node remembers. Until then no node follows its list. |
 | Finish | `declare-lost`, which can be run again | Entries say what the storage nodes really hold. The newest whole weights have a new number, and the open round is dropped. Nothing is shipped. |
 | Settle | `resume` | The lost rounds are paid for. Makers' keys are believed, and retention runs again. |
 
-Only an empty node knows that its vote can take the ledger back, and it cannot write until it has voted. So the id travels in the surveys that starting nodes make anyway, and the empty node
+At first the emptied nodes voted under their old identities. Only an empty node knew that its vote can take the ledger back, and it cannot write until it has voted. So the id travels in the surveys that starting nodes make anyway, and the empty node
 waits until each running member shows it. A member that kept serving makes no surveys, and is restarted. A node that was silent waits for the mark.
 Each empty node draws its own id, since an id that it found on a survivor might already be in the old ledger from an earlier rescue. A key for each id keeps a late node from marking it twice.
 
@@ -39,4 +38,4 @@ An up-to-date survivor used to save the open round, where its sums had survived 
 The manual's steps have one fewer, since aggregators stop by themselves, and one more, since a version must be released again.
 
 `tests/simulation/test_recovery.py` plays random series of rounds, releases, pins, retention, backups, restores, rescues from old disks, wrong clocks and killed commands. With its rescue turned into a call of release 0.3.0's own,
-7 of its 12 seeds fail there: in four a phone was refused a turn after `resume`, in two no backup could be made, and in one a spared version lost its weights. The announcement is tested only on real nodes.
+7 of its 12 seeds fail there: in four a phone was refused a turn after `resume`, in two no backup could be made, and in one a spared version lost its weights. The ledger's start is tested only on real nodes.

@@ -5,7 +5,8 @@
   was marked as rescued, which drops the open round with its receipts, though it lacked nothing.
 - **Cause.** `may_go_back` saw two logs of five. But the learner had passed the barrier, so every write was on three of the other four.
 - **Fix.** A learner is left out of the size as well as of the logs.
-- **What remains.** Two logs of four voters are no quorum, so that start still waits for `declare-lost`. For about a second, between giving up its folder and getting a new log, the node looks empty, and a rescue then follows as before.
-- **Not taken.** Keeping the identity of a disk that looks sound: [the model](../start-up-rule.md) breaks that, since no disk shows that it is old. Starting an empty voter with no command: it would replay old lists of members.
+- **The rest of the fix.** That left two gaps. Two logs of four voters are no quorum, so the start waited for `declare-lost`. And for about a second, between giving up its folder and getting a new log, the node looked empty, and a rescue followed as before.
+  It now notes that it is a learner before it gives up its folder, and reports that even with no log. If the other empty nodes are then a minority, one of them votes with no command.
+- **Not taken.** Keeping the identity of a disk that looks sound: [the model](../start-up-rule.md) breaks that, since no disk shows that it is old. Letting any minority of empty nodes take a place, with no learner about: the model found a counter-example at once.
 - **Test.** `test_two_disks_lost_while_a_third_node_joins_anew_lose_no_round`, in `tests/storage/test_sound_nodes.py`.
-- **Cost.** None.
+- **Cost.** That empty member replays the old lists of members, as it did after `declare-lost`.

@@ -8,8 +8,10 @@
 
 **Fix.** The count leaves out only a learner that has a log or runs. A node with no vote asks again at each attempt.
 
-**Test.** `test_an_empty_node_asks_again_whether_it_has_a_vote` in `tests/storage/test_unheard.py`.
+**Test.** `test_an_empty_node_asks_again_whether_it_has_a_vote` in `tests/storage/test_rescuing.py`.
 
 **Cost.** None.
 
 **Tries and wrong guesses.** The mistake was to borrow the report's `learner` for a second meaning. Each fix passed its own tests and the other's.
+
+**Since.** [The rescue now begins with one voter](../rescue-from-one-voter.md). The announcement and the drop went, with their unit tests, and `tests/storage/test_rescuing.py` plays these cases on real nodes.

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.protocol.records import StorageMap
-from layerfold.storage import gateway, membership
+from layerfold.storage import gateway
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.interfaces import Transaction, under
 from layerfold.storage.messages import Position, Report
@@ -285,13 +285,13 @@ async def test_nothing_rests_on_a_member_that_has_yet_to_hear_that_it_votes(tmp_
                 written = await rig.ledger.write(Transaction("commit", {}, {"x": b"2"}))
             for forget in put_back:
                 forget()
+        unaware.log.unlink()
         unaware.start()
         await rig.start(*forgetful, *lagging)
         assert not written or await rig.get("x") == b"2"
         await rig.ready(unaware)
-        assert "ledger_set_aside" in unaware.log.read_text(), (
-            "it holds entries that the others went on without"
-        )
+        before_etcd = unaware.log.read_text().partition("etcd_started")[0]
+        assert "ledger_set_aside" in before_etcd, "it holds entries that the others went on without"
 
 
 async def test_a_member_that_cannot_call_the_others_keeps_its_folder(tmp_path, monkeypatch):
