@@ -17,7 +17,8 @@
 | Ask the other aggregators or the nodes that answer | The same cut hides them, or they know no more. |
 | Trust old keys for only so long | The page goes blank in a long outage, when it is needed most, and the gap stays open until then. |
 | Have a revocation wait for every aggregator | A leaked key could then not be revoked while one aggregator is down. |
+| Show such a token only the nodes' names and whether they answer | The gap stays for those, and a real outage loses each node's reason and its free space. |
 
-To end it at once, restart that aggregator. One that has read no keys accepts no token.
+To end it at once, restart that aggregator. One that has read no keys accepts no token. It tells any caller which nodes hold the ledger up, since the page must say so after a power cut too.
 
 **Test.** `test_a_revoked_key_reads_no_nodes_from_an_aggregator_that_is_cut_off` in `tests/known_issues/test_status.py`, an expected failure.

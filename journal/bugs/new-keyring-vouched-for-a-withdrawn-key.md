@@ -12,4 +12,4 @@
 
 **Cost.** A true receipt of a round that was lost checks only under the keyring of its day. Such a round has no record to check it against.
 
-**Tries and wrong guesses.** Always ending the key at the old ledger's open round is simpler, but after a plain rescue a retry would get its receipt with another signature. A second lead, that a version which a lost `revert` made has no verdicts, did not show in four cases on real processes: [verdicts go by weights](verdict-filed-by-number.md), and a rescue reads those from each manifest.
+**Tries and wrong guesses.** Always ending the key at the old ledger's open round is simpler, but after a plain rescue a retry would get its receipt with another signature. The first fix still went too far in three cases, which `tests/simulation/test_long_recovery.py` found: the newest backup was of another line of history, the backup was taken before `resume`, and an earlier rescue had signed the versions anew. A second lead, that a version which a lost `revert` made has no verdicts, did not show in four cases on real processes: [verdicts go by weights](verdict-filed-by-number.md), and a rescue reads those from each manifest.

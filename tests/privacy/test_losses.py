@@ -12,7 +12,7 @@ from layerfold.privacy import accounting, blinding, record
 from layerfold.privacy.losses import Word, settle
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol.messages import Profile
-from layerfold.protocol.privacy import BudgetSettings, Loss, Settlement, Spending
+from layerfold.protocol.privacy import BudgetSettings, Loss, Settlement, Spending, shown
 from layerfold.protocol.tickets import Ticket
 from layerfold.protocol.update import UpdateFormat, encode_update
 from layerfold.trust.seal import SealKey
@@ -153,3 +153,10 @@ def test_a_number_that_is_used_again_does_not_show_that_a_phone_sent_the_same_by
 
     first, again = shown(run([BUDGET] * 2, known)), shown(run([BUDGET], run([BUDGET], known, loss)))
     assert first[0] != again[0] and abs(np.corrcoef(first[1], again[1])[0, 1]) < 0.1
+
+
+@pytest.mark.parametrize("say", [float, shown], ids=["a manifest", "status"])
+def test_the_epsilon_that_was_shown_gives_nothing_back(say):
+    for spent in np.linspace(0.05, 1, 200):
+        word = Word(9, float(say(accounting.epsilon_of(spent, 1e-7))), without_privacy=True)
+        assert settle(loss_at(BASE, None, None), BASE, word, 10, None, None).rho >= spent

@@ -19,6 +19,7 @@ from layerfold.operator.restore import fresh_number, restored_settings
 from layerfold.privacy.losses import Word
 from layerfold.protocol import records, scored
 from layerfold.protocol.keyring import is_signed
+from layerfold.protocol.numbering import after_jump
 from layerfold.protocol.operator import Evaluation
 from layerfold.protocol.scores import Comparison, Score
 from layerfold.protocol.settings import Retention
@@ -325,6 +326,37 @@ async def test_a_second_loss_before_resume_keeps_the_first_ones_rounds_in_doubt(
     world.ledger.set(records.RESCUE, records.Rescue("an id"))
     with pytest.raises(LayerfoldError, match="a rescue has begun"):
         await taken(operator)
+
+
+@pytest.mark.parametrize("second", ["rescue", "restore"])
+def test_a_second_loss_still_asks_about_settings_that_the_first_one_forgot(second, tmp_path):
+    async def main(world):
+        await (operator := Operator(world, tmp_path)).start()
+        stale = world.ledger.revision, dict(world.ledger.entries)
+        await operator.train()
+        with mock.patch.object(operator, "_resume"):
+            await operator.rescue(stale)
+            now = world.ledger.revision, world.ledger.entries
+            await (operator.rescue(now) if second == "rescue" else restored(operator, await taken(operator)))
+        with pytest.raises(LayerfoldError, match="If a budget was set after version 0,"):
+            await losses.settle(operator.link, operator.link, Word())
+
+    simulate(main)
+
+
+@with_operator
+async def test_a_release_before_resume_is_numbered_above_those_that_were_lost(world, operator):
+    with mock.patch.object(operator, "_resume"):
+        await operator.rescue()
+    await operator.release()
+    shipped, highest = operator.shipping.target, 10**15
+    await losses.settle(operator.link, operator.link, Word(highest, 3.0))
+    assert operator.shipping.number > highest and operator.shipping.target == shipped
+
+
+def test_two_jumps_from_one_disk_differ_under_a_clock_that_is_behind():
+    used = 1000 * (date_s := 1_800_000_000) + 1000 * HOUR_S
+    assert used < after_jump(used, date_s) < after_jump(used, date_s + 60)
 
 
 @pytest.mark.parametrize("how", ["rescue", "restore"])

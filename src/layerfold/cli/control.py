@@ -54,7 +54,7 @@ def resume(
     from layerfold.operator.losses import settle
     from layerfold.privacy.accounting import epsilon_of
     from layerfold.privacy.losses import Word
-    from layerfold.protocol.privacy import MAX_EPSILON
+    from layerfold.protocol.privacy import MAX_EPSILON, shown
 
     if spent is not None and not 0 <= spent <= MAX_EPSILON:
         raise LayerfoldError(f"--spent takes an epsilon from 0 to {MAX_EPSILON}")
@@ -70,7 +70,9 @@ def resume(
         await client.resume()
 
     with_aggregators(config, work)
-    cost = [f"With the lost rounds, epsilon {epsilon_of(paid.rho, paid.delta):.2f} is spent."] if paid else []
+    cost = (
+        [f"With the lost rounds, epsilon {shown(epsilon_of(paid.rho, paid.delta))} is spent."] if paid else []
+    )
     show(as_json, {"paused": False}, *cost, "Resumed.")
 
 

@@ -76,7 +76,7 @@ def init(
     from layerfold.operator.initialise import first_config, first_spending, initialise
     from layerfold.privacy import choice, losses, worth
     from layerfold.protocol import records, tokens
-    from layerfold.protocol.privacy import UNCHOSEN
+    from layerfold.protocol.privacy import UNCHOSEN, shown
     from layerfold.protocol.settings import RoundSettings, check_reachable
     from layerfold.support.config import convert
     from layerfold.trust import keys
@@ -99,7 +99,7 @@ def init(
     else:
         checkpoint = _built_in(model)
     if (spent := first_spending(checkpoint)) and not as_json:
-        say([f"This model had spent epsilon {spent.epsilon:.2f}, which counts against any budget."])
+        say([f"This model had spent epsilon {shown(spent.epsilon)}, which counts against any budget."])
     if is_public and (why := worth.refusal(settings, spent, checkpoint.layout)):
         raise LayerfoldError(why)
     checkpoint, told = fragility.marked(checkpoint)

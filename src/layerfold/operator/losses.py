@@ -150,7 +150,7 @@ def _loss(opened: records.Round, config: records.Config, known: Manifest, new: V
         manifest=new.manifest,
         open_budget=budget if is_later else opened.settings.budget,
         next_budget=budget,
-        settings_version=opened.base.version,
+        settings_version=config.loss.sure_version if config.loss else opened.base.version,
         is_rescue=True,
         replaced_key=config.loss.replaced_key if config.loss else "",
         is_repeated=config.loss is not None or bool(is_later and (has_changed or not known.round)),
@@ -232,7 +232,9 @@ async def settle(ledger: Ledger, blobs: Blobs, word: losses.Word) -> Settlement 
             entry = await _with_dropped(ledger, blobs, seen, entry)
             after = replace(after, release_floor=max(latest, config.release_floor))
             secrets = replace(secrets, lost_rounds=(*secrets.lost_rounds, (opened.number, latest)))
-            more = {records.SECRETS: json.encode(secrets)}
+            # Phones refuse a release whose number is below one that they have seen.
+            release = replace(shipping(seen), number=max(latest, shipping(seen).number))
+            more = {records.SECRETS: json.encode(secrets), records.RELEASE: json.encode(release)}
             transaction = transactions.jump(seen, entry, _round_after(entry, opened, after), after, more)
         else:
             transaction = transactions.configure(seen, after, transactions.unchanged(seen, records.ROUND))

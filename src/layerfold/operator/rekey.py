@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator.catalogue import current_round
-from layerfold.protocol import keyring, records, tokens
+from layerfold.protocol import keyring, numbering, records, tokens
 from layerfold.protocol.privacy import Loss
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Ledger
@@ -32,8 +32,13 @@ def _last_own_round(secrets: records.Secrets, open_round: int, loss: Loss | None
     """Keys that came back may have been withdrawn in the lost rounds, and have signed none since."""
     if not (loss and secrets.may_be_replaced):
         return open_round
-    was_open = min((first for first, last in secrets.lost_rounds if last > loss.version), default=open_round)
-    return was_open if _is_known_replaced(secrets, loss) else max(was_open, loss.version)
+    was_open = secrets.lost_rounds[-1][0] if secrets.lost_rounds else open_round
+    for first, last in reversed(secrets.lost_rounds):  # One loss may have followed straight on another.
+        was_open = first if last + 1 == was_open else was_open
+    # An earlier rescue signs what it finds anew, so across a jump the disks no longer show whose it was.
+    if _is_known_replaced(secrets, loss) or numbering.may_have_jumped(was_open, loss.version):
+        return was_open
+    return max(was_open, loss.version)
 
 
 def with_new_keys(secrets: records.Secrets, open_round: int, loss: Loss | None = None) -> records.Secrets:

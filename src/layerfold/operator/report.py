@@ -12,6 +12,7 @@ from layerfold.operator.survey import Outage
 from layerfold.operator.tables import table
 from layerfold.protocol.layout import Layout, TensorSpec
 from layerfold.protocol.operator import AggregatorHealth, NodeHealth, Status, VersionSummary
+from layerfold.protocol.privacy import shown
 
 _BAR_CELLS = 30
 
@@ -93,11 +94,11 @@ def _privacy(status: Status) -> list[str]:
     epsilon, rounds = (status.privacy.epsilon, status.privacy.rounds) if status.privacy else (0.0, 0)
     if budget:
         lines = [
-            f"Privacy: epsilon {epsilon:.2f} of {budget.epsilon:g}, in {rounds:,} of {budget.rounds:,} "
+            f"Privacy: epsilon {shown(epsilon)} of {budget.epsilon:g}, in {rounds:,} of {budget.rounds:,} "
             f"rounds, at delta {budget.delta:g}."
         ]
     else:
-        lines = ["Privacy: off." + f" Earlier rounds spent epsilon {epsilon:.2f}." * bool(status.privacy)]
+        lines = ["Privacy: off." + f" Earlier rounds spent epsilon {shown(epsilon)}." * bool(status.privacy)]
     if coming != budget:
         before, after = (asdict(each) if each else {} for each in (budget, coming))
         changes = ", ".join(f"{name} {value:g}" for name, value in after.items() if before.get(name) != value)

@@ -26,9 +26,6 @@ from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support.tasks import each
 from layerfold.trust.keys import trusted
 
-_SLACK_MS = 10 * numbering.LEAST_JUMP
-"""Jumps in quick succession get a little ahead of a clock that is right."""
-
 
 def fresh_number(backup: Backup, date_s: float, above: int | None = None) -> int:
     """A version and release number above all that were used. `above` is for when a clock has been wrong."""
@@ -37,7 +34,7 @@ def fresh_number(backup: Backup, date_s: float, above: int | None = None) -> int
         for each in backup.of_this_cluster()
     )
     used = max([backed_up, *backup.folder.numbers_under("restored")])
-    is_behind = date_s < backup.index.taken_at or date_s * 1000 + _SLACK_MS < used
+    is_behind = date_s < backup.index.taken_at or numbering.is_behind(date_s, used)
     if is_behind and (above is None or above < backed_up):
         raise LayerfoldError(
             "new numbers come from this machine's clock, which is behind the backup's or an earlier "
@@ -51,7 +48,7 @@ def _replaced_key(backup: Backup) -> str:
     """The backup's manifest key, if the folder shows that another has taken its place."""
     secrets, indexes = backup.index.secrets, backup.of_this_cluster()
     public = tokens.public_hex(weights.signing_key(secrets))
-    is_retired = any(
+    is_retired = indexes[-1].secrets.ticket_key != secrets.ticket_key or any(
         old.ticket_key == secrets.ticket_key for index in indexes for old in index.secrets.retired
     )
     was_known = any(index.config.loss and index.config.loss.replaced_key == public for index in indexes)
@@ -72,6 +69,7 @@ def _lost_rounds(backup: Backup) -> tuple[Manifest, Loss]:
         manifest="",
         open_budget=(newest.open_settings or newest.config.settings).budget,
         next_budget=newest.config.settings.budget,
+        settings_version=newest.config.loss.settings_version if newest.config.loss else None,
         replaced_key=_replaced_key(backup),
         is_repeated=is_unsure or newest.config.loss is not None,
     )

@@ -14,6 +14,9 @@ from layerfold.protocol import numbering
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.privacy import DEFAULT_DELTA, UNCHOSEN, Budget, Loss, Runs, Settlement, Spending
 
+_ROUNDED_UP = 1 + 1e-12
+"""A rho that has been to an epsilon and back can lose its last bit."""
+
 
 class Word(NamedTuple):
     """What an operator says of the lost rounds."""
@@ -43,7 +46,7 @@ def advice(loss: Loss, budget: Budget | None) -> str:
     off = "" if budget else " --without-privacy"
     last = " --last-version N" if holds_the_round(loss) else ""
     by_epsilon = f"`layerfold resume{last} --spent EPSILON{off}`, with the most that it can have spent"
-    known = loss.version if loss.settings_version is None else loss.settings_version
+    known = loss.sure_version
     if _is_enough_to_count_rounds(loss, budget):
         return (
             f"{begun} Run `layerfold resume --last-version N{off}`, with the highest version that was ever "
@@ -105,9 +108,8 @@ def _last_version(loss: Loss, word: Word, budget: Budget | None) -> int | None:
             raise LayerfoldError(advice(loss, budget))
         return None
     # What a rescue found beyond the ledger's own last version may have been stored and never published.
-    surely = loss.version if loss.settings_version is None else loss.settings_version
-    if word.last_version < surely:
-        raise LayerfoldError(f"version {surely} is known to have been published")
+    if word.last_version < loss.sure_version:
+        raise LayerfoldError(f"version {loss.sure_version} is known to have been published")
     return max(word.last_version, loss.version)
 
 
@@ -131,7 +133,7 @@ def settle(
     if word.epsilon is not None:
         # It may have been shown at any of these deltas, and means the most at the largest.
         said = accounting.rho_of(word.epsilon, max((each.delta for each in budgets), default=delta))
-        rho = max(said, before) + _dearest_round(known, budgets)
+        rho = max(said * _ROUNDED_UP, before) + _dearest_round(known, budgets)
     elif last is not None and _is_enough_to_count_rounds(loss, budget):
         if numbering.may_have_jumped(loss.version, last):
             raise LayerfoldError(

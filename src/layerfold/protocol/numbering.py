@@ -6,11 +6,20 @@ none has caught up with a clock that is right. What is known to have been used c
 """
 
 LEAST_JUMP = 1000
+_SLACK_MS = 10 * LEAST_JUMP
+"""Jumps in quick succession get a little ahead of a clock that is right."""
+_SPREAD = 10**6
 _FIRST_FROM_A_CLOCK = 10**12
 
 
+def is_behind(date_s: float, used: int) -> bool:
+    return date_s * 1000 + _SLACK_MS < used
+
+
 def after_jump(used: int, date_s: float) -> int:
-    return max(used + LEAST_JUMP, int(date_s * 1000))
+    """Under a clock that is behind, two jumps from the same old disk must still not land on one number."""
+    date_ms = int(date_s * 1000)
+    return max(date_ms, used + LEAST_JUMP + (date_ms % _SPREAD if is_behind(date_s, used) else 0))
 
 
 def may_have_jumped(earlier: int, later: int) -> bool:

@@ -1,5 +1,6 @@
 """The privacy budget, as an operator gives it and as a manifest accounts for it. See `docs/privacy.md`."""
 
+import math
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -9,6 +10,11 @@ DEFAULT_DELTA = 1e-7
 
 Runs = tuple[tuple[int, int], ...]
 """The first and the last number of each run of rounds."""
+
+
+def shown(epsilon: float) -> str:
+    """Never less than was spent, since operators give it back to `resume --spent`."""
+    return f"{math.ceil(epsilon * 100) / 100:.2f}"
 
 
 class Budget(Struct, frozen=True, kw_only=True):
@@ -122,6 +128,11 @@ class Loss(Struct, frozen=True, kw_only=True):
     is_repeated: bool = False
     """An earlier loss was not paid for yet."""
     settlement: Settlement | None = None
+
+    @property
+    def sure_version(self) -> int:
+        """The last that the ledger itself knew. A rescue finds later ones, but not their settings."""
+        return self.version if self.settings_version is None else self.settings_version
 
 
 UNCHOSEN = Loss(version=0, manifest="", open_budget=None, next_budget=None)

@@ -79,7 +79,7 @@ class WatchRoutes:
         # A ledger that runs without this server may have revoked the token's key since.
         if state or (last and not outage.ledger_runs(nodes)):
             return nodes
-        # The token could not be checked, so this says no more than /readyz does.
+        # The token could not be checked, so this says only what holds the ledger up.
         if outage.ledger_runs(nodes):
             raise Unavailable(self._aggregator.trouble or "This aggregator cannot read the round.")
         raise Unavailable(outage.no_ledger(nodes, by_aggregator=True))

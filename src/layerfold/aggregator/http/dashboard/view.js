@@ -77,7 +77,7 @@ function pendingPrivacy(now, next) {
 
 function privacyFact({ privacy, round, next_settings, unprotected = [], unsettled }) {
   const budget = round.settings.privacy;
-  const spent = `ε = ${+(privacy?.epsilon ?? 0).toFixed(2)}`;
+  const spent = `ε = ${Math.ceil(100 * (privacy?.epsilon ?? 0)) / 100}`;
   const bare = unprotected.map(([first, last]) => (first === last ? brief(first) : `${brief(first)} to ${brief(last)}`));
   const cautions = [
     pendingPrivacy(budget, next_settings.privacy),
