@@ -16,4 +16,4 @@ Their means over the layers are 0.002 and 0.015. The mean is about the change in
 **Tries and wrong guesses.** Credits printed every 200 rounds were all 1, and seemed to clear the cut. It came and went between them. Counting only the mean would leave such mixed pushes unbounded.
 
 **Still open.** In the same run the smallest maker, whose text the model already knew, rose by 0.030. It also rose by 0.025 with cuts off, so that is the model forgetting its text.
-And a maker whose best weights lie far from the others' is still cut. If the loss is quadratic, it sends exactly what a maker with usual text and a constant push sends, so no rule can tell the two apart.
+A maker whose best weights lie far from the others' [is still cut, and must be](../pushes-that-cannot-be-told.md).

@@ -104,11 +104,15 @@ class Crowd:
         self._rng = np.random.default_rng(0)
         self._best = spread * self._rng.standard_normal(1024, np.float32)
 
-    def play(self, rounds, push=0.0, noise=0):
-        """The first maker adds `push` times the clip along the trace, or sends `noise`. Returns the gain."""
+    def play(self, rounds, push=0.0, noise=0, adds=0.0):
+        """The first maker adds `push` times the clip along the trace and `adds`, or sends `noise`.
+
+        Returns the others' gain.
+        """
         server = self.server
         for _ in range(rounds):
             deltas = (self._best - server.weights[0]) + self._rng.standard_normal((180, 1024), np.float32)
+            deltas[:20] += adds
             if noise:
                 deltas[:20] = noise * self._rng.standard_normal((20, 1024), np.float32)
             if (trace := server.optimiser_states[0].get("trace")) is not None:
@@ -287,3 +291,19 @@ def test_no_maker_is_blamed_or_slowed_for_following_a_new_recipe_rate(rates):
 def test_a_faulty_maker_is_still_named_while_the_clip_catches_up_with_the_recipe():
     for policy, _ in list(after_rounds_at([1e-20] + [3e-5] * 5, faulty="c"))[1:]:
         assert policy.concerns() == [Concern("c", "outsized", (0, 1, 2))]
+
+
+ASIDE = np.random.default_rng(1).standard_normal(1024, np.float32)
+
+
+def test_only_the_cut_saves_the_others_from_a_steady_push_or_from_text_as_far_away():
+    """An honest maker whose best weights are `ASIDE / 2` from the others' sends these very updates."""
+    cut, uncut = (Crowd(weights=each).play(100, adds=ASIDE / 2) for each in ("device", "examples"))
+    assert cut > 0.9 * Crowd().play(100) > uncut
+
+
+@pytest.mark.parametrize(("push", "swing"), [(0.003, 0), (-0.003, 0), (0, 0.1)])
+def test_a_push_too_faint_to_name_costs_the_others_little(push, swing):
+    crowd = Crowd()
+    gains = [crowd.play(1, push, adds=sign * swing * ASIDE) for sign in (1, -1) * 30]
+    assert gains[-1] > 0.98 * Crowd().play(60)

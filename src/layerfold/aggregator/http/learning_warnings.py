@@ -15,7 +15,8 @@ _WORDS = {
     ),
     "steering": (
         "push along or against the earlier steps far harder than the other makers', most of all in {layers}, "
-        "and may count for less. Ask the maker what its app adds to updates, and whether its text is new."
+        "and may count for less. Text that is far from the others' can do that too, so ask the maker what "
+        "its phones train on, and what its app adds to updates."
     ),
     "examples": "claim over {times:g} times the other makers' examples. Their weights are limited.",
     "reach": "mostly say that they cannot reach {layers}, which the other makers' can.",
