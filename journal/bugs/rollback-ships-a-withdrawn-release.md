@@ -13,3 +13,5 @@
 **Cost.** One more field in the release's record.
 
 **Tries and wrong guesses.** Forgetting the earlier releases is simpler, but a retention would then delete their weights.
+
+**A leftover.** `release` still said that a rollback would return to such a version. A model saw that while following the manual's restore. The line is now left out, and the same test checks it.

@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
-from layerfold.operator import losses
+from layerfold.operator import losses, shipping_report
 from layerfold.operator.backup import Backup, back_up
 from layerfold.operator.restore import restore
 from layerfold.privacy.losses import Word
@@ -271,6 +271,7 @@ def test_a_rollback_goes_to_no_release_from_before_a_restore():
     with pytest.raises(LayerfoldError, match="version 2 was released before a restore"):
         (again := restored.release(one, EVERYONE, 0)).rollback_version()
     assert again.protected() == {1, 2}
+    assert not any("rollback" in line for line in shipping_report.lines(again))
     assert again.release(three, EVERYONE, 0).rollback_version() == 1
 
 

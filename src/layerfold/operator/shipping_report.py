@@ -18,7 +18,7 @@ def lines(shipping: Shipping) -> list[str]:
         else "No version is released to every phone."
     ]
     found += trial_lines(shipping)
-    if target and shipping.earlier and not trial:
+    if target and shipping.earlier and not trial and shipping.earlier[-1] not in shipping.in_doubt:
         found.append(f"A rollback would return to version {shipping.earlier[-1]}.")
     if shipping.pins:
         found.append(f"Pinned: {', '.join(map(str, shipping.pins))}.")
