@@ -321,3 +321,41 @@ async def test_a_request_that_waited_for_its_batch_is_in_time(world):
     await close_round(world, leader)
     assert (await world.published(1)).round.phones == 2
     assert isinstance(await sending[0], Receipt)
+
+
+@pytest.mark.parametrize("beats_for_s", [0, 2])
+@simulated
+async def test_an_aggregator_that_died_before_its_first_beat_of_a_round_is_waited_for(world, beats_for_s):
+    leader, other = await world.start(goal=1)
+    await counted(leader, world.update("first"))
+    await world.published(1)
+    await asyncio.sleep(beats_for_s)
+    other.link.refuses = lambda label: True
+    for phone in ("arrived", "another"):
+        while not isinstance(await leader.check_in(phone), Invitation):
+            await asyncio.sleep(0.05)
+    watched(other.upload(update := world.update("arrived")))
+    await asyncio.sleep(0.1)
+    other.crash()
+    await close_round(world, leader)
+    await asyncio.sleep(7)
+    assert isinstance(await leader.upload(update), Receipt)
+
+
+@pytest.mark.parametrize("servers", [1, 2])
+@simulated
+async def test_the_phones_of_aggregators_that_all_died_are_waited_for(world, servers):
+    first, *_ = await world.start(servers=servers, goal=1)
+    for phone in ("arrived", "another"):
+        assert isinstance(await first.check_in(phone), Invitation)
+    await asyncio.sleep(2)
+    first.link.refuses = lambda label: True
+    watched(first.upload(update := world.update("arrived")))
+    await asyncio.sleep(0.1)
+    for server in world.servers:
+        server.crash()
+    world.servers[:] = [world.new_server(index) for index in range(servers)]
+    await world.until(lambda: not world.servers[0].core.trouble)
+    await close_round(world, world.servers[0])
+    await asyncio.sleep(7)
+    assert isinstance(await world.servers[0].upload(update), Receipt)

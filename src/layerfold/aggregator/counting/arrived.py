@@ -116,7 +116,9 @@ class Orphans:
         """Give this every state that is acted on. Only a bookkeeper can tell."""
         view, book = state
         gone = (beat for one, beat in self._beats.items() if view.is_booked and one not in view.members)
-        self._last_beats += ((beat, now_s + self._patience_s) for beat in gone)
+        for beat in gone:  # One may have gone before its first beat of this round.
+            last = beat if beat.round == book.number else Beat(round=book.number, process=beat.process)
+            self._last_beats.append((last, now_s + self._patience_s))
         self._beats, present = view.beats, {beat.process for beat in view.beats.values()}
         self._last_beats = [
             (beat, until_s)
