@@ -7,6 +7,7 @@ from collections import OrderedDict
 from layerfold.aggregator.state.tracker import State, Tracker, now_s
 from layerfold.errors import Missing
 from layerfold.protocol import names
+from layerfold.protocol.messages import FileRef, Manifest
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.weights import decode_manifest
 from layerfold.support.pages import HUGE_PAGE_BYTES, huge_buffer
@@ -43,6 +44,15 @@ def _bundled(state: State) -> list[str | None]:
     return [view.round.base.manifest, state.book.base.previous, *others]
 
 
+def _beside_layers(manifest: Manifest) -> list[FileRef]:
+    return [*manifest.assets.values(), *filter(None, [manifest.frozen])]
+
+
+def _files(manifest: Manifest) -> set[str]:
+    weights = [file for layer in manifest.layers for file in layer.weights()]
+    return {file.name for file in weights + _beside_layers(manifest)}
+
+
 class FileCache:
     def __init__(self, tracker: Tracker) -> None:
         self._tracker = tracker
@@ -51,6 +61,8 @@ class FileCache:
         self._gather, self._fetch = Memo(self._gather_once, 0), Memo(self._fetch_once, 0)
         self._turns = asyncio.Semaphore(_FETCHES_AT_ONCE)
         self._fetching = 0
+        self._listed: dict[str, set[str]] = {}
+        """A bundled manifest -> its files. It is read only once room is short."""
 
     async def get(self, name: str) -> list[File]:
         """A file, or the files of a bundle."""
@@ -76,21 +88,38 @@ class FileCache:
         while now_s() - next(iter(self._recent.values()))[1] > _KEPT_S:
             self._recent.popitem(last=False)
 
-    def _is_current(self, name: str) -> bool:
+    def _current(self) -> set[str]:
+        """The bundled manifests, and their files as far as those are known."""
         if (state := self._tracker.state) is None:
-            return True
-        bundle, base = names.parse_bundle(name), state.book.base
-        others = [*base.assets.values(), *filter(None, [base.frozen])]
-        files = (file.name for file in others + [file for layer in base.layers for file in layer.weights()])
-        return (bundle.manifest if bundle else name) in _bundled(state) or name in files
+            return set()
+        manifests = set(filter(None, _bundled(state)))
+        return manifests.union(_files(state.book.base), *(self._listed.get(one, ()) for one in manifests))
+
+    def _is_current(self, name: str) -> bool:
+        bundle = names.parse_bundle(name)
+        return self._tracker.state is None or (bundle.manifest if bundle else name) in self._current()
 
     def _is_over_budget(self) -> bool:
-        budget_bytes = _SPARE_BYTES
+        """Current files are never refused, so they alone must not leave the others without room."""
+        budget_bytes, current = _SPARE_BYTES, self._current()
         if state := self._tracker.state:
             base = state.book.base
             budget_bytes += _VERSIONS * sum(file.size_bytes for one in base.layers for file in one.weights())
-            budget_bytes += base.frozen.size_bytes if base.frozen else 0
-        return sum(len(file.data) for file in self._alive.values()) > budget_bytes
+            budget_bytes += sum(file.size_bytes for file in _beside_layers(base))
+        sizes = {name: len(file.data) for name, file in self._alive.items()}
+        older_bytes = sum(size for name, size in sizes.items() if name not in current)
+        return sum(sizes.values()) > budget_bytes and older_bytes > _SPARE_BYTES
+
+    async def _list_the_bundled(self) -> None:
+        manifests = list(filter(None, _bundled(state))) if (state := self._tracker.state) else []
+        self._listed = {name: files for name, files in self._listed.items() if name in manifests}
+        for name in manifests:
+            if name not in self._listed:
+                try:
+                    files = _files(decode_manifest((await self._fetch(name)).data))
+                except Missing:  # As the version before a restore.
+                    files = set()
+                self._listed[name] = files
 
     async def _gather_once(self, name: str) -> list[File]:
         if self._fetching >= _MAX_FETCHING:
@@ -98,6 +127,8 @@ class FileCache:
         self._fetching, has_model = self._fetching + 1, self._tracker.state is not None
         try:
             async with self._turns:
+                if self._is_over_budget():
+                    await self._list_the_bundled()
                 self._make_room(name)
                 parts = [name]
                 if bundle := names.parse_bundle(name):

@@ -1,0 +1,49 @@
+"""Which files an aggregator sends when its memory for them is short."""
+
+import pytest
+
+from layerfold.aggregator.http import file_cache
+from layerfold.protocol import records
+from layerfold.protocol.reasons import Refusal
+from layerfold.protocol.shipping import EVERYONE, Shipping
+from tests.simulation.world import counted, simulate
+
+
+async def six_versions(world):
+    """A cache, and a file of each version's own."""
+    [server] = await world.start(servers=1, goal=1)
+    for number in range(1, 6):
+        await counted(server, world.update("a"))
+        await world.published(number)
+    world.ledger.set(records.RELEASE, Shipping().release(world.history.refs[1], EVERYONE, 0.0))
+    await server.core.tracker.fresh()
+    files = [world.history.manifests[number].layers[0].float32 for number in range(6)]
+    return file_cache.FileCache(server.core.tracker), files
+
+
+def test_a_layer_of_the_release_is_sent_while_old_downloads_hold_all_the_room(monkeypatch):
+    monkeypatch.setattr(file_cache, "_VERSIONS", 0)
+    monkeypatch.setattr(file_cache, "_SPARE_BYTES", 1)
+
+    async def main(world):
+        cache, files = await six_versions(world)
+        downloading = await cache.get(files[2].name)
+        with pytest.raises(Refusal, match="no room"):
+            await cache.get(files[3].name)
+        assert await cache.get(files[1].name) and downloading
+        assert cache.may_stay(files[1].name) and not cache.may_stay(files[2].name)
+
+    simulate(main)
+
+
+def test_current_files_alone_do_not_keep_an_older_version_out(monkeypatch):
+    monkeypatch.setattr(file_cache, "_VERSIONS", 0)
+    monkeypatch.setattr(file_cache, "_SPARE_BYTES", 1)
+
+    async def main(world):
+        cache, files = await six_versions(world)
+        await cache.get(files[5].name)
+        for older in files[2:4]:
+            assert len((await cache.get(older.name))[0].data) == older.size_bytes
+
+    simulate(main)
