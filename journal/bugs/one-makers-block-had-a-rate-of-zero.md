@@ -10,6 +10,7 @@
 A stored rate of 0 begins the layer's search again. That is needed because a lone maker has always "taken over" its layer, whose rate then may not rise: it would have stayed where it was. For the same reason such a rate may now rise to the optimiser's least.
 
 **Test.** `tests/learning/test_policy.py`: `test_a_block_that_only_one_maker_reaches_moves_in_every_round` and the two after it.
+A real cluster of 0.3.0 was also run until it stuck in round 26, and its servers were then restarted on the fixed code. It published that round with all six receipts, and the block's file changed in it and in each of the next three.
 
 **Cost.** One maker that lies about its reach can raise a block's limit to `(1 / makers) ^ reach_power` of the fastest rate. That is 0.14% with three makers, and 0.0002% with nine.
 
