@@ -17,7 +17,7 @@ That code was mended four times, and one pair of mends [let a rescue go unmarked
 | The others give up their logs, note `in_rescue`, and join as learners. | etcd's voters are the newest list's, whatever the disk remembered. |
 | A node serves once all but one have a vote, and clears `in_rescue`. | A quorum is no minority of the nodes. |
 
-A log that is `in_rescue` may be from a time when one voter was a quorum, so it counts as empty in every ordinary start. A rescue that is cut short therefore begins anew, and there is no state to resume.
+A log that is `in_rescue` may be from a time when one voter was a quorum, so it counts as empty in every ordinary start. A rescue that is cut short therefore begins anew, on a new word, and there is no state to resume.
 If the old history's disks come back first, and are half of the logs, they start as usual and nothing is lost.
 
 With exactly half of the logs nothing has been lost, so there is no rescue. One empty node then still votes under its old identity.

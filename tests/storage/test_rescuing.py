@@ -194,9 +194,8 @@ def test_only_a_rescue_starts_fewer_than_half_of_the_logs():
                 assert reports[founder].position == max(
                     one.position for one in reports.values() if one.position
                 )
-                assert "rescue" not in {
-                    startup.decide(name, nodes, reports, ()).action for name in waiting
-                } or (sum(bool(one.position) for one in reports.values()) >= majority(size))
+            unasked = {startup.decide(name, nodes, reports, ()).action for name in waiting}
+            assert unasked <= {"start", "wait"}
     assert rescues
 
 

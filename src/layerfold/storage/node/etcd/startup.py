@@ -98,9 +98,11 @@ def _rescue(
     logs = {name: one.position for name, one in reports.items() if one.position and not one.learner}
     if not (logs or active):
         return Decision("wait", NO_LEDGER)
-    able = {name for name, one in reports.items() if _has_log(one) or name in lost}
-    if len(able) < majority(len(nodes)):
-        return _too_few(set(nodes) - able)
+    if not lost or sum(_has_log(one) or name in lost for name, one in reports.items()) < majority(len(nodes)):
+        whole = {
+            name for name, one in reports.items() if _has_log(one) and not (one.learner or one.in_rescue)
+        }
+        return _too_few(set(nodes) - whole)
     if len(reports) < rescuers_needed(len(nodes)):
         silent = _listed(sorted(set(nodes) - set(reports)))
         return Decision("wait", f"waiting for {silent}: a rescue needs all but one started, if need be empty")
