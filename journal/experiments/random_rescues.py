@@ -1,6 +1,6 @@
-"""Random rescues of real nodes, with kills in the middle: `python -m journal.experiments.random_rescues SEED...`.
+"""Random rescues of real nodes, with kills: `python -m journal.experiments.random_rescues SEED...`.
 
-Every node must end ready with the same ledger, and one that lacks a write must be marked as rescued.
+Every node must end ready, with the same ledger, and that must be marked as rescued.
 """
 
 import asyncio
