@@ -126,6 +126,8 @@ async def test_an_aggregator_that_wants_client_certificates_answers_health_check
     await node.ready()
     for path, status in {"/healthz": 200, "/readyz": 200, "/v1/info": 403, "/metrics": 403, "/": 403}.items():
         assert (await call(node.url + path, tls=cluster.ssl_context))[0] == status, path
+    status, problem = await call(f"{node.url}/v1/updates/{'0' * 32}", tls=cluster.ssl_context)
+    assert (status, problem["final"]) == (503, False) and "client certificate" in problem["message"]
     assert (await call(node.url + "/v1/info", tls=tls.client_context(cluster.identity)))[0] == 200
 
 

@@ -148,7 +148,9 @@ def promptly(
 def with_certificate(handler: Handler) -> Handler:
     async def handle(request: web.Request) -> web.StreamResponse:
         if not ((connection := connection_of(request)) and connection.has_peer_certificate):
-            raise Refusal(Reason.FORBIDDEN, "this server needs a client certificate")
+            # A final refusal of an update would say that it was not counted, and another server may have it.
+            reason = Reason.UNAVAILABLE if request.path.startswith("/v1/updates/") else Reason.FORBIDDEN
+            raise Refusal(reason, "this server needs a client certificate")
         return await handler(request)
 
     return handle
