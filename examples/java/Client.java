@@ -19,7 +19,7 @@ import javax.net.ssl.SSLException;
 
 /** The phone's side of docs/protocol.md: check in, download, upload, and the rules for trying again. */
 final class Client {
-    private static final int MAX_ATTEMPTS = 30, MAX_STAYS = 3, TIMES_ASKED_AGAIN = 2;
+    private static final int MAX_ATTEMPTS = 30, MAX_STAYS = 3, TIMES_ASKED_AGAIN = 2, PROGRESS_BYTES = 16 << 10;
     /** Until an answer's headers. A CDN may first have to fetch the file, and an upload to send its body. */
     private static final Duration PATIENCE = Duration.ofSeconds(30), UPLOAD_PATIENCE = Duration.ofMinutes(5);
     /** The same for a short call. It doubles with every third time-out, up to PATIENCE. */
@@ -68,8 +68,8 @@ final class Client {
     Json manifest;
     private String manifestName;
     private long seenVersion; // Not an int: a restore from backup makes version numbers jump past 2^40.
-    /** The attempt under way has begun to send an upload's body. */
-    private boolean isSending;
+    /** The attempt under way has begun to send an upload's body, and from further on than any before it. */
+    private boolean isSending, hasGotFurther;
     /** When the phone is wanted next, however its round goes. An app saves it, and schedules its next run for then. */
     Instant nextCheckIn = Instant.EPOCH;
 
@@ -197,6 +197,7 @@ final class Client {
         private final String digest, path;
         private Json invitation;
         private boolean wasBegun, hasCheckedInAgain;
+        private int furthest;
 
         Upload(Json invitation, byte[] body) {
             this.invitation = invitation;
@@ -247,6 +248,8 @@ final class Client {
                 if (!refusal.reason.equals("not_received")) throw refusal;
                 offset = refusal.uploadOffset < body.length ? refusal.uploadOffset : 0;
             }
+            hasGotFurther = offset >= furthest + PROGRESS_BYTES;
+            furthest = Math.max(furthest, offset);
             try {
                 return send(server, offset);
             } catch (Refusal refusal) {
@@ -293,7 +296,7 @@ final class Client {
             double waitSeconds = 0, backOffSeconds = Math.min(0.1 * Math.pow(2, attempts), 40);
             boolean shouldStay;
             URI server = servers.get(current);
-            isSending = false;
+            isSending = hasGotFurther = false;
             try {
                 if (trust.ring == null) trust.refresh(server);
                 return attempt.against(server);
@@ -315,6 +318,7 @@ final class Client {
                 if (failure instanceof SSLException) followNewAuthority(server);
                 shouldStay = isSending && hopeless == 0; // Only this server holds the start of a cut upload.
             }
+            if (hasGotFurther) attempts = stays = 0;
             stays = shouldStay && stays < MAX_STAYS ? stays + 1 : 0;
             if (stays == 0) current = (current + 1) % servers.size();
             Thread.sleep(millis(waitSeconds + between(backOffSeconds / 2, backOffSeconds)));

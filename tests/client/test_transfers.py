@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from aiohttp import web
+from aiohttp import StreamReader, web
 from msgspec.structs import replace
 
 from layerfold.client import Client, Timeouts
@@ -141,4 +141,74 @@ async def test_a_phone_that_queued_long_resends_a_cut_body_at_once(fake, monkeyp
     fake.faults |= {"headers": [Reason.OVERLOADED] * 8, "body": ["cut", "cut"]}
     async with Client(fake.url, "token") as client:
         await client.upload("ticket", bytes(500_000))
-    assert waits_s[-3:] == pytest.approx([4, 0.1, 0.2])
+    assert waits_s[-3:] == pytest.approx([4, 0.1, 0.1])
+
+
+async def test_an_upload_stays_with_its_server_while_each_cut_is_further_on(serve, in_order):
+    first, second = await serve(), await serve()
+    first.faults["body"] = ["cut"] * 9
+    async with Client([first.url, second.url], "token") as client:
+        await client.upload("ticket", bytes(1_000_000))
+    assert (first.body_bytes, second.requests) == (1_000_000, [])
+
+
+@pytest.mark.parametrize("offline_for", [1, 3])
+async def test_a_phone_that_was_offline_after_a_cut_goes_back_to_its_start(serve, in_order, offline_for):
+    first, second, look_ups = await serve(), await serve(), count()
+
+    async def offline(request, handler):
+        # aiohttp asks twice when a connection breaks.
+        if request.method == "GET" and "/updates/" in request.path and next(look_ups) < 2 * offline_for:
+            request.transport.abort()
+        return await handler(request)
+
+    first.hook = second.hook = offline
+    first.faults["body"] = ["cut", "cut"]
+    async with Client([first.url, second.url], "token") as client:
+        await client.upload("ticket", bytes(500_000))
+    assert (first.body_bytes, second.body_bytes) == (500_000, 0)
+
+
+async def test_a_server_that_keeps_losing_an_uploads_start_is_left(serve, in_order):
+    first, second = await serve(), await serve()
+
+    async def forgets(request, handler):
+        if request.method == "GET" and len(first.held) >= 200_000:
+            first.held.clear()
+        return await handler(request)
+
+    first.hook, first.faults["body"] = forgets, ["cut"] * 100
+    async with Client([first.url, second.url], "token") as client:
+        await client.upload("ticket", bytes(250_000))
+    assert first.faults["body"] and second.body_bytes == 250_000
+
+
+async def test_a_download_that_is_cancelled_in_a_bundles_first_file_keeps_its_start(
+    fake, tmp_path, monkeypatch
+):
+    name, reads, is_waiting = fake.layers[0][0].float32.name, count(), asyncio.Event()
+
+    async def stalls(request, handler):
+        if not request.path.endswith("float32"):
+            return await handler(request)
+        monkeypatch.setattr(StreamReader, "readany", read_and_tell)
+        await (response := web.StreamResponse()).prepare(request)
+        await response.write(fake.files[name][:1000])
+        await fake.thawed.wait()
+        return response
+
+    def read_and_tell(stream, read=StreamReader.readany):
+        if next(reads):
+            is_waiting.set()
+        return read(stream)
+
+    fake.hook = stalls
+    async with Client(fake.url, "token", cache_dir=tmp_path) as client:
+        download = asyncio.create_task(client.download(fake.ref))
+        await is_waiting.wait()
+        download.cancel()
+        await asyncio.wait([download])
+    fake.hook = None
+    fake.thawed.set()
+    await assert_downloads(fake, cache_dir=tmp_path)
+    assert ("GET", f"/v1/files/{name}", "bytes=1000-") in fake.requests

@@ -286,6 +286,35 @@ async def test_java_resumes_where_it_was_cut_and_then_leaves_a_silent_server_wit
     assert later[-2:] == ["GET updates", "PATCH updates 0"]
 
 
+async def test_java_stays_with_its_server_while_each_cut_is_further_on(
+    classes, start_cluster, tiny_settings, checkpoint
+):
+    recipe = RecipeSettings(wire="float32", precision="float32")
+    cluster = await start_cluster(replace(tiny_settings, goal=1, quorum=1, recipe=recipe), checkpoint)
+    sends, sent_bytes, elsewhere = [], 0, []
+
+    async def cut_often(data, _):
+        nonlocal sent_bytes
+        if data.startswith((b"PUT /v1/", b"PATCH /v1/")):
+            sends.append(request_in(data))
+            sent_bytes = 0
+        if (sent_bytes := sent_bytes + len(data)) > 100_000:
+            sent_bytes = 0
+            return "cut"
+        return None
+
+    async def note(data, _):
+        elsewhere.append(request_in(data))
+
+    async with (
+        watched_link(cluster.urls[0], cut_often) as first,
+        watched_link(cluster.urls[0], note) as second,
+    ):
+        done = await java_phone(classes, cluster, [first, second])
+    await check_round(cluster, checkpoint, done, is_lean=False)
+    assert len(sends) > 4 and not elsewhere
+
+
 async def test_java_is_counted_though_the_keys_are_replaced_twice_in_its_round(
     classes, start_cluster, tiny_settings, checkpoint, tmp_path
 ):

@@ -1,7 +1,6 @@
 """Downloads files that verify themselves, and keeps them in a cache folder if there is one."""
 
 import asyncio
-import contextlib
 import re
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
@@ -11,15 +10,13 @@ from urllib.parse import urljoin
 import aiohttp
 
 from layerfold.client.cache import Cache
-from layerfold.client.retry import Setback, judge
+from layerfold.client.retry import PROGRESS_BYTES, Setback, judge
 from layerfold.client.servers import Servers, network_setbacks, read_problem
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import names
 from layerfold.protocol.messages import FileRef, Invitation, Release, ServerInfo
 from layerfold.support.pages import uncleared_buffer
 
-_PROGRESS_BYTES = 16 << 10
-"""A link that gives less than this for each connection is as good as down."""
 _FRESH_STARTS = 3
 """After this many, going over the same bytes again no longer counts as getting further."""
 
@@ -103,7 +100,7 @@ class _Download:
             )
             raise Setback(f"the bytes of {self._name} do not match its hash", hopeless=True)
         except Setback as setback:
-            setback.progressed = has_ended_a_pass or self.held_bytes >= self._furthest_bytes + _PROGRESS_BYTES
+            setback.progressed = has_ended_a_pass or self.held_bytes >= self._furthest_bytes + PROGRESS_BYTES
             raise
 
     async def _get_the_rest(self, address: str) -> bool:
@@ -174,7 +171,11 @@ async def fetch(
 
 
 async def begin_all(
-    servers: Servers, address: str, parts: Sequence[FileRef], on_begun: Callable[[FileRef, Begun], None]
+    servers: Servers,
+    cache: Cache | None,
+    address: str,
+    parts: Sequence[FileRef],
+    on_begun: Callable[[FileRef, Begun], None],
 ) -> None:
     """Read a bundle for as long as all goes well. `fetch` checks each part, and gets whatever is missing."""
     failures = 0
@@ -198,13 +199,19 @@ async def begin_all(
             chunk = memoryview(b"")
             for part in parts:
                 buffer, held_bytes = uncleared_buffer(part.size_bytes), 0
-                with contextlib.suppress(aiohttp.ClientError, OSError):
+                try:
                     while held_bytes < len(buffer) and (
                         chunk := chunk or memoryview(await response.content.readany())
                     ):
                         count = min(len(chunk), len(buffer) - held_bytes)
                         buffer[held_bytes : held_bytes + count], chunk = chunk[:count], chunk[count:]
                         held_bytes += count
+                except (aiohttp.ClientError, OSError):
+                    pass  # `fetch` gets the rest.
+                except asyncio.CancelledError:
+                    if cache and held_bytes and isinstance(names.parse(part.name), names.VersionFileName):
+                        await asyncio.to_thread(cache.write, part.name, buffer[:held_bytes])
+                    raise
                 on_begun(part, Begun(buffer, held_bytes))
                 if held_bytes < len(buffer):
                     return

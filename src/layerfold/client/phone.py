@@ -304,7 +304,7 @@ class Client:
         async def read_bundle() -> None:
             if cache is None or not await asyncio.to_thread(cache.has_any, layers):
                 bundle = origin.address(names.Bundle(ref.manifest, precision).name)
-                await fetching.begin_all(self._servers, bundle, layers, begin)
+                await fetching.begin_all(self._servers, cache, bundle, layers, begin)
             for file in layers:
                 begin(file, None)
 

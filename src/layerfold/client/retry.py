@@ -8,6 +8,9 @@ from layerfold.errors import LayerfoldError
 from layerfold.protocol.reasons import Problem, Reason, Refusal
 
 _SILENCES_REMEMBERED_S = 300.0
+PROGRESS_BYTES = 16 << 10
+"""A link that gives less than this for each connection is as good as down."""
+_UPLOAD_PASSES = 4
 _FIRST_BACKOFF_S = 0.1
 _LONGEST_BACKOFF_S = (4.0, 60.0)
 """Between these, a quarter of the time spent failing. A long outage then ends in no stampede."""
@@ -97,6 +100,25 @@ class Silences:
         return 1 << sum(now_s - at_s < _SILENCES_REMEMBERED_S for at_s in self._times_s) // 3
 
 
+class Gains:
+    """Whether an upload's attempts are getting further, by what servers say that they hold of it."""
+
+    def __init__(self, size_bytes: int) -> None:
+        self._offsets: dict[str, int] = {}
+        self._left_bytes = _UPLOAD_PASSES * size_bytes
+        """A server that keeps losing the start must not hold the phone for good."""
+        self.count = 0
+
+    def is_further(self, url: str, offset: int) -> bool:
+        return self._left_bytes > 0 and offset >= self._offsets.get(url, 0) + PROGRESS_BYTES
+
+    def sending_from(self, url: str, offset: int) -> None:
+        if self.is_further(url, offset):
+            self._left_bytes -= offset - self._offsets.get(url, 0)
+            self.count += 1
+        self._offsets[url] = offset
+
+
 class Step(NamedTuple):
     wait_s: float
     move: bool
@@ -114,7 +136,7 @@ class Backoff:
     def after(self, setback: Setback, now_s: float, jitter: float) -> Step | None:
         """`jitter` is a random number from 0 to 1. None means that it is time to give up."""
         if self._first_failure_at is None or setback.progressed:
-            self._first_failure_at, self._failures = now_s, 0
+            self._first_failure_at, self._failures, self._stays = now_s, 0, 0
         least_s, most_s = _LONGEST_BACKOFF_S
         longest_s = min(most_s, max(least_s, (now_s - self._first_failure_at) / 4))
         backoff_s = min(longest_s, _FIRST_BACKOFF_S * 2 ** min(16, self._failures // self._servers))

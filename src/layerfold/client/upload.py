@@ -1,6 +1,7 @@
 """Sends one update until it has a receipt or a final refusal."""
 
 import asyncio
+import contextlib
 import socket
 import struct
 from collections.abc import Awaitable, Callable
@@ -12,9 +13,10 @@ from aiohttp.abc import AbstractStreamWriter
 from aiohttp.http_writer import StreamWriter
 
 from layerfold.client.body import Body
-from layerfold.client.retry import Setback, judge
+from layerfold.client.retry import Gains, Setback, judge
 from layerfold.client.servers import Servers, bearer, doubting, network_setbacks, read_answer, read_problem
 from layerfold.client.trust import Anchor
+from layerfold.errors import LayerfoldError
 from layerfold.protocol import tickets
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal
@@ -196,14 +198,17 @@ async def upload(
     `new_ticket` is tried once, after `key_revoked`. Without one, the old ticket still gets the final answer.
     """
     attempted, may_renew, begun = False, True, asyncio.Event()
+    gains, cut_at = Gains(body.size_bytes), ""
 
     async def attempt(url: str) -> Receipt:
-        was_begun = begun.is_set()
+        nonlocal cut_at
+        was_begun, gained = begun.is_set(), gains.count
         try:
             return await under_a_live_ticket(url)
         except Setback as setback:
             # The long waits of a queue at a full door must not delay a resend, which has precedence.
-            setback.progressed |= begun.is_set() and not was_begun
+            setback.progressed |= (begun.is_set() and not was_begun) or gains.count > gained
+            cut_at = "" if setback.silent or setback.reason or setback.hopeless else cut_at
             raise
 
     async def under_a_live_ticket(url: str) -> Receipt:
@@ -222,12 +227,23 @@ async def upload(
     async def answer(url: str) -> Receipt:
         return cast(Receipt, await _checked(servers, anchor, url, ticket, body.digest, ask_and_send(url)))
 
+    async def ask(url: str) -> tuple[str, Receipt | int]:
+        """A phone that was offline for a moment has moved on from the server that holds its start."""
+        known = await _look_up(servers, url, ticket, body.digest)
+        if known == 0 and cut_at not in ("", url):
+            with contextlib.suppress(Setback, LayerfoldError), network_setbacks():
+                there = await _look_up(servers, cut_at, ticket, body.digest)
+                if isinstance(there, int) and gains.is_further(cut_at, there):
+                    return cut_at, there
+        return url, known
+
     async def ask_and_send(url: str) -> Receipt:
-        nonlocal attempted
-        known = await _look_up(servers, url, ticket, body.digest) if attempted else 0
-        attempted = True
+        nonlocal attempted, cut_at
+        url, known = await ask(url) if attempted else (url, 0)
+        attempted, cut_at = True, url
         if isinstance(known, Receipt):
             return known
+        gains.sending_from(url, known)
         if 0 < known < body.size_bytes:
             try:
                 return await _send(servers, url, ticket, body, known, begun.set)
