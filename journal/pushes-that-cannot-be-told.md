@@ -24,7 +24,7 @@ A lower bound for naming [was tried](bugs/faint-pushes-were-not-named.md), and n
 
 ## A push to and fro
 
-A receipt measures an update along the trace, and a push that reverses in every round leaves almost nothing there. At a tenth of the clip the crowd's maker was named in two runs of three, by the luck of its direction.
+A receipt measures an update along the trace, and a push that reverses in every round leaves almost nothing there. At a tenth of the clip the crowd's maker was named in three runs of five, by the luck of its direction.
 
 We tried the correlation of each round's lean with the last one's, which needs no new measurement.
 

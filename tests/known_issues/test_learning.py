@@ -7,6 +7,23 @@ from benchmarks.long_study import suite
 from tests.learning.test_makers import ANY, Crowd
 
 
+@pytest.mark.xfail(reason="a push of 0.3% of the clip looks like honest text", strict=True)
+def test_a_maker_that_pushes_faintly_is_named():
+    crowd = Crowd()
+    crowd.play(30, push=0.003)
+    assert [concern.maker for concern in crowd.server.policy.concerns()] == ["m0"]
+
+
+@pytest.mark.xfail(reason="a maker with text of its own can lean as one that pushes does", strict=True)
+def test_an_honest_maker_whose_text_is_far_from_the_others_keeps_its_weight():
+    server, rng = Crowd().server, np.random.default_rng(0)
+    bests = np.repeat(rng.normal(0, 0.3, (2, 1024)), [20, 160], axis=0)
+    for _ in range(30):
+        deltas = (bests - server.weights[0] + rng.standard_normal(bests.shape)).astype(np.float32)
+        server.close([server.count(f"m{i // 20}", ANY, 1, {0: each}) for i, each in enumerate(deltas)])
+    assert server.policy.weight("m0", ANY, 0, 1) == server.policy.weight("m1", ANY, 0, 1)
+
+
 @pytest.mark.xfail(reason="only a push along or against the trace is measured", strict=True)
 def test_a_maker_that_pushes_to_and_fro_is_named():
     server, rng = Crowd().server, np.random.default_rng(0)
