@@ -229,6 +229,21 @@ async def test_a_verdict_follows_weights_that_an_earlier_release_renumbered(cli,
     assert "worse for 2" in await cli.error("release", number)
 
 
+async def test_a_verdict_that_an_earlier_release_forgot_is_found_in_its_round(cli, worse_trial):
+    for command in (["compare", 2], ["end-round"]):
+        await cli.text(*command)
+    await asyncio.gather(*(node.stop() for node in worse_trial.aggregators))
+    async with connect(worse_trial.storage_urls) as storage:
+        old = {
+            records.version_key(v): msgspec.json.encode(replace(e, first_version=None, comparisons=()))
+            for v, e in (await paging.version_entries(storage.ledger)).items()
+        }
+        await storage.ledger.write(Transaction("operate", {}, old))
+    await asyncio.gather(*(node.start() for node in worse_trial.aggregators))
+    await until(lambda: worse_trial.operator.comparisons(1))
+    assert "worse for 2" in await cli.error("promote")
+
+
 async def test_comparisons_with_no_result_push_out_no_verdict_and_do_not_pile_up(cli, worse_trial):
     for _ in range(9):
         await cli.text("compare", 1)

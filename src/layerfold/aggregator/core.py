@@ -13,6 +13,7 @@ from layerfold.aggregator import polling, reach
 from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.admission.intake import Intake
+from layerfold.aggregator.closing import old_verdicts
 from layerfold.aggregator.closing.closer import Closer
 from layerfold.aggregator.closing.failures import Uncomputable
 from layerfold.aggregator.closing.losses import Losses
@@ -327,11 +328,16 @@ class Aggregator:
             self.load.cannot_store = reach.TOO_FEW_NODES
 
     async def _prune(self, me: Incarnation) -> None:
-        pruner, swept_round = Pruner(self.tracker.ledger), 0
+        pruner, swept_round, has_searched = Pruner(self.tracker.ledger), 0, False
         while True:
             await asyncio.sleep(_PRUNE_EVERY_POLLS * self.settings.poll_s)
             state = await self.tracker.recent()
             if state.view.leader == me.id:
+                if not has_searched:
+                    with contextlib.suppress(Unavailable):  # Retention may be what storage is waiting for.
+                        await old_verdicts.file_all(self.tracker.ledger, self.tracker.blobs)
+                        has_searched = True
+                    state = await self.tracker.recent()
                 with contextlib.suppress(Unavailable):
                     await pruner.prune(state, time.time(), now_s())
                     if swept_round != state.book.number:

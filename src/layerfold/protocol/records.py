@@ -54,6 +54,7 @@ CLAIMS = "claim/"  # + round/maker/phone: [the incarnation that holds it, its fi
 VERSION = "version/"  # VersionEntry
 COMMANDS = "commands/changes"  # list[commands.Done], the last few
 SCORINGS = "commands/scores"  # the same, of those that record a version's scores
+SEARCHED = "searched"  # the first version of release 0.3.0 whose scores may hold an unfiled comparison
 EVALUATION = "evaluation/"  # operator.Evaluation
 
 # What only `status` reads. No decision rests on these.

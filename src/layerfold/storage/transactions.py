@@ -383,6 +383,10 @@ def started(name: str, starts: Sequence[float]) -> Transaction:
     return Transaction("start", {}, {records.STARTS + name: encode(starts)})
 
 
+def searched(up_to: int) -> Transaction:
+    return Transaction("searched", {}, {records.SEARCHED: encode(up_to)})
+
+
 def backed_up(finished: LastBackup) -> Transaction:
     return Transaction("backup", {}, {records.BACKUP: encode(finished)})
 
