@@ -5,14 +5,16 @@ import contextlib
 import json
 import shutil
 import sys
+from unittest.mock import Mock, patch
 
 import pytest
+from msgspec.structs import replace
 
 from layerfold import storage
 from layerfold.client import Client
-from layerfold.errors import Unavailable
+from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.local.ports import Ports
-from layerfold.operator import settings
+from layerfold.operator import deployment, leak, settings
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.initialise import first_config, initialise
 from layerfold.protocol import records, tokens
@@ -107,6 +109,21 @@ async def test_one_command_replaces_every_secret_and_loses_no_update(
             return all((folder / path).read_bytes() != before[path] for path in secrets)
 
         await until(has_begun_again)
+
+
+async def test_no_key_is_touched_while_a_node_cannot_take_the_new_ones(start_cluster, tmp_path):
+    cluster = await start_cluster(storage_nodes=3, ledger="etcd")
+    await cluster.storage[2].kill()
+    (folder := tmp_path / "certs").mkdir()
+    for name in (deployment.HOSTS_FILE, "authority"):
+        (folder / name).touch()
+    ours = replace(settings.load(cluster.config_path), cluster_tls=Mock(cert=folder / "operator.crt"))
+    with (
+        patch.object(leak, "connect", lambda urls, _: storage.connect(urls)),
+        pytest.raises(LayerfoldError, match="storage-2 does not answer"),
+    ):
+        await leak.replace_all(folder, ours, keys.create_key(tmp_path / "root"), int, 30, print)
+    assert not (folder / leak.NOTES).exists() and not (await cluster.status()).paused
 
 
 async def test_notes_that_were_half_deleted_count_for_nothing(tmp_path, request):

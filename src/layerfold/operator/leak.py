@@ -82,6 +82,12 @@ async def replace_all(
     async def stop_rounds(cluster: Cluster) -> _Stopped:
         seen = await cluster.ledger.read(under(records.LIVE))
         rekey.check_root(tokens.public_hex(root), *_records(seen), new_root=False)
+        nodes, found = await membership.survey(cluster)
+        if silent := sorted(nodes.keys() - found.keys()):
+            raise LayerfoldError(
+                f"no key was replaced, because {', '.join(silent)} does not answer, and every node must take "
+                "the new authority. Start it or run `layerfold nodes retire`, and then run this again"
+            )
         await _reseal(cluster.ledger, seen, seal.create_if_absent(notes / seal.FILE_NAME))
         return _standing(seen, _authority(folder))
 
