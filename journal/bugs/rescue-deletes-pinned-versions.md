@@ -13,3 +13,5 @@
 **Cost.** The disks hold up to twice the retention's versions until then.
 
 **Tries and wrong guesses.** Waiting only until `resume` leaves the loss to an operator who has forgotten one pin. Lifting the retention altogether would fill the disks instead.
+
+**A leftover.** A rescue believed its disk that retention had let a version go, though the files were whole, and another rescue had found them and the version had been released. One of 400 seeds of `tests/simulation/test_long_recovery.py` showed it. The files now decide: `test_a_rescue_keeps_a_whole_version_that_its_own_disk_had_let_go`.

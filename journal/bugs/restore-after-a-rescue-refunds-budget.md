@@ -13,3 +13,5 @@
 **Cost.** A cluster that has jumped once needs `--spent` if it loses 1,000 rounds or more. A rescue by release 0.3.0 made no jump, so the changelog asks for a new backup.
 
 **Tries and wrong guesses.** Comparing the last version with the backup's date also finds a jump, but only if that date was right.
+
+**A leftover.** With privacy switched off, `resume` did not ask across a jump, though the lost rescue had raised the account. One of 400 seeds of `tests/simulation/test_long_recovery.py` showed it. It now asks whenever there is an account: `test_an_account_with_no_budget_is_not_carried_across_a_jump_unasked`.

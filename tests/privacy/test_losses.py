@@ -160,3 +160,9 @@ def test_the_epsilon_that_was_shown_gives_nothing_back(say):
     for spent in np.linspace(0.05, 1, 200):
         word = Word(9, float(say(accounting.epsilon_of(spent, 1e-7))), without_privacy=True)
         assert settle(loss_at(BASE, None, None), BASE, word, 10, None, None).rho >= spent
+
+
+def test_an_account_with_no_budget_is_not_carried_across_a_jump_unasked():
+    known = run([BUDGET, None, None])
+    with pytest.raises(LayerfoldError, match="--spent"):
+        settle(loss_at(known, None, None), known, Word(10**13, without_privacy=True), 10**14, None, None)

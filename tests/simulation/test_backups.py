@@ -8,6 +8,7 @@ from unittest import mock
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec import json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
@@ -213,6 +214,16 @@ async def test_a_rescue_keeps_the_versions_that_it_found_until_a_retention_is_se
     assert with_weights(world)[:2] == [1, 2]
     await operator.set_a_retention()
     assert with_weights(world) == [1, operator.round.base.version]
+
+
+@with_operator
+async def test_a_rescue_keeps_a_whole_version_that_its_own_disk_had_let_go(world, operator):
+    """Another rescue may have found it, and it may have been released since."""
+    await operator.train()
+    entry, entries = world.ledger.versions()[1], dict(world.ledger.entries)
+    key, gone = records.version_key(1), json.encode(replace(entry, has_weights=False))
+    await operator.rescue((world.ledger.revision, entries | {key: entries[key]._replace(value=gone)}))
+    assert 1 in with_weights(world)
 
 
 @with_operator

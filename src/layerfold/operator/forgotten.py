@@ -73,6 +73,7 @@ async def versions(
         )
 
     old = [e for e in listed.values() if e.ref.version <= last.version and e.ref.manifest in manifests]
+    old = [replace(entry, has_weights=True) for entry in old]  # What the disks hold decides.
     kept = await _as_kept(source, [*old, *map(entry_for, marked + unmarked)], manifests)
     if not (base := next((entry for entry in reversed(kept) if entry.has_weights), None)):
         raise LayerfoldError("the storage nodes hold no whole version, so restore a backup. Nothing changed")

@@ -134,13 +134,13 @@ def settle(
         # It may have been shown at any of these deltas, and means the most at the largest.
         said = accounting.rho_of(word.epsilon, max((each.delta for each in budgets), default=delta))
         rho = max(said * _ROUNDED_UP, before) + _dearest_round(known, budgets)
+    elif last is not None and (budgets or before) and numbering.may_have_jumped(loss.version, last):
+        raise LayerfoldError(
+            f"the numbers from {loss.version} to {last} may have jumped in another restore or rescue, "
+            "so they do not tell what the lost rounds cost: add --spent EPSILON, with the most that the "
+            "cluster can have spent"
+        )
     elif last is not None and _is_enough_to_count_rounds(loss, budget):
-        if numbering.may_have_jumped(loss.version, last):
-            raise LayerfoldError(
-                f"the numbers from {loss.version} to {last} may have jumped in another restore or rescue, "
-                "so they do not tell what the lost rounds cost: add --spent EPSILON, with the most that the "
-                "cluster can have spent"
-            )
         rho, in_doubt = _after_rounds(known, loss, last - loss.version + 1), _plain_rounds(loss, last)
     elif budgets:
         raise LayerfoldError(advice(loss, budget))
