@@ -9,4 +9,4 @@
   It now notes that it is a learner before it gives up its folder, and reports that even with no log. If the other empty nodes are then a minority, one of them votes with no command.
 - **Not taken.** Keeping the identity of a disk that looks sound: [the model](../start-up-rule.md) breaks that, since no disk shows that it is old. Letting any minority of empty nodes take a place, with no learner about: the model found a counter-example at once.
 - **Test.** `test_two_disks_lost_while_a_third_node_joins_anew_lose_no_round`, in `tests/storage/test_sound_nodes.py`.
-- **Cost.** That empty member replays the old lists of members, as it did after `declare-lost`.
+- **Cost.** That empty member replays the old lists of members, as it did after `declare-lost`. A disk put back from a copy of the very seconds in which it was a learner is taken for one that lost nothing.

@@ -7,7 +7,9 @@ import signal
 import subprocess
 
 import psutil
+import pytest
 
+from layerfold.errors import LayerfoldError
 from layerfold.protocol import records
 from layerfold.storage import connect, gateway, membership, messages
 from layerfold.storage.client.ledger import LedgerClient
@@ -154,6 +156,20 @@ async def test_five_nodes_restart_together_with_one_old_and_one_empty_disk(tmp_p
         for node in rig.nodes[:2]:
             node.wipe()
         await rig.start(*rig.nodes[:2])
+
+
+async def test_empty_nodes_are_told_to_do_without_a_dead_host_by_their_settings(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        for node in rig.nodes:
+            node.wipe()
+        for node in (left := rig.nodes[:2]):
+            node.start()
+        for node in left:
+            await node.says("waiting for s2")
+        async with connect([node.url for node in rig.nodes]) as cluster:
+            with pytest.raises(LayerfoldError, match="--forget HOST"):
+                await membership.declare_lost(cluster, ["s2"])
+        assert "a new cluster needs every node" in (await left[0].info()).detail
 
 
 async def test_lost_nodes_are_waited_for_until_an_operator_declares_them_lost(tmp_path):

@@ -102,6 +102,11 @@ async def declare_lost(cluster: Cluster, names: Collection[str]) -> None:
     if others := [name for name in names if name not in voters]:
         raise LayerfoldError(f"{others[0]} keeps no ledger, so nothing waits for it: replace or retire it")
     answering = found.keys() & voters.keys()
+    if (silent := voters.keys() - answering) and not any(info.formed for info in found.values()):
+        raise LayerfoldError(
+            f"every node that answers is empty, so start {', '.join(sorted(silent))}. To restore a backup "
+            "without a host that is gone, run `layerfold certs certs --forget HOST` and copy the folders"
+        )
     if len(answering) < messages.majority(len(voters)):
         raise LayerfoldError(
             f"only {len(answering)} of {len(voters)} nodes answer, and the ledger needs a majority: "

@@ -42,7 +42,8 @@ def decide(me: str, nodes: Collection[str], reports: Mapping[str, Report], lost:
     silent = sorted(name for name in nodes if name not in reports)
     if not any(report.formed for report in reports.values()):
         # Nothing is stored until every node has recorded that the cluster formed.
-        return Decision("wait", f"waiting for {_listed(silent)}") if silent else Decision("found")
+        awaited_words = f"a new cluster needs every node: waiting for {_listed(silent)}"
+        return Decision("wait", awaited_words) if silent else Decision("found")
     if awaited := [name for name in silent if name not in lost]:
         return Decision("wait", f"no ledger majority: waiting for {_listed(awaited)}")
     if may_go_back(len(nodes), reports.values()):
