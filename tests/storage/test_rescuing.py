@@ -128,6 +128,26 @@ async def test_a_rescue_that_the_power_cuts_short_begins_anew(tmp_path, monkeypa
         assert any(away.data.glob("etcd.lost-*/member/wal/*.wal"))
 
 
+async def test_a_rescue_begins_anew_from_a_node_that_joined_it_and_never_served(tmp_path, monkeypatch):
+    async with Rig(tmp_path, 3) as rig:
+        survivor, joined, away = rig.nodes
+        await rig.set({"x": b"1"})
+        await value_at(survivor, "x")
+        away.kill()
+        joined.wipe()
+        with monkeypatch.context() as slow:
+            slow.setattr(Member, "_serve", held := AsyncMock(side_effect=Unavailable("held")))
+            async with one_node_in_this_process(rig, joined):
+                await declared(rig, [joined, away], lambda _: held.called)
+        assert read_memory(joined.data).formed, "or the nodes would found a new cluster over the last log"
+        survivor.wipe()
+        away.wipe()
+        for node in rig.nodes:
+            node.start()
+        await declared(rig, [survivor, away], is_serving)
+        assert await rig.get("x") == b"1"
+
+
 @pytest.mark.parametrize("is_torn", [False, True])
 async def test_a_rescue_keeps_the_last_write_of_a_disk_that_lost_power(tmp_path, is_torn):
     """etcd notes that an entry is committed only along with the next."""

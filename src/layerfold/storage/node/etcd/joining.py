@@ -217,7 +217,9 @@ class Joining:
         if not memory.formed and not position:
             await self._set_folder_aside()
             self._data.remember(cluster=guide.cluster)
-        self._data.remember(follows=guide.follows, in_rescue=memory.in_rescue or is_rescue)
+        self._data.remember(follows=guide.follows)
+        if is_rescue:  # Its log may be the one from which the rescue begins anew.
+            self._data.remember(in_rescue=True, formed=True)
         # An empty log would replay old lists of members, in which a minority of today's may be a quorum.
         has_changed = reshaped or guide.follows or memory.in_rescue
         if not me or (has_changed and not position) or not await self._keeps_identity(members):
