@@ -1,5 +1,7 @@
 import asyncio
+import json
 import os
+import time
 from functools import partial
 
 import pytest
@@ -119,6 +121,8 @@ async def test_a_node_that_works_is_replaced_under_its_name_without_a_step_down(
         new.start()
         await new.says("not in the cluster")
 
+        began = time.time()
+
         async def lose_a_disk(storage):
             if len(storage.nodes) == 3 and new.url in storage.nodes.values():
                 victim.wipe()
@@ -127,6 +131,7 @@ async def test_a_node_that_works_is_replaced_under_its_name_without_a_step_down(
         command = lambda: membership.replace(rig.cluster, new.name, new.name, new.url, 120)  # noqa: E731
         lists = await run_killed_at_each_step(monkeypatch, rig, command, lose_a_disk)
         assert [len(storage.nodes) for storage in lists] == [3, 3, 4, 3]
+        assert min(json.loads(await rig.get(records.STARTS + new.name))) > began
         old.wipe()
         assert lists[-1].nodes == {node.name: node.url for node in rig.nodes}
         await rig.ready()

@@ -79,7 +79,8 @@ async def test_the_nodes_are_those_of_the_newest_list_and_not_of_the_settings():
         async def info(self, url):
             if url not in ("http://a", "http://d"):
                 raise Unavailable("no answer")
-            return Mock(NodeInfo, epoch=7, map=listed, ready=False, detail="", fault=None, date=None)
+            said = {"ready": False, "detail": "", "fault": None, "date": None, "elsewhere": {}}
+            return Mock(NodeInfo, epoch=7, map=listed, **said)
 
     found = await health(Settings())
     assert [node.url for node in found] == ["http://a", "http://b", "http://d"]

@@ -270,7 +270,8 @@ class _Change:
             if not roles.is_listed(member.name, new.voters):
                 await admin.remove(member)
         gone = {name: url for name, url in old.everyone.items() if url not in new.everyone.values()}
-        await ledger.write(transactions.reshape(revision, new, gone or retired))
+        added = new.everyone.keys() - old.everyone.keys()
+        await ledger.write(transactions.reshape(revision, new, gone or retired, added))
         return False
 
     async def _require_caught_up(

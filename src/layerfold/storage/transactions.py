@@ -391,6 +391,10 @@ def backed_up(finished: LastBackup) -> Transaction:
     return Transaction("backup", {}, {records.BACKUP: encode(finished)})
 
 
-def reshape(storage_revision: int, storage: records.StorageMap, retired: dict[str, str]) -> Transaction:
+def reshape(
+    storage_revision: int, storage: records.StorageMap, retired: dict[str, str], added: Iterable[str] = ()
+) -> Transaction:
+    """The starts of an earlier node are not held against one that is `added` under its name."""
     puts = {records.STORAGE: encode(storage), records.RESHAPED: encode(retired)}
-    return Transaction("nodes", {records.STORAGE: storage_revision}, puts)
+    starts = [records.STARTS + name for name in added]
+    return Transaction("nodes", {records.STORAGE: storage_revision}, puts, starts)
