@@ -44,6 +44,7 @@ class Case(NamedTuple):
     writer_mbit: int = 1000
     sites: bool = True
     fault: str = ""
+    beat_bytes: int = 0
     commit_limit_s: float = 4.0
     ledger_limit_s: float = 2.0
     """For the slowest 1%."""
@@ -57,6 +58,7 @@ CASES = {
     "narrow": Case(writers=1, blob_mb=4, blobs_at_once=12, every_s=0, writer_mbit=200, commit_limit_s=10),
     "thin": Case(writers=2, blob_mb=5, every_s=0, storage_mbit=15, sites=False, commit_limit_s=5),
     "full": FULL._replace(sites=False),
+    "crowd": FULL._replace(sites=False, writers=32, blob_mb=2, storage_mbit=25, beat_bytes=1500),
     "full-sites": FULL,
     "one-slow": FULL._replace(sites=False, fault="one-slow"),
     "one-down": FULL._replace(sites=False, fault="one-down"),
@@ -75,8 +77,9 @@ async def write(urls: list[str], identity: Identity, case: Case, me: int, end: f
             await asyncio.sleep(0.1)
 
     async def beat():
+        written = Transaction("", {}, {f"beat/{me}": b"x" * case.beat_bytes})
         while time.time() < end:
-            await timed("ledger", lambda: cluster.ledger.write(Transaction("", {}, {f"beat/{me}": b""})))
+            await timed("ledger", lambda: cluster.ledger.write(written))
             await asyncio.sleep(0.5)
 
     async def commit(name, data):

@@ -75,6 +75,28 @@ With [pieces](coded-storage.md), the pacer and confirmed reads, it was run again
 So the ledger as a whole went on answering, but **single members are still starved**, and their nodes are not ready meanwhile. We guessed that the floor was the cause, since 32 connections at 250 kB/s are more than such a link carries.
 A tenth of it did not end the spells, and was not kept.
 
+## Windows from the receiver
+
+One more run at 25 Mbit/s had spells of 9 to 23 s, but left no processor idle. `python -m benchmarks.links crowd --seconds 50` is lighter: 32 writers, each with three blobs under way and two ledger writes a second.
+There a fifth or more of a link's packets are dropped, and **the pacer does nothing**. Its floor is eight times a connection's share, and it waits for a megabyte, which takes half a minute. So the lower floor alone could not have helped.
+
+Each figure is one run of 50 or 60 s, on three cores that other work shared (0 to 17% idle), with a warm-up of 15 s and without the last reads. Two more runs did not end within 250 s: one of the third row, and one in which the node read at three quarters of its link's rate.
+
+| | Stored, MB/s | Ledger p99, s | Longest spell of a member, s |
+|---|---|---|---|
+| As it is | 0.7, 0.8 | 101, 50 | 57, 62 |
+| The pacer acts at once, down to 8 kB/s | 1.4 | 4.4 | 0 |
+| The node shares out TCP windows once its member has gone unanswered | 0.9, 0.9, 1.7 | 85, 65, 99 | 69, 57, 75 |
+| The same whenever eight writers get under 250 kB/s each | 4.4, 5.8, 4.7, 5.1 | 27, 7.3, 16, 21 | 26, 36, 29, 17 |
+| That, and their receive buffers too (`experiments/shared_windows.patch`) | 5.6, 5.9 | 5.4, 4.5 | 12, and one that had not ended |
+| Every window and buffer fixed at 4 kB, as a bound | 5.6 | 2.4 | 0 |
+
+The eager pacer saves the ledger, and stores a quarter of what the link can. It stored 2.8 bytes for a byte, so nodes were passed over. Waiting for the first silence is too late, since retries then keep the link full.
+A connection that is opened on a full link takes the queue for its least round trip, so from the third run of that row the least is kept for each host.
+
+**None was kept.** The last but one is the way to go on, but it misses the limit of 2 s, and has an untried cost: `SO_RCVBUF` ends the kernel's tuning of that connection for good, unless `SO_BUF_LOCK` undoes it.
+It must also leave loopback and jumbo frames alone, and not mistake many small writes between sites for a full link. `tests/known_issues/test_storage.py` shows the pacer's blindness.
+
 ## Giving up too soon
 
 An aggregator retires when a commit has been failing for `give_up_s`. One early failure started that clock. A later try could then

@@ -10,6 +10,10 @@
 
 No order of single steps does better. The machines that survive exceed those lost by two at most. With seven storage nodes or more, some step has three storage voters, which may all be lost. So such a cluster must first shrink to six.
 
+A second look found no way round that. Call the voters that survive, less those lost, the *slack*. Rounds need 1, and writes 0. An odd number of storage nodes starts at 1, and the first machine to vote may be among the lost, so the first step has 0. From five nodes up, the step with two storage voters has 0 at best.
+Only 2 or 4 storage nodes and four machines never fall below 1, so every cluster has a way with no stop: go to four nodes first. The command does not insist on it, since five nodes would then outlast one loss in place of two for the whole move.
+Learners change nothing, since they too are promoted one at a time. Several members on each host would add slack, but the first extra vote costs the same step. What is left is to copy the stopped ledger to a new etcd cluster, which is a second rescue, and was not built.
+
 **Test.** `tests/storage/test_changes.py` tries every largest minority at every step, for 1 to 15 storage nodes. `test_no_other_order_of_steps_makes_a_move_safer` searches every order of adding and removing one voter, backward steps included. The command refuses exactly the moves that have no safe order, and its own order has the fewest steps at which an allowed loss stops rounds. That is none for four nodes and four machines, one for three or six nodes, and two for five.
 
 **Cost.** Most moves now take several commands, and a large cluster runs on six storage nodes meanwhile. At a few steps two minorities are half of the voters, and rounds wait for `declare-lost`.

@@ -145,3 +145,10 @@ def test_an_unsafe_move_that_an_older_release_began_can_be_finished():
 
 def test_a_node_whose_settings_list_the_one_that_it_replaced_keeps_its_url_when_it_leaves():
     assert roles.with_leaving({"a": NEW, "a.leaving": "http://old:1"}, "a") == {"a.leaving": NEW}
+
+
+@pytest.mark.parametrize("count", [2, 4])
+def test_the_moves_that_the_manual_says_have_no_stop_have_none(count):
+    target = named("l", 4)
+    way = walk(StorageMap(named("s", count)), partial(roles.toward, machines=target))
+    assert not any(risks(step, target) for step in way)
