@@ -307,3 +307,15 @@ def test_a_push_too_faint_to_name_costs_the_others_little(push, swing):
     crowd = Crowd()
     gains = [crowd.play(1, push, adds=sign * swing * ASIDE) for sign in (1, -1) * 30]
     assert gains[-1] > 0.98 * Crowd().play(60)
+
+
+@pytest.mark.parametrize(("rate", "makers", "then"), [(0.3, "abcde", 3e-5), (0.3, "ab", 0.3)])
+def test_norms_sent_at_another_recipe_rate_count_against_nobody(rate, makers, then):
+    def policy(state, rate):
+        return Policy(state, LAYOUT, RoundSettings(quorum=2, recipe=RecipeSettings(rate=rate)))
+
+    state = initial_state(LAYOUT)
+    for norm, names in (3e-5, "abcde"), (rate, makers):
+        receipts = [Receipt(1, name, "", "", 1, ANY, (CountedLayer(1, norm, 256, 0.0, 0),)) for name in names]
+        state = policy(state, norm).advance(receipts, {})
+    assert policy(state, then).concerns() == [] and policy(state, then).weight("a", ANY, 1, 1) == 256

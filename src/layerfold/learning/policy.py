@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from layerfold.learning import rates, steering, votes, weighting
 from layerfold.learning.cohort import Cohort, Reals
@@ -32,7 +33,8 @@ class Policy:
     """Build one for each round. The calls made for each phone only look things up."""
 
     def __init__(self, state: LearningState, layout: Layout, settings: RoundSettings) -> None:
-        self._state = state
+        makers = votes.at_rate(state.makers, state.last_phone_rate, settings.recipe.rate)
+        self._state = state = replace(state, makers=makers)
         self._layers = layout.layers
         self._blocks = [index for index, layer in enumerate(layout.layers) if layer.kind == "block"]
         self._quorum = settings.quorum
@@ -118,7 +120,7 @@ class Policy:
     def _observe(self, cohort: Cohort, pushes: Pushes) -> tuple[dict[str, votes.Maker], list[float]]:
         """The makers and the usual norms, with this round added."""
         state = self._state
-        known = votes.without_stale_norms(state.makers, state.coverage, self._lag)
+        known = votes.without_stale_norms(state.makers, state.coverage)
         seen = votes.observe(known, cohort, pushes, state.rounds + 1)
         return seen, votes.usual_norms(state.median_norms, known, seen, self._phone_rate, self._quorum)
 
@@ -242,6 +244,7 @@ class Policy:
             rounds=state.rounds + 1,
             median_norms=usual,
             phone_rate=votes.followed_rate(state.phone_rate, self._phone_rate),
+            last_phone_rate=self._phone_rate,
             median_examples=votes.usual_examples(state.median_examples, seen),
             controllers=dict(sorted(controllers.items())),
             coverage=coverage,

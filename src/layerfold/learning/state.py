@@ -19,6 +19,8 @@ class LearningState(Struct, frozen=True, kw_only=True):
     """By layer: the median of the makers' medians, roughly. 0 until several phones have trained the layer."""
     phone_rate: float = 0.0
     """The `recipe.rate` that those stand for. It rises no faster than they can. 0 up to release 0.3.0."""
+    last_phone_rate: float = 0.0
+    """The last round's `recipe.rate`. 0 up to release 0.3.0."""
     median_examples: float = 0.0
     controllers: dict[str, steering.Controller] = {}
     coverage: dict[str, weighting.Coverage] = {}

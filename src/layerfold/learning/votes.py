@@ -223,14 +223,17 @@ def shown_norms(makers: Mapping[str, Maker], usual: Sequence[float]) -> dict[str
     return {name: tuple(map(_rough, shown(maker))) for name, maker in makers.items()}
 
 
-def without_stale_norms(
-    makers: Mapping[str, Maker], coverage: Mapping[str, Coverage], lag: float
-) -> dict[str, Maker]:
-    """A maker has no say on a layer that its phones last trained long ago, or at a far higher rate."""
+def without_stale_norms(makers: Mapping[str, Maker], coverage: Mapping[str, Coverage]) -> dict[str, Maker]:
+    """A maker has no say on a layer that its phones have long stopped training."""
     recent = {name: np.sum(each.trainers, axis=0) > FORGOTTEN_PHONES for name, each in coverage.items()}
-    return {
-        name: _with_norms(maker, recent.get(name, True) & (FAR * lag > 1)) for name, maker in makers.items()
-    }
+    return {name: _with_norms(maker, recent.get(name, True)) for name, maker in makers.items()}
+
+
+def at_rate(makers: dict[str, Maker], last: float, asked: float) -> dict[str, Maker]:
+    """Norms that were sent at a far other `recipe.rate` say nothing of a maker."""
+    if not last or last / FAR <= asked <= last * FAR:
+        return makers
+    return {name: _with_norms(maker, False) for name, maker in makers.items()}
 
 
 def usual_examples(old: float, makers: Mapping[str, Maker]) -> float:
