@@ -18,7 +18,7 @@ That code was mended four times, and one pair of mends [let a rescue go unmarked
 | A node serves once all but one have a vote, and clears `in_rescue`. | A quorum is no minority of the nodes. |
 
 A log that is `in_rescue` may be from a time when one voter was a quorum, so it counts as empty in every ordinary start. A rescue that is cut short therefore begins anew, on a new word, and there is no state to resume.
-If the old history's disks come back first, and are half of the logs, they start as usual and nothing is lost.
+If the old history's disks come back first, and are half of the logs, they start as usual and [nothing is lost](bugs/an-abandoned-rescue-took-the-ledger.md).
 
 With exactly half of the logs nothing has been lost, so there is no rescue. One empty node then still votes under its old identity.
 
@@ -40,4 +40,4 @@ So `wal.commit_all` appends one record of etcd's own kind first. It must cut a t
 ## The cost
 
 A second surviving disk gives up its log, and copies the first's. If the first has a damaged record it steps back before that. A node whose disk cannot be written now counts as not started, so two of those among five hold a rescue up.
-Only etcd 3.4.23 was at hand to test with.
+A model testing it and the suite found five bugs within an hour, which are in `bugs/`. Only etcd 3.4.23 was at hand to test with.

@@ -14,11 +14,11 @@ from layerfold.protocol import records
 from layerfold.storage import membership
 from layerfold.storage.messages import Position, Report, majority
 from layerfold.storage.node.datadir import read_memory
-from layerfold.storage.node.etcd import startup, wal
+from layerfold.storage.node.etcd import joining, startup, wal
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.etcd.history import is_lost
 from layerfold.storage.node.etcd.member import Member
-from tests.storage.rig import Rig, until
+from tests.storage.rig import Node, Rig, until
 from tests.storage.test_sound_nodes import one_node_in_this_process
 from tests.storage.test_startup import overwrite, value_at
 
@@ -148,6 +148,83 @@ async def test_a_rescue_begins_anew_from_a_node_that_joined_it_and_never_served(
         assert await rig.get("x") == b"1"
 
 
+async def test_a_rescue_that_never_served_gives_way_to_disks_that_were_found(tmp_path, monkeypatch):
+    """Its one member runs on, out of the others' reach."""
+    async with Rig(tmp_path, 3) as rig:
+        survivor, *found = rig.nodes
+        await rig.set({"x": b"1"})
+        put_back = [node.copy_disk() for node in found]
+        for node in found:
+            node.wipe()
+        with monkeypatch.context() as slow:
+            slow.setattr(joining.Joining, "_join_anew", held := AsyncMock(side_effect=Unavailable("held")))
+            async with one_node_in_this_process(rig, found[0]):
+                await declared(rig, found, lambda _: held.called)
+        survivor.signal(signal.SIGSTOP)
+        for restore, node in zip(put_back, found, strict=True):
+            node.data.mkdir(exist_ok=True)
+            restore()
+            node.start()
+
+        async def go_on():
+            await membership.declare_lost(rig.cluster, [survivor.name])
+            return all([await node.is_ready() for node in found])
+
+        await until(go_on)
+        await rig.set({"x": b"2"})
+        survivor.signal(signal.SIGCONT)
+        await rig.ready()
+        await until(lambda: not read_memory(survivor.data).in_rescue)
+        assert (await value_at(survivor, "x"), await rig.get(records.RESCUE)) == (b"2", None)
+
+
+async def test_a_node_that_missed_two_additions_hears_of_them_from_their_calls(tmp_path):
+    """Two disks of five are lost, and their settings list three nodes."""
+    async with Rig(tmp_path, 3) as rig:
+        lagging, *emptied = old = list(rig.nodes)
+        lagging.kill()
+        for name in ("s3", "s4"):
+            rig.nodes.append(new := Node(rig, name))
+            new.start()
+            await new.says("not in the cluster")
+            await membership.add(rig.cluster, new.name, new.url)
+        await rig.set({"x": b"1"})
+        everyone, rig.nodes = rig.nodes, old
+        try:
+            for node in emptied:
+                node.wipe()
+            for node in old:
+                node.start()
+        finally:
+            rig.nodes = everyone
+        await rig.ready()
+        assert (await rig.get("x"), await rig.get(records.RESCUE)) == (b"1", None)
+
+
+async def test_a_member_that_ran_on_through_a_second_rescue_joins_it(tmp_path):
+    """The second goes on from the disk that missed the first."""
+    async with Rig(tmp_path, 3) as rig:
+        first, ran_on, second = rig.nodes
+        second.kill()
+        ran_on.wipe()
+        ran_on.start()
+        await declared(rig, [ran_on, second], is_serving)
+        ran_on.signal(signal.SIGSTOP)
+        first.wipe()
+        first.start()
+        second.start()
+        await until(second.info)
+
+        async def serves():
+            await membership.declare_lost(rig.cluster, [first.name, ran_on.name])
+            return await first.is_ready()
+
+        await until(serves)
+        ran_on.signal(signal.SIGCONT)
+        await until(lambda: read_memory(ran_on.data).follows == read_memory(second.data).follows, 50)
+        await rig.ready()
+
+
 @pytest.mark.parametrize("is_torn", [False, True])
 async def test_a_rescue_keeps_the_last_write_of_a_disk_that_lost_power(tmp_path, is_torn):
     """etcd notes that an entry is committed only along with the next."""
@@ -172,23 +249,30 @@ async def test_a_rescue_keeps_the_last_write_of_a_disk_that_lost_power(tmp_path,
         assert [await value_at(node, "last") for node in rig.nodes] == [b"write"] * 3
 
 
-async def test_a_rescue_goes_on_from_the_second_log_if_the_best_is_damaged(tmp_path):
+@pytest.mark.parametrize("part", ["database", "log"])
+async def test_a_rescue_goes_on_from_the_second_log_if_the_best_is_damaged(tmp_path, part):
     async with Rig(tmp_path, 5) as rig:
         second, best, *lost = rig.nodes
         await rig.set({"kept": b"a value to keep"})
         await until(lambda: b"a value to keep" in (best.data / "etcd/member/snap/db").read_bytes())
         await value_at(second, "kept")
         second.kill()
-        await rig.set({"later": b"1"})
-        await value_at(best, "later")
+        await rig.set({"later": b"z" * 2000})
+        await rig.set({"latest": b"write"})
+        database = best.data / "etcd/member/snap/db"
+        await until(lambda: b"latest" in database.read_bytes())
         best.kill()
-        overwrite(best.data / "etcd/member/snap/db", b"a value to keep", b"a value to kelp")
+        if part == "database":
+            overwrite(database, b"a value to keep", b"a value to kelp")
+        else:  # It looks torn, but the database has applied what follows.
+            overwrite(next(best.data.glob("etcd/member/wal/*.wal")), b"z" * 2000, bytes(2000))
         for node in lost:
             node.wipe()
         for node in rig.nodes:
             node.start()
         await declared(rig, lost, is_serving)
         assert (await rig.get("kept"), await rig.get("later")) == (b"a value to keep", None)
+        await rig.ready()
 
 
 def test_only_a_rescue_starts_fewer_than_half_of_the_logs():

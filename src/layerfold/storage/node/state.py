@@ -1,5 +1,6 @@
 """What a node knows about itself. Its loops write this, and its HTTP threads read it."""
 
+import contextlib
 import logging
 import math
 import secrets
@@ -11,20 +12,21 @@ from collections.abc import Callable, Collection, Iterable
 from msgspec.structs import replace
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
 
-from layerfold.errors import Unavailable
+from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import names, records
 from layerfold.protocol.operator import Fault
 from layerfold.storage import messages
 from layerfold.storage.coding import pieces
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.disk import RESERVE_BYTES, Disk
-from layerfold.storage.settings import StorageSettings
+from layerfold.storage.settings import StorageSettings, checked_url
 from layerfold.support import logs, tls
 
 log = logging.getLogger(__name__)
 
 DISK_FAILURE_SHOWN_S = 10.0
 CALLER_SHOWN_S = 15.0
+REMEMBERED_CALLERS = 64
 HUNG_S = 20.0
 REMEMBERED_WRITES = 50_000
 
@@ -157,9 +159,17 @@ class NodeState:
             self.data.remember(cluster=cluster)
 
     def called_by(self, name: str, url: str) -> None:
-        """A node whose address has changed keeps calling the others, and nobody else can know where it is."""
-        if self.map.everyone.get(name, url) != url:
-            self._elsewhere = self._elsewhere | {name: (url, time.monotonic() + CALLER_SHOWN_S)}
+        """A node that is new or has moved keeps calling the others, who may not know where it is."""
+        if name and self.map.everyone.get(name) != url:
+            with contextlib.suppress(LayerfoldError):
+                heard = {name: (checked_url(url), time.monotonic() + CALLER_SHOWN_S)}
+                others = [one for one in self._elsewhere.items() if one[0] != name]
+                self._elsewhere = dict(others[-REMEMBERED_CALLERS:]) | heard
+
+    @property
+    def unlisted_callers(self) -> dict[str, str]:
+        """Of late, and under a name or a URL that its list lacks."""
+        return {name: url for name, (url, end_s) in self._elsewhere.items() if time.monotonic() < end_s}
 
     def say(self, part: str, obstacle: str) -> None:
         """Record what keeps this part from being ready: "" if nothing does."""
@@ -265,7 +275,7 @@ class NodeState:
         return "empty" if is_empty else None
 
     def info(self) -> messages.NodeInfo:
-        settings, memory, now_s = self.settings, self.data.memory, time.monotonic()
+        settings, memory = self.settings, self.data.memory
         mending = f"{messages.MENDING} {self.mending_blobs} blobs" if self.mending_blobs else ""
         others = (words for part, words in self._obstacles.items() if part != "blobs")
         # A disk that takes nothing is why a refill does not end.
@@ -281,7 +291,7 @@ class NodeState:
             peer_url=settings.etcd_peer_url,
             nodes=self.map.nodes,
             ledger_nodes=self.map.ledger_nodes,
-            elsewhere={name: url for name, (url, end_s) in self._elsewhere.items() if now_s < end_s},
+            elsewhere={name: url for name, url in self.unlisted_callers.items() if name in self.map.everyone},
             is_ledger_machine=settings.name in settings.ledger_nodes,
             epoch=self.epoch,
             rescued=self.rescued,

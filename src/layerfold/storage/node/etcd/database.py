@@ -17,6 +17,7 @@ _META = struct.Struct("=8xI4xQ16xQQQ")
 _BRANCH, _LEAF = 1, 2
 _ELEMENTS = {_BRANCH: struct.Struct("=IIQ"), _LEAF: struct.Struct("=IIII")}
 _BUCKET = struct.Struct("=Q8x")
+_APPLIED = b"consistent_index"
 
 
 class _Damage(Exception):
@@ -25,14 +26,20 @@ class _Damage(Exception):
 
 def is_damaged(path: Path) -> bool:
     """False if there is none yet. `OSError` if it cannot be read."""
+    return applied_entry(path) is None
+
+
+def applied_entry(path: Path) -> int | None:
+    """The last entry of the log that it holds. None if it is damaged."""
     if not path.exists() or not (size_bytes := path.stat().st_size):
-        return False
+        return 0
+    wanted = {_APPLIED: b""}
     with path.open("rb") as file:
         try:
-            _walk(lambda count, offset: os.pread(file.fileno(), count, offset), size_bytes)
+            _walk(lambda count, offset: os.pread(file.fileno(), count, offset), size_bytes, wanted)
         except (_Damage, struct.error):
-            return True
-    return False
+            return None
+    return int.from_bytes(wanted[_APPLIED], "big")
 
 
 def _require(condition: object) -> None:
@@ -40,7 +47,8 @@ def _require(condition: object) -> None:
         raise _Damage
 
 
-def _walk(read: Callable[[int, int], bytes], size_bytes: int) -> None:
+def _walk(read: Callable[[int, int], bytes], size_bytes: int, wanted: dict[bytes, bytes]) -> None:
+    """Fills in the values of the keys in `wanted`."""
     first = _meta(read(_META.size, _PAGE.size))
     second = _meta(read(_META.size, _PAGE.size + (first[1] if first else mmap.PAGESIZE)))
     _require(first or second)
@@ -52,7 +60,7 @@ def _walk(read: Callable[[int, int], bytes], size_bytes: int) -> None:
         _require(own_number == number and number + further < pages)
         _require(taken.isdisjoint(span := range(number, number + further + 1)))
         taken.update(span)
-        waiting += _children(memoryview(read(len(span) * page_bytes, number * page_bytes)))
+        waiting += _children(memoryview(read(len(span) * page_bytes, number * page_bytes)), wanted)
 
 
 def _meta(data: bytes) -> tuple[int, int, int, int] | None:
@@ -62,7 +70,7 @@ def _meta(data: bytes) -> tuple[int, int, int, int] | None:
     return (transaction, page_bytes, root, pages) if fnv == checksum else None
 
 
-def _children(page: memoryview) -> Iterator[int]:
+def _children(page: memoryview, wanted: dict[bytes, bytes]) -> Iterator[int]:
     """A page's keys are in order, and they and their values follow its elements with no gap."""
     _, kind, count, _ = _PAGE.unpack_from(page)
     _require(kind in _ELEMENTS)
@@ -79,6 +87,8 @@ def _children(page: memoryview) -> Iterator[int]:
         value_at, end = end + key_bytes, end + key_bytes + value_bytes
         _require(end <= len(page) and last_key < (key := bytes(page[offset + position : value_at])))
         last_key = key
+        if key in wanted and kind == _LEAF:
+            wanted[key] = bytes(page[value_at:end])
         if is_bucket:  # A small one has its page inside the value.
             (root,) = _BUCKET.unpack_from(page, value_at)
-            yield from [root] if root else _children(page[value_at + _BUCKET.size : end])
+            yield from [root] if root else _children(page[value_at + _BUCKET.size : end], wanted)

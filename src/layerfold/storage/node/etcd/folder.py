@@ -70,6 +70,12 @@ def has_damaged_database(data: DataDir) -> bool:
     return database.is_damaged(data.etcd / "member/snap/db")
 
 
+def can_stand_alone(data: DataDir) -> bool:
+    """Whether the database is sound, and the log holds all that it has applied. Either may be copied."""
+    applied, position = database.applied_entry(data.etcd / "member/snap/db"), wal.whole_position(data.etcd)
+    return applied is not None and position is not None and applied <= position.entry
+
+
 def last_change_ns(data: DataDir) -> int:
     """Of the database, or of one that is arriving."""
     return max((path.stat().st_mtime_ns for path in data.etcd.glob("member/snap/*")), default=0)

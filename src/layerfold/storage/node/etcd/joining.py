@@ -39,6 +39,10 @@ GLANCE_S = 1.0
 Survey = Mapping[str, NodeInfo]
 
 
+class DamagedFolder(Exception):
+    pass
+
+
 class Launch(NamedTuple):
     peer_urls: Mapping[str, str]
     founding_token: str | None = None
@@ -55,6 +59,11 @@ async def survey(state: NodeState, peers: Peers) -> Survey:
     if asked and not answers and state.map.ledger_nodes:  # All may have been replaced while it was down.
         asked |= {name: url for name, url in state.map.nodes.items() if name != state.settings.name}
         answers = await peers.survey(asked, strangers=True)
+    if memory.formed and not any(info.serving for info in answers.values()):
+        # Nodes that were added while it was down may be the only ones that know of themselves.
+        for info in (await peers.survey(state.unlisted_callers, strangers=True)).values():
+            if info.formed and info.cluster == memory.cluster:
+                state.learn_nodes(info.map, info.newness)
     by_url = {url: answers.get(name) for name, url in asked.items()}
     # A new node has an id once `nodes add` has invited it.
     is_known = memory.formed or any(i.formed and i.cluster == memory.cluster for i in answers.values())
@@ -71,11 +80,11 @@ async def survey(state: NodeState, peers: Peers) -> Survey:
 
 
 def _histories(others: Survey) -> dict[str, history.History]:
-    """Of those that run, or have a log. No log is given up for a rescue that was cut short."""
+    """Of those that run or have a log, but for a rescue that has yet to serve."""
     return {
         name: info.follows
         for name, info in others.items()
-        if info.running or (info.report and info.report.position and not info.in_rescue)
+        if (info.running or (info.report and info.report.position)) and not info.in_rescue
     }
 
 
@@ -151,9 +160,10 @@ class Joining:
     async def _leave_a_lost_history(self, others: Survey) -> None:
         if not (self._log.position or self._log.unreadable):
             return
-        if history.is_lost(
-            self._data.memory.follows, _histories(others).values(), len(self._state.map.voters)
-        ):
+        histories = list(_histories(others).values())
+        if self._decision(others).action == "join":
+            histories += [info.follows for info in others.values() if info.running and info.in_rescue]
+        if history.is_lost(self._data.memory.follows, histories, len(self._state.map.voters)):
             await self._set_folder_aside()
             # Under its usual name it would be put back if the next start failed. `remember` syncs this.
             await asyncio.to_thread(
@@ -183,6 +193,8 @@ class Joining:
         is_rescue = all(info.in_rescue for info in running)
         # etcd may not list this node, or may list a learner.
         if not formed or (len(running) < majority(size - 1) and not is_rescue):
+            return None
+        if is_rescue and (self._own_position or self._log.unreadable):  # It has not been given up.
             return None
         guide = random.choice([info for info in formed if info.serving] or formed)
         admin = EtcdAdmin(self._peers, guide.ledger_url)
@@ -328,6 +340,8 @@ class Joining:
         self._say("starting")
         others = await survey(self._state, self._peers)
         if await self._decide(others) == "rescue":
+            if not await asyncio.to_thread(folder.can_stand_alone, self._data):
+                raise DamagedFolder("its log or its database is damaged")
             self._data.remember(in_rescue=True)
             await asyncio.to_thread(wal.commit_all, self._data.etcd)
             return Launch({self._name: self._peer_url}, begins_rescue=True)
@@ -371,17 +385,23 @@ class Joining:
         if members:
             raise Unavailable(f"waiting for {', '.join(info.name for info in members)} to restart etcd")
 
+    def _decision(self, others: Survey) -> startup.Decision:
+        reports = {name: info.report for name, info in others.items() if info.report}
+        reports[self._name] = self._report("waiting")
+        return startup.decide(self._name, self._state.map.voters, reports, self._state.lost)
+
     async def _decide(self, others: Survey) -> str:
         self._require_one_history(others)
-        reports = {name: info.report for name, info in others.items() if info.report}
-        state = self._state
-        decision = startup.decide(
-            self._name, state.map.voters, reports | {self._name: self._report("waiting")}, state.lost
-        )
+        decision = self._decision(others)
         if decision.action == "stop others":
             await self._stop([info for info in others.values() if info.running])
         if decision.reason:
             raise Unavailable(decision.reason)
+        own = self._data.memory.follows
+        for name, info in others.items() if self._own_position else ():
+            # Its etcd would tell this member that it was removed.
+            if info.in_rescue and (info.starting or (info.running and info.follows != own)):
+                raise Unavailable(f"waiting for {name} to give up its rescue")
         return decision.action
 
     async def _found(self, others: Survey) -> Launch:

@@ -22,6 +22,7 @@ from layerfold.storage.node.etcd import certificates, child, folder, space, star
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, is_frozen
 from layerfold.storage.node.etcd.inspection import Inspection
 from layerfold.storage.node.etcd.joining import (
+    DamagedFolder,
     Joining,
     Launch,
     Log,
@@ -163,6 +164,9 @@ class Member:
                 return await joining.attempt(found._replace(is_trusted=is_trusted, is_broken=is_broken))
             except Unavailable as error:
                 self._state.say("member", f"{error}{self._last_failure}")
+            except DamagedFolder as error:
+                self._bad_starts["folder"] += FAULTS_OF_A_BROKEN_FOLDER
+                self._last_failure, began_s = f" ({error})", time.monotonic()
             if joining.is_outdated or found.unreadable:
                 found = await self._read_log()
             await asyncio.sleep(POLL_S * random.uniform(0.5, 1.5))
@@ -281,6 +285,8 @@ class Member:
     async def _join(self, others: Survey, patience: _Patience) -> _Stop | None:
         """Raise `Unavailable` until the member has a vote and can read the ledger."""
         state, voters = self._state, self._state.map.voters
+        if self._data.memory.in_rescue and self._is_needless(others):
+            return _Stop("enough disks have come back, so there is no rescue")
         if self._founding_failed(others):
             return _Stop("another founder restarted", same_life=True)
         running = [
@@ -304,13 +310,20 @@ class Member:
                 await admin.promote(me)
         await self._own.ping()  # A learner fails this. The guide's list may be old, and proves nothing.
         self._data.remember(learner=False)
-        state.amend_report(learner=False)
+        state.amend_report(learner=False, is_spared=False)
         if self._unmarked and (stop := await self._mark_rescue(others)):
             return stop
         if self._data.memory.in_rescue:
             await self._require_rescuers()
         self._has_joined = True
         return None
+
+    def _is_needless(self, others: Survey) -> bool:
+        own = self._data.memory.follows
+        left = [
+            one.report for one in others.values() if one.report and (self._unmarked or one.follows != own)
+        ]
+        return not startup.may_go_back(len(self._state.map.voters), left)
 
     async def _mark_rescue(self, others: Survey) -> _Stop | None:
         """The others then give up their logs."""
@@ -374,7 +387,10 @@ class Member:
         if await who_answers(state, self._peers, found) not in (state.life, ""):
             return _Stop(twin_words(state))
         for witness in found.values():
-            if self._data.memory.follows < witness.follows and not witness.in_rescue:
+            # One that has no quorum may still say that it serves.
+            if witness.follows - self._data.memory.follows and not (
+                witness.in_rescue or await self._has_quorum()
+            ):
                 return _Stop("the others have rescued the ledger without it")
             if state.serving and witness.serving and not await self._inspection.agrees_on_live_keys(witness):
                 state.is_doubted = True
@@ -405,12 +421,16 @@ class Member:
         closed = await asyncio.gather(*(is_closed(info.peer_url) for info in serving))
         return [info.name for info in itertools.compress(serving, closed)]
 
+    async def _has_quorum(self) -> bool:
+        try:
+            await self._own.ping()
+        except Unavailable:
+            return False
+        return True
+
     async def _is_only_waiting(self, others: Survey) -> bool:
         if self._data.memory.in_rescue:  # If it has lost its quorum, it must begin anew.
-            with contextlib.suppress(Unavailable):
-                await self._own.ping()
-                return True
-            return False
+            return await self._has_quorum()
         if sum(info.serving for info in others.values()) >= majority(len(self._state.map.voters)):
             return False
         return not await is_frozen(self._peers, self._settings.etcd_peer_url)

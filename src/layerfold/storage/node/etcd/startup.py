@@ -33,7 +33,7 @@ NO_LEDGER = "no node has a readable ledger: restore a disk, or a backup into new
 
 
 class Decision(NamedTuple):
-    action: Literal["found", "start", "wait", "stop others", "rescue"]
+    action: Literal["found", "start", "wait", "stop others", "rescue", "join"]
     reason: str = ""
 
 
@@ -94,8 +94,6 @@ def _rescue(
     me: str, nodes: Collection[str], reports: Mapping[str, Report], lost: Collection[str]
 ) -> Decision:
     active = {name: one for name, one in reports.items() if one.phase != "waiting" and name != me}
-    if rescuers := sorted(name for name, one in active.items() if one.in_rescue):
-        return Decision("wait", f"waiting to join the rescue beside {_listed(rescuers)}")
     logs = {name: one.position for name, one in reports.items() if one.position and not one.learner}
     if not (logs or active):
         return Decision("wait", NO_LEDGER)
@@ -104,6 +102,8 @@ def _rescue(
             name for name, one in reports.items() if _has_log(one) and not (one.learner or one.in_rescue)
         }
         return _too_few(set(nodes) - whole)
+    if rescuers := sorted(name for name, one in active.items() if one.in_rescue):
+        return Decision("join", f"waiting to join the rescue beside {_listed(rescuers)}")
     if len(reports) < rescuers_needed(len(nodes)):
         silent = _listed(sorted(set(nodes) - set(reports)))
         return Decision("wait", f"waiting for {silent}: a rescue needs all but one started, if need be empty")

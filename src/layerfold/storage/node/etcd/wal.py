@@ -1,6 +1,7 @@
 """A stopped etcd member's log. etcd tells where that ends, and commits it, only once it has a quorum."""
 
 import contextlib
+import itertools
 import os
 from collections.abc import Iterator
 from pathlib import Path
@@ -21,15 +22,23 @@ def last_position(folder: Path) -> Position | None:
     return next(filter(None, (_end_of(path.read_bytes()) for path in sorted(paths, reverse=True))), None)
 
 
+def whole_position(folder: Path) -> Position | None:
+    """The last entry that etcd would keep, since it cuts its log at a record that looks torn."""
+    *older, newest = sorted((folder / "member/wal").glob("*.wal"))
+    log = newest.read_bytes()
+    ends = itertools.chain([log[: _whole_part(log)[0]]], map(Path.read_bytes, reversed(older)))
+    return next(filter(None, map(_end_of, ends)), None)
+
+
 def commit_all(folder: Path) -> None:
     """Note in the log that all of it is committed, and move to a term that no other member has reached.
 
     After a crash the log's own note lags, even behind what the database has applied.
     """
+    term, index = whole_position(folder) or Position(0, 0)
     with max((folder / "member/wal").glob("*.wal")).open("r+b", buffering=0) as file:
         size_bytes, checksum = _whole_part(file.read())
         file.truncate(size_bytes)
-        term, index = last_position(folder) or Position(0, 0)
         state = b"\x08%b\x18%b" % (_as_varint(term + _TERMS_AHEAD), _as_varint(index))
         record = b"\x08%c\x10%b\x1a%c%b" % (_STATE, _as_varint(_crc32c(state, checksum)), len(state), state)
         padding = -len(record) % 8
