@@ -316,6 +316,27 @@ async def test_a_key_stays_good_for_the_rounds_that_the_disks_show_it_signed(wor
     assert (await endorsed(operator)).receipt_key(4) == key
 
 
+@pytest.mark.parametrize("is_replaced", [True, False])
+def test_a_key_stays_good_for_its_rounds_when_the_disk_is_from_just_after_an_earlier_loss(
+    is_replaced, tmp_path
+):
+    async def main(world):
+        await (operator := Operator(world, tmp_path)).start()
+        await operator.train()
+        with mock.patch.object(operator, "_resume"):
+            await restored(operator, await taken(operator))
+            key = (await endorsed(operator, new_keys=is_replaced, never_leaked=True)).manifest_key
+            world.configure(paused=False, loss=None)
+            stale, operator.server = (world.ledger.revision, dict(world.ledger.entries)), world.new_server(0)
+            for _ in range(3):
+                await operator.train()
+            last = operator.round.base.version
+            await operator.rescue(stale)
+        assert (await endorsed(operator)).receipt_key(last) == key
+
+    simulate(main)
+
+
 @with_operator
 async def test_resume_refuses_a_budget_that_cannot_teach_real_phones(world, operator):
     with mock.patch.object(operator, "_resume"):

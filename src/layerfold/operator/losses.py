@@ -108,6 +108,7 @@ async def finish(
     entry = await _store(blobs, seen, found.base, found.weights, found.known, number)
     entry = entry if was_published else await _with_dropped(ledger, blobs, seen, entry)
     loss = _loss(opened, config, found.known, entry.ref)
+    secrets = secrets.came_back(opened.number, number, config.loss)
     config = replace(
         config,
         settings=_last_settings(opened, config, found.known),
@@ -120,7 +121,7 @@ async def finish(
     more = {
         records.RESCUE: json.encode(rescue),
         records.RELEASE: json.encode(shipping(seen).withdrawn(number, time.time())),
-        records.SECRETS: json.encode(secrets.came_back(opened.number, number)),
+        records.SECRETS: json.encode(secrets),
     }
     # The seal key may have been replaced since, and only the round that is dropped needed it.
     after = _round_after(entry, opened, config)
@@ -231,7 +232,7 @@ async def settle(ledger: Ledger, blobs: Blobs, word: losses.Word) -> Settlement 
             entry = await _store(blobs, seen, opened.base, base, base, latest)
             entry = await _with_dropped(ledger, blobs, seen, entry)
             after = replace(after, release_floor=max(latest, config.release_floor))
-            secrets = replace(secrets, lost_rounds=(*secrets.lost_rounds, (opened.number, latest)))
+            secrets = secrets.lost(opened.number, latest, loss)
             # Phones refuse a release whose number is below one that they have seen.
             release = replace(shipping(seen), number=max(latest, shipping(seen).number))
             more = {records.SECRETS: json.encode(secrets), records.RELEASE: json.encode(release)}

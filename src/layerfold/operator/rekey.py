@@ -33,8 +33,7 @@ def _last_own_round(secrets: records.Secrets, open_round: int, loss: Loss | None
     if not (loss and secrets.may_be_replaced):
         return open_round
     was_open = secrets.lost_rounds[-1][0] if secrets.lost_rounds else open_round
-    for first, last in reversed(secrets.lost_rounds):  # One loss may have followed straight on another.
-        was_open = first if last + 1 == was_open else was_open
+    was_open = max([was_open, *(old.last_round for old in secrets.retired)])
     # An earlier rescue signs what it finds anew, so across a jump the disks no longer show whose it was.
     if _is_known_replaced(secrets, loss) or numbering.may_have_jumped(was_open, loss.version):
         return was_open

@@ -136,7 +136,7 @@ async def restore(
             operators=trusted(operator_key),
             release_floor=number,
         ),
-        index.secrets.came_back(latest.version + 1, number),
+        index.secrets.came_back(latest.version + 1, number, index.config.loss),
         write_files,
         service_age_s=index.service_age_s,
         first_version=weights.first_version(manifest),

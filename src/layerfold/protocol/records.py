@@ -206,9 +206,16 @@ class Secrets(Struct, frozen=True, omit_defaults=True):
     def was_lost(self, round_number: int) -> bool:
         return any(first <= round_number <= last for first, last in self.lost_rounds)
 
-    def came_back(self, open_round: int, number: int) -> "Secrets":
-        """From a backup or an old disk, on which that round was open. The cluster goes on from `number`."""
-        return replace(self, may_be_replaced=True, lost_rounds=(*self.lost_rounds, (open_round, number)))
+    def lost(self, open_round: int, number: int, unpaid: Loss | None) -> "Secrets":
+        """The cluster goes on from `number`. Losses with no `resume` between them count as one."""
+        runs = self.lost_rounds
+        if unpaid and runs and runs[-1][1] + 1 == open_round:
+            runs, open_round = runs[:-1], runs[-1][0]
+        return replace(self, lost_rounds=(*runs, (open_round, number)))
+
+    def came_back(self, open_round: int, number: int, unpaid: Loss | None) -> "Secrets":
+        """From a backup or an old disk, on which that round was open."""
+        return replace(self.lost(open_round, number, unpaid), may_be_replaced=True)
 
     @property
     def first_key(self) -> bytes:
