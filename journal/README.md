@@ -82,6 +82,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Scoring versions on the phones](scores-on-phones.md)
 - [Learning for thousands of rounds](long-runs.md)
 - [One maker could steer the rate](steering-by-one-maker.md)
+- [Pushes that cannot be told from text](pushes-that-cannot-be-told.md)
 - [5,000 phones are a thin round for a wide model](wide-models.md)
 - [Steps that swing, which feedback could not see](swings.md)
 
