@@ -122,6 +122,7 @@ A ledger call with TLS costs the client 2.5 ms against 2.3, and five etcd member
 there was little to gain, and it was left on aiohttp.
 
 One start of five nodes in that benchmark never became ready, and its logs were not kept. Over 400 further starts did not repeat it. Nor did 76 more after [the start-up rule](start-up-rule.md) was mended, on loopback.
+Nor did 150 by `experiments/fresh_starts.py`, half of them with TLS. The slowest took 11 s on four busy cores, and 15 s among the 30 that had one busy core for all five nodes.
 
 ## Downloads crowded out commits
 

@@ -68,12 +68,14 @@ each barrier and each promotion as one step. It treats the catching up of a soun
 is told that a node which tries the barrier without a quorum always says "starting".
 
 On real nodes, `python -m journal.experiments.full_stops 20 2 3 4 5 6 7` makes 20 full stops of each size, by SIGTERM and SIGKILL in turn. All ended ready with no command.
-Two sizes ran at a time on four shared cores, and the times include Python's start.
+They ran on four shared cores, and the times include Python's start. The second run came after [rescues began from one voter](rescue-from-one-voter.md).
 
 | Nodes | 2 | 3 | 4 | 5 | 6 | 7 |
 |---|---|---|---|---|---|---|
 | Median, s | 3.2 | 4.0 | 4.4 | 2.9 | 6.3 | 6.2 |
 | Slowest, s | 4.8 | 7.8 | 7.1 | 4.7 | 7.5 | 7.7 |
+| Second run: median, s | 3.4 | 3.7 | 4.1 | 3.8 | 4.9 | 4.7 |
+| Second run: slowest, s | 3.8 | 4.4 | 5.6 | 5.2 | 6.4 | 6.5 |
 
 ## A new cluster, or a lost one?
 
