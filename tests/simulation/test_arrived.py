@@ -359,3 +359,26 @@ async def test_the_phones_of_aggregators_that_all_died_are_waited_for(world, ser
     await close_round(world, world.servers[0])
     await asyncio.sleep(7)
     assert isinstance(await world.servers[0].upload(update), Receipt)
+
+
+@pytest.mark.parametrize("pause_s", [2, 5])
+@simulated
+async def test_an_aggregator_that_dies_at_each_start_does_not_hold_a_close(world, pause_s):
+    leader, _, sick = await world.start(servers=3, goal=1)
+    for phone in ("vanishes", "another"):
+        assert isinstance(await leader.check_in(phone), Invitation)
+
+    async def die_again_and_again(server):
+        while True:
+            server.crash()
+            await asyncio.sleep(pause_s)
+            world.servers[2] = server = world.new_server(2)
+            server.core.uploads.hear_all = lambda: asyncio.sleep(60)  # It never gets to say that it is done.
+            await world.until(lambda server=server: server.core.me)
+            await asyncio.sleep(0.2)
+
+    dying = watched(die_again_and_again(sick))
+    await asyncio.sleep(10)
+    await close_round(world, leader)
+    await world.published(1, within_s=35)
+    dying.cancel()

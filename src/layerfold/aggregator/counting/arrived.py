@@ -9,6 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from layerfold.aggregator.state.tracker import State
+from layerfold.aggregator.state.view import View
 from layerfold.protocol.records import Beat
 
 _PATIENCE_IN_FLUSHES = 4
@@ -99,6 +100,11 @@ class Arrived:
         return now_s - min((body.waits_from_s for body in self._bodies.values()), default=now_s)
 
 
+def _names(member: str, beat: Beat) -> set[str]:
+    """A process's first beat is empty."""
+    return {member, beat.process or member}
+
+
 class Orphans:
     """The unsaved phones of processes that were fenced or stopped.
 
@@ -111,11 +117,25 @@ class Orphans:
         self._beats = dict[str, Beat]()
         self._last_beats: list[tuple[Beat, float]] = []
         """Each with the time at which to give up."""
+        self._round, self._was_open, self._in_time = 0, True, set[str]()
+        """The members and processes that this round had before it began to close."""
+
+    def _note_who_is_in_time(self, view: View) -> None:
+        """A process that starts later has no body that must count, and may die again and again."""
+        if self._round != view.round.number:
+            self._round, self._was_open = view.round.number, True
+            self._in_time = {name for one, beat in self._beats.items() for name in _names(one, beat)}
+        for one, beat in view.beats.items():
+            if self._was_open or self._in_time & _names(one, beat):
+                self._in_time |= _names(one, beat)
+        self._was_open = view.round.phase == "open" or not view.is_booked
 
     def are_awaited(self, state: State, now_s: float) -> bool:
         """Give this every state that is acted on. Only a bookkeeper can tell."""
         view, book = state
-        gone = (beat for one, beat in self._beats.items() if view.is_booked and one not in view.members)
+        self._note_who_is_in_time(view)
+        watched = self._beats.keys() & self._in_time if view.is_booked else set()
+        gone = (self._beats[one] for one in sorted(watched - view.members.keys()))
         for beat in gone:  # One may have gone before its first beat of this round.
             last = beat if beat.round == book.number else Beat(round=book.number, process=beat.process)
             self._last_beats.append((last, now_s + self._patience_s))
