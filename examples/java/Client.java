@@ -9,6 +9,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,7 +20,7 @@ import javax.net.ssl.SSLException;
 
 /** The phone's side of docs/protocol.md: check in, download, upload, and the rules for trying again. */
 final class Client {
-    private static final int MAX_ATTEMPTS = 30, MAX_STAYS = 3, TIMES_ASKED_AGAIN = 2, PROGRESS_BYTES = 16 << 10;
+    private static final int MAX_ATTEMPTS = 30, MAX_STAYS = 3, TIMES_ASKED_AGAIN = 2, PROGRESS_BYTES = 16 << 10, UPLOAD_PASSES = 4;
     /** Until an answer's headers. A CDN may first have to fetch the file, and an upload to send its body. */
     private static final Duration PATIENCE = Duration.ofSeconds(30), UPLOAD_PATIENCE = Duration.ofMinutes(5);
     /** The same for a short call. It doubles with every third time-out, up to PATIENCE. */
@@ -68,7 +69,7 @@ final class Client {
     Json manifest;
     private String manifestName;
     private long seenVersion; // Not an int: a restore from backup makes version numbers jump past 2^40.
-    /** The attempt under way has begun to send an upload's body, and from further on than any before it. */
+    /** The attempt under way has begun to send an upload's body, and from further on than the last at its server. */
     private boolean isSending, hasGotFurther;
     /** When the phone is wanted next, however its round goes. An app saves it, and schedules its next run for then. */
     Instant nextCheckIn = Instant.EPOCH;
@@ -197,7 +198,8 @@ final class Client {
         private final String digest, path;
         private Json invitation;
         private boolean wasBegun, hasCheckedInAgain;
-        private int furthest;
+        private final Map<URI, Integer> lastOffsets = new HashMap<>();
+        private long gainedBytes;
 
         Upload(Json invitation, byte[] body) {
             this.invitation = invitation;
@@ -248,8 +250,11 @@ final class Client {
                 if (!refusal.reason.equals("not_received")) throw refusal;
                 offset = refusal.uploadOffset < body.length ? refusal.uploadOffset : 0;
             }
-            hasGotFurther = offset >= furthest + PROGRESS_BYTES;
-            furthest = Math.max(furthest, offset);
+            int gain = offset - lastOffsets.getOrDefault(server, 0);
+            lastOffsets.put(server, offset);
+            // A server that keeps losing the start must not hold the phone for good.
+            hasGotFurther = gain >= PROGRESS_BYTES && gainedBytes < (long) UPLOAD_PASSES * body.length;
+            if (hasGotFurther) gainedBytes += gain;
             try {
                 return send(server, offset);
             } catch (Refusal refusal) {

@@ -298,6 +298,11 @@ async def test_java_stays_with_its_server_while_each_cut_is_further_on(
         if data.startswith((b"PUT /v1/", b"PATCH /v1/")):
             sends.append(request_in(data))
             sent_bytes = 0
+            if len(sends) == 5:  # The server loses the start, and the second pass must count as well.
+                await cluster.aggregators[0].kill()
+                await cluster.aggregators[0].start()
+                await cluster.ready()
+                return "cut"
         if (sent_bytes := sent_bytes + len(data)) > 100_000:
             sent_bytes = 0
             return "cut"
@@ -312,7 +317,7 @@ async def test_java_stays_with_its_server_while_each_cut_is_further_on(
     ):
         done = await java_phone(classes, cluster, [first, second])
     await check_round(cluster, checkpoint, done, is_lean=False)
-    assert len(sends) > 4 and not elsewhere
+    assert sends[5] == "PATCH updates 0" and len(sends) > 9 and not elsewhere
 
 
 async def test_java_is_counted_though_the_keys_are_replaced_twice_in_its_round(
