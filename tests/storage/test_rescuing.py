@@ -303,6 +303,13 @@ def test_only_a_rescue_starts_fewer_than_half_of_the_logs():
     assert rescues
 
 
+def test_a_rescue_waits_for_an_empty_node_that_was_not_declared():
+    """Its disk may only be unmounted."""
+    reports = {"a": Report("waiting", True, Position(1, 1)), "b": Report(), "c": Report()}
+    assert "the disks of b, c" in startup.decide("a", "abc", reports, "c").reason
+    assert startup.decide("a", "abc", reports, "bc").action == "rescue"
+
+
 def test_a_log_is_given_up_only_for_one_that_is_known_to_be_later():
     none, x, y = map(frozenset, ("", "x", "y"))
     assert is_lost(none, [x], 3)

@@ -87,7 +87,7 @@ class Report(Struct, frozen=True):
     original: bool = True
     """Its database has not come from another member's since all agreed."""
     damaged: bool = False
-    """Its member votes and does not serve, until the others can spare it."""
+    """If its member runs, it votes and does not serve, until the others can spare it."""
     is_spared: bool = False
     """It passed the barrier to become a learner, and has not served since. So no write rests on it."""
     in_rescue: bool = False

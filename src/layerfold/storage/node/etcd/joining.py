@@ -161,7 +161,7 @@ class Joining:
         if not (self._log.position or self._log.unreadable):
             return
         histories = list(_histories(others).values())
-        if self._decision(others).action == "join":
+        if joins := self._decision(others).action == "join":
             histories += [info.follows for info in others.values() if info.running and info.in_rescue]
         if history.is_lost(self._data.memory.follows, histories, len(self._state.map.voters)):
             await self._set_folder_aside()
@@ -169,7 +169,7 @@ class Joining:
             await asyncio.to_thread(
                 self._data.etcd_set_aside.rename, self._data.path / f"etcd.lost-{secrets.token_hex(4)}"
             )
-            self._data.remember(follows=frozenset())
+            self._data.remember(follows=frozenset(), in_rescue=joins or self._data.memory.in_rescue)
 
     def _require_one_history(self, others: Survey) -> None:
         """One that is behind gives up its log once it sees this one, unless that has never been served."""
@@ -445,6 +445,7 @@ class Joining:
             position,
             is_learner,
             original=False,
+            damaged=self._log.is_broken,
             is_spared=memory.learner,
             in_rescue=memory.in_rescue,
         )

@@ -97,7 +97,11 @@ def _rescue(
     logs = {name: one.position for name, one in reports.items() if one.position and not one.learner}
     if not (logs or active):
         return Decision("wait", NO_LEDGER)
-    if not lost or sum(_has_log(one) or name in lost for name, one in reports.items()) < majority(len(nodes)):
+    # An empty node that was not declared may have its disk yet to be mounted.
+    known = {
+        n for n, one in reports.items() if _has_log(one) or one.damaged or one.is_spared or one.in_rescue
+    }
+    if not lost or reports.keys() - known - set(lost):
         whole = {
             name for name, one in reports.items() if _has_log(one) and not (one.learner or one.in_rescue)
         }
