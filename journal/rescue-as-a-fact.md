@@ -39,3 +39,6 @@ The manual's steps have one fewer, since aggregators stop by themselves, and one
 
 `tests/simulation/test_recovery.py` plays random series of rounds, releases, pins, retention, backups, restores, rescues from old disks, wrong clocks and killed commands. With its rescue turned into a call of release 0.3.0's own,
 7 of its 12 seeds fail there: in four a phone was refused a turn after `resume`, in two no backup could be made, and in one a spared version lost its weights. The ledger's start is tested only on real nodes.
+
+`tests/simulation/test_long_recovery.py` adds changes of budget and keys, reverts, comparisons, disks whose blobs go back too, a killed `resume`, a loss before `resume`, and a restore of every backup at the end.
+Its first 240 seeds found a forgotten budget, a reused number, a release that went back, a rounded account and a key that was vouched for too far. Seeds 287 and 288 found two more bugs.

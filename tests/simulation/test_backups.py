@@ -342,7 +342,7 @@ async def test_resume_refuses_a_budget_that_cannot_teach_real_phones(world, oper
     with mock.patch.object(operator, "_resume"):
         await restored(operator, await taken(operator))
     world.configure(is_public=True)
-    with pytest.raises(LayerfoldError, match="must suit the fleet"):
+    with pytest.raises(LayerfoldError, match=r"`layerfold settings`.*must suit the fleet"):
         await losses.settle(operator.link, operator.link, Word(1))
     assert not world.config.loss.settlement
 

@@ -222,7 +222,7 @@ async def settle(ledger: Ledger, blobs: Blobs, word: losses.Word) -> Settlement 
                 "it: first run `layerfold keys replace ROOT_KEY`"
             )
         if config.is_public and (why := worth.refusal(config.settings, known.privacy, known.layout)):
-            raise LayerfoldError(f"not resumed. {why}")
+            raise LayerfoldError(f"not resumed: first mend this with `layerfold settings`. {why}")
         after = replace(config, loss=None)
         if paid:
             settled = replace(loss, settlement=paid, repeats_numbers=False)
