@@ -8,6 +8,8 @@
 
 **Fix.** The search begins at 0.000015, and its gain is 1.0 and not 0.8, so that it still reaches the rates that other models need. A layer that has already stepped in a period keeps its rate.
 
+That was [not enough](the-private-search-outran-its-momentum.md).
+
 **Test.** `test_the_first_steps_do_not_take_a_very_steep_layer_above_its_start`, in `tests/privacy/test_steps.py`.
 
 **Cost.** See the table. A period of under about 100 rounds has a shorter search, and may lose more. That was not measured. A model 16 times as steep again would show the fault.

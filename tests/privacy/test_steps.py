@@ -29,12 +29,13 @@ def test_the_rate_is_found_for_any_scale_of_weights(scale):
     assert np.linalg.norm(weights - best) < 0.3 * np.linalg.norm(best)
 
 
-def test_the_first_steps_do_not_take_a_very_steep_layer_above_its_start():
-    best, distances = np.random.default_rng(1).normal(0, 2e-5, LAYER.size).astype(np.float32), []
+@pytest.mark.parametrize("scale", [1e-5, 2e-5])
+def test_the_first_steps_do_not_take_a_very_steep_layer_above_its_start(scale):
+    best, distances = np.random.default_rng(1).normal(0, scale, LAYER.size).astype(np.float32), []
 
     def pull(weights):
         distances.append(np.linalg.norm(best - weights))
-        return (best - weights) / 2e-5
+        return (best - weights) / scale
 
     train(pull)
     assert max(distances[1:]) < distances[0]

@@ -19,8 +19,10 @@ from layerfold.protocol.privacy import Period
 from layerfold.protocol.weights import Floats
 
 MOMENTUM, TRACE_DECAY, SQUARE_DECAY = 0.9, 0.95, 0.9
-FIRST_RATE, GAIN = 1.5e-5, 1.0
+FIRST_RATE, GAIN = 1.5e-5, 1.25
 """Feedback sees an overshoot only after it, so the search starts below what any measured layer can bear."""
+MOST_RISE = 0.3
+"""Of the rate's log, in a round. Momentum takes several rounds to turn, and a faster rise outruns it."""
 SEARCH_ROUNDS = 40
 BOOSTS = {"block": 5.0, "head": 2.0}
 """Feedback finds the best rate for the next few rounds. A period ends by fading, so it can bear more."""
@@ -43,7 +45,7 @@ def step(
     for strip in strips(layer, direction):
         _cap(strip)
     rounds = period.budget.rounds
-    search = max(min(SEARCH_ROUNDS, rounds / 3), rounds / 10)
+    search = max(min(SEARCH_ROUNDS, 2 * rounds / 3), rounds / 10)
     if pace.steps < search:
         if "private_trace" in state:
             agreement = product(noised, state["private_trace"])
@@ -62,7 +64,8 @@ def step(
 def _after(pace: Pace, agreement: float, left: float) -> Pace:
     square = SQUARE_DECAY * pace.square + (1 - SQUARE_DECAY) * agreement**2
     vote = min(1.0, agreement / math.sqrt(square / (1 - SQUARE_DECAY**pace.steps))) if square else 0.0
-    return Pace(pace.rate * math.exp(vote * GAIN * math.sqrt(left / pace.steps)), square, pace.steps)
+    rise = min(MOST_RISE, vote * GAIN * math.sqrt(left / pace.steps))
+    return Pace(pace.rate * math.exp(rise), square, pace.steps)
 
 
 def _cap(strip: Floats) -> None:

@@ -1,0 +1,24 @@
+# The private search outran its momentum
+
+**Found by.** A model running pythia-70m again after [the first fix](private-rounds-began-above-the-start.md), with other text to score.
+
+**How it showed.** On two seeds, the loss stood 0.03 and 0.10 above its start at round 7 or 8.
+
+**Cause.** The rate rose 23 times in five rounds, while the momentum was also building up. Feedback turned at the right time, but the momentum took several rounds more, at the highest rate. The first fix had only moved that overshoot from round 3 to round 7, and had been run on one seed.
+
+**Fix.** The log of the rate rises by at most 0.3 in a round, and may still fall as fast as the votes say. The gain is 1.25, so that the search reaches nearly as far. A period of under 120 rounds searches for longer: 40 rounds, or two thirds of it.
+
+**Test.** `test_the_first_steps_do_not_take_a_very_steep_layer_above_its_start`, in `tests/privacy/test_steps.py`, at its steeper scale.
+
+**Cost.** Each cell is one run at ε = 8. Pythia had 16 phones standing for 5,000, in a period of 300 rounds, and 16 windows of each maker were scored.
+
+| | Before | Now |
+|---|---|---|
+| pythia-70m: its worst version from round 6 to 14, less the start, by seed | +0.032, +0.102 | -0.055, -0.047, -0.022 |
+| The narrow model's gain in a period of 300 rounds | 0.489 | 0.483 |
+| Of 120 | 0.440 | 0.424 |
+| Of 60 | 0.217 | 0.310, and 0.382 under release 0.3.0 |
+
+The loss still rebounds, by up to 0.055, so a steeper model or another seed could pass its start.
+
+**Tries and wrong guesses.** A constant gain of 0.35 did as well on one seed. It was dropped because the rate would wander through the long search of a long period. With the search still a third of the period, the period of 60 rounds gained only 0.116.
