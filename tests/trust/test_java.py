@@ -293,17 +293,25 @@ async def test_java_stays_with_its_server_while_each_cut_is_further_on(
     cluster = await start_cluster(replace(tiny_settings, goal=1, quorum=1, recipe=recipe), checkpoint)
     sends, sent_bytes, elsewhere = [], 0, []
 
+    async def send_nothing_from_offset_0(head):
+        reader, writer = await asyncio.open_connection("127.0.0.1", urlsplit(cluster.urls[0]).port)
+        with closing(writer):
+            head = re.sub(rb"Upload-Offset: \d+", b"Upload-Offset: 0", head)
+            writer.write(head + b"\r\nExpect: 100-continue\r\n\r\n")
+            await reader.readuntil(b"100 Continue")
+            writer.write_eof()
+            await reader.read()
+
     async def cut_often(data, _):
         nonlocal sent_bytes
         if data.startswith((b"PUT /v1/", b"PATCH /v1/")):
             sends.append(request_in(data))
             sent_bytes = 0
             if len(sends) == 5:  # The server loses the start, and the second pass must count as well.
-                await cluster.aggregators[0].kill()
-                await cluster.aggregators[0].start()
-                await cluster.ready()
+                await send_nothing_from_offset_0(data.partition(b"\r\n\r\n")[0])
                 return "cut"
-        if (sent_bytes := sent_bytes + len(data)) > 100_000:
+        # Many more cuts would meet the limit of ten uploads in 10 s.
+        if (sent_bytes := sent_bytes + len(data)) > 100_000 and len(sends) <= 8:
             sent_bytes = 0
             return "cut"
         return None
@@ -317,7 +325,7 @@ async def test_java_stays_with_its_server_while_each_cut_is_further_on(
     ):
         done = await java_phone(classes, cluster, [first, second])
     await check_round(cluster, checkpoint, done, is_lean=False)
-    assert sends[5] == "PATCH updates 0" and len(sends) > 9 and not elsewhere
+    assert sends[5] == "PATCH updates 0" and len(sends) == 9 and not elsewhere, done.stderr
 
 
 async def test_java_is_counted_though_the_keys_are_replaced_twice_in_its_round(
