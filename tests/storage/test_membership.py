@@ -242,7 +242,7 @@ async def test_no_node_leaves_while_none_that_stays_could_check_the_versions(tmp
         assert await rig.storage() == before
 
 
-async def test_one_node_grows_to_three_that_all_list_each_other(tmp_path):
+async def test_one_node_grows_to_three_that_all_list_each_other(tmp_path, monkeypatch):
     async with Rig(tmp_path, 1) as rig:
         history = History(rig)
         await history.publish()
@@ -254,7 +254,8 @@ async def test_one_node_grows_to_three_that_all_list_each_other(tmp_path):
         with pytest.raises(LayerfoldError, match="in its own settings"):
             await membership.add(rig.cluster, "s1", new[0].url.replace("127.0.0.1", "localhost"), 5)
         for node in new:
-            await membership.add(rig.cluster, node.name, node.url, 120)
+            command = partial(membership.add, rig.cluster, node.name, node.url, 120)
+            await run_killed_at_each_step(monkeypatch, rig, command)
         await rig.check_outlasts_any_minority(history.needed())
         await history.publish()
 
