@@ -7,12 +7,13 @@ from functools import partial
 import pytest
 
 from layerfold.errors import Unavailable
-from layerfold.storage import membership
+from layerfold.protocol import records
+from layerfold.storage import membership, roles
 from layerfold.storage.node import disk, refill
 from tests.storage.rig import Node, Rig, until
 from tests.storage.test_holding import one_node_in_this_process
 from tests.storage.test_membership import run_killed_at_each_step
-from tests.storage.versions import History
+from tests.storage.versions import History, encode
 
 
 @contextlib.asynccontextmanager
@@ -84,3 +85,15 @@ async def test_a_node_leaves_full_ones_only_once_they_can_do_without_its_pieces(
 
         await membership.retire(rig.cluster, "s2", 120)
         await rig.check_outlasts_any_minority(needed)
+
+
+async def test_no_second_node_is_added_to_full_ones_while_the_first_has_copied_nothing(tmp_path, monkeypatch):
+    async with full_cluster(tmp_path, monkeypatch) as (rig, _, _):
+        rig.nodes.append(small := Node(rig, "s3"))
+        async with one_node_in_this_process(rig, small):
+            await small.says("not in the cluster")
+            storage = roles.added(await rig.storage(), small.name, small.url, False)
+            await rig.set({records.STORAGE: encode(storage), records.RESHAPED: b"{}"})
+            with pytest.raises(Unavailable, match="too few pieces"):
+                await membership.add(rig.cluster, "s4", (await larger(rig, "s4")).url, 25)
+            assert await rig.storage() == storage

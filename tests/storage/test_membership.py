@@ -1,15 +1,17 @@
 import asyncio
 import json
 import os
+import signal
 import time
 from functools import partial
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import records
-from layerfold.storage import connect, membership, messages
+from layerfold.storage import connect, membership, messages, roles
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from tests.storage.rig import Node, Rig, until
 from tests.storage.versions import History, encode
@@ -304,6 +306,8 @@ async def test_the_only_node_is_replaced_under_its_name(tmp_path, monkeypatch):
         old.name, rig.nodes = "s0.leaving", [old, new]
         new.start()
         await until(new.info)
+        async with connect([old.url, new.url], None) as cluster:  # as `certs` lists them
+            assert await cluster.ledger.read(records.STORAGE)
         lists = await run_killed_at_each_step(monkeypatch, rig, command)
         assert [len(storage.nodes) for storage in lists] == [1, 1, 2, 1]
         assert lists[-1].nodes == {"s0": new.url}
@@ -342,4 +346,29 @@ async def test_a_node_whose_address_has_changed_is_shown_and_taken_back(tmp_path
         await until(is_shown, 60)
         await membership.replace(rig.cluster, "s2", "s2", moved.url, 120)
         assert {(node.url, node.ready) for node in await rig.blobs.health()} >= {(moved.url, True)}
+        await rig.check_outlasts_any_minority(history.needed())
+
+
+async def test_no_node_is_listed_that_a_frozen_one_would_keep_from_joining(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        before, frozen = await rig.storage(), rig.nodes[0]
+        await (new := newcomer(rig, "s3")).says("not in the cluster")
+        frozen.signal(signal.SIGSTOP)
+        with pytest.raises(LayerfoldError, match="no node can join while s0 is frozen"):
+            await membership.add(rig.cluster, "s3", new.url, 25)
+        assert await rig.storage() == before
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+async def test_a_node_whose_etcd_is_frozen_is_replaced(tmp_path, is_listed):
+    async with Rig(tmp_path, 3) as rig:
+        await (history := History(rig)).publish()
+        await history.commit(os.urandom(100_000))
+        await (new := newcomer(rig, "s3")).says("not in the cluster")
+        [etcd] = psutil.Process(rig.nodes[0].process.pid).children()
+        etcd.suspend()
+        if is_listed:  # It froze just after the command had looked.
+            storage = roles.added(await rig.storage(), "s3", new.url, False)
+            await rig.set({records.STORAGE: encode(storage), records.RESHAPED: b"{}"})
+        await membership.replace(rig.cluster, "s0", "s3", new.url, 120)
         await rig.check_outlasts_any_minority(history.needed())

@@ -16,10 +16,12 @@ from tests.storage.rig import Rig, a_sum, until
 
 
 def node(cluster, urls):
-    return SimpleNamespace(formed=True, cluster=cluster, map=StorageMap({url: url for url in urls}))
+    return SimpleNamespace(
+        name="a", url="a", formed=True, cluster=cluster, map=StorageMap({url: url for url in urls})
+    )
 
 
-NEW = SimpleNamespace(formed=False, cluster="")
+NEW = SimpleNamespace(name="new", nodes={}, formed=False, cluster="")
 
 
 @pytest.mark.parametrize(

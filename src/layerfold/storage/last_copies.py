@@ -82,7 +82,8 @@ class LastCopies:
             if short := [blob for blob in some if not census.is_durable(blob)]:
                 raise Unavailable(
                     f"the nodes that stay have too few pieces of {short[0]}, and no room for more: "
-                    "make room, or use `layerfold nodes replace`, first for any node that is down"
+                    "make room, or use `layerfold nodes replace`, first for any node that is down. "
+                    "Retire any that was added without room"
                 )
 
     async def _files(self, entries: Mapping[int, records.VersionEntry], until_s: float) -> set[str]:

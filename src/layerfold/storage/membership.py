@@ -6,11 +6,12 @@ majority do their part (`coding/rule.py`) for every blob from before the last ch
 goes, the others check what they hold, so that damage is mended while it still counts.
 
 A full node may never do its part. A newcomer that does its own leaves every blob as safe as it was, so it is
-added without that. For any other step the command then counts the pieces itself.
+added without that, unless more nodes may then be lost. For any other step the command counts the pieces.
 """
 
 import asyncio
 import contextlib
+import itertools
 import time
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
@@ -20,7 +21,7 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import records
 from layerfold.storage import Cluster, messages, roles, transactions
 from layerfold.storage.last_copies import LastCopies
-from layerfold.storage.node.etcd.admin import EtcdAdmin
+from layerfold.storage.node.etcd.admin import EtcdAdmin, is_frozen
 from layerfold.storage.settings import checked_name, checked_url
 
 PATIENCE_S = 600.0
@@ -181,8 +182,10 @@ async def _works(cluster: Cluster, name: str) -> bool:
             info = await cluster.peers.info(storage.everyone[name])
             if name not in (info.name, roles.leaving(info.name)):
                 return False
-            if info.name == name and (info.serving or name not in storage.voters):
+            if info.name == name and name not in storage.voters:
                 return True
+            if info.name == name and info.serving:
+                return not await is_frozen(cluster.peers, info.peer_url)
         except Unavailable:
             if not name.endswith(roles.leaving("")):  # which makes a node start again
                 return False
@@ -257,7 +260,13 @@ class _Change:
         if set(old.nodes.values()) - set(new.nodes.values()) and not _checkers(new.nodes, found):
             raise LayerfoldError("the nodes that stay run an older release: upgrade them first")
         for name, url in self.newcomers.items() & new.everyone.items() - old.everyone.items():
-            await _introduce(self.cluster, name, url)
+            try:
+                await _introduce(self.cluster, name, url)
+            except Unavailable as error:
+                raise Unavailable(f"{name}: {error}") from None
+        # One that is listed and cannot join would only raise the size of a majority.
+        if new.voters.items() - old.voters.items() and (frozen := await self._frozen(guide)):
+            raise Unavailable(f"no node can join while {min(frozen)} is frozen: resume, stop or retire it")
         # The first write shuts out other changes, and has every node check its pieces.
         if not (revision := await ledger.write(transactions.reshape(epoch, old, retired))):
             return False
@@ -291,6 +300,10 @@ class _Change:
         # A majority would do if no piece were rotten. Each that can still find and mend one is waited for.
         able = {url for url in storing & at.keys() if at[url].ready or at[url].is_mending}
         awaited = able.union(url for _, url in self.newcomers.items() & old.everyone.items())
+        if awaited - able - whole and whole & voting and voting != set(old.voters.values()):
+            # A newcomer waits for a frozen member to go, so that cannot wait for the newcomer.
+            frozen = await self._frozen(at[min(whole & voting)])
+            awaited = awaited if all(roles.is_listed(name, new.voters) for name in frozen) else able
         done = whole | full - awaited
         if renamed := {url for name, url in old.voters.items() if new.voters.get(roles.leaving(name)) == url}:
             # Its etcd restarts. If the others are no majority, the start-up rule then waits for every node.
@@ -304,7 +317,16 @@ class _Change:
             leaver_answers = not storing.issuperset(at.keys() & old.nodes.values())
             if not self.newcomers or (leaver_answers and self.newcomers.items() <= old.everyone.items()):
                 await self._last_copies.require_durable(new.nodes)
+            fills_a_gap = self.leavers and old.everyone.keys().isdisjoint(self.leavers)
+            if len(new.nodes) > len(old.nodes) and len(new.nodes) % 2 and not fills_a_gap:
+                await self._last_copies.require_durable(old.nodes)  # One more may be lost from now on.
         return at[min(done & voting)]
+
+    async def _frozen(self, guide: messages.NodeInfo) -> list[str]:
+        peers = self.cluster.peers
+        members = [member for member in await EtcdAdmin(peers, guide.ledger_url).members() if member.name]
+        found = await asyncio.gather(*(is_frozen(peers, member.peer_urls[0]) for member in members))
+        return [member.name for member in itertools.compress(members, found)]
 
     async def _require_not_needed(self, name: str, url: str, found: Mapping[str, messages.NodeInfo]) -> None:
         if count := max(info.stranded_blobs for info in found.values()):

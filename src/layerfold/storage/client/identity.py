@@ -3,12 +3,19 @@
 from collections.abc import Mapping
 
 from layerfold.storage.messages import NodeInfo, majority
+from layerfold.storage.roles import leaving
 
 
 def is_stranger(info: NodeInfo, cluster: str) -> bool:
     if info.formed:
         return info.cluster not in (cluster, "")
     return info.ledger == "sqlite"  # Of release 0.1.0, which gave those no id.
+
+
+def _is_heir(new: NodeInfo | None, old: NodeInfo) -> bool:
+    """Its settings say that it is to take over that node's name."""
+    name = leaving(new.name) if new else ""
+    return bool(new and old.name in (new.name, name) and new.nodes.get(name) == old.url)
 
 
 def chosen_cluster(answers: Mapping[str, NodeInfo | None], count: int) -> str:
@@ -23,7 +30,8 @@ def chosen_cluster(answers: Mapping[str, NodeInfo | None], count: int) -> str:
     support: dict[str, set[str]] = {}
     for url, info in named.items():
         listed = (answers.keys() - named.keys()) & set(info.map.everyone.values())
-        support.setdefault(info.cluster, set()).update(listed, [url])
+        heirs = (other for other in new if _is_heir(answers[other], info))
+        support.setdefault(info.cluster, set()).update(listed, heirs, [url])
 
     def has_most(urls: set[str]) -> bool:
         waiting = len(new - urls) if len(urls & named.keys()) > 1 else 0
