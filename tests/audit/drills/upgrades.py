@@ -43,6 +43,10 @@ class Upgrade(Drill):
         self.phones.uploads = [upload for upload in uploads if upload["about"]["round"] < OPEN_ROUND]
         await read(self, "restored", OPEN_ROUND - 1)
         await self.must("keys", "replace", "root.pem")
+        if (
+            has_budget and version_of(self.release) == "0.2.0"
+        ):  # Its backups cannot say that phones are simulated.
+            await self.must("settings", "--set", "simulated_phones=true")
         await self.must("resume", *(["--last-version", last] if has_budget else ["--without-privacy"]))
         await self.old_client_plays(number := await self.latest() + 1)
         self.record.add("played", phones=(await self.manifest(number))["round"]["phones"])
@@ -53,6 +57,8 @@ class Upgrade(Drill):
         self.is_first = version_of(self.release) == "0.1.0"
         has_budget = self.is_odd and not self.is_first
         settings = settings | {"return_rate": 0.2, "learning.optimiser": "momentum"}
+        if has_budget and version_of(self.release) != "0.2.0":
+            settings["simulated_phones"] = "true"
         await self.init(settings | (BUDGET if has_budget else {}))
         if not self.is_first:
             await self.must("keys", "endorse", "root.pem")
