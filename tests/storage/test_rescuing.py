@@ -88,13 +88,23 @@ async def voters_of(node):
     return sorted(member.name for member in members if not member.is_learner)
 
 
+async def go_on_without(rig, lost, left):
+    async def all_ready():
+        await membership.declare_lost(rig.cluster, [node.name for node in lost])
+        return all([await node.is_ready() for node in left])
+
+    for node in left:
+        await until(node.info)
+    await until(all_ready)
+
+
 def is_serving(info):
     return info.serving
 
 
 @pytest.mark.parametrize("step", ["before the mark", "before anyone joins", "before it serves"])
 async def test_a_rescue_that_the_power_cuts_short_begins_anew(tmp_path, monkeypatch, step):
-    """Then a declared node returns with a longer log."""
+    """Then a declared node returns with a longer log, which is taken unless a node has served."""
     async with Rig(tmp_path, 3) as rig:
         survivor, emptied, away = rig.nodes
         await rig.set({"history": b"rescued"})
@@ -117,15 +127,17 @@ async def test_a_rescue_that_the_power_cuts_short_begins_anew(tmp_path, monkeypa
                     await declared(rig, [emptied, away], lambda _: held.called)
                 emptied.kill()
         assert read_memory(survivor.data).in_rescue
+        has_served = step == "before it serves" and not read_memory(emptied.data).in_rescue
         for node in rig.nodes:
             node.start()
-        await until(away.info)
+        await away.says("too few nodes have a ledger")
         await declared(rig, [emptied, away], is_serving)
         await until(lambda: all(read_memory(node.data).follows for node in rig.nodes))
         await rig.ready()
-        assert [await value_at(node, "history") for node in rig.nodes] == [b"rescued"] * 3
+        history = b"rescued" if has_served else b"lost 19"
+        assert [await value_at(node, "history") for node in rig.nodes] == [history] * 3
         assert await rig.get(records.RESCUE)
-        assert any(away.data.glob("etcd.lost-*/member/wal/*.wal"))
+        assert any(away.data.glob("etcd.lost-*/member/wal/*.wal")) == has_served
 
 
 async def test_a_rescue_begins_anew_from_a_node_that_joined_it_and_never_served(tmp_path, monkeypatch):
@@ -165,17 +177,41 @@ async def test_a_rescue_that_never_served_gives_way_to_disks_that_were_found(tmp
             node.data.mkdir(exist_ok=True)
             restore()
             node.start()
-
-        async def go_on():
-            await membership.declare_lost(rig.cluster, [survivor.name])
-            return all([await node.is_ready() for node in found])
-
-        await until(go_on)
+        await go_on_without(rig, [survivor], found)
         await rig.set({"x": b"2"})
         survivor.signal(signal.SIGCONT)
         await rig.ready()
         await until(lambda: not read_memory(survivor.data).in_rescue)
         assert (await value_at(survivor, "x"), await rig.get(records.RESCUE)) == (b"2", None)
+
+
+async def test_disks_that_went_on_without_a_rescued_node_keep_their_ledger_when_it_returns(tmp_path):
+    """Both histories have been served, so only the operator can choose."""
+    async with Rig(tmp_path, 3) as rig:
+        survivor, *found = rig.nodes
+        put_back = [node.copy_disk() for node in found]
+        for node in found:
+            node.wipe()
+            node.start()
+        await declared(rig, found, is_serving)
+        await rig.ready()
+        survivor.kill()
+        for restore, node in zip(put_back, found, strict=True):
+            restore()
+            node.start()
+        await go_on_without(rig, [survivor], found)
+        await rig.set({"x": b"1"})
+        for node in found:
+            node.kill()
+        survivor.start()
+        await survivor.says("waiting for s1, s2")
+        for node in found:
+            node.start()
+            await until(node.info)
+        await survivor.says("parted by a rescue")
+        survivor.wipe()
+        await rig.start(survivor)
+        assert (await rig.get("x"), await rig.get(records.RESCUE)) == (b"1", None)
 
 
 async def test_a_node_that_missed_two_additions_hears_of_them_from_their_calls(tmp_path):
@@ -213,13 +249,7 @@ async def test_a_member_that_ran_on_through_a_second_rescue_joins_it(tmp_path):
         first.wipe()
         first.start()
         second.start()
-        await until(second.info)
-
-        async def serves():
-            await membership.declare_lost(rig.cluster, [first.name, ran_on.name])
-            return await first.is_ready()
-
-        await until(serves)
+        await go_on_without(rig, [first, ran_on], [first, second])
         ran_on.signal(signal.SIGCONT)
         await until(lambda: read_memory(ran_on.data).follows == read_memory(second.data).follows, 50)
         await rig.ready()
@@ -301,6 +331,13 @@ def test_only_a_rescue_starts_fewer_than_half_of_the_logs():
             unasked = {startup.decide(name, nodes, reports, ()).action for name in waiting}
             assert unasked <= {"start", "wait"}
     assert rescues
+
+
+def test_no_log_is_given_up_for_a_rescue_from_an_older_one():
+    rescuer = Report("running", True, Position(1, 5), in_rescue=True)
+    for entry, action in ((5, "join"), (6, "stop others")):
+        reports = {"a": rescuer, "c": Report("waiting", True, Position(1, entry))}
+        assert startup.decide("c", "abc", reports, "b").action == action
 
 
 def test_a_rescue_waits_for_an_empty_node_that_was_not_declared():

@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.names import digest
+from layerfold.storage.messages import Position
 from layerfold.storage.node.disk import MOVED
 from layerfold.storage.settings import StorageSettings
 from layerfold.support import files
@@ -36,6 +37,8 @@ class Memory(Struct, frozen=True, kw_only=True):
     """Its etcd member may have no vote."""
     in_rescue: bool = False
     """It has taken part in a rescue, and not served since."""
+    rescued_from: Position | None = None
+    """Where the log ended from which that rescue began."""
     follows: frozenset[str] = frozenset()
     """The rescues that its ledger has marked."""
     database_id: int = 0

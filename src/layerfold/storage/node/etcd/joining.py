@@ -160,10 +160,11 @@ class Joining:
     async def _leave_a_lost_history(self, others: Survey) -> None:
         if not (self._log.position or self._log.unreadable):
             return
-        histories = list(_histories(others).values())
+        histories, voters = list(_histories(others).values()), self._state.map.voters
         if joins := self._decision(others).action == "join":
             histories += [info.follows for info in others.values() if info.running and info.in_rescue]
-        if history.is_lost(self._data.memory.follows, histories, len(self._state.map.voters)):
+        heard = {self._name, *self._state.lost, *(name for name, info in others.items() if info.report)}
+        if history.is_lost(self._data.memory.follows, histories, len(voters), len(voters.keys() - heard)):
             await self._set_folder_aside()
             # Under its usual name it would be put back if the next start failed. `remember` syncs this.
             await asyncio.to_thread(
@@ -180,7 +181,7 @@ class Joining:
         if self._log.position and rivals:
             raise Unavailable(
                 f"its ledger and that of {', '.join(rivals)} were parted by a rescue. "
-                "If this lasts, start the node with the older one empty"
+                "If this lasts, start those empty whose ledger was used less lately"
             )
 
     async def _by_barrier(self, others: Survey) -> Launch | None:
@@ -231,7 +232,8 @@ class Joining:
             self._data.remember(cluster=guide.cluster)
         self._data.remember(follows=guide.follows)
         if is_rescue:  # Its log may be the one from which the rescue begins anew.
-            self._data.remember(in_rescue=True, formed=True)
+            began_from = guide.report.position if guide.report else None
+            self._data.remember(in_rescue=True, rescued_from=began_from, formed=True)
         # An empty log would replay old lists of members, in which a minority of today's may be a quorum.
         has_changed = reshaped or guide.follows or memory.in_rescue
         if not me or (has_changed and not position) or not await self._keeps_identity(members):
@@ -342,7 +344,7 @@ class Joining:
         if await self._decide(others) == "rescue":
             if not await asyncio.to_thread(folder.can_stand_alone, self._data):
                 raise DamagedFolder("its log or its database is damaged")
-            self._data.remember(in_rescue=True)
+            self._data.remember(in_rescue=True, rescued_from=self._report("starting").position)
             await asyncio.to_thread(wal.commit_all, self._data.etcd)
             return Launch({self._name: self._peer_url}, begins_rescue=True)
         state, current = self._state, generation(self._state, others)
@@ -438,6 +440,8 @@ class Joining:
 
     def _report(self, phase: messages.Phase) -> Report:
         memory, position = self._data.memory, None if self._log.is_broken else self._log.position
+        if memory.in_rescue and (position or phase == "running"):  # Its own has jumped ahead, with no write.
+            position = memory.rescued_from
         is_learner = memory.learner if phase == "running" or position else self._has_no_vote
         return Report(
             phase,

@@ -106,8 +106,12 @@ def _rescue(
             name for name, one in reports.items() if _has_log(one) and not (one.learner or one.in_rescue)
         }
         return _too_few(set(nodes) - whole)
-    if rescuers := sorted(name for name, one in active.items() if one.in_rescue):
-        return Decision("join", f"waiting to join the rescue beside {_listed(rescuers)}")
+    rescuers = {name: one.position or Position(0, 0) for name, one in active.items() if one.in_rescue}
+    # A better log that returns before any node has served begins the rescue anew.
+    if rescuers and (
+        len(rescuers) < len(active) or max(rescuers.values()) >= max(logs.values(), default=Position(0, 0))
+    ):
+        return Decision("join", f"waiting to join the rescue beside {_listed(sorted(rescuers))}")
     if len(reports) < rescuers_needed(len(nodes)):
         silent = _listed(sorted(set(nodes) - set(reports)))
         return Decision("wait", f"waiting for {silent}: a rescue needs all but one started, if need be empty")
