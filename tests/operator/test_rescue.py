@@ -262,6 +262,7 @@ async def test_a_rescue_goes_on_from_a_disk_that_knows_none_of_the_other_ledger_
         await old.kill()
     await until(lambda: olds[1].name not in read_memory(cluster.storage[0].data_dir).ledger_nodes)
     await cluster.aggregators[0].kill()
+    cluster._write_settings(storage=news)  # An emptied node knows only what these list.
     await lose(cluster, news)
     await lagging.start()
     async with connect([node.url for node in (*cluster.storage, lagging, *news)]) as storage:
