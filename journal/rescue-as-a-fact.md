@@ -41,4 +41,4 @@ The manual's steps have one fewer, since aggregators stop by themselves, and one
 7 of its 12 seeds fail there: in four a phone was refused a turn after `resume`, in two no backup could be made, and in one a spared version lost its weights. The ledger's start is tested only on real nodes.
 
 `tests/simulation/test_long_recovery.py` adds changes of budget and keys, reverts, comparisons, disks whose blobs go back too, a killed `resume`, a loss before `resume`, and a restore of every backup at the end.
-Its first 240 seeds found a forgotten budget, a reused number, a release that went back, a rounded account and a key that was vouched for too far. Seeds 287 and 288 found two more bugs.
+Its first 240 seeds found a forgotten budget, a reused number, a release that went back, a rounded account and a key that was vouched for too far. Of the seeds up to 1,000, three more found a bug each: 287, 288 and 887.

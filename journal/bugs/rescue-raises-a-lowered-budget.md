@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tries and wrong guesses.** The first form of the new rescue only asked for `--spent`, and would still have trained under the 8.
+
+**A leftover.** A second rescue from the same disk took the first one's version for a later round, and so brought back the budget that it had only copied. Seed 887 of `tests/simulation/test_long_recovery.py` showed it, and `test_a_second_rescue_from_one_disk_keeps_a_budget_that_was_lowered` holds it.

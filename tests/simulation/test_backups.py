@@ -377,6 +377,16 @@ def test_a_second_loss_still_asks_about_settings_that_the_first_one_forgot(secon
 
 
 @with_operator
+async def test_a_second_rescue_from_one_disk_keeps_a_budget_that_was_lowered(world, operator):
+    world.configure(settings=replace(world.config.settings, privacy=replace(BUDGET, epsilon=4)))
+    disk = world.ledger.revision, dict(world.ledger.entries)
+    with mock.patch.object(operator, "_resume"):
+        await operator.rescue(disk)
+        await operator.rescue(disk)
+    assert world.config.settings.budget.epsilon == 4
+
+
+@with_operator
 async def test_a_release_before_resume_is_numbered_above_those_that_were_lost(world, operator):
     with mock.patch.object(operator, "_resume"):
         await operator.rescue()

@@ -135,6 +135,8 @@ def _manifest_key(secrets: records.Secrets) -> str:
 def _last_settings(opened: records.Round, config: records.Config, known: Manifest) -> RoundSettings:
     """A round that opened after the ledger's last one knows better what the budget is."""
     period = known.privacy.period if known.privacy and known.version > opened.number else None
+    if period and not known.round and period.first_version <= opened.number:
+        period = None  # An earlier rescue only copied it.
     return (
         replace(config.settings, privacy=BudgetSettings(**asdict(period.budget)))
         if period
