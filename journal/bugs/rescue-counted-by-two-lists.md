@@ -12,4 +12,4 @@
 
 **Cost.** See the design.
 
-**Tries that failed.** The frozen half had been written off as having no fix, which was true only of the old design. The test of a disk that knows none of the other ledger nodes failed on the new design too, since that node never asked anyone who knew better. That test then failed once by its own fault: it emptied a node whose settings listed as many retired addresses as live ones, and such a node rightly does not guess its cluster.
+**Tries that failed.** The frozen half had been written off as having no fix, which was true only of the old design. The test of a disk that knows none of the other ledger nodes failed on the new design too, since that node never asked anyone who knew better.

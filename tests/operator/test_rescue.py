@@ -262,10 +262,15 @@ async def test_a_rescue_goes_on_from_a_disk_that_knows_none_of_the_other_ledger_
         await old.kill()
     await until(lambda: olds[1].name not in read_memory(cluster.storage[0].data_dir).ledger_nodes)
     await cluster.aggregators[0].kill()
-    cluster._write_settings(storage=news)  # An emptied node knows only what these list.
-    await lose(cluster, news)
+    await asyncio.gather(*(node.kill() for node in news))
     await lagging.start()
     async with connect([node.url for node in (*cluster.storage, lagging, *news)]) as storage:
+
+        async def has_heard():  # Half of the addresses in an emptied node's settings are then in no list.
+            return news[1].name in (await storage.peers.info(lagging.url)).ledger_nodes
+
+        await until(has_heard)
+        await lose(cluster, news)
         assert await losses.declare_lost(storage, [node.name for node in news], cluster.operator_key)
         listed = (await storage.ledger.read(records.STORAGE)).required(records.STORAGE, records.StorageMap)
     assert sorted(listed.ledger_nodes) == sorted(node.name for node in (lagging, *news))

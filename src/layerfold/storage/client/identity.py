@@ -1,6 +1,6 @@
 """Tells this cluster's nodes from another's. An address can pass to a stranger once its node is dead."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from layerfold.storage.messages import NodeInfo, majority
 from layerfold.storage.roles import leaving
@@ -39,3 +39,10 @@ def chosen_cluster(answers: Mapping[str, NodeInfo | None], count: int) -> str:
 
     claimants = [cluster for cluster, urls in support.items() if has_most(urls)]
     return claimants[0] if len(claimants) == 1 else ""
+
+
+def claiming_cluster(answers: Collection[NodeInfo], name: str, url: str) -> str:
+    """For an emptied node with old settings: the only cluster that answers, if two of its nodes list it."""
+    named = [info for info in answers if info.formed and info.cluster]
+    is_listed = sum(info.map.everyone.get(name) == url for info in named) > 1
+    return named[0].cluster if is_listed and len({info.cluster for info in named}) == 1 else ""
