@@ -20,6 +20,18 @@ The first guess for the aggregator was the cache of receipts, which was at the t
 Descriptors are level. Those figures are from before the entries moved to disk. For that, one node was given 8,000 small versions with no aggregator, once each way.
 Its resident memory at 1,000, 4,000 and 8,000 was 90.9, 93.4 and 95.6 MB before, and 89.6, 90.6 and 90.6 after.
 
+**A second look at the aggregator.** A soak of 1,500 rounds ran on three busy cores, with `tracemalloc` in one aggregator, and passed. From about round 550 on:
+
+| | Then | At the end |
+|---|---|---|
+| Python's traced memory, in that one | 5.8 MB | 5.7 MB |
+| The other's anonymous memory | 86.6 MB | 89.7 MB |
+| Its C heap: in use, and in gaps | 22.0 and 5.3 MB | 23.6 and 11.2 MB |
+| Its threads | 53 | 57 |
+
+So it still grows by about 3 kB a round, and the script's slope for the traced one was 6.3. It is not Python's objects. Pools of threads were still filling, and the gaps were still growing, for no known reason.
+The leader's entry for each kept version is the only store found that has no bound, and was too small to show. Nothing was changed. At a round every ten minutes, 3 kB is 160 MB a year.
+
 **Test.** `test_a_node_remembers_the_writes_of_the_open_round_and_not_of_every_round` in `tests/storage/test_repair.py`, and `tests/support/test_heap.py`. `test_a_nodes_memory_does_not_grow_with_the_versions_that_are_kept`, in the first, is for the entries.
 
 **Cost.** A trim takes each heap's lock, and its pages are faulted in again when they are needed. That was not timed.
