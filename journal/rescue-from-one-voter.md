@@ -40,4 +40,4 @@ So `wal.commit_all` appends one record of etcd's own kind first. It must cut a t
 ## The cost
 
 A second surviving disk gives up its log, and copies the first's. If the first has a damaged record it steps back before that. A node whose disk cannot be written now counts as not started, so two of those among five hold a rescue up.
-A model testing it and the suite found eight bugs within an hour, which are in `bugs/`. Only etcd 3.4.23 was at hand to test with.
+A model testing it and the suite found ten bugs within an hour, which are in `bugs/`. Only etcd 3.4.23 was at hand to test with.

@@ -19,6 +19,7 @@ from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.etcd.history import is_lost
 from layerfold.storage.node.etcd.member import Member
 from tests.storage.rig import Node, Rig, until
+from tests.storage.test_etcd import fill
 from tests.storage.test_sound_nodes import one_node_in_this_process
 from tests.storage.test_startup import overwrite, value_at
 
@@ -253,6 +254,21 @@ async def test_a_member_that_ran_on_through_a_second_rescue_joins_it(tmp_path):
         ran_on.signal(signal.SIGCONT)
         await until(lambda: read_memory(ran_on.data).follows == read_memory(second.data).follows, 50)
         await rig.ready()
+
+
+async def test_a_ledger_that_was_full_is_rescued_under_a_higher_quota(tmp_path):
+    async with Rig(tmp_path, 3, etcd_quota_mb=16) as rig:
+        survivor, *lost = rig.nodes
+        await fill(rig, lambda number: f"big/{number}")
+        await survivor.says("the ledger is full")
+        survivor.kill()
+        for node in lost:
+            node.wipe()
+        rig.settings["etcd_quota_mb"] = 256
+        for node in rig.nodes:
+            node.start()
+        await go_on_without(rig, lost, rig.nodes)
+        assert len(await rig.get("big/0")) == 1 << 20
 
 
 @pytest.mark.parametrize("is_torn", [False, True])

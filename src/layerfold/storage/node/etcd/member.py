@@ -331,6 +331,8 @@ class Member:
         if has_rival and await self._inspection.finds_damage():
             self._bad_starts["folder"] += FAULTS_OF_A_BROKEN_FOLDER
             return _Stop("its copy of the ledger is damaged, so another must begin the rescue")
+        if (await self._own.status()).is_out_of_space:
+            await asyncio.sleep(await space.make_room(self._state, self._own))
         await self._own.mark_rescue(self._unmarked)
         self._data.remember(follows=await self._own.marked_rescues())
         self._state.report = self._state.report and replace(self._state.report, phase="running")
