@@ -30,7 +30,7 @@ Its resident memory at 1,000, 4,000 and 8,000 was 90.9, 93.4 and 95.6 MB before,
 | Its threads | 53 | 57 |
 
 So it still grows by about 3 kB a round, and the script's slope for the traced one was 6.3. It is not Python's objects. Pools of threads were still filling, and the gaps were still growing, for no known reason.
-The leader's entry for each kept version is the only store found that has no bound, and was too small to show. Nothing was changed. At a round every ten minutes, 3 kB is 160 MB a year.
+The leader's entry for each kept version is the only store found that has no bound, and was too small to show. Nothing was changed, and `tests/known_issues/test_servers.py` has the soak as an expected failure that is not run. At a round every ten minutes, 3 kB is 160 MB a year.
 
 **Test.** `test_a_node_remembers_the_writes_of_the_open_round_and_not_of_every_round` in `tests/storage/test_repair.py`, and `tests/support/test_heap.py`. `test_a_nodes_memory_does_not_grow_with_the_versions_that_are_kept`, in the first, is for the entries.
 

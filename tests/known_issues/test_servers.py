@@ -2,6 +2,7 @@
 
 import pytest
 
+from benchmarks import soak
 from layerfold.aggregator.bodies.buffers import BufferPool
 from layerfold.aggregator.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
@@ -35,3 +36,8 @@ async def test_a_body_larger_than_memory_mb_is_read_back_within_it():
 @known("bytes that the kernel has taken come back only with the connection, which has `idle_s`")
 async def test_readers_that_stall_in_turn_after_megabytes_leave_others_a_tenth_of_the_kernels_budget():
     assert await share_held_by_stalled_readers(reading_bytes=8 << 20) <= 0.9
+
+
+@pytest.mark.xfail(run=False, reason="the C heap grows: `python benchmarks/soak.py --rounds 1500`")
+async def test_an_aggregators_memory_levels_off(tmp_path):
+    assert soak.kb_per_round(await soak.soak(tmp_path, 1500))["aggregator"] < 1
