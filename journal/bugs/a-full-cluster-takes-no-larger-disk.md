@@ -9,6 +9,7 @@
 - **As first landed,** it let a second node be added while the first had copied nothing. A model testing the change added two that had no room to three, lost two of the five, and with them a round's log.
   An addition that makes the list odd raises the allowed loss, so the pieces are now counted for it too, unless it only fills a retired node's place.
 - **Test.** `tests/storage/test_full_cluster.py`: two replacements in a row, each killed at every step; a dead node beside full ones; a second newcomer; and a `retire` that must wait, once for a newcomer and once for a rotten piece.
+- **What is left.** If a kept file is on no node, the count never passes, so room must be made. With no byte free etcd does not run, and no command can.
 - **Cost.** Only when most nodes are full: the command lists every kept file on every node, a few times.
 - **Tries and wrong guesses.** Two were dropped on paper. Letting a full node call itself caught up after a census fails beside a dead node, since only the command knows the next list. Excusing full nodes in every step of
   `replace` is unsafe when the "new" node has long been listed, which makes it a retirement. The first count asked for the `published` markers too, and never ended: full nodes have none, and need none.

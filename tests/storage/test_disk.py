@@ -14,6 +14,7 @@ from layerfold.protocol import names
 from layerfold.storage.node import disk
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.settings import StorageSettings
+from layerfold.support.files import write
 from tests.storage.rig import a_sum
 
 
@@ -215,3 +216,9 @@ async def test_whatever_a_node_has_acknowledged_outlasts_a_power_cut(tmp_path, m
         (store := disk.Disk(data.blobs)).prepare()
         for folder, name in (("sums", a_sum(b"one")), ("v1", names.version_file(1, "weights", b"one").name)):
             assert cut.left(tmp_path, data.blobs / folder / put(store, b"one", name)) == b"one"
+
+
+def test_a_file_in_new_folders_outlasts_a_power_cut(tmp_path, monkeypatch):
+    cut, path = PowerCut(monkeypatch), tmp_path / "a/b/file"
+    write(path, b"one")
+    assert cut.left(tmp_path, path) == b"one"
