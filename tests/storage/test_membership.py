@@ -4,6 +4,7 @@ import os
 import signal
 import time
 from functools import partial
+from unittest.mock import Mock
 
 import psutil
 import pytest
@@ -349,8 +350,14 @@ async def test_a_node_whose_address_has_changed_is_shown_and_taken_back(tmp_path
         await rig.check_outlasts_any_minority(history.needed())
 
 
-async def test_no_node_is_listed_that_a_frozen_one_would_keep_from_joining(tmp_path):
+def close_peer_ports(monkeypatch):
+    """To the command, as the manual's firewall does."""
+    monkeypatch.setattr(asyncio, "open_connection", Mock(side_effect=ConnectionRefusedError))
+
+
+async def test_no_node_is_listed_that_a_frozen_one_would_keep_from_joining(tmp_path, monkeypatch):
     async with Rig(tmp_path, 3) as rig:
+        close_peer_ports(monkeypatch)
         before, frozen = await rig.storage(), rig.nodes[0]
         await (new := newcomer(rig, "s3")).says("not in the cluster")
         frozen.signal(signal.SIGSTOP)
@@ -360,8 +367,9 @@ async def test_no_node_is_listed_that_a_frozen_one_would_keep_from_joining(tmp_p
 
 
 @pytest.mark.parametrize("is_listed", [False, True])
-async def test_a_node_whose_etcd_is_frozen_is_replaced(tmp_path, is_listed):
+async def test_a_node_whose_etcd_is_frozen_is_replaced(tmp_path, monkeypatch, is_listed):
     async with Rig(tmp_path, 3) as rig:
+        close_peer_ports(monkeypatch)
         await (history := History(rig)).publish()
         await history.commit(os.urandom(100_000))
         await (new := newcomer(rig, "s3")).says("not in the cluster")

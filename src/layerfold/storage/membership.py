@@ -11,7 +11,6 @@ added without that, unless more nodes may then be lost. For any other step the c
 
 import asyncio
 import contextlib
-import itertools
 import time
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
@@ -20,8 +19,9 @@ from functools import partial
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import records
 from layerfold.storage import Cluster, messages, roles, transactions
+from layerfold.storage.client.peers import Rejected
 from layerfold.storage.last_copies import LastCopies
-from layerfold.storage.node.etcd.admin import EtcdAdmin, is_frozen
+from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.settings import checked_name, checked_url
 
 PATIENCE_S = 600.0
@@ -70,7 +70,7 @@ async def replace(cluster: Cluster, old: str, name: str, url: str, patience_s: f
     )
     if listed and info.is_ledger_machine != (storage.holds(listed) == "ledger"):
         raise LayerfoldError(f"one of {old} and {name} is a ledger node, and the other a storage node")
-    works = listed is not None and await _works(cluster, listed)
+    works = listed is not None and await _works(cluster, listed) and not await _is_frozen(cluster, listed)
     if works and listed == name:
         await _require_this_release(cluster)
         # It has to start again under another name, which a bad disk may not let it.
@@ -182,14 +182,31 @@ async def _works(cluster: Cluster, name: str) -> bool:
             info = await cluster.peers.info(storage.everyone[name])
             if name not in (info.name, roles.leaving(info.name)):
                 return False
-            if info.name == name and name not in storage.voters:
+            if info.name == name and (info.serving or name not in storage.voters):
                 return True
-            if info.name == name and info.serving:
-                return not await is_frozen(cluster.peers, info.peer_url)
         except Unavailable:
             if not name.endswith(roles.leaving("")):  # which makes a node start again
                 return False
         await asyncio.sleep(PAUSE_S)
+    return False
+
+
+async def _frozen(cluster: Cluster, guide: messages.NodeInfo) -> list[str]:
+    """The etcd members that this voter finds frozen. An older release cannot say."""
+    try:
+        url = cluster.peers.map.voters[guide.name] + messages.FROZEN
+        return await cluster.peers.call(url, None, list[str], STARTING_S)
+    except Rejected as error:
+        if error.status != 404:
+            raise
+        return []
+
+
+async def _is_frozen(cluster: Cluster, name: str) -> bool:
+    for other, info in (await cluster.peers.survey(cluster.peers.map.voters)).items():
+        if other != name and info.is_sound:
+            with contextlib.suppress(Unavailable):
+                return name in await _frozen(cluster, info)
     return False
 
 
@@ -265,7 +282,7 @@ class _Change:
             except Unavailable as error:
                 raise Unavailable(f"{name}: {error}") from None
         # One that is listed and cannot join would only raise the size of a majority.
-        if new.voters.items() - old.voters.items() and (frozen := await self._frozen(guide)):
+        if new.voters.items() - old.voters.items() and (frozen := await _frozen(self.cluster, guide)):
             raise Unavailable(f"no node can join while {min(frozen)} is frozen: resume, stop or retire it")
         # The first write shuts out other changes, and has every node check its pieces.
         if not (revision := await ledger.write(transactions.reshape(epoch, old, retired))):
@@ -302,7 +319,7 @@ class _Change:
         awaited = able.union(url for _, url in self.newcomers.items() & old.everyone.items())
         if awaited - able - whole and whole & voting and voting != set(old.voters.values()):
             # A newcomer waits for a frozen member to go, so that cannot wait for the newcomer.
-            frozen = await self._frozen(at[min(whole & voting)])
+            frozen = await _frozen(self.cluster, at[min(whole & voting)])
             awaited = awaited if all(roles.is_listed(name, new.voters) for name in frozen) else able
         done = whole | full - awaited
         if renamed := {url for name, url in old.voters.items() if new.voters.get(roles.leaving(name)) == url}:
@@ -321,12 +338,6 @@ class _Change:
             if len(new.nodes) > len(old.nodes) and len(new.nodes) % 2 and not fills_a_gap:
                 await self._last_copies.require_durable(old.nodes)  # One more may be lost from now on.
         return at[min(done & voting)]
-
-    async def _frozen(self, guide: messages.NodeInfo) -> list[str]:
-        peers = self.cluster.peers
-        members = [member for member in await EtcdAdmin(peers, guide.ledger_url).members() if member.name]
-        found = await asyncio.gather(*(is_frozen(peers, member.peer_urls[0]) for member in members))
-        return [member.name for member in itertools.compress(members, found)]
 
     async def _require_not_needed(self, name: str, url: str, found: Mapping[str, messages.NodeInfo]) -> None:
         if count := max(info.stranded_blobs for info in found.values()):

@@ -14,6 +14,7 @@ INVITE = "/v1/invite"  # POST a cluster's id: a node that has never been in one 
 RESTART = "/v1/restart"  # POST a `life`: stop the etcd member of that life, and start it by the rule
 DOUBT = "/v1/doubt"  # POST: its copy of the ledger seems damaged, so compare it now
 LIFE_OF = "/v1/life-of"  # POST a node's name: the `life` that answers at that node's URL, or ""
+FROZEN = "/v1/frozen"  # GET: the names of the etcd members that accept its calls and answer none
 BLOBS = "/v1/blobs"  # POST: store the blobs that BATCH_HEADER lists. GET BLOBS/NAME: see WANT_HEADER.
 SMALL = "/v1/small"  # POST a list of blob names: name -> bytes, for those up to SMALL_BYTES that it has
 HELD = "/v1/held"  # POST a list of blob names: the copies and pieces of them that it vouches for

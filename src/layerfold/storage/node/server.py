@@ -109,6 +109,8 @@ class _Handler:
             if self.headers.get(messages.CLUSTER_HEADER, "") in ("", state.data.memory.cluster):
                 state.called_by(*self.headers.get(messages.CALLER_HEADER, "").partition("=")[::2])
             self._reply_json(state.info())
+        elif self.path == messages.FROZEN:
+            self._reply_json(state.frozen_members())
         elif self.path == messages.PUBLISHED:
             self._reply_json(state.disk.published())
         elif self.path == messages.MANIFESTS:

@@ -10,11 +10,11 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from layerfold.errors import LayerfoldError
+from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol.records import StorageMap
 from layerfold.storage import roles
 from layerfold.storage.client.peers import Peers
-from layerfold.storage.node import scrub, server
+from layerfold.storage.node import frozen, scrub, server
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.disk import Disk
 from layerfold.storage.node.etcd import child
@@ -61,6 +61,14 @@ async def _until_outdated(state: NodeState) -> None:
     logs.event(log, "data_dir_changed", logging.WARNING, node=state.settings.name)
 
 
+def _frozen_members(loop: asyncio.AbstractEventLoop, peers: Peers, settings: StorageSettings) -> list[str]:
+    try:
+        looking = frozen.members(peers, settings.etcd_client_url)
+        return asyncio.run_coroutine_threadsafe(looking, loop).result(frozen.LIMIT_S)
+    except TimeoutError:  # An OSError would be taken for the disk's.
+        raise Unavailable("it could not look at the other members in time") from None
+
+
 async def _serve_once(settings: StorageSettings, listed: StorageMap | None) -> NodeState:
     """`listed` is what this process knew before it started again."""
     async with contextlib.AsyncExitStack() as stack:
@@ -92,6 +100,7 @@ async def _serve_once(settings: StorageSettings, listed: StorageMap | None) -> N
             state.serving = True
             state.say("member", "")
         else:
+            state.frozen_members = partial(_frozen_members, asyncio.get_running_loop(), peers, settings)
             loops["the care of etcd"] = Member(state, peers).run
             loops["the watch on etcd's leader"] = partial(resign_when_slow, state, peers)
         await _supervise(state, loops | {"trimming the heap": heap.keep_trimmed})

@@ -77,6 +77,8 @@ class NodeState:
         """Someone has had a damaged record from its member."""
         self.life_of: Callable[[str], str] = lambda _: ""
         """For HTTP threads. It calls the node of this name."""
+        self.frozen_members: Callable[[], list[str]] = list
+        """For HTTP threads. It calls every etcd member."""
         self.serving = False
         """Clients may use its own share of the ledger."""
         self.is_attached = False
