@@ -6,5 +6,5 @@
 - **Fix.** No voter is listed or renamed while a member is frozen. A node whose etcd is frozen leaves first, like a dead one. If it froze later, its retirement does not wait for the newcomer.
 - **As first landed,** the command called the peer ports itself, which the manual's firewall closes to it. A model testing the change found that. A node that stays now looks (`GET /v1/frozen`).
 - **Test.** The last two of `tests/storage/test_membership.py`.
-- **What is left.** Another node that freezes in the seconds between the listing and the joining still makes two of four. `nodes list` then names it, with the remedy.
+- **What is left.** Another node that freezes in the seconds between the listing and the joining still makes two of four. `nodes list` then names it, with the remedy. `tests/known_issues/test_storage.py` shows it.
 - **Cost.** One call to each member's peer port before such a step.
