@@ -84,3 +84,8 @@ The limit now falls as `steps^(-2 (1 - f))` from step 150, so the whole way is b
 | That, but 70% of phones recompute | 0.763 | 0.816 | 0.838 | 0.845 |
 
 The last three rows also have [the limit on swings](swings.md). We tried no other power. A geometric fade would bound the way for any `f`, but would in time freeze the bottom blocks for the sake of one phone in 200.
+
+## What is left
+
+With no phone recomputing, the cheapest maker's loss still rose by 0.022 after round 600, against an aim of 0.02. We logged every round's credits, and it was never cut. By then the blocks that it cannot reach had under a fiftieth of the top ones' rate.
+Its loss under the weights that phones train from wanders by about 0.03, and stayed high for five scorings in a row. The average followed, and then came partly back. We found no cause beyond that wander. A longer average or a lower floor might meet the aim, and neither was tried.

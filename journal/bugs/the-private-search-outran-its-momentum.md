@@ -16,8 +16,9 @@
 |---|---|---|
 | pythia-70m: its worst version from round 6 to 14, less the start, by seed | +0.032, +0.102 | -0.055, -0.047, -0.022 |
 | The narrow model's gain in a period of 300 rounds | 0.489 | 0.483 |
-| Of 120 | 0.440 | 0.424 |
-| Of 60 | 0.217 | 0.310, and 0.382 under release 0.3.0 |
+| The stand-in's, in `--private --quick` | 0.963 | 0.926 |
+| The narrow model's in a period of 120 | 0.440 | 0.424 |
+| And of 60 | 0.217 | 0.310, and 0.382 under release 0.3.0 |
 
 The loss still rebounds, by up to 0.055, so a steeper model or another seed could pass its start.
 

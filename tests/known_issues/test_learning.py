@@ -35,7 +35,7 @@ def test_a_maker_that_pushes_to_and_fro_is_named():
     assert [concern.maker for concern in server.policy.concerns()] == ["m0"]
 
 
-@pytest.mark.xfail(run=False, reason="one maker's rose by 0.029. It takes 40 minutes: use --runxfail")
-def test_no_makers_loss_rises_by_over_two_hundredths_late_in_a_long_run():
-    curves = dict(suite.train({"ours": suite.Run(**suite.RUNS["ours"])}, workers=1))
-    assert suite.summary(curves)["worst_rise"] <= 0.02
+@pytest.mark.xfail(run=False, reason="one maker's rose by 0.022. It takes 40 minutes: use --runxfail")
+def test_no_makers_loss_rises_by_over_two_hundredths_late_in_a_long_run_with_no_recomputing():
+    curves = dict(suite.train({"unreached": suite.Run(**suite.RUNS["unreached"])}, workers=1))
+    assert suite.summary(curves)["unreached_worst_rise"] <= 0.02
