@@ -75,7 +75,7 @@ class BusyOperator(Operator):
 
     def _set_the_budget(self):
         self.world.configure(settings=replace(self.world.config.settings, privacy=self.privacy))
-        self.changed_at = self.round.base.version
+        self.changed_at = self.highest
 
     async def change_the_budget(self):
         self.privacy = self.rng.choice(["off", replace(BUDGET, epsilon=8 + self.epsilon)])
