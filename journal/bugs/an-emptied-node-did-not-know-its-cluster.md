@@ -10,6 +10,6 @@
 
 **Test.** `test_a_rescue_goes_on_from_a_disk_that_knows_none_of_the_other_ledger_nodes` in `tests/operator/test_rescue.py`, which now forces that order.
 
-**Cost.** None. With only one live address left in them, the settings must still be corrected, as the node says.
+**Cost.** None. With only one live address left in them, the settings must still be corrected, as the node says. A model testing the fix showed that on three nodes, and it is an expected failure in `tests/known_issues/test_storage.py`.
 
 **Tries that failed.** The test was first taken to be at fault, and given current settings. A second reader objected that old settings are the ordinary state after a replacement.

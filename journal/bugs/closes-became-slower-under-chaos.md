@@ -13,6 +13,9 @@
 
 The fault allows a mean of 3.75 s a round. The guess is that a close now waits for more phones, such as [those that were turned away](body-turned-away-missed-the-close.md), and chaos has many that never return.
 
+Two more runs, with a copy that logged what each close waited for, showed otherwise. Nine samples in ten were a second request of a phone whose first the same server was still saving, in `Uploads.look_up`.
+The rest were bodies that had been folded and not counted. Why those first attempts take so long to settle is not known. While any body is awaited, a closing round also takes new ones, which may prolong it.
+
 **Fix.** None yet. The limit is unchanged.
 
-**Test.** None but that seed.
+**Test.** An expected failure in `tests/known_issues/test_servers.py`, which CI does not run, since it shows only on a busy machine.

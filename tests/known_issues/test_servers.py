@@ -1,5 +1,8 @@
 """Bugs of the aggregators that are still open."""
 
+import subprocess
+import sys
+
 import pytest
 
 from benchmarks import soak
@@ -41,3 +44,11 @@ async def test_readers_that_stall_in_turn_after_megabytes_leave_others_a_tenth_o
 @pytest.mark.xfail(run=False, reason="the C heap grows: `python benchmarks/soak.py --rounds 1500`")
 async def test_an_aggregators_memory_levels_off(tmp_path):
     assert soak.kb_per_round(await soak.soak(tmp_path, 1500))["aggregator"] < 1
+
+
+@pytest.mark.xfail(
+    run=False, reason="closes are slower than in 0.3.0. It shows on busy cores: use --runxfail"
+)
+def test_rounds_keep_their_pace_while_a_minority_keeps_restarting():
+    chaos = "chaos", "--seed", "16", "--seconds", "5", "--fault", "minority_keeps_restarting"
+    subprocess.run([sys.executable, "-m", "layerfold", *chaos], check=True)

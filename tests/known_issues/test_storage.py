@@ -7,8 +7,8 @@ import pytest
 
 from layerfold.protocol import records
 from layerfold.protocol.records import StorageMap
-from layerfold.storage import roles
-from tests.storage.rig import Rig, a_sum, until
+from layerfold.storage import membership, roles
+from tests.storage.rig import Node, Rig, a_sum, until
 from tests.storage.test_changes import named, risks, walk
 from tests.storage.test_membership import newcomer
 from tests.storage.test_pacing import after
@@ -42,3 +42,19 @@ async def test_writes_go_on_when_a_node_freezes_just_as_another_is_listed(tmp_pa
             return True
 
         await until(is_stored, 25)
+
+
+@pytest.mark.xfail(reason="one node that answers may be a stranger's", raises=AssertionError)
+async def test_an_emptied_node_catches_up_though_its_settings_list_a_replaced_one(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        replaced, _, emptied = old = list(rig.nodes)
+        rig.nodes.append(new := Node(rig, "s3"))
+        new.start()
+        await new.says("not in the cluster")
+        await membership.replace(rig.cluster, replaced.name, new.name, new.url)
+        replaced.kill()
+        emptied.wipe()
+        rig.nodes = old
+        emptied.start()
+        rig.nodes = [*old, new]
+        await until(emptied.is_ready, 20)
