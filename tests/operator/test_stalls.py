@@ -293,11 +293,11 @@ async def nodes_out_of_reach(case):
         node.resume()
 
 
-@cause("an aggregator cannot reach some", **THREE)
+@cause("an aggregator cannot reach some", **THREE, ledger_nodes=1)  # so that it goes on reading the ledger
 async def one_aggregator_is_cut_off(case):
     await (other := case.cluster.add_aggregator()).start()
     await other.ready()
-    (wall := other.directory / "firewall").write_text(" ".join(case.cluster.storage_urls[1:]))
+    (wall := other.directory / "firewall").write_text(" ".join(node.url for node in case.cluster.storage[1:]))
     status = await case.status_says("Waiting for phones", stalled=False, ready=True)
     words = "aggregator-1 cannot reach storage-1, storage-2, though others can: mend its network"
     assert words in " ".join(status["warnings"]) and all(node["ready"] for node in status["storage"])
