@@ -8,4 +8,4 @@
 
 **Fix.** None yet for the advice. The test's cluster now has a ledger node, so the aggregator goes on reading. Its checks are the same, and it passes after pauses of up to 25 s.
 
-**Test.** The old cluster, after 12 s, is an expected failure in `tests/known_issues/test_status.py`.
+**Test.** The old cluster, after 12 s, is an expected failure in `tests/known_issues/test_status.py`. A second case in `tests/operator/test_stalls.py` still checks that mending that cut loses nothing.

@@ -304,6 +304,18 @@ async def one_aggregator_is_cut_off(case):
     wall.unlink()
 
 
+@cause(**THREE)
+async def one_aggregator_is_cut_off_from_the_ledger_too(case):
+    await (other := case.cluster.add_aggregator()).start()
+    await other.ready()
+    (wall := other.directory / "firewall").write_text(" ".join(case.cluster.storage_urls[1:]))
+    while await is_ready(other):
+        await asyncio.sleep(0.2)
+    status = await case.status_says("Waiting for phones", stalled=False, ready=True)
+    assert status["warnings"] and all(node["ready"] for node in status["storage"])
+    wall.unlink()
+
+
 @cause(
     "The ledger is full",
     "space alarm",
