@@ -109,3 +109,23 @@ and we did not measure what a close gains. Freeing the book bit by bit would be 
 | Receipts in blobs | A look-up would read coded pieces, each commit would store one more blob, and a round that lost blobs could no longer say whose updates were lost. |
 | Watching keys in place of polling | A beat must be written anyway, and the read rides on it for nothing. A watch would help only in the seconds of a close, and SQLite would need its own. |
 | Reading only the keys that changed | A reply of 6 kB costs no more than an empty one. |
+
+## What each aggregator reads
+
+Every call wakes all of etcd's members, so an aggregator makes few. A claim and a commit each carry its beat and read the live keys, and a poll goes out only when
+neither has for a while. That is `poll_s` near a round's end, a quarter of it there if the round is unpaced and counts 50 updates a second, and three times `poll_s` in a paced round that phones are checking in to, or in any that is a minute old (`polling.py`).
+In a paced round, invitations, `latest` and `release` wait for that poll, unless 100 are waiting.
+
+Only the leader and the two oldest other members read every beat and commit. The leader writes what the others need, so the ledger's load grows with the aggregators and not with their square.
+A smaller cluster writes the digest only when there are new invitations, so that a process which starts later in the round knows of them.
+
+| Another aggregator needs | It reads |
+|---|---|
+| The round's counts, and the sums of the beats | The leader's digest, with every poll. It is up to about 4 s behind (`state/digest.py`). |
+| The members | Their keys, when the roster's revision has changed. |
+| Whether the bookkeepers are alive | Their beats. They watch everyone else's. |
+| A phone's receipt, or whether it is taken | Its claim, which names the holder and the first commit that may list it, and then that commit (`counting/finder.py`). |
+| A maker's free seats | Everyone's requests, and the leader's table of who has committed what. |
+| A sealed round's exact counts and its layers' rules | One record, which the leader writes after the seal (`closing/final.py`). |
+
+A new bookkeeper serves from the digest while it reads the commits, and publishes only once it has them all. Claims are kept by round, and the leader deletes old ones a thousand at a time.

@@ -51,3 +51,7 @@ So a copy that starts while the real node is down, or that cannot reach it, was 
 `tests/storage/test_strangers.py` gives a dead node's address to a stranger with either ledger, under a client that has just been
 told to trust that address. The chaos fault `stranger_at_dead_address` gives the stranger a model at version 0, restarts every
 aggregator, and checks that it was never joined or written to.
+
+## An aggregator with few addresses
+
+An aggregator with fewer than three addresses also counts those that it noted in its `scratch_dir`, until its `storage` setting changes.

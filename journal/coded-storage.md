@@ -80,3 +80,8 @@ minutes to 10.5, and with the later changes from 12.2 to 7.8. We did not use etc
 
 `tests/storage/test_coding.py` holds the rule against brute force for every placement on up to 8 nodes. `test_spread.py` runs the real writer and reader on a virtual clock, on 1 to 55 nodes. The simulation stores real
 pieces, as few as the rule allows, on 3 to 15 nodes. `layerfold chaos` destroys the largest holders just after a receipt. A planted piece too few is caught by the simulation, by chaos, and by [the model](renewing-pieces.md).
+
+## When a node is late
+
+Up to seven nodes, a write waits for all of them. From nine it leaves the slowest behind. A node is *late* after 0.7 s and five times what sound nodes take,
+or twice if it took that long in its last eight writes. The others then get more pieces. Once it has failed, or been late twice running, writes use a smaller *k* and do not wait for it. They send it a piece now and then until it stores one on time.

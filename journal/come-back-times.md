@@ -90,3 +90,5 @@ With 0.05% reaching the low layers, 8 to 10 of 60 model rounds starved a layer. 
 `Admission.refusal` asks one question about a phone's past, `_rest_left_s`, and `send_away_s` adds the answer to the wait. A keyed schedule of
 eligible rounds fits there as a pure function of `Applicant.mark` and the round. Unlike a rest it must come before the exceptions for rare reach and
 scarcity, and its key must not change when the ticket key does. Phones that are not eligible stay out of the census, so the rate follows by itself.
+
+The estimate of the fleet outlives any one aggregator.

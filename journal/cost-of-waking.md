@@ -99,3 +99,8 @@ On 32 idle Zen 3 vCPUs, one run of the new code took 18.0 core-s in the loops, 2
 The 46.6 is a median of three runs on another machine of the same kind.
 
 What is left of the loop is flat: check-ins 23%, invitations and transfers' requests 13%, signatures 11%, the ledger's calls 13%, asyncio's own turns 13%, and commits and the close most of the rest.
+
+## The batches in figures
+
+While an aggregator turns away 8 to 400 phones a second, it hears requests in batches, every `poll_s`, and the ends of transfers every two fifths of that.
+One native thread of a set does all its work until it is 20 ms behind.

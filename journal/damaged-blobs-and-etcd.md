@@ -24,3 +24,12 @@ near the default 8 GiB has not been tried.
 
 Since nodes now defragment, the lowest accepted 3.5 is 3.5.6 and not 3.5.3: the early 3.5 releases could also become inconsistent
 in a crash during a defragmentation. conda-forge has only 3.4.16, so the install script no longer falls back to it.
+
+## A damaged record in the ledger
+
+etcd's database has no checksums, so each value ends with one: the CRC-32 of its key and itself, as 32 tabs (0) and line feeds (1). A reader that gets a damaged record
+asks another node, and tells the first. A record from before format 4 is believed once two members give the same. Each member compares a write's guards with its own disk, so a damaged one can miss a write or apply one alone.
+An aggregator or a command therefore believes a read or a write only once more than a minority of the members show the same. It must reach two of three or four, and three of five.
+
+Members also compare their whole ledgers: at each start, every `scrub_interval_s`, and when in doubt. They compare the live keys every 10 s. A copy that was made
+from another has no vote in that. A damaged member stops serving, and is replaced once the others have a majority without it. Its folder stays as `etcd.old` until the new one is sound.

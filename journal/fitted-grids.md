@@ -43,3 +43,7 @@ round 25. [Runs cannot tell such gaps apart](column-factors.md#how-far-equal-run
 
 A bit less would make the divergence four times as large, which is more than it began at. So we did not train with 5 bits, which would save 15% of the download.
 Several files with different grids would multiply what each server and CDN keeps warm, and were not tried either.
+
+## Versions with no guide
+
+Each version fits its 6-bit grids to the columns in which the optimiser's momentum is large. Version 0, the optimiser `mean` and private rounds have no such guide.

@@ -70,3 +70,10 @@ A place used to be taken only after the ledger's read, and lapsed with its windo
 
 The return rate is a setting and is not learned. A round that closes at its goal cuts off the phones that would correct the
 estimate, and benchmarks set it low on purpose. If nobody vanishes, 15% of the invited phones work in vain.
+
+## The pace in figures
+
+A round invites 1.5% more than `goal / return_rate` phones. One that is behind catches up at 1.1 times its pace, or up to twice if time is short.
+A lot is drawn only for a genuine token, and beyond 500 check-ins a second an aggregator checks only as many as fill its places.
+Room is kept for the last round's makers until `phone_s` after the first update.
+The phones that can reach a layer skip the lottery if they are fewer than six quorums of a large round. An aggregator that has seen no round end judges that by its check-ins.

@@ -117,3 +117,10 @@ hold other requests up on a slow disk. Five idle nodes' etcd went from 27 to 16 
 A write that a follower forwards to a dead leader is never answered. So the client does not wait for an error. Every
 0.6 s it sends the same request to the next node too, takes the first answer, and stays with that node. A second copy can
 only fail its guards, which callers must expect anyway. When every node is slow it [waits longer](full-storage-links.md).
+
+## The intervals in full
+
+- `commit_interval_s`: The least time between commits. Longer costs less, and delays receipts. In a round with an `invite_s` of 60 or more, updates that would take a fifth of this to store wait only a quarter of it.
+- `busy_commit_interval_s`, `busy_updates`: The same once that many updates are waiting, unless no more are coming. Neither interval holds back a round's last updates.
+- `poll_s`: How often the ledger is read. In the middle of a long round reads are up to three times as far apart, and at most 0.6 × `fence_after_s`. An invitation, `latest` and `release` wait for a read. In a crowd of check-ins, requests are heard this far apart.
+- `fence_after_s`: An aggregator that is seen to be silent this long is fenced, or half a second later if it had announced a longer wait between reads. Until then its phones cannot be counted elsewhere.

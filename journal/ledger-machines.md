@@ -54,3 +54,8 @@ etcd also obeyed `https_proxy` for its peers, so the child no longer gets those 
 We guessed that TLS handshakes between peers were the cost, and were wrong. A profile shows half of it in the kernel's scheduler: each member is switched in 200 times a second at about 50 µs a time, mostly
 for timers that no flag reaches. Doubling the time to fail over would save 3 core-s of a round's 455, so nothing was changed. No newer etcd could be had to try.
 The supervisor did stop asking for etcd's size every 2 s while the quota is far off. That gain was not measured alone.
+
+## Which moves are refused
+
+etcd changes by one member at a time, so both kinds vote on the way. A move is refused, with the safe way named, if at some step a minority of each kind could take a write with it.
+At a few steps of an allowed move those minorities are exactly half of the voters. Rounds then wait, and nothing is lost.

@@ -107,3 +107,10 @@ A caller checks whichever name the other's certificate has, so certificates of e
 | Storing every share again when the storage epoch rises | A restarted node now copies only the pieces that are short, usually none. This would cost 180 MB for each aggregator at each restart. |
 | Committing every second | Half as many calls again to the ledger. At 1.5 s, a commit took 0.7 s on 32 machines and the receipt's p99 was 3.0 s, which leaves no margin: `commit_interval_s = 1` is the first thing to try there. |
 | No limit on a log's age in commits | At 64, checkpoints came to more than the bytes called for on a large fleet. It is now 256, which only bounds a quiet server's records. |
+
+## A share's record
+
+A share's record gives its owner, its layer, the last commit that it holds, its phones, their weight and its blobs. A commit writes only the records that changed,
+and what its owner's receipts now add up to in each layer.
+
+If an owner's logs must be replayed in the close, the reducers divide them. If more than two owners need that, each is replayed and stored by one reducer.

@@ -104,3 +104,7 @@ their inputs and a longer noise filter, by the earlier study. That is a new prot
 | Measuring 20,000 layers against the probe, at about 25 µs each | 0.5 |
 
 That is 0.6% of release 0.2.0's lean round of 455, and 1% of 250. A benchmark of a cluster's first rounds does not include the average.
+
+## Layers from release 0.2.0
+
+A layer that passed step 50 under release 0.2.0 takes as its anchor the larger of its rate and its first rate.

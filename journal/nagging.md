@@ -62,3 +62,7 @@ The check takes about 0.1 ms, so with many timed tries a stranger might still le
 
 The first test asked for 2 turns in 6 rounds. It failed in 27 of 200 runs, both with the stranger and without, and a phone that really was early got exactly 2 and so passed it.
 In 16 rounds the victim got 6 to 13 turns in 112 runs, and an early phone still 2 in all 56. The test now asks for 4. The draws still differ between runs with one seed.
+
+## The rule in full
+
+A phone that comes before the time it was told is turned away, and told to wait a round at least. The other aggregators hear of it with the next beat, up to 32 phones at a time, and hold it to that too. They hear of as many invited phones, and hold those to their times from the next round. So one that keeps asking is in its first draws and no more, until it waits. That is waived with `invite_s=0`, and from halfway through the invitations while the phones that keep their times are too few to fill a round. A phone that loses a draw may have one at each other aggregator, but about one turn a wait at most.

@@ -36,3 +36,12 @@ On generated text, letting the rate rise regardless gave 0.280 against 0.279.
   and three times the usual norm. On a thin layer that turns the mean for one round, with a shortened step.
 - With one or two makers there is no majority. The lower of two is believed.
 - A maker that stays within every limit and sends a consistent wrong direction biases the model. That has since been [measured and bounded](steering-by-one-maker.md).
+
+## The usual norm, and habits, in full
+
+The usual norm and examples are the median of the makers' medians, and rise by at most half in a round. Clips show the norm, so it is rounded to about 4%, and needs five phones on the layer, or Q if that is fewer. It falls below a third only if two rounds in a row say so. One that is 100 times below the usual maker's largest needs two makers. A maker's norm lapses some 50 rounds after its phones last trained the layer, or when `recipe.rate` changes over tenfold.
+
+While the usual norm catches up with a higher `recipe.rate`, the makers' median stands in for it in the limit on large norms.
+
+A maker's habit is kept as follows. `m` is the mean of its leans over the layers.
+From round 51, or up to 500 rounds after a maker that came later began, `0.98 × old + 0.02 × m` of each round's own leans, within ±0.027, and the same with every other round's sign reversed, within ±0.009. `status` also names a maker if either is over a third of that, six times the median maker's, and six deviations of chance. A habit cuts no weight.

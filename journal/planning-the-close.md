@@ -102,3 +102,10 @@ We also built a fresh greeting of everyone at the first silence, expecting a thi
 | Fetching from an owner as soon as it has flushed | At most 0.6 s, for a copy of every sum, since a closing round may still take a resend. |
 | One native call to unpack and add a share | NumPy takes 3 ms a share, so 0.1 core-s a close on two aggregators. |
 | Rounding updates to fewer bits | It would cut a third of the sums' bytes, but it changes the totals that makers check. |
+
+## The plan in short
+
+Shortly before the close the leader ranks the aggregators by how fast their commits go, so that each can fetch its layers' old weights ahead (`plan.py`).
+Twenty-four layers do not divide evenly among 16 or 64 aggregators. The fastest take the extra ones, and a reducer with more than the mean to do has others add up groups of shares for it, which they do first.
+Each aggregator then sends and receives about one model's worth, however many there are. One under three quarters of the usual speed
+only sends its own shares. At most a fifth are spared so, and the leader too when there are more aggregators than layers.

@@ -39,3 +39,9 @@ A leak toward zero would unwind prices faster, but leaves a standing error. It w
 
 The bottom block's target is about 145 phones, so chance alone moves it by 8% a round. About one round in 60 has some
 block just past 25%, and no controller that acts between rounds can prevent that.
+
+## Targets and prices in full
+
+Phones' slots are spread over their reach with odds `exp(-7 × depth)`, where depth is 0 at the top and 1 at the bottom. The head's are at least three times the mean layer's. Odds are raised until each layer expects 5% of the phones, and at least `Q + 4√Q`. Where too few phones reach for that, the layers that they reach get equal numbers. A round aims only at as many top layers as its slots, and the phones that reach them, can fill. The 7 falls to 0 as phones reach further and text adds up.
+
+After each round, each maker's prices move toward its targets, within ±5. A layer that gets under half its target at a price below -4, such as a vision tower under text, has no target and stays at -5. Layers whose targets are under `Q + 4√Q` also move together, by their joint shortfall. While a round waits only for layers below Q, those are 30 cheaper.

@@ -98,3 +98,7 @@ We then bounded the second divisor, and also opened other layers than the top on
 The bound of 2 diverged on pythia-70m as well, from 5.02 to 7.27 in 10 rounds. The product's step stood 0.11 above its start in round 3 of the same trial, and below it in rounds 5 and 10.
 So the steep columns need more than a bound, and nothing here reaches 80%. Opening the first block gains four points with the old step. It needs a period that lists its layers, and
 an answer for phones that cannot reach them, and it has not been run on a pre-trained model. That is the next thing to try.
+
+## A period of a year
+
+Over a year of rounds every phone needs 132 turns, each with far less signal, and the rate stays low for the first tenth of the period.

@@ -20,7 +20,7 @@ We had believed that safety came only from comparisons inside transactions. Four
 
 The options, of which the last was built first:
 
-- **Demand a fixed etcd.** It would shut out the packages that Debian and conda-forge ship here, and would do nothing for a ledger that really goes back.
+- **Demand a fixed etcd.** It would shut out the packages that Debian and conda-forge ship, and would do nothing for a ledger that really goes back.
 - **Make every read a write.** On five nodes a write costs about twice a read ([ledger-cost](ledger-cost.md)), and every poll would sync a disk.
 - **Add a comparison to each decision.** That mends the four, and leaves the fifth for someone else to find. A sweep has no transaction to put it in.
 - **Refuse any read older than an answer already had** (`storage/monotonic.py`). It costs nothing until it happens. The last row needs more, because its other fact comes from the disk and not from the ledger, so sums are swept only when two reads agree.

@@ -53,3 +53,11 @@ reading *k* times what it stores. Build that if disks become the limit before a 
 
 The rebuild is paced in the same way, unless the node is not ready yet. It costs more than copying did, since every node now fetches everything: on three nodes, 3.9 core-s for a version of 260 MB against 1.7.
 While some nodes have the whole file and some only a piece, a reader may fetch pieces in vain. We estimate a third more bytes in those seconds, and left it.
+
+## Refilling, step by step
+
+A node that starts hashes its sums and logs, and asks the others what they hold. It copies a whole blob only where a loss that the promise allows could
+otherwise leave too few pieces. So a restart with a sound disk copies only the versions that it missed. With an empty disk it copies one sum or log at a time, resting as long
+as it works, while aggregators replace the rest.
+
+After a node is added or retired, every node does the same for the new list, and reads from the node that left if it must. A further change waits until a majority have, and every node that is ready.

@@ -65,3 +65,7 @@ then depend on what phones report, and could keep as many more versions as there
 - aiohttp's `trust_env` is the usual way to honour `https_proxy`. It also reads `~/.netrc`, where a `default` line makes every request with a token raise,
   and it sends loopback through the proxy. A request class of five lines has neither fault.
 - For IPv6 we did not widen `0.0.0.0`, as Go does: a host whose firewall covers only IPv4 would be opened by an upgrade. `certs` writes `[::]`, which means both.
+
+## Which results count against a version
+
+`release N` asks if a maker's last comparison found N's weights worse as the candidate, against the release, or against a candidate that won.

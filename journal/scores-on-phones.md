@@ -73,3 +73,7 @@ A publisher that cannot read the last round's file releases no scores, since it 
 - With ε = 8, all three verdicts were "unclear", for true gains of 0.002 or less. The curves were 0.13 nats too high on average, with half-widths of 1.0. That is too coarse for small makers. Pooling rounds would help, and is sound there because a phone's turns are far apart. It is not built.
 
 Not tested: a real phone, scores under the fault injector (the simulated storms check every round's figures against what counted phones sent), and what a comparison's downloads do to a round of 5,000.
+
+## How the best level is remembered
+
+The watch looks back 1,000 rounds, and remembers one level in every 50.

@@ -48,3 +48,7 @@ Two ways to hold more were rejected by arithmetic. Taking pages only as bytes ar
 Keeping only each upload's tail in memory saves no more than choosing the quickest, and every check would have to read a body in pieces.
 
 `memory_mb=1792` reached 3.08 GB in the ten-minute round, so the default is 1,536.
+
+## How `memory_mb` is divided
+
+Memory for transfers. The kernel gets a tenth for uploads (`layerfold_upload_kernel_bytes`) and a tenth for downloads' unsent bytes, besides up to 320 KiB a connection. When the rest runs short the slowest uploads go to files, with a tenth for writing them, and a tenth or the size of the largest for reading them back.

@@ -133,3 +133,14 @@ In the model, a cold cluster counted the whole goal in 450 to 480 s: 5,000 and 5
 - With float32 files, phones three times as slow give 75% of the goal. If a site's loss leaves 87% of the links needed, rounds fill, but up to 13% of on-time phones are surplus.
 - **It is not smaller.** With `load.py` and the link's gauge, 49 named constants in 1,172 lines became 41 in 1,314. Of those, `admission/` went from 43 to 28.
   The flight, the line at the door and the shared census and early phones have since made that about 1,580 lines.
+
+## When phones are kept out
+
+| `status` says | An aggregator keeps phones out when |
+|---|---|
+| Downloads or uploads are queueing | Its threads are behind, its downloads are giving way to commits, or its link needs over a quarter of `phone_s` for an average transfer. Phones that are slow by themselves are allowed longer, and a full link still tries a newcomer every 2 s to find that out. |
+| Receipts would take too long | Uploads come faster than the rate that keeps a commit to 1.3 s, or to as little as 0.9 s while the other aggregators are quick. Where even small commits are slow, it allows 1.4 times what those take. |
+| Phones took too long, and many missed the deadline | Never. With a CDN in `files_url`, it keeps only as many at work as have come back of late. The next round aims at about what was counted, and later ones at most double it. |
+
+Behind a CDN, the first round after a start sets out with a ninth of the goal and grows as phones come back, unless `phone_s` is as long as the time for invitations. If the CDN has a third of what is needed, rounds count 70% to 90% of what it carries.
+Later rounds wait for the first of a few scouts, so one that meets a far smaller CDN is small and on time. Behind a cache that `files_url` does not name, the first such round is spoiled. Phones whose median trip is over `phone_s` look the same as a full CDN, and their rounds take several to grow.

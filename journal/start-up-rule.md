@@ -108,3 +108,8 @@ never starts: the rule starts a bare majority of the list, which is too few of a
   the others running and asked them. Letting such a node ask nobody ended the circle, and the model then broke it. Now all
   nodes judge alike: a member is stale if any member has stopped since it started, and nobody starts while one runs.
 - etcd tells its last log position only once it has a quorum, so `wal.py` reads it from the files.
+
+## What follows the rule
+
+Files are read past the page cache, which after a failed `fsync` holds what the disk lacks. The member serves once its ledger is found sound.
+Last, the node raises the storage *epoch*, which makes any commit that counted on its old disk write its blobs again, and it refills.

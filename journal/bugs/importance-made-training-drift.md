@@ -1,6 +1,6 @@
 # Gradient importance made training drift, so it was off
 
-**Found by.** A model comparing the manual with the brief saw that it was off. A model that turned it on saw the drift in the long study.
+**Found by.** A model comparing the manual with the product's requirements saw that it was off. A model that turned it on saw the drift in the long study.
 
 **How it showed.** The narrow model stopped gaining at round 1,200, and ended at 0.834 against 0.910. One maker's loss rose by 0.137.
 
