@@ -2,20 +2,28 @@
 
 **Found by.** A model running `layerfold chaos`, seed 16, on four cores that a soak and a drill also used.
 
-**How it showed.** `minority_keeps_restarting` stalled: 12 rounds took over 45 s. From `closing` to `sealed` took 2 to 3.6 s in each round, and 2.3 s in the round before that fault.
+**How it showed.** `minority_keeps_restarting` stalled: 12 rounds took over 45 s, which allows a mean of 3.75 s a round. No promise about data was broken.
 
-**Cause.** Not found. It is not only the busy machine. `layerfold chaos --seed 16 --seconds 5 --fault minority_keeps_restarting` then ran alone on four cores, once for each version, and both passed:
+**Cause.** Each answer of the ledger is now confirmed by other members, so a call costs two or three requests. That seed caps a maker at 25 phones among three aggregators, so a block of [seats](../claims-and-seats.md) is one or two,
+and most updates make two ledger calls for a seat before their claim. Four cores are then full, a call takes 0.1 to 0.2 s, and a close waits for a chain of about ten. The cap is off in the last row.
 
-| | From `closing` to `sealed`, s | A round, s |
-|---|---|---|
-| 0.3.0 | 0.1 to 0.4 | 1.6 to 2.0 |
-| `688cd36` | 0.9 to 2.2 | 2.6 to 4.3 |
+`layerfold chaos --seed 16 --seconds 5 --storage-nodes 5 --fault minority_keeps_restarting`, on four cores of a busy machine, one run for each range:
 
-The fault allows a mean of 3.75 s a round. The guess is that a close now waits for more phones, such as [those that were turned away](body-turned-away-missed-the-close.md), and chaos has many that never return.
+| | From `closing` to `sealed`, s | A round, s | |
+|---|---|---|---|
+| 0.3.0 | 0.1 to 0.7, and 0.2 to 0.9 | 1.6 to 2.2, and 1.9 to 2.8 | Passed |
+| `6fffd62` | 1.4 to 3.4 | 3.6 to 7.1 | Stalled |
+| The same, with no answer confirmed | 0.5 to 1.3 | 2.2 to 3.5 | Passed |
+| The same, confirmed, with no seats | 0.4 to 1.4 | 2.2 to 3.5 | Passed |
 
-Two more runs, with a copy that logged what each close waited for, showed otherwise. Nine samples in ten were a second request of a phone whose first the same server was still saving, in `Uploads.look_up`.
-The rest were bodies that had been folded and not counted. Why those first attempts take so long to settle is not known. While any body is awaited, a closing round also takes new ones, which may prolong it.
+A maker's cap in a round of thousands gives blocks of dozens of seats, so few updates there make those calls.
 
-**Fix.** None yet. The limit is unchanged.
+**Fix.** None. Confirming is what keeps one damaged member from changing the ledger, so it stays, and so does the fault's limit.
 
-**Test.** An expected failure in `tests/known_issues/test_servers.py`, which CI does not run, since it shows only on a busy machine.
+**Test.** An expected failure in `tests/known_issues/test_servers.py`, which CI does not run, since it depends on the machine's speed.
+
+**Tries that failed.** [One request for the seats of every waiting update](../experiments/seats_together.patch) halved those calls. Rounds still took 3.4 to 5.4 s, and the seed still stalled.
+It also left a maker three short of its share in a test: all who waited were refused together, while retries of counted updates held the last seats for a moment. We undid it.
+
+**Wrong guesses.** We first thought that a close waited for [phones that were turned away](body-turned-away-missed-the-close.md). Samples then showed second requests waiting in `Uploads.look_up`, but those only waited for first ones, which were queueing for seats.
+Our first comparison was also unfair: the seed draws seven storage nodes now, and drew five in 0.3.0. With seven, 0.3.0 took 2.2 to 3.4 s a round.

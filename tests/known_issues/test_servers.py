@@ -1,6 +1,5 @@
 """Bugs of the aggregators that are still open."""
 
-import asyncio
 import subprocess
 import sys
 
@@ -10,10 +9,7 @@ from benchmarks import soak
 from layerfold.aggregator.bodies.buffers import BufferPool
 from layerfold.aggregator.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
-from layerfold.protocol.messages import Invitation, Receipt
-from tests.simulation.loop import watched
 from tests.simulation.test_capacity import SMALL
-from tests.simulation.world import counted, simulated
 from tests.support.test_hostile_peers import share_held_by_stalled_readers
 
 
@@ -51,28 +47,8 @@ async def test_an_aggregators_memory_levels_off(tmp_path):
 
 
 @pytest.mark.xfail(
-    run=False, reason="closes are slower than in 0.3.0. It shows on busy cores: use --runxfail"
+    run=False, reason="confirming the ledger's answers slows seats. It shows on four cores: use --runxfail"
 )
 def test_rounds_keep_their_pace_while_a_minority_keeps_restarting():
     chaos = "chaos", "--seed", "16", "--seconds", "5", "--fault", "minority_keeps_restarting"
     subprocess.run([sys.executable, "-m", "layerfold", *chaos], check=True)
-
-
-@pytest.mark.parametrize(
-    "beats_for_s", [2, pytest.param(0, marks=known("the leader has not heard that anyone else is out"))]
-)
-@simulated
-async def test_a_close_waits_for_a_phone_that_a_dead_aggregator_had_just_invited(world, beats_for_s):
-    leader, other = await world.start(goal=1)
-    assert isinstance(await leader.check_in("first"), Invitation)
-    await asyncio.sleep(2)
-    assert isinstance(await other.check_in("arrived"), Invitation)
-    await asyncio.sleep(beats_for_s)
-    other.link.refuses = lambda label: True
-    watched(other.upload(update := world.update("arrived")))
-    await asyncio.sleep(0.1)
-    other.crash()
-    await counted(leader, world.update("first"))
-    await world.until(lambda: world.history.round.phase != "open")
-    await asyncio.sleep(7)
-    assert isinstance(await leader.upload(update), Receipt)

@@ -193,6 +193,23 @@ async def test_a_phone_whose_aggregator_died_before_a_beat_could_tell_of_it_may_
     assert (await world.published(1, within_s=5)).round.phones == 2
 
 
+@pytest.mark.parametrize("first_at", [0, 1], ids=["its first invitation", "a later one"])
+@simulated
+async def test_a_close_waits_for_a_phone_that_a_dead_aggregator_had_just_invited(world, first_at):
+    leader, other = servers = await world.start(goal=1)
+    assert isinstance(await servers[first_at].check_in("first"), Invitation)
+    await asyncio.sleep(2)
+    assert isinstance(await other.check_in("arrived"), Invitation)
+    other.link.refuses = lambda label: True
+    watched(other.upload(update := world.update("arrived")))
+    await asyncio.sleep(0.1)
+    other.crash()
+    await counted(leader, world.update("first"))
+    await world.until(lambda: world.history.round.phase != "open")
+    await asyncio.sleep(7)
+    assert isinstance(await leader.upload(update), Receipt)
+
+
 @simulated
 async def test_a_phone_that_does_not_send_again_holds_the_close_for_a_bounded_time(world):
     servers = await world.start(goal=1)

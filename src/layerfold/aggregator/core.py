@@ -82,9 +82,8 @@ class Aggregator:
         window_s = self._presence.beat_s + 2 * settings.poll_s
         self.admission = Admission(process, window_s, self.load, self.supervisor)
         self.intake = Intake(self.tracker, self.uploads, self.load, self.admission)
-        self.desk = Desk(
-            settings, self.tracker, self.notary, self.admission, self._require_fit, self.uploads.is_counted
-        )
+        serving = self._require_fit, self.uploads.is_counted, self._presence.beat_at_once
+        self.desk = Desk(settings, self.tracker, self.notary, self.admission, *serving)
         self.trouble: str | None = "starting"
         """Why this aggregator cannot serve, if it cannot."""
         self.draining = False

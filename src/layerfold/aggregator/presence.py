@@ -210,6 +210,11 @@ class Presence:
         clock = records.Clock(book.number, book.elapsed_s(now_s()), due_at_s, state.view.revision)
         return transactions.beat(me.guard, me.id, self._said, clock, self._tracker.digests(state))
 
+    async def beat_at_once(self) -> None:
+        self.beat_now.set()
+        if not ((beat := self._take_beat("beat")) and await self._tracker.ledger.write(beat)):
+            raise Unavailable("the ledger did not take this server's heartbeat")
+
     async def beat(self, me: Incarnation) -> None:
         """Beats ride on other calls. One goes alone if it is urgent, or if those are slow or far apart."""
         usual_s = self.beat_s * _LATEST_BEAT

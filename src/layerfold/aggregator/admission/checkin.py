@@ -6,7 +6,7 @@ names. So that name's lot and past are looked at only once its token has proved 
 """
 
 import functools
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -25,6 +25,7 @@ from layerfold.protocol import tickets, tokens
 from layerfold.protocol.messages import CheckIn, ComeBack, ComeBackReason, Compare, Invitation
 from layerfold.protocol.privacy import Bound
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.support.sharing import Memo
 
 _LONGEST_REST_S = 3 * 86_400
 """Between private turns. Nothing can call a phone back, and a change of the budget gives it a new turn."""
@@ -71,10 +72,13 @@ class Desk:
         admission: Admission,
         require_fit: Callable[[View], None],
         is_counted: Callable[[State, str], Awaitable[bool]],
+        beat: Callable[[], Coroutine[None, None, None]],
     ) -> None:
         """`require_fit` refuses unless this server could count an update."""
         self._settings, self._tracker, self._notary = settings, tracker, notary
         self._admission, self._require_fit, self._is_counted = admission, require_fit, is_counted
+        self._announce = Memo[int, None](lambda _: beat(), 1)
+        """A round's first invitation waits for a beat, so that a close knows that there may be more."""
         self._round, self._proven = 0, set[int]()
         """Hashes of the tokens found genuine in this round. Only its phone has such a token."""
 
@@ -150,6 +154,7 @@ class Desk:
                 reason,
                 wait_s + (min(admission.rounds_s(resting_rounds), _LONGEST_REST_S) if resting_rounds else 0),
             )
+        await self._announce(book.number)
         metrics.check_ins.labels("invited").inc()
         return await self._invitation(state, caller, request, wait_s)
 

@@ -109,6 +109,7 @@ class Orphans:
     """The unsaved phones of processes that were fenced or stopped.
 
     Their last beats name some. Any other phone that is still out may have brought its body since.
+    One that was inviting may also have invited a phone that nobody has heard of.
     """
 
     def __init__(self, flush_s: float, invited: Callable[[State], int]) -> None:
@@ -145,6 +146,6 @@ class Orphans:
             for beat, until_s in self._last_beats
             if beat.round == book.number and now_s < until_s and beat.process not in present
             if any(phone not in book.receipts for phone in beat.unsaved)
-            or (not beat.flushed and self._invited(state) > book.counted)
+            or (not beat.flushed and (beat.invited or self._invited(state) > book.counted))
         ]
         return bool(self._last_beats)
