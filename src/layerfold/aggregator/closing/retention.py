@@ -79,6 +79,14 @@ def due(
     return dict(expired(known, config.retention, protected, date_s, age_s))
 
 
+def _settled(entries: Mapping[int, records.VersionEntry], retention: Retention) -> list[int]:
+    """Those that stay as they are under this retention, and that keep no other listed."""
+    if retention.versions is not None or not all(entry.has_weights for entry in entries.values()):
+        return []
+    older = list(entries.items())[:-_VERSIONS_WITH_STATE]
+    return [version for version, entry in older if not (entry.has_receipts or entry.has_state)]
+
+
 class Pruner:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
@@ -108,6 +116,8 @@ class Pruner:
                     self._entries[version], self._revisions[version] = entry, revision
                 else:
                     del self._entries[version], self._revisions[version]
+        for version in _settled(self._entries, view.config.retention):  # A new config has them read again.
+            del self._entries[version], self._revisions[version]
 
     async def _read_up_to(self, latest: int) -> None:
         if (first := next(reversed(self._entries), -1) + 1) <= latest:
