@@ -53,7 +53,7 @@ class _Spare(NamedTuple):
 class Disk:
     """Sums lie in `sums/` and the files of version N in `vN/`, so either can be listed cheaply.
 
-    A piece lies where its blob would. Paths are plain strings, which cost far less than `pathlib`'s.
+    A piece lies where its blob would. Paths are plain strings: `pathlib` is slow, and interns every name.
     """
 
     def __init__(self, root: Path) -> None:
@@ -123,7 +123,8 @@ class Disk:
             for descriptor in descriptors:
                 os.fsync(descriptor)
             for folder in (of_versions := set(folders) - {self._sums}):
-                Path(folder).mkdir(exist_ok=True)
+                with contextlib.suppress(FileExistsError):
+                    os.mkdir(folder)
             for temporary, folder, (name, _) in zip(temporaries, folders, sizes, strict=True):
                 os.rename(temporary, f"{folder}/{name}")
                 self.set_aside.discard(name)
@@ -177,7 +178,8 @@ class Disk:
         return found
 
     def load(self, name: str) -> bytes:
-        data = Path(self._path(name)).read_bytes()
+        with open(self._path(name), "rb") as file:
+            data = file.read()
         if not names.matches(name, data):
             raise BadBlob(f"{name} is damaged")
         return data
