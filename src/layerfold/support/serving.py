@@ -6,10 +6,10 @@ import logging
 import signal
 import socket
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from layerfold.support import logs
+from layerfold.support.threads import Pool
 
 logger = logging.getLogger(__name__)
 
@@ -23,7 +23,7 @@ def hosts_to_bind(host: str) -> list[str]:
 
 def resolve_names_apart() -> None:
     """By default look-ups take the loop's few threads, so a silent name server would stop all other work."""
-    loop, threads = asyncio.get_running_loop(), ThreadPoolExecutor(32, "names")
+    loop, threads = asyncio.get_running_loop(), Pool(32, "names")
 
     async def getaddrinfo(*where: Any, **how: Any) -> Any:
         return await loop.run_in_executor(threads, functools.partial(socket.getaddrinfo, *where, **how))

@@ -11,7 +11,6 @@ import logging
 import socket
 import struct
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 from layerfold.aggregator.peers import addresses
@@ -23,6 +22,7 @@ from layerfold.storage import pacing
 from layerfold.support import logs
 from layerfold.support.pages import recycled_buffer
 from layerfold.support.sharing import spawn
+from layerfold.support.threads import Pool
 from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.stream import Stream
 
@@ -63,7 +63,7 @@ def _receive(stream: Stream, is_answer: bool) -> list[Bytes]:
     return [take(length) for length in lengths]
 
 
-async def _on_thread(threads: ThreadPoolExecutor, stream: Stream, work: Callable[[], T]) -> T:
+async def _on_thread(threads: Pool, stream: Stream, work: Callable[[], T]) -> T:
     """If it fails or is cancelled, the stream is closed as soon as the thread has let go of it."""
     job = threads.submit(work)
     try:
@@ -80,8 +80,8 @@ class Sockets:
         self._settings, identity = settings, settings.cluster_tls
         self._as_server = Credentials.server(identity) if identity else None
         self._as_client = Credentials.client(identity) if identity else None
-        self._calling = ThreadPoolExecutor(MAX_CONNECTIONS, "peer-call")
-        self._serving = ThreadPoolExecutor(MAX_CONNECTIONS, "peer-serve")
+        self._calling = Pool(MAX_CONNECTIONS, "peer-call")
+        self._serving = Pool(MAX_CONNECTIONS, "peer-serve")
         self._address = ""
         self._idle: dict[Stream, tuple[str, asyncio.TimerHandle]] = {}
         self._tasks: set[asyncio.Task[None]] = set()

@@ -4,11 +4,11 @@ import asyncio
 import os
 from collections import deque
 from collections.abc import Callable, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
 
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.errors import Unavailable
+from layerfold.support.threads import Pool
 
 K = TypeVar("K")
 T = TypeVar("T")
@@ -22,7 +22,7 @@ _SLOWEST_PASSED_BYTES = 400_000_000
 _BYTES_A_THREAD = 96 << 20
 """About 15 ms of work. A commit at the usual pace is not worth waking more than two threads."""
 
-_pool = ThreadPoolExecutor(64, "work")
+_pool = Pool(64, "work")
 """Far more than are used at once, so that threads which overran leave room for the next incarnation's."""
 
 

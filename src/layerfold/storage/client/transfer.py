@@ -5,7 +5,7 @@ import contextlib
 import socket
 import struct
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from typing import Any, NamedTuple, TypeVar
 
 from layerfold.errors import Unavailable
@@ -13,6 +13,7 @@ from layerfold.protocol import names
 from layerfold.storage import messages, pacing
 from layerfold.storage.channel import Channel, Head
 from layerfold.storage.settings import address
+from layerfold.support.threads import Pool
 from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.stream import Stream
 
@@ -58,7 +59,7 @@ class Link:
         self._address, self._host = address(url), url.partition("//")[2]
         self._credentials = credentials if url.startswith("https:") else None
         self._idle: list[Channel] = []
-        self._threads = ThreadPoolExecutor(MAX_TRANSFERS, "blob-link")
+        self._threads = Pool(MAX_TRANSFERS, "blob-link")
 
     async def put(self, blobs: Mapping[str, memoryview], doomed: Sequence[str]) -> None:
         def send(channel: Channel) -> None:
