@@ -1,11 +1,17 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from msgspec import to_builtins
 
 from layerfold.learning import optimiser
+from layerfold.learning.policy import Policy
 from layerfold.learning.rates import Rule
-from layerfold.protocol.layout import Layer, TensorSpec
+from layerfold.learning.state import initial_state
+from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.learning_settings import LearningSettings
+from layerfold.protocol.recipe import RecipeSettings
+from layerfold.protocol.settings import RoundSettings
 from layerfold.sim.chaos.checker.optimisers import Optimiser
 from tests.audit import formats
 
@@ -196,3 +202,24 @@ def test_both_checkers_follow_the_step_through_zeros_and_sudden_falls():
         assert checker.explains(zeros, moved, mean, 1.0, damping)
         due, audited = formats.direction("muon", to_builtins(layer), mean, audited, steps + 1, damping)
         assert np.linalg.norm(moved - due) < 1e-3 * np.linalg.norm(due)
+
+
+@pytest.mark.parametrize("name", ["adam", "muon"])
+def test_lowering_the_phones_rate_leaves_the_steps_as_they_would_have_been(name):
+    def weights_after(rates):
+        layout, weights = Layout((layer_of((8, 8)), layer_of((8, 8), kind="head"))), np.zeros((2, 64), "f4")
+        state, memory = initial_state(layout), [{}, {}]
+        for number, rate in enumerate(rates):
+            recipe, learning = RecipeSettings(rate=rate), LearningSettings(optimiser=name)
+            policy = Policy(state, layout, RoundSettings(recipe=recipe, learning=learning))
+            for index, rule in enumerate(policy.rules([])):
+                memory[index]["private_momentum"] = normal(64)  # As after a private round.
+                mean, fixed = normal(64, number) * np.float32(rate), replace(rule, pace=None, factor=0.01)
+                weights[index], memory[index], *_ = optimiser.step(
+                    learning, layout.layers[index], weights[index], mean, memory[index], number, fixed
+                )
+            state = policy.advance([], {})
+        return weights
+
+    lowered = weights_after([1e-3] * 10 + [3e-5] * 10)
+    np.testing.assert_allclose(lowered, weights_after([1e-3] * 20), atol=1e-5)

@@ -69,6 +69,7 @@ def step(
     finite keeps the weights and drops the state.
     """
     with np.errstate(all="ignore"), contextlib.suppress(np.linalg.LinAlgError):
+        state = state if rule.shrinking == 1 else _shrunk(state, rule.shrinking)
         remembered = _borne_out(layer, mean, state) if method(settings, layer) == "muon" else state
         mean = mean if rule.damping == 1 else mean * np.float32(rule.damping)
         moved, kept = _direction(settings, layer, mean, remembered, steps)
@@ -129,6 +130,12 @@ def _swing(mean: Floats, momentum: Floats | None) -> float:
         return 0.0
     lengths = math.sqrt(product(mean, mean)) * math.sqrt(product(momentum, momentum))
     return -product(mean, momentum) / lengths if 0 < lengths < math.inf else 0.0
+
+
+def _shrunk(state: Mapping[str, Floats], factor: float) -> Mapping[str, Floats]:
+    """Old momentum would drown the new means, and then old variance would all but stop the layer."""
+    powers = {"momentum": 1, "variance": 2}
+    return {name: values * np.float32(factor ** powers.get(name, 0)) for name, values in state.items()}
 
 
 def _borne_out(layer: Layer, mean: Floats, state: Mapping[str, Floats]) -> Mapping[str, Floats]:

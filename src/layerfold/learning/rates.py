@@ -119,6 +119,8 @@ class Rule:
     """What the round's mean is multiplied by."""
     calm: float = math.inf
     """A swing takes the rate no lower than this, so a maker that swings on purpose cannot stop a layer."""
+    shrinking: float = 1.0
+    """How far the phones' rate has just fallen. The optimiser's memory is in the units of their deltas."""
 
     def after(self, agreement: float, swing: float) -> Pace:
         """`agreement` is the product of the round's mean with the trace of earlier directions.
