@@ -6,5 +6,9 @@
 - **Fix.** No voter is listed or renamed while a member is frozen. A node whose etcd is frozen leaves first, like a dead one. If it froze later, its retirement does not wait for the newcomer.
 - **As first landed,** the command called the peer ports itself, which the manual's firewall closes to it. A model testing the change found that. A node that stays now looks (`GET /v1/frozen`).
 - **Test.** The last two of `tests/storage/test_membership.py`.
-- **What is left.** Another node that freezes in the seconds between the listing and the joining still makes two of four. `nodes list` then names it, with the remedy. `tests/known_issues/test_storage.py` shows it.
-- **Cost.** One call to each member's peer port before such a step.
+- **A freeze after that look** still made two of four, until the node was resumed, stopped or retired. A newcomer that finds a member frozen, or whose own etcd hangs in its start, is now a *guest*:
+  it raises the epoch, refills and sweeps through the others' ledger, as a node without a member does, until its own serves. It is not ready meanwhile, and still names the frozen node.
+  `test_writes_go_on_when_a_node_freezes_just_as_another_joins` in `tests/storage/test_joining.py` has both moments, and both failed without that.
+- **Cost.** One call to each member's peer port before such a step. Writes still wait for the seconds that it takes to tell a frozen member from a slow one.
+- **Tries and wrong guesses.** All on paper. Having the command take the newcomer off the list again does nothing if the command was killed. Making every newcomer a guest would set its refill against its ledger's catching up.
+  The first plan let a guest note the epoch on its disk as any node does, but the start-up rule reads that note as how far the node's own log has come.

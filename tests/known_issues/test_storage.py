@@ -1,18 +1,14 @@
 """What is still wrong with the storage nodes."""
 
-import signal
 from functools import partial
 
 import pytest
 
-from layerfold.protocol import records
 from layerfold.protocol.records import StorageMap
 from layerfold.storage import membership, roles
-from tests.storage.rig import Node, Rig, a_sum, until
+from tests.storage.rig import Node, Rig, until
 from tests.storage.test_changes import named, risks, walk
-from tests.storage.test_membership import newcomer
 from tests.storage.test_pacing import after
-from tests.storage.versions import encode
 
 
 @pytest.mark.xfail(reason="two minorities are half of the voters at a step that no order avoids", strict=True)
@@ -27,21 +23,6 @@ def test_a_hundred_writers_on_a_full_link_leave_room_for_the_ledger():
     """What they then do to its members takes namespaces: `python -m benchmarks.links crowd`."""
     share_bytes_per_s = 25e6 / 8 / 100
     assert after(*[(0.25, 60)] * 300, bytes_per_s=share_bytes_per_s) < share_bytes_per_s
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the newcomer waits for the frozen node")
-async def test_writes_go_on_when_a_node_freezes_just_as_another_is_listed(tmp_path):
-    async with Rig(tmp_path, 3) as rig:
-        await (new := newcomer(rig, "s3")).says("not in the cluster")
-        storage = roles.added(await rig.storage(), new.name, new.url, False)
-        rig.nodes[0].signal(signal.SIGSTOP)
-        await rig.set({records.STORAGE: encode(storage), records.RESHAPED: b"{}"})
-
-        async def is_stored():
-            await rig.blobs.put({a_sum(b"one"): b"one"}, storage)
-            return True
-
-        await until(is_stored, 25)
 
 
 @pytest.mark.xfail(reason="one node that answers may be a stranger's", raises=AssertionError)

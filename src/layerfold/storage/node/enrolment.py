@@ -24,11 +24,12 @@ _FOLLOWED = records.STORAGE, records.ROUND, records.RESCUE
 
 
 class Enrolment:
-    """Good while the node's role stays the same. A node with an etcd member reads only through that one."""
+    """Good while the node's role stays the same. A voter that is no guest reads only its own member."""
 
     def __init__(self, state: NodeState, peers: Peers) -> None:
         self._state, self._peers, self._role = state, peers, self._role_of(state)
-        own = state.settings.url if state.is_voter else None
+        self._is_guest = state.is_voter and state.is_guest
+        own = state.settings.url if state.is_voter and not self._is_guest else None
         self.ledger = MonotonicLedger(LedgerClient(peers, own, LEDGER_DEADLINE_S, self._own_endpoint))
 
     def _own_endpoint(self) -> str:
@@ -37,8 +38,8 @@ class Enrolment:
         return state.settings.etcd_client_url if is_own else ""
 
     @staticmethod
-    def _role_of(state: NodeState) -> tuple[bool, bool]:
-        return state.is_voter, state.holds_blobs
+    def _role_of(state: NodeState) -> tuple[bool, bool, bool]:
+        return state.is_voter, state.holds_blobs, state.is_guest
 
     @property
     def is_current(self) -> bool:
@@ -72,10 +73,11 @@ class Enrolment:
         self._peers.use(storage)
         # Whatever this node has heard: that may be of a history that a rescue left behind.
         state.map, state.epoch, state.rescued = storage, epoch, rescued
-        with contextlib.suppress(OSError):  # A full disk needs its sweep most.
-            state.data.remember(
-                nodes=storage.nodes, ledger_nodes=storage.ledger_nodes, epoch=epoch, rescued=rescued
-            )
+        if not self._is_guest:  # The start-up rule takes a voter's epoch to say how far its own log has come.
+            with contextlib.suppress(OSError):  # A full disk needs its sweep most.
+                state.data.remember(
+                    nodes=storage.nodes, ledger_nodes=storage.ledger_nodes, epoch=epoch, rescued=rescued
+                )
         state.require_membership()
 
     async def follow_only(self) -> None:

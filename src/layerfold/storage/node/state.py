@@ -83,6 +83,8 @@ class NodeState:
         """Clients may use its own share of the ledger."""
         self.is_attached = False
         """It has no share of the ledger, and has found its cluster's."""
+        self.is_guest = False
+        """Its member cannot get a vote for now, so it uses the others' ledger, and stores blobs."""
         self.cut_off_from: list[str] = []
         """Running members that its etcd member cannot call."""
         self.takes_writes = False
@@ -134,7 +136,7 @@ class NodeState:
 
     @property
     def has_ledger(self) -> bool:
-        return self.serving or self.is_attached
+        return self.serving or self.is_attached or self.is_guest
 
     @property
     def is_settled(self) -> bool:
@@ -150,10 +152,16 @@ class NodeState:
 
     def require_membership(self) -> None:
         if not self.is_member:
-            self.takes_writes, self.synced_epoch = False, 0
+            self.takes_writes, self.is_guest, self.synced_epoch = False, False, 0
             self.say("blobs", "starting")
             name, url = self.settings.name, self.settings.url
             raise Unavailable(f"not in the cluster: it joins after `layerfold nodes add {name} {url}`")
+
+    def become_guest(self) -> None:
+        """For a node that has passed the barrier and has no vote. A blob's majority counts it already."""
+        if self.holds_blobs and not self.data.memory.in_rescue:
+            self.data.remember(formed=True, learner=True)  # From now on it believes no other cluster.
+            self.is_guest = True
 
     def invited_to(self, cluster: str) -> None:
         """The operator's word, which counts where the addresses in its settings cannot decide."""

@@ -43,6 +43,10 @@ class DamagedFolder(Exception):
     pass
 
 
+class _Frozen(Unavailable):
+    pass
+
+
 class Launch(NamedTuple):
     peer_urls: Mapping[str, str]
     founding_token: str | None = None
@@ -288,7 +292,7 @@ class Joining:
         peers = [member for member in members if self._peer_url not in member.peer_urls]
         frozen = await asyncio.gather(*(is_frozen(self._peers, member.peer_urls[0]) for member in peers))
         if stuck := [member.name or member.peer_urls[0] for member in itertools.compress(peers, frozen)]:
-            raise Unavailable(f"waiting for {', '.join(stuck)}, frozen, to resume, stop or be retired")
+            raise _Frozen(f"waiting for {', '.join(stuck)}, frozen, to resume, stop or be retired")
 
     async def _keeps_identity(self, members: list[EtcdMember]) -> bool:
         nodes = self._state.map.voters
@@ -312,7 +316,12 @@ class Joining:
 
     async def _join_anew(self, admin: EtcdAdmin, members: list[EtcdMember], is_rescue: bool) -> Launch:
         """As a learner. One node at a time, or the voters left would be a minority of the nodes."""
-        others = await self._take_turn(members)
+        try:
+            others = await self._take_turn(members)
+        except _Frozen:
+            if not (me := own_member(members, self._peer_url)) or me.is_learner:
+                self._state.become_guest()
+            raise
         await admin.ping()
         members = await admin.members()
         me, alive = own_member(members, self._peer_url), {i.peer_url for i in others.values() if i.running}

@@ -303,6 +303,8 @@ class Member:
         if patience.has_run_out(is_excused, folder.last_change_ns(self._data)):
             return _Stop("its etcd member did not join the others", replaces=True)
         if self._data.memory.learner and voting:
+            if not state.is_guest and await is_frozen(self._peers, self._settings.etcd_peer_url):
+                state.become_guest()  # It waits for a member that froze just as it started.
             guide = max(voting, key=lambda info: (info.serving, random.random()))
             admin = EtcdAdmin(self._peers, guide.ledger_url)
             me = own_member(await admin.members(), self._settings.etcd_peer_url)
@@ -453,7 +455,7 @@ class Member:
         self._data.remember(formed=True, learner=False, cluster=cluster, in_rescue=False, follows=marked)
         self._state.amend_report(formed=True, learner=False, in_rescue=False)
         self._bad_starts, self._replaces, self._last_failure = Counter(), False, ""
-        self._state.serving = True
+        self._state.serving, self._state.is_guest = True, False
         self._state.say("member", "")
         await asyncio.to_thread(shutil.rmtree, self._data.etcd_set_aside, ignore_errors=True)
 
