@@ -12,4 +12,4 @@
 
 **Cost.** The others' members restart once.
 
-**Tries that failed.** The same case had been thought through for a node that restarts, and not for one that runs on. The fix's first run showed that a promoted learner went on reporting that no write rested on it.
+**Tries that failed.** The same case had been thought through for a node that restarts, and not for one that runs on. The fix's first run showed that a promoted learner went on reporting that no write rested on it. `test_a_learner_that_has_got_its_vote_is_no_longer_spared` in `tests/storage/test_joining.py` fails without that line.

@@ -6,8 +6,10 @@ import psutil
 import pytest
 
 from layerfold.protocol import records
-from layerfold.storage import roles
+from layerfold.storage import membership, roles
+from layerfold.storage.messages import Report
 from layerfold.storage.node.datadir import read_memory
+from layerfold.storage.node.etcd import startup
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from tests.storage.rig import Node, Rig, a_sum, until
 from tests.storage.test_holding import one_node_in_this_process
@@ -51,3 +53,31 @@ async def test_writes_go_on_when_a_node_freezes_just_as_another_joins(tmp_path, 
             await until(lambda: read_memory(new.data).epoch)
             rig.nodes[1].kill()
             await history.publish()
+
+
+async def test_an_emptied_node_catches_up_though_its_settings_list_a_replaced_one(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        replaced, kept, emptied = old = list(rig.nodes)
+        rig.nodes.append(new := Node(rig, "s3"))
+        new.start()
+        await new.says("not in the cluster")
+        await membership.replace(rig.cluster, replaced.name, new.name, new.url)
+        await until(lambda: replaced.name not in read_memory(kept.data).nodes)
+        replaced.kill()
+        emptied.wipe()
+        rig.nodes = old
+        emptied.start()
+        rig.nodes = [*old, new]
+        await until(emptied.is_ready)
+
+
+async def test_a_learner_that_has_got_its_vote_is_no_longer_spared(tmp_path):
+    """Writes now rest on it, and the start-up rule counts the voters by this."""
+    async with Rig(tmp_path, 1) as rig:
+        rig.nodes.append(new := Node(rig, "s1"))
+        new.start()
+        await new.says("not in the cluster")
+        await membership.add(rig.cluster, new.name, new.url)
+        report, emptied = (await new.info()).report, Report("waiting", True)
+        assert startup.may_go_back(3, [report, emptied, emptied])
+        assert not (report.learner or report.is_spared)

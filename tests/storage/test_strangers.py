@@ -42,6 +42,32 @@ def test_a_client_takes_the_cluster_of_most_of_its_addresses(answers, chosen):
     assert chosen_cluster(dict(zip("abcdefgh", answers, strict=False)), len(answers)) == chosen
 
 
+def working(cluster, urls):
+    return SimpleNamespace(**vars(node(cluster, urls)), is_sound=True)
+
+
+def waiting(cluster, urls):
+    return SimpleNamespace(**vars(node(cluster, urls)), is_sound=False)
+
+
+@pytest.mark.parametrize(
+    ("answers", "is_empty", "chosen"),
+    [
+        ([working("ours", "amz"), None], True, "ours"),
+        ([working("ours", "amxyz"), None, None, None], True, "ours"),
+        ([waiting("ours", "abmyz"), waiting("ours", "abmyz"), None, None], False, "ours"),
+        ([working("x", "ayz"), None], True, ""),
+        ([waiting("old", "amz"), None], True, ""),
+        ([working("x", "amz"), None], False, ""),
+        ([working("old", "amz"), NEW], True, ""),
+        ([working("x", "abm"), working("x", "abm"), waiting("ours", "cmz"), None, None], True, ""),
+    ],
+)
+def test_a_node_with_old_settings_takes_the_only_cluster_that_claims_it(answers, is_empty, chosen):
+    asker = SimpleNamespace(name="m", url="m", formed=not is_empty)
+    assert chosen_cluster(dict(zip("abcdefgh", answers, strict=False)), len(answers), asker) == chosen
+
+
 @pytest.mark.parametrize("ledger", ["etcd", "sqlite"])
 async def test_a_stranger_is_neither_believed_nor_written_to(tmp_path, monkeypatch, ledger):
     (tmp_path / "other").mkdir()

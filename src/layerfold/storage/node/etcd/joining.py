@@ -14,7 +14,7 @@ import msgspec
 from layerfold.errors import Unavailable
 from layerfold.protocol import names, records
 from layerfold.storage import messages, roles
-from layerfold.storage.client.identity import chosen_cluster, claiming_cluster, is_stranger
+from layerfold.storage.client.identity import chosen_cluster, is_stranger
 from layerfold.storage.client.peers import Down, Peers, Rejected
 from layerfold.storage.messages import NodeInfo, Position, Report, majority
 from layerfold.storage.node.etcd import folder, history, startup, wal
@@ -71,8 +71,7 @@ async def survey(state: NodeState, peers: Peers) -> Survey:
     by_url = {url: answers.get(name) for name, url in asked.items()}
     # A new node has an id once `nodes add` has invited it.
     is_known = memory.formed or any(i.formed and i.cluster == memory.cluster for i in answers.values())
-    ours = (is_known and memory.cluster) or chosen_cluster(by_url, len(by_url))
-    ours = ours or claiming_cluster(answers.values(), state.settings.name, state.settings.url)
+    ours = (is_known and memory.cluster) or chosen_cluster(by_url, len(by_url), state.info())
     found = {name: info for name, info in answers.items() if not is_stranger(info, ours)}
     if answers and not ours and found != answers:
         raise Unavailable("no one cluster has most of the other `nodes`: start them, or correct the list")
