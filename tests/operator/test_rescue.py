@@ -220,6 +220,25 @@ async def test_a_rescue_keeps_the_storage_nodes_that_its_ledger_never_heard_of(
     await new.ready()
 
 
+async def test_a_rescue_takes_the_newest_list_where_the_storage_nodes_keep_the_ledger(cli, start_cluster):
+    cli.use(cluster := await start_cluster(storage_nodes=3, ledger="etcd"))
+    lagging, kept, old = cluster.storage
+    await lagging.kill()
+    await (new := cluster.add_storage()).start()
+    await cli.text("nodes", "replace", old.name, new.name, new.url)
+    await until(lambda: old.name not in read_memory(kept.data_dir).nodes)
+    await asyncio.gather(*(one.kill() for one in (old, kept, new, cluster.aggregators[0])))
+    for node in (kept, new):  # They still remember the list.
+        shutil.rmtree(node.data_dir / "etcd")
+    left = lagging, kept, new
+    await asyncio.gather(*(node.start() for node in left))
+    async with connect([node.url for node in left]) as storage:
+        assert await losses.declare_lost(storage, [kept.name, new.name], cluster.operator_key)
+        listed = (await storage.ledger.read(records.STORAGE)).required(records.STORAGE, records.StorageMap)
+    assert listed.nodes == {node.name: node.url for node in left}
+    await asyncio.gather(*(node.ready() for node in left))
+
+
 async def test_a_rescue_goes_on_from_a_disk_that_missed_a_new_ledger_node(cli, start_cluster):
     cli.use(cluster := await start_cluster(storage_nodes=1, ledger="etcd", ledger_nodes=3))
     lagging, kept, old = cluster.ledger_nodes
