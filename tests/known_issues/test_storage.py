@@ -4,10 +4,11 @@ from functools import partial
 
 import pytest
 
+from layerfold.errors import LayerfoldError
 from layerfold.protocol.records import StorageMap
 from layerfold.storage import membership, roles
-from tests.storage.rig import Node, Rig, until
 from tests.storage.test_changes import named, risks, walk
+from tests.storage.test_full_cluster import heir, only_node_with_little_room
 from tests.storage.test_pacing import after
 
 
@@ -25,17 +26,7 @@ def test_a_hundred_writers_on_a_full_link_leave_room_for_the_ledger():
     assert after(*[(0.25, 60)] * 300, bytes_per_s=share_bytes_per_s) < share_bytes_per_s
 
 
-@pytest.mark.xfail(reason="one node that answers may be a stranger's", raises=AssertionError)
-async def test_an_emptied_node_catches_up_though_its_settings_list_a_replaced_one(tmp_path):
-    async with Rig(tmp_path, 3) as rig:
-        replaced, _, emptied = old = list(rig.nodes)
-        rig.nodes.append(new := Node(rig, "s3"))
-        new.start()
-        await new.says("not in the cluster")
-        await membership.replace(rig.cluster, replaced.name, new.name, new.url)
-        replaced.kill()
-        emptied.wipe()
-        rig.nodes = old
-        emptied.start()
-        rig.nodes = [*old, new]
-        await until(emptied.is_ready, 20)
+@pytest.mark.xfail(strict=True, raises=LayerfoldError, reason="its etcd would have to start again")
+async def test_the_only_node_is_replaced_under_its_name_with_little_room(tmp_path, monkeypatch):
+    async with only_node_with_little_room(tmp_path, monkeypatch) as rig:
+        await membership.replace(rig.cluster, "s0", "s0", (await heir(rig)).url, 60)

@@ -4,9 +4,10 @@ import contextlib
 import os
 from functools import partial
 
+import psutil
 import pytest
 
-from layerfold.errors import Unavailable
+from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import records
 from layerfold.storage import membership, roles
 from layerfold.storage.node import disk, refill
@@ -87,6 +88,24 @@ async def test_a_node_leaves_full_ones_only_once_they_can_do_without_its_pieces(
         await rig.check_outlasts_any_minority(needed)
 
 
+async def test_a_file_that_is_on_no_node_keeps_no_full_one_from_being_replaced(tmp_path, monkeypatch):
+    async with full_cluster(tmp_path, monkeypatch) as (rig, needed, _):
+        lost = min(name for name in needed if name.startswith("v0-weights"))
+        for node in rig.nodes:
+            node.blobs()[lost].unlink()
+        await membership.replace(rig.cluster, "s2", "s3", (await larger(rig, "s3")).url, 60)
+        await rig.check_outlasts_any_minority(needed - {lost})
+
+
+async def test_a_frozen_member_is_found_by_full_nodes(tmp_path, monkeypatch):
+    async with full_cluster(tmp_path, monkeypatch) as (rig, needed, _):
+        new = await larger(rig, "s3")
+        [etcd] = (one for one in psutil.Process().children() if "--name=s2" in one.cmdline())
+        etcd.suspend()
+        await membership.replace(rig.cluster, "s2", "s3", new.url, 120)
+        await rig.check_outlasts_any_minority(needed)
+
+
 async def test_no_second_node_is_added_to_full_ones_while_the_first_has_copied_nothing(tmp_path, monkeypatch):
     async with full_cluster(tmp_path, monkeypatch) as (rig, _, _):
         rig.nodes.append(small := Node(rig, "s3"))
@@ -97,3 +116,37 @@ async def test_no_second_node_is_added_to_full_ones_while_the_first_has_copied_n
             with pytest.raises(Unavailable, match="too few pieces"):
                 await membership.add(rig.cluster, "s4", (await larger(rig, "s4")).url, 25)
             assert await rig.storage() == storage
+
+
+@contextlib.asynccontextmanager
+async def only_node_with_little_room(tmp_path, monkeypatch):
+    async with Rig(tmp_path, 1) as rig, one_node_in_this_process(rig, rig.nodes[0]):
+        await rig.ready()
+        await History(rig).publish()
+        monkeypatch.setattr(disk.Disk, "free_bytes", lambda _: 100 << 20)
+        await rig.nodes[0].says("the disk is full")
+        yield rig
+
+
+async def heir(rig):
+    """Of the only node."""
+    rig.nodes[0].name = roles.leaving("s0")
+    rig.nodes.append(new := Node(rig, "s0"))
+    new.data = rig.directory / "heir"
+    new.start()
+    await until(new.info)
+    return new
+
+
+async def test_the_only_node_is_replaced_under_another_name_when_it_might_not_restart(tmp_path, monkeypatch):
+    async with only_node_with_little_room(tmp_path, monkeypatch) as rig:
+        old, new = rig.nodes[0], await heir(rig)
+        with pytest.raises(LayerfoldError, match="give the new node another name"):
+            await membership.replace(rig.cluster, "s0", "s0", new.url, 60)
+        new.wipe()
+        old.name, new.name = "s0", "s1"
+        new.start()
+        await new.says("not in the cluster")
+        await membership.replace(rig.cluster, "s0", "s1", new.url, 120)
+        assert (await rig.storage()).nodes == {"s1": new.url}
+        assert new.blobs().keys() >= old.blobs().keys()

@@ -60,7 +60,10 @@ class LastCopies:
             raise Unavailable(f"{count} files have not yet been found sound on a node that stays. {_ADVICE}")
 
     async def require_durable(self, nodes: Mapping[str, str]) -> None:
-        """Raise `Unavailable` unless these nodes hold all that the ledger needs, by the rule for a write."""
+        """Raise `Unavailable` unless these nodes hold all that the ledger needs, by the rule for a write.
+
+        What no listed node can give is lost already, and holds up nothing.
+        """
         ledger, peers = self._cluster.ledger, self._cluster.peers
         files = await self._files(await paging.version_entries(ledger), time.monotonic() + TURN_S)
         blobs = [name for name in files if "-published." not in name]  # A node makes those from the ledger.
@@ -79,12 +82,23 @@ class LastCopies:
         for start in range(0, len(blobs), NAMES_PER_REQUEST):
             some, census = blobs[start : start + NAMES_PER_REQUEST], Census(nodes.values())
             await each(urls, partial(count, some=some, census=census), len(urls))
-            if short := [blob for blob in some if not census.is_durable(blob)]:
+            short = [blob for blob in some if not census.is_durable(blob)]
+            if short := await self._unless_lost(short):
                 raise Unavailable(
                     f"the nodes that stay have too few pieces of {short[0]}, and no room for more: "
                     "make room, or use `layerfold nodes replace`, first for any node that is down. "
                     "Retire any that was added without room"
                 )
+
+    async def _unless_lost(self, blobs: list[str]) -> list[str]:
+        """Every listed node must say what it has, since a silent one may have anything."""
+        peers = self._cluster.peers
+        if not blobs or len(await peers.survey(nodes := peers.nodes)) < len(nodes):
+            return blobs
+        census = Census(nodes.values())
+        for url in nodes.values():
+            census.add(url, await peers.call(url + messages.STORED, blobs, list[str], HASHING_S))
+        return list(filter(census.is_readable, blobs))
 
     async def _files(self, entries: Mapping[int, records.VersionEntry], until_s: float) -> set[str]:
         files = set[str]()

@@ -76,6 +76,11 @@ async def replace(cluster: Cluster, old: str, name: str, url: str, patience_s: f
         # It has to start again under another name, which a bad disk may not let it.
         if (own := await cluster.peers.info(storage.everyone[name])).fault == "disk":
             works = messages.FULL in own.detail and not (own.is_out_of_reserve and name in storage.voters)
+            if not works and [name] in (list(storage.nodes), list(storage.voters)):
+                raise LayerfoldError(
+                    f"{name} can neither leave first, being the only node of its kind, nor safely restart "
+                    f"({own.detail}): mend that, or give the new node another name"
+                )
     edit = partial(
         roles.replaced, old=old, name=name, url=url, is_ledger_machine=info.is_ledger_machine, old_works=works
     )

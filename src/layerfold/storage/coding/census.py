@@ -28,6 +28,9 @@ class Census(Generic[Node]):
     def is_durable(self, blob: str) -> bool:
         return any(rule.is_durable(counts.values(), k) for k, counts in self._counts(blob))
 
+    def is_readable(self, blob: str) -> bool:
+        return any(sum(counts.values()) >= k for k, counts in self._counts(blob))
+
     def does_its_part(self, node: Node, blob: str) -> bool:
         return any(
             rule.does_its_part(counts.pop(node), counts.values(), k) for k, counts in self._counts(blob)
