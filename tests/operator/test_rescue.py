@@ -75,7 +75,8 @@ async def test_a_rescue_that_is_cut_short_serves_nothing_until_it_is_finished(cl
     await status_says(cli, "`layerfold nodes declare-lost` must run to its end")
     assert (await get(cluster, "/v1/versions/latest"))[0] == 503
 
-    assert "paused" in await cli.text("nodes", "declare-lost", *(node.name for node in lost))
+    printed = await cli.text("nodes", "declare-lost", *(node.name for node in lost))
+    assert "paused" in printed and records.UNFINISHED_RESCUE not in printed
     await cluster.ready()
     rescued = await manifest_of(cluster)
     assert rescued.version > 2 and rescued.layers == trained.layers

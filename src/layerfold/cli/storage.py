@@ -134,6 +134,7 @@ def declare_lost(
     """
     from layerfold.cli._operator import load
     from layerfold.operator import losses
+    from layerfold.storage import membership
     from layerfold.trust.keys import load_key
 
     key = load_key(load(config).key_path)
@@ -148,6 +149,7 @@ def declare_lost(
             )
         elif not json:
             print("The ledger is running, and has not gone back.")
+        await membership.let_nodes_see_the_rescue_end(cluster)
 
     _show_after(declare, config, json)
 

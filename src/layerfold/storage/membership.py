@@ -131,6 +131,16 @@ async def declare_lost(cluster: Cluster, names: Collection[str]) -> None:
         found = await cluster.peers.survey(voters)
 
 
+async def let_nodes_see_the_rescue_end(cluster: Cluster) -> None:
+    """Until its next read of the ledger, each still asks for `declare-lost`."""
+    deadline = time.monotonic() + LAST_STEP_S
+    while time.monotonic() < deadline:
+        found = await cluster.peers.survey(cluster.peers.map.everyone)
+        if all(records.UNFINISHED_RESCUE not in info.detail for info in found.values()):
+            return
+        await asyncio.sleep(PAUSE_S)
+
+
 def _require_known(nodes: Nodes, names: Collection[str]) -> None:
     if unknown := [name for name in names if name not in nodes]:
         raise LayerfoldError(f"there is no storage node {unknown[0]!r}. The nodes are {', '.join(nodes)}")
