@@ -6,7 +6,7 @@
 
 **Cause.** Momentum and variance are in the units of the phones' deltas, and the servers' step is meant not to depend on those. After the fall the old momentum outweighed the new means, so layers went on in an old direction with nothing to correct them. Then the old variance, which loses 1% a step, divided the head's steps by thirty.
 
-**Fix.** In the round in which the rate falls by `r`, momentum is multiplied by `r` and variance by `r²`. Nothing new is stored: the learning state had the last rate. A run whose rate never falls is unchanged to the bit.
+**Fix.** At a layer's first step after the rate has fallen by `r`, momentum is multiplied by `r` and variance by `r²`. The manifest states that factor as `shrinking`, and both checkers follow it. A run whose rate never falls is unchanged to the bit.
 
 On generated text, with 64 phones and a change at round 60, one run each:
 
@@ -23,7 +23,8 @@ So a rise needs nothing, and apps that ignore the recipe lose little.
 
 **Test.** `tests/learning/test_optimiser.py`: `test_lowering_the_phones_rate_leaves_the_steps_as_they_would_have_been`.
 
-**Cost.** Whoever recomputes a step needs the rounds' `recipe.rate`. A layer that is below Q in that very round stays bit-identical, so it keeps its old state and is not helped. Mending that needs a stored rate for each layer.
+**Cost.** The manifest, the learning state and the close's rules in the ledger each gain one field for a layer, within their formats. A fall in the first round after an upgrade from 0.3.0 is not followed, since that release stored no rate.
 
-**Tries that failed.** Our first trial went from 3e-5 to 9e-7, and there scaling made things worse: 0.362 at round 100, against 0.319 without. We take it that such deltas are lost in the rounding of float32 weights, and that the stalled head had hidden it. We did not confirm that.
+**Tries that failed.** The first fix stored nothing, and scaled only in the round of the fall. The finder showed that it missed a layer that was below Q just then, and a model checking the manual that such a step could not be recomputed from the manifests.
+Our first trial went from 3e-5 to 9e-7, and there scaling made things worse: 0.362 at round 100, against 0.319 without. We take it that such deltas are lost in the rounding of float32 weights, and that the stalled head had hidden it. We did not confirm that.
 A rule that reads the fall from the means alone would need no setting, but one quiet round would set it off.

@@ -199,8 +199,9 @@ def cut_momentum(layer, momentum, mean):
     return by_strips(layer, np.arange(1, len(mean) + 1), lambda numbers: cut(numbers - 1))
 
 
-def direction(optimiser, layer, mean, state, steps, damping=1):
+def direction(optimiser, layer, mean, state, steps, damping=1, shrinking=1):
     """The optimiser's D, and its next state."""
+    state = {name: each * shrinking ** (2 if name == "v" else 1) for name, each in state.items()}
     if (optimiser, layer["kind"]) == ("muon", "block") and "m" in state:
         state = {"m": cut_momentum(layer, state["m"], mean)}
     mean = mean * F32(damping)

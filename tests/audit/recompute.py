@@ -176,7 +176,13 @@ def check_step(where, layer, summary, stated, before, after, mean, state, files,
         return None
     old, new = (formats.flat(arrays_of(layer, files[of["float32"]["name"]])) for of in (before, after))
     step, state = formats.direction(
-        optimiser, layer, mean, state, before["steps"] + 1, stated.get("damping", 1)
+        optimiser,
+        layer,
+        mean,
+        state,
+        before["steps"] + 1,
+        stated.get("damping", 1),
+        stated.get("shrinking", 1),
     )
     step = F32(stated["rate"]) * step
     is_right = np.array_equal(new, old + step) if optimiser == "mean" else is_near_step(old, new, step)

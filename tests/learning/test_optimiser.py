@@ -205,20 +205,27 @@ def test_both_checkers_follow_the_step_through_zeros_and_sudden_falls():
 
 
 @pytest.mark.parametrize("name", ["adam", "muon"])
-def test_lowering_the_phones_rate_leaves_the_steps_as_they_would_have_been(name):
+@pytest.mark.parametrize("below_q_in", [None, 10], ids=["at once", "after a round below Q"])
+def test_lowering_the_phones_rate_leaves_the_steps_as_they_would_have_been(name, below_q_in):
     def weights_after(rates):
-        layout, weights = Layout((layer_of((8, 8)), layer_of((8, 8), kind="head"))), np.zeros((2, 64), "f4")
-        state, memory = initial_state(layout), [{}, {}]
+        layer, learning = layer_of((8, 8)), LearningSettings(optimiser=name)
+        layout, checker = Layout((layer,)), Optimiser({"optimiser": name}, layer)
+        state, weights, memory, audited, steps = initial_state(layout), np.zeros(64, "f4"), {}, {}, 0
         for number, rate in enumerate(rates):
-            recipe, learning = RecipeSettings(rate=rate), LearningSettings(optimiser=name)
-            policy = Policy(state, layout, RoundSettings(recipe=recipe, learning=learning))
-            for index, rule in enumerate(policy.rules([])):
-                memory[index]["private_momentum"] = normal(64)  # As after a private round.
-                mean, fixed = normal(64, number) * np.float32(rate), replace(rule, pace=None, factor=0.01)
-                weights[index], memory[index], *_ = optimiser.step(
-                    learning, layout.layers[index], weights[index], mean, memory[index], number, fixed
+            policy = Policy(state, layout, RoundSettings(recipe=RecipeSettings(rate=rate), learning=learning))
+            [rule], mean, pace = policy.rules([]), normal(64, number) * np.float32(rate), None
+            if number != below_q_in:
+                memory["private_momentum"], old = normal(64), weights  # As after a private round.
+                fixed = replace(rule, least=0.01, most=0.01, calm=0.01)
+                weights, memory, took, pace = optimiser.step(learning, layer, old, mean, memory, steps, fixed)
+                steps += 1
+                checker.shrink(rule.shrinking)
+                assert checker.explains(old, weights, mean, took)
+                due, audited = formats.direction(
+                    name, to_builtins(layer), mean, audited, steps, 1, rule.shrinking
                 )
-            state = policy.advance([], {})
+                np.testing.assert_allclose(weights - old, took * due, atol=1e-5)
+            state = policy.advance([], {0: pace})
         return weights
 
     lowered = weights_after([1e-3] * 10 + [3e-5] * 10)

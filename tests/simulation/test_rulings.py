@@ -246,3 +246,18 @@ async def test_a_beat_that_lands_late_does_not_move_the_deadline(world):
         await asyncio.sleep(0.1)
     assert [one.core.tracker.state.book.elapsed_s(now_s()) > 33 for one in world.servers] == [True, True]
     await world.published(1, within_s=8)
+
+
+@simulated
+async def test_a_manifest_states_how_far_the_phones_rate_fell_since_a_layers_last_step(world):
+    [server] = await world.start(servers=1, goal=1, learning=LearningSettings(optimiser="adam"))
+    settings = world.config.settings
+    world.configure(
+        settings=replace(settings, recipe=replace(settings.recipe, rate=settings.recipe.rate / 4))
+    )
+    stepped = [(0, 1), (0,), (0, 1)]
+    rounds = [(await run_round(world, server, layers)).round for layers in stepped]
+    stated = [
+        [each.layers[i].shrinking for i in layers] for each, layers in zip(rounds, stepped, strict=True)
+    ]
+    assert stated == [[1, 1], [0.25], [1, 0.25]]

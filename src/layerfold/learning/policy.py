@@ -157,7 +157,6 @@ class Policy:
         ]
         freedom, floors = self._freedom(seen), self._floors(cohort, paces, ranges)
         fastest = max((paces[index].rate for index in self._blocks), default=0.0)
-        followed = votes.followed_rate(self._state.phone_rate, self._phone_rate)
         return [
             rates.Rule(
                 factors[index],
@@ -170,7 +169,7 @@ class Policy:
                 believed=(lowest, highest),
                 damping=float(pushes.damping[index]),
                 calm=within.first,
-                shrinking=min(1.0, followed / (self._state.phone_rate or followed)),
+                phone_rate=votes.followed_rate(self._state.phone_rate, self._phone_rate),
             )
             for index, (pace, within, (lowest, highest)) in enumerate(
                 zip(paces, ranges, pushes.believed.tolist(), strict=True)

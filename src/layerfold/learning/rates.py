@@ -119,8 +119,14 @@ class Rule:
     """What the round's mean is multiplied by."""
     calm: float = math.inf
     """A swing takes the rate no lower than this, so a maker that swings on purpose cannot stop a layer."""
-    shrinking: float = 1.0
-    """How far the phones' rate has just fallen. The optimiser's memory is in the units of their deltas."""
+    phone_rate: float = 0.0
+    """This round's, as in `Pace`."""
+
+    @property
+    def shrinking(self) -> float:
+        """How far that fell since the last step. The optimiser's state is in the units of phones' deltas."""
+        last = self.pace.phone_rate if self.pace else 0.0
+        return self.phone_rate / last if 0 < self.phone_rate < last else 1.0
 
     def after(self, agreement: float, swing: float) -> Pace:
         """`agreement` is the product of the round's mean with the trace of earlier directions.
@@ -130,7 +136,7 @@ class Rule:
         pace = self.pace
         assert pace is not None
         if not pace.steps:
-            return Pace(self._bounded(pace.rate), 0.0, 1)
+            return Pace(self._bounded(pace.rate), 0.0, 1, phone_rate=self.phone_rate)
         agreement /= 1 - TRACE_DECAY**pace.steps
         square = SQUARE_DECAY * pace.square + (1 - SQUARE_DECAY) * agreement**2
         usual = math.sqrt(square / (1 - SQUARE_DECAY**pace.steps))
@@ -144,7 +150,7 @@ class Rule:
             anchor = (anchor or rate) * (rate / (anchor or rate)) ** (
                 1 / (pace.steps + 1 - SEARCH_STEPS // 2)
             )
-        return Pace(rate, square, pace.steps + 1, anchor)
+        return Pace(rate, square, pace.steps + 1, anchor, phone_rate=self.phone_rate)
 
     def _bounded(self, rate: float, bearable: float = math.inf) -> float:
         """The floor gives way to a strong swing, or it would keep a layer swinging for good."""

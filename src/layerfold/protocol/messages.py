@@ -162,6 +162,8 @@ class LayerOutcome(Struct, frozen=True):
     """Phones whose share of this layer was on no disk any more. They are not in `phones`."""
     damping: float = 1.0
     """What the optimiser multiplied the mean by. It is under 1 when one maker began to push the layer."""
+    shrinking: float = 1.0
+    """What it first scaled its state by. It is under 1 when `recipe.rate` has fallen since the last step."""
 
 
 class Unhonoured(Struct, frozen=True):

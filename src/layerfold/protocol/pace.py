@@ -19,3 +19,5 @@ class Pace(Struct, frozen=True, omit_defaults=True):
     anchor: float = 0.0
     """The rate that the first search found. 0 until that is half over."""
     probe: Probe | None = None
+    phone_rate: float = 0.0
+    """The `recipe.rate` of its last step, as far as the clip had followed it. 0 up to release 0.3.0."""

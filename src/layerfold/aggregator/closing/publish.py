@@ -73,6 +73,7 @@ def version_files(
         lost.append(Unhonoured(receipt.maker, receipt.phone, receipt.digest, [one.layer for one in layers]))
         for one in layers:
             counts[one.layer] = counts[one.layer][0] - 1, counts[one.layer][1] - one.weight
+    rules = book.final.rules if book.final else ()
     outcomes = tuple(
         LayerOutcome(
             phones=phones,
@@ -83,7 +84,8 @@ def version_files(
             total_hash=(results[layer].total_hash or None) if phones else None,
             rate=results[layer].rate if phones else 0.0,
             lost=book.by_layer[layer] - phones,
-            damping=book.final.rules[layer].damping if book.final and book.final.rules else 1.0,
+            damping=rules[layer].damping if rules else 1.0,
+            shrinking=rules[layer].shrinking if rules else 1.0,
         )
         for layer, (phones, weight) in counts.items()
     )

@@ -28,6 +28,9 @@ class Optimiser:
     def knows_state(self, steps: int) -> bool:
         return bool(self._kind == "mean" or steps == self._steps)
 
+    def shrink(self, factor: float) -> None:
+        self._momentum, self._variance = factor * self._momentum, factor**2 * self._variance
+
     def explains(self, old: Floats, new: Floats, mean: Floats, rate: float, damping: float = 1.0) -> bool:
         """Take the step, and say whether it leads from `old` to `new`."""
         if self._kind == "mean":
