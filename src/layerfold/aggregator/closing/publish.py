@@ -7,6 +7,7 @@ from collections.abc import Mapping
 import msgspec
 
 from layerfold.aggregator.closing import revert
+from layerfold.aggregator.closing.final import rules_of
 from layerfold.aggregator.closing.listing import BYTES_A_RECEIPT, Listing
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.incarnation import Incarnation
@@ -73,7 +74,7 @@ def version_files(
         lost.append(Unhonoured(receipt.maker, receipt.phone, receipt.digest, [one.layer for one in layers]))
         for one in layers:
             counts[one.layer] = counts[one.layer][0] - 1, counts[one.layer][1] - one.weight
-    rules = book.final.rules if book.final else ()
+    rules = rules_of(book, book.final) if book.final else []
     outcomes = tuple(
         LayerOutcome(
             phones=phones,
