@@ -238,6 +238,23 @@ async def test_a_node_that_missed_two_additions_hears_of_them_from_their_calls(t
         assert (await rig.get("x"), await rig.get(records.RESCUE)) == (b"1", None)
 
 
+async def test_emptied_nodes_join_a_rescue_from_a_disk_that_missed_two_additions(tmp_path):
+    """It is one formed node among five addresses, which alone they would not believe."""
+    async with Rig(tmp_path, 3) as rig:
+        _, *emptied = known = list(rig.nodes)
+        await rig.set({"x": b"1"})
+        await value_at(known[0], "x")
+        rig.nodes += [Node(rig, "s3"), Node(rig, "s4")]
+        for node in emptied:
+            node.wipe()
+        for node in rig.nodes[1:]:
+            node.start()
+        for node in emptied:
+            await node.says("no one cluster has most")
+        await go_on_without(rig, emptied, known)
+        assert await rig.get("x") == b"1"
+
+
 async def test_a_member_that_ran_on_through_a_second_rescue_joins_it(tmp_path):
     """The second goes on from the disk that missed the first."""
     async with Rig(tmp_path, 3) as rig:
@@ -256,7 +273,8 @@ async def test_a_member_that_ran_on_through_a_second_rescue_joins_it(tmp_path):
         await rig.ready()
 
 
-async def test_a_ledger_that_was_full_is_rescued_under_a_higher_quota(tmp_path):
+@pytest.mark.parametrize("is_tried_first", [False, True])
+async def test_a_ledger_that_was_full_is_rescued_under_a_higher_quota(tmp_path, is_tried_first):
     async with Rig(tmp_path, 3, etcd_quota_mb=16) as rig:
         survivor, *lost = rig.nodes
         await fill(rig, lambda number: f"big/{number}")
@@ -264,6 +282,18 @@ async def test_a_ledger_that_was_full_is_rescued_under_a_higher_quota(tmp_path):
         survivor.kill()
         for node in lost:
             node.wipe()
+
+        async def names_the_quota():
+            await membership.declare_lost(rig.cluster, [node.name for node in lost])
+            return "etcd_quota_mb" in (await survivor.info()).detail
+
+        if is_tried_first:
+            for node in rig.nodes:
+                node.start()
+                await until(node.info)
+            await until(names_the_quota)
+            for node in rig.nodes:
+                node.kill()
         rig.settings["etcd_quota_mb"] = 256
         for node in rig.nodes:
             node.start()

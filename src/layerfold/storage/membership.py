@@ -123,6 +123,9 @@ async def declare_lost(cluster: Cluster, names: Collection[str]) -> None:
     deadline = time.monotonic() + STOPPING_S
     while waiting := [info for name, info in found.items() if name in voters and not info.running]:
         for info in waiting:
+            # By its own settings, an emptied node may be unable to tell the one disk left from a stranger's.
+            if info.name in names and info.url and cluster.peers.cluster and not (info.formed or info.epoch):
+                await cluster.peers.call(nodes[info.name] + messages.INVITE, cluster.peers.cluster, bool, 5.0)
             word = messages.Word(info.life, frozenset(names))
             await cluster.peers.call(nodes[info.name] + messages.LOST, word, bool, 5.0)
         if ran_on.isdisjoint(info.life for info in found.values()) or time.monotonic() > deadline:

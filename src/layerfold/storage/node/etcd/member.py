@@ -52,6 +52,8 @@ GLANCE_EVERY_S = 10.0
 """Between comparisons of the live keys with one other member's."""
 RECOMPARE_S = 3.0
 """The least time between comparisons of the whole ledger that end badly or that others ask for."""
+CATCHING_UP = "catching up with the ledger"
+FULL_RESCUE = "the ledger is full, so the rescue waits: if this lasts, raise etcd_quota_mb on every node"
 
 
 class _Stop(NamedTuple):
@@ -183,7 +185,7 @@ class Member:
         state, self._has_joined, self._was_judged = self._state, False, False
         self._unmarked = secrets.token_hex(8) if launch.begins_rescue else ""
         state.metrics.etcd_starts.inc()
-        state.say("member", "catching up with the ledger")
+        state.say("member", CATCHING_UP)
         self._inspection.before_start(is_founder=bool(launch.founding_token))
         try:
             stop = await self._run_etcd(launch)
@@ -334,8 +336,10 @@ class Member:
             self._bad_starts["folder"] += FAULTS_OF_A_BROKEN_FOLDER
             return _Stop("its copy of the ledger is damaged, so another must begin the rescue")
         if (await self._own.status()).is_out_of_space:
+            self._state.say("member", FULL_RESCUE)
             await asyncio.sleep(await space.make_room(self._state, self._own))
         await self._own.mark_rescue(self._unmarked)
+        self._state.say("member", CATCHING_UP)
         self._data.remember(follows=await self._own.marked_rescues())
         self._state.report = self._state.report and replace(self._state.report, phase="running")
         self._unmarked = ""
