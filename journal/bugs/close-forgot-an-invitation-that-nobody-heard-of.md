@@ -13,3 +13,4 @@
 **Cost.** One more ledger write for each aggregator in each round, which its first invitations wait for. A round in which every phone returns now also waits its 2 × `flush_s` after a loss.
 
 **Tries that failed.** Waiting after every fence is less code. It also held rounds for an aggregator that had invited nobody, and broke the time limits of eleven tests. A beat for each invitation would cost a ledger write for each.
+Our first version waited for the beat before it made the invitation. A crowd was then all invited by the time each asked whether it was among its maker's first, so none was asked to compare two versions. `test_a_crowd_that_checks_in_at_once_has_its_first_phones_compare` shows that.

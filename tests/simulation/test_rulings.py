@@ -9,6 +9,7 @@ from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import records
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.messages import Invitation, Release
+from layerfold.protocol.scores import Comparison
 from layerfold.protocol.settings import Retention
 from tests.simulation.world import counted, simulated, why_late
 
@@ -261,3 +262,12 @@ async def test_a_manifest_states_how_far_the_phones_rate_fell_since_a_layers_las
         [each.layers[i].shrinking for i in layers] for each, layers in zip(rounds, stepped, strict=True)
     ]
     assert stated == [[1, 1], [0.25], [1, 0.25]]
+
+
+@simulated
+async def test_a_crowd_that_checks_in_at_once_has_its_first_phones_compare(world):
+    [server] = await world.start(servers=1, goal=20)
+    base = world.history.round.base
+    world.configure(comparison=Comparison(1, base, base, 2, "float32"))
+    invitations = await asyncio.gather(*(server.check_in(f"p{number}") for number in range(5)))
+    assert sum(each.compare is not None for each in invitations) == 2

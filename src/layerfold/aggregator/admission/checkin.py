@@ -154,9 +154,10 @@ class Desk:
                 reason,
                 wait_s + (min(admission.rounds_s(resting_rounds), _LONGEST_REST_S) if resting_rounds else 0),
             )
+        invitation = await self._invitation(state, caller, request, wait_s)
         await self._announce(book.number)
         metrics.check_ins.labels("invited").inc()
-        return await self._invitation(state, caller, request, wait_s)
+        return invitation
 
     async def _invitation(
         self, state: State, caller: tokens.Caller, request: CheckIn, wait_s: float
@@ -181,6 +182,7 @@ class Desk:
             book.number, caller.maker, caller.subject, caller.key_id, profile, layers, invited_s=invited_s
         )
         cdn_url, suffix = self._settings.cdn
+        compare = await self._compare(state, caller.maker)  # Before any wait lets more phones be invited.
         return Invitation(
             ticket=self._notary.issue(view, ticket),
             round=book.number,
@@ -194,7 +196,7 @@ class Desk:
             next_check_in_s=round(wait_s, 3),
             private_layers=layers,
             budget=Bound(private.budget.epsilon, private.budget.delta) if private else None,
-            compare=await self._compare(state, caller.maker),
+            compare=compare,
             usual_norms=() if private else book.policy.usual_norms(caller.maker),
         )
 

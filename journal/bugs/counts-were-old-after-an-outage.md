@@ -1,0 +1,11 @@
+# Counts in status were old after the leader died in an outage
+
+**Found by.** A model checking a record of requests under load, in one run of 40.
+
+**How it showed.** The leader was killed while the ledger was out. Afterwards an aggregator that kept no books showed 29 counted, 8.8 s after the 33rd receipt. Nothing was miscounted.
+
+**Cause.** Such an aggregator has its counts from the leader's digest. An outage does not count toward a member's silence, so the dead leader is fenced, and the next writes a digest, only `fence_after_s` after it.
+
+**Fix.** None. Refusing `status` while the digest stands still would also refuse it whenever nobody can lead, which is when an operator needs it most. That was reasoned, and not tried.
+
+**Test.** An expected failure in `tests/known_issues/test_servers.py`.
