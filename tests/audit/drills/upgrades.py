@@ -59,6 +59,8 @@ class Upgrade(Drill):
         settings = settings | {"return_rate": 0.2, "learning.optimiser": "momentum"}
         if has_budget and version_of(self.release) != "0.2.0":
             settings["simulated_phones"] = "true"
+        if not has_budget and version_of(self.release) not in ("0.1.0", "0.2.0"):
+            settings["privacy"] = "off"  # Since 0.3.0 a cluster invites nobody until this is chosen.
         await self.init(settings | (BUDGET if has_budget else {}))
         if not self.is_first:
             await self.must("keys", "endorse", "root.pem")
