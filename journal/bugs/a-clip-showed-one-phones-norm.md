@@ -13,3 +13,7 @@
 **Cost.** A clip is up to 4.5% from three medians. A layer with too few phones has the clip of an unmeasured one.
 
 **Tries and wrong guesses.** The expected failure asked only about a lone phone. A least number of phones would have passed it, and left the exact match. The bound that other layers set on a thin one had to lose those votes too.
+
+**Still open.** A model following the manual as a new customer showed that the five phones are counted over all makers, while the median is over makers. With five phones of one maker and one of another, the clip followed the lone phone's norm to 3%.
+Dropping thin makers' votes does not end it: makers with four phones and one are both thin, and a lone honest vote is what holds a faulty maker's back. Pooling the phones would let one maker set the clip. We tried neither.
+`test_no_clip_follows_the_norm_of_a_makers_only_phone` in `tests/known_issues/test_privacy_gaps.py` shows it.

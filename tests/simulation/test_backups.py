@@ -17,7 +17,7 @@ from layerfold.operator.backup import Backup, back_up
 from layerfold.operator.backup_folder import Folder
 from layerfold.operator.rekey import endorse, with_new_keys
 from layerfold.operator.restore import fresh_number, restored_settings
-from layerfold.privacy.losses import Word
+from layerfold.privacy.losses import Word, advice
 from layerfold.protocol import records, scored
 from layerfold.protocol.keyring import is_signed
 from layerfold.protocol.numbering import after_jump
@@ -414,5 +414,32 @@ def test_the_last_comparison_follows_its_weights_to_their_new_number(how, tmp_pa
         assert operator.round.base.version > 2 and entries[operator.round.base.version].first_version == 1
         assert entries[1].first_version == 1
         assert scored.filed(entries[1], world.config.comparison).comparisons == (asked,)
+
+    simulate(main)
+
+
+@pytest.mark.parametrize("privacy", [replace(BUDGET, epsilon=16), "off"], ids=["raised", "dropped"])
+def test_a_ledger_that_is_ahead_of_the_manifests_does_not_price_the_rounds_between(privacy, tmp_path):
+    async def main(world):
+        await (operator := Operator(world, tmp_path)).start(privacy=BUDGET)
+        await operator.train()
+        for _ in range(3):
+            await operator.train()
+            world.configure(settings=replace(world.config.settings, privacy=privacy))
+        await operator.train()
+        await asyncio.sleep(10)
+        for node in world.storage.nodes:
+            for name in [name for name in node.disk if name.startswith(("v2-", "v3-", "v4-", "v5-"))]:
+                del node.disk[name]
+        with mock.patch.object(operator, "_resume"):
+            await operator.rescue()
+        word = Word(5, without_privacy=privacy == "off")
+        if privacy == "off":
+            assert "If a budget was set after version 1," in advice(world.config.loss, None)
+        else:
+            with pytest.raises(LayerfoldError, match="--spent"):
+                await losses.settle(operator.link, operator.link, word)
+        paid = await losses.settle(operator.link, operator.link, word._replace(epsilon=operator.epsilon))
+        assert paid.rho >= operator.rho and paid.in_doubt == ((2, 5),)
 
     simulate(main)

@@ -148,6 +148,8 @@ def _loss(opened: records.Round, config: records.Config, known: Manifest, new: V
     is_later, budget = known.version > opened.base.version, config.settings.budget
     period = known.privacy.period if known.privacy else None
     has_changed = period and not (budget and asdict(period.budget) == asdict(budget))
+    # The ledger has only the last settings, so it cannot price the rounds whose manifests are gone.
+    is_unsure = (has_changed or not known.round) if is_later else known.version < opened.base.version
     return Loss(
         version=min(known.version, config.loss.version) if config.loss else known.version,
         manifest=new.manifest,
@@ -156,7 +158,7 @@ def _loss(opened: records.Round, config: records.Config, known: Manifest, new: V
         settings_version=config.loss.sure_version if config.loss else opened.base.version,
         is_rescue=True,
         replaced_key=config.loss.replaced_key if config.loss else "",
-        is_repeated=config.loss is not None or bool(is_later and (has_changed or not known.round)),
+        is_repeated=config.loss is not None or bool(is_unsure),
     )
 
 

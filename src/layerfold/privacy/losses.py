@@ -46,7 +46,7 @@ def advice(loss: Loss, budget: Budget | None) -> str:
     off = "" if budget else " --without-privacy"
     last = " --last-version N" if holds_the_round(loss) else ""
     by_epsilon = f"`layerfold resume{last} --spent EPSILON{off}`, with the most that it can have spent"
-    known = loss.sure_version
+    known = min(loss.version, loss.sure_version)
     if _is_enough_to_count_rounds(loss, budget):
         return (
             f"{begun} Run `layerfold resume --last-version N{off}`, with the highest version that was ever "

@@ -126,7 +126,7 @@ class Loss(Struct, frozen=True, kw_only=True):
     replaced_key: str = ""
     """The ledger's manifest key, if later versions or backups show that it was replaced."""
     is_repeated: bool = False
-    """An earlier loss was not paid for yet."""
+    """An earlier loss was not paid for yet, or for another reason counting the rounds will not do."""
     settlement: Settlement | None = None
 
     @property
