@@ -10,8 +10,6 @@ from layerfold.protocol.privacy import BudgetSettings
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.settings import RoundSettings
 from tests.learning.test_makers import ANY, LAYOUT
-from tests.simulation.test_backups import endorsed, restored, taken
-from tests.simulation.test_recovery import Operator
 from tests.simulation.world import counted, simulate
 
 
@@ -40,22 +38,6 @@ def test_a_private_round_of_release_0_2_0_answers_no_guessed_digest():
         assert await guess(update.digest) == await guess("0" * 64)
 
     simulate(main)
-
-
-@pytest.mark.xfail(
-    reason="`resume` ends the loss that would bound the key", raises=AssertionError, strict=True
-)
-def test_a_key_that_is_replaced_only_after_resume_is_not_vouched_for_in_the_lost_rounds(tmp_path):
-    async def main(world):
-        await (operator := Operator(world, tmp_path)).start()
-        leaked, backup = (await endorsed(operator, new_keys=False)).manifest_key, await taken(operator)
-        await endorsed(operator)
-        for _ in range(3):
-            await operator.train()
-        await restored(operator, backup)
-        return (await endorsed(operator)).receipt_key(3) == leaked
-
-    assert not simulate(main)
 
 
 @pytest.mark.xfail(

@@ -1,6 +1,7 @@
 """What a folder of backups keeps, and which of them counts as the newest."""
 
 import asyncio
+import contextlib
 import errno
 import os
 from pathlib import Path
@@ -22,6 +23,7 @@ from layerfold.protocol import records, scored
 from layerfold.protocol.keyring import is_signed
 from layerfold.protocol.numbering import after_jump
 from layerfold.protocol.operator import Evaluation
+from layerfold.protocol.receipts import statement
 from layerfold.protocol.scores import Comparison, Score
 from layerfold.protocol.settings import Retention
 from layerfold.storage import salvage
@@ -303,6 +305,53 @@ def test_a_key_that_was_withdrawn_in_the_lost_rounds_is_vouched_for_no_further(h
             assert is_signed(ring.manifest_key, ref.signature, world.storage.find(ref.manifest))
 
     simulate(main)
+
+
+@pytest.mark.parametrize("then", ["nothing", "a second loss", "a second loss and resume"])
+def test_a_key_that_is_replaced_only_after_resume_is_not_vouched_for_in_the_lost_rounds(then, tmp_path):
+    async def main(world):
+        await (operator := Operator(world, tmp_path)).start()
+        leaked, backup = (await endorsed(operator, new_keys=False)).manifest_key, await taken(operator)
+        await endorsed(operator)
+        for _ in range(3):
+            await operator.train()
+        await restored(operator, backup)
+        receipt = await counted(operator.server, update := world.update("a"))
+        await world.until(lambda: operator.round.number > receipt.round)
+        own, lost = [1, receipt.round, operator.round.number], [2, 3, 4]
+        if then != "nothing":
+            backup = await taken(operator)
+            for _ in range(2):
+                await operator.train()
+            lost.append(operator.round.number)
+            with contextlib.nullcontext() if "resume" in then else mock.patch.object(operator, "_resume"):
+                await restored(operator, backup)
+            (own if "resume" in then else lost).append(operator.round.number)
+        ring = await endorsed(operator)
+        assert [n for n in own + lost if ring.receipt_key(n) == leaked] == own
+        assert {ring.receipt_key(n) for n in [*lost, operator.round.number + 1]} == {ring.manifest_key}
+        core = (server := world.new_server(1)).core
+        view, _ = await core.tracker.fresh()
+        assert await server.look_up(update) == receipt
+        assert is_signed(leaked, core.notary.receipt(receipt).signature, statement(receipt).encode())
+        for entry in world.ledger.versions().values():
+            ref = await core.notary.version(view, entry.ref)
+            assert is_signed(ring.manifest_key, ref.signature, world.storage.find(ref.manifest))
+
+    simulate(main)
+
+
+@with_operator
+async def test_a_key_that_is_replaced_after_resume_stays_good_for_the_rounds_that_were_kept(world, operator):
+    key = (await endorsed(operator, new_keys=False)).manifest_key
+    stale = world.ledger.revision, dict(world.ledger.entries)
+    for _ in range(3):
+        await operator.train()
+    await operator.rescue(stale)
+    ring = await endorsed(operator)
+    assert [n for n in range(1, 7) if ring.receipt_key(n) == key] == [1, 2, 3, 4]
+    later = await endorsed(operator)
+    assert later.earlier_keys[:-1] == ring.earlier_keys
 
 
 @with_operator

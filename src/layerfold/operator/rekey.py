@@ -3,7 +3,7 @@
 import contextlib
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -13,7 +13,7 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator.catalogue import current_round
 from layerfold.protocol import keyring, numbering, records, tokens
 from layerfold.protocol.privacy import Loss
-from layerfold.storage import transactions
+from layerfold.storage import paging, transactions
 from layerfold.storage.interfaces import Ledger
 from layerfold.support import files
 
@@ -28,24 +28,38 @@ def _is_known_replaced(secrets: records.Secrets, loss: Loss | None) -> bool:
     return loss is not None and loss.replaced_key == _public(secrets.manifest_key)
 
 
-def _last_own_round(secrets: records.Secrets, open_round: int, loss: Loss | None) -> int:
-    """Keys that came back may have been withdrawn in the lost rounds, and have signed none since."""
-    if not (loss and secrets.may_be_replaced):
-        return open_round
-    was_open = secrets.lost_rounds[-1][0] if secrets.lost_rounds else open_round
-    was_open = max([was_open, *(old.last_round for old in secrets.retired)])
-    # An earlier rescue signs what it finds anew, so across a jump the disks no longer show whose it was.
-    if _is_known_replaced(secrets, loss) or numbering.may_have_jumped(was_open, loss.version):
-        return was_open
-    return max(was_open, loss.version)
+def _gaps(
+    secrets: records.Secrets, open_round: int, loss: Loss | None, listed: Collection[int]
+) -> Iterator[tuple[int, int]]:
+    """Keys that came back may have been withdrawn in the lost rounds.
+
+    For each loss in their time: the last round known to be theirs, and the last before they signed again.
+    """
+    if not secrets.may_be_replaced:
+        return
+    since = max((old.last_round for old in secrets.retired), default=0)
+    for first, last in secrets.lost_rounds:
+        if loss and (first, last) == secrets.lost_rounds[-1]:  # Nothing is counted before `resume`.
+            shown, last = 0 if _is_known_replaced(secrets, loss) else loss.version, open_round
+        else:
+            shown = max((version for version in listed if version < last), default=0)
+        was_open = max(first, since)
+        # An earlier rescue signs what it finds anew, so across a jump the disks no longer show whose it was.
+        own = was_open if numbering.may_have_jumped(was_open, shown) else max(was_open, shown)
+        if own < last:
+            yield own, last
 
 
-def with_new_keys(secrets: records.Secrets, open_round: int, loss: Loss | None = None) -> records.Secrets:
+def with_new_keys(
+    secrets: records.Secrets, open_round: int, loss: Loss | None = None, listed: Collection[int] = ()
+) -> records.Secrets:
+    """The new key takes the rounds that the old one may not have had. `listed` has the ledger's versions."""
     keys = {"ticket_key": os.urandom(32), "manifest_key": os.urandom(32)}
-    last = _last_own_round(secrets, open_round, loss)
-    old = [records.RetiredKeys(secrets.ticket_key, secrets.manifest_key, last)]
-    if last < open_round:  # The last entry also says up to where versions must be signed again.
-        old.append(records.RetiredKeys(secrets.ticket_key, keys["manifest_key"], open_round))
+    ends = dict[int, bytes]()
+    for own, last in _gaps(secrets, open_round, loss, listed):
+        ends |= {own: secrets.manifest_key, last: keys["manifest_key"]}
+    ends.setdefault(open_round, secrets.manifest_key)  # Versions up to the last entry are signed again.
+    old = (records.RetiredKeys(secrets.ticket_key, key, last) for last, key in ends.items())
     return replace(secrets, **keys, retired=(*secrets.retired, *old), may_be_replaced=False)
 
 
@@ -112,7 +126,8 @@ async def endorse(
         root_key = tokens.public_hex(root)
         check_root(root_key, config, secrets, new_root)
         if new_keys:
-            secrets = with_new_keys(secrets, open_round, config.loss)
+            listed = await paging.by_version(ledger) if secrets.may_be_replaced else {}
+            secrets = with_new_keys(secrets, open_round, config.loss, listed.keys())
         elif _is_known_replaced(secrets, config.loss):
             raise LayerfoldError(
                 "a later version or backup shows that these keys were replaced: run `layerfold keys replace`"
