@@ -14,7 +14,7 @@ from layerfold.storage import checksums, gateway, transactions
 from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.client.peer import Peer
 from layerfold.storage.interfaces import Transaction
-from layerfold.storage.node.etcd import inspection
+from layerfold.storage.node.etcd import database, inspection
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.etcd.comparison import Copy, Witness, judge
 from tests.storage.rig import Node, Rig, until
@@ -244,3 +244,29 @@ async def test_old_records_can_be_read_while_a_second_node_has_never_joined(tmp_
 
         await until(lists_both)
         assert (await LedgerClient(rig.peers, only=first.url).read("x")).entries["x"].value == KEPT
+
+
+async def stop_with_a_damaged_tree(rig, rotten, *others):
+    """Every live record reads well for now. Once its pages are merged or split, some may not."""
+    path = rotten.data / "etcd/member/snap/db"
+    for number in range(6):
+        await rig.set({f"old/{number}": b"1"})
+    await rig.set({"x": KEPT}, [f"old/{number}" for number in range(6)])
+    await until(lambda: KEPT in path.read_bytes())
+    for node in (*others, rotten):
+        node.kill()
+    data = bytearray(path.read_bytes())
+    # A record's key in the tree is its revision, an underscore and eight more bytes.
+    for found in re.finditer(rb"_\0{8}\x0a\x05old/[1-5]\x10", bytes(data)):
+        data[found.start() - 1] &= 0xFE
+    path.write_bytes(data)
+    assert database.is_damaged(path)
+
+
+async def test_a_member_with_a_damaged_tree_is_replaced_though_etcd_can_still_run_on_it(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        await stop_with_a_damaged_tree(rig, rotten := rig.nodes[0])
+        await rig.start(rotten)
+        assert "ledger_set_aside" in rotten.log.read_text()
+        own = LedgerClient(rig.peers, only=rotten.url)
+        assert (await until(lambda: own.read("x"))).entries["x"].value == KEPT

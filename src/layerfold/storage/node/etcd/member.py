@@ -159,7 +159,9 @@ class Member:
         joining, found, began_s = Joining(self._state, self._peers), await self._read_log(), time.monotonic()
         while not self._only_stores:
             faults = self._bad_starts["folder"]
-            is_trusted = not (self._replaces or faults or self._bad_starts["unknown"] > 1)
+            is_trusted = found.is_trusted and not (
+                self._replaces or faults or self._bad_starts["unknown"] > 1
+            )
             # Without the others, a log is given up only when it has failed twice, and then only for a while.
             is_broken = faults >= FAULTS_OF_A_BROKEN_FOLDER and time.monotonic() - began_s < RETRY_BROKEN_S
             try:
@@ -176,9 +178,16 @@ class Member:
 
     async def _read_log(self) -> Log:
         try:
-            return Log(await asyncio.to_thread(folder.read, self._data))
+            position = await asyncio.to_thread(folder.read, self._data)
         except OSError as error:
             return Log(None, unreadable=str(error))
+        # etcd may run on a damaged tree for a while, and fail only when this copy is needed.
+        return Log(position, is_trusted=not (position and await self._has_damaged_database()))
+
+    async def _has_damaged_database(self) -> bool:
+        with contextlib.suppress(OSError):  # A disk that cannot be read is down, and not empty.
+            return await asyncio.to_thread(folder.has_damaged_database, self._data)
+        return False
 
     async def _live(self, launch: Launch) -> None:
         """Run etcd until it exits or must not go on."""
@@ -226,11 +235,10 @@ class Member:
             else:
                 stop = ended[0].result()
             state.say("member", stop.cause)
-        if not self._was_judged and (stop.replaces or self._bad_starts):
-            with contextlib.suppress(OSError):  # A disk that cannot be read is down, and not empty.
-                if await asyncio.to_thread(folder.has_damaged_database, self._data):
-                    self._bad_starts["folder"] += FAULTS_OF_A_BROKEN_FOLDER
-                    return stop._replace(cause=f"etcd's database is damaged. {stop.cause}")
+        has_failed = not self._was_judged and (stop.replaces or self._bad_starts)
+        if has_failed and await self._has_damaged_database():
+            self._bad_starts["folder"] += FAULTS_OF_A_BROKEN_FOLDER
+            return stop._replace(cause=f"etcd's database is damaged. {stop.cause}")
         return stop
 
     async def _blame(self, process: child.Etcd) -> child.Blame:
