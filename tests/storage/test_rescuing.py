@@ -8,6 +8,7 @@ from unittest.mock import AsyncMock
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
@@ -238,7 +239,7 @@ async def test_a_node_that_missed_two_additions_hears_of_them_from_their_calls(t
         assert (await rig.get("x"), await rig.get(records.RESCUE)) == (b"1", None)
 
 
-async def test_emptied_nodes_join_a_rescue_from_a_disk_that_missed_two_additions(tmp_path):
+async def test_emptied_nodes_join_a_rescue_from_a_disk_that_missed_two_additions(tmp_path, monkeypatch):
     """It is one formed node among five addresses, which alone they would not believe."""
     async with Rig(tmp_path, 3) as rig:
         _, *emptied = known = list(rig.nodes)
@@ -251,6 +252,13 @@ async def test_emptied_nodes_join_a_rescue_from_a_disk_that_missed_two_additions
             node.start()
         for node in emptied:
             await node.says("no one cluster has most")
+        info = rig.peers.info
+
+        async def as_if_it_had_read_a_list(*arguments, **options):
+            """While the others were still starting, it may have believed that disk for a moment."""
+            return replace(found := await info(*arguments, **options), epoch=found.epoch or 1)
+
+        monkeypatch.setattr(rig.peers, "info", as_if_it_had_read_a_list)
         await go_on_without(rig, emptied, known)
         assert await rig.get("x") == b"1"
 

@@ -124,7 +124,7 @@ async def declare_lost(cluster: Cluster, names: Collection[str]) -> None:
     while waiting := [info for name, info in found.items() if name in voters and not info.running]:
         for info in waiting:
             # By its own settings, an emptied node may be unable to tell the one disk left from a stranger's.
-            if info.name in names and info.url and cluster.peers.cluster and not (info.formed or info.epoch):
+            if info.name in names and info.url and cluster.peers.cluster and not info.formed:
                 await cluster.peers.call(nodes[info.name] + messages.INVITE, cluster.peers.cluster, bool, 5.0)
             word = messages.Word(info.life, frozenset(names))
             await cluster.peers.call(nodes[info.name] + messages.LOST, word, bool, 5.0)
