@@ -128,8 +128,13 @@ async def test_a_body_that_waits_for_its_server_to_learn_of_the_round_is_in_time
     assert (await world.published(2)).round.phones == 2
 
 
+@pytest.mark.parametrize("looks_after_s", [0, 3], ids=["in the close", "after the seal"])
 @simulated
-async def test_a_body_that_found_no_seat_is_not_told_that_it_came_late(world):
+async def test_a_body_that_found_no_seat_is_not_told_that_it_came_late(world, looks_after_s):
+    async def slowly(*arguments):
+        await asyncio.sleep(looks_after_s)
+        return await look_up(*arguments)
+
     leader, other = await world.start(goal=2, makers=("acme", "bolt"), max_maker_share=0.5)
     await counted(leader, world.update("a", maker="bolt"))
     await counted(leader, world.update("b"))
@@ -141,6 +146,7 @@ async def test_a_body_that_found_no_seat_is_not_told_that_it_came_late(world):
     await counted(leader, world.update("has the seat"))
     await counted(leader, world.update("reaches the goal", maker="bolt"))
     await world.until(lambda: other.core.tracker.state.view.round.phase == "closing")
+    look_up, other.core.uploads.look_up = other.core.uploads.look_up, slowly
     await asking.release()
     assert await sending == "maker_full"
 

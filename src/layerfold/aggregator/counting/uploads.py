@@ -163,21 +163,26 @@ class Uploads:
             metrics.receipt_seconds.observe(now_s() - received_s)
             return receipt
         except Refusal as refusal:
-            if refusal.reason in _WITHOUT_LOOKING and (receipt := await self._despite(ticket, digest)):
+            if refusal.reason in _WITHOUT_LOOKING and (
+                receipt := await self._despite(refusal, ticket, digest)
+            ):
                 return receipt
             raise
         finally:
             self.open -= 1
             self.received -= received_s is not None
 
-    async def _despite(self, ticket: Ticket, digest: str) -> Receipt | None:
+    async def _despite(self, first: Refusal, ticket: Ticket, digest: str) -> Receipt | None:
         """Another server may have counted this phone, and the round may have been published."""
         try:
             return await self._look_up_in_time(ticket, digest)
         except Refusal as refusal:
-            if refusal.reason is not Reason.ROUND_CLOSING:  # That would say that the body came too late.
-                raise
-            return None
+            # These would say that the body came too late.
+            if refusal.reason is Reason.ROUND_CLOSING or (
+                refusal.reason is Reason.STALE and first.reason is Reason.MAKER_FULL
+            ):
+                return None
+            raise
 
     async def _screen(self, ticket: Ticket, digest: str, size_bytes: int) -> Receipt | None:
         """Return the receipt if there is one already, or None if the body is wanted."""
