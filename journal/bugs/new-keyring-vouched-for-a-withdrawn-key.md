@@ -14,4 +14,4 @@
 
 **Tries and wrong guesses.** Always ending the key at the old ledger's open round is simpler, but after a plain rescue a retry would get its receipt with another signature. The first fix still went too far in three cases, which `tests/simulation/test_long_recovery.py` found: the newest backup was of another line of history, the backup was taken before `resume`, and an earlier rescue had signed the versions anew. A second lead, that a version which a lost `revert` made has no verdicts, did not show in four cases on real processes: [verdicts go by weights](verdict-filed-by-number.md), and a rescue reads those from each manifest.
 
-A model that tried to break the fix found that it took two losses for one if the second disk was from the first round after `resume`, and so disowned kept receipts. Losses are now joined when they happen, and only while the first is unpaid. It also ran `resume` before `keys replace`. The old key was then good up to that later change, lost rounds included, because the bound came from the loss, which `resume` deletes. The secrets keep the lost runs, so each now leaves a gap in `earlier_keys`, beyond its last kept version. `test_a_key_that_is_replaced_only_after_resume_is_not_vouched_for_in_the_lost_rounds` shows that.
+A model that tried to break the fix found that it took two losses for one if the second disk was from the first round after `resume`, and so disowned kept receipts. Losses are now joined when they happen, and only while the first is unpaid. It also ran `resume` before `keys replace`. The old key was then good up to that later change, lost rounds included, because the bound came from the loss, which `resume` deletes. The secrets keep the lost runs, so each now leaves a gap in `earlier_keys`, beyond its last kept version. `test_a_key_that_is_replaced_only_after_resume_is_not_vouched_for_in_the_lost_rounds` shows that. The simulated operator of `test_long_recovery.py` now dates a change of budget by the highest version, since a rescue's own number can be lower until `resume`.

@@ -12,7 +12,7 @@
 | Aggregator | Live memory in the C heap was nearly level, while free gaps in it grew by 4 to 9 kB a round. Most of their bytes were in gaps of 30 to 130 kB. What pins them was not found. | Both servers call `malloc_trim` once a minute. |
 | Both | Caches that fill in the first few hundred rounds, such as 128 shards of receipts. | Unchanged, since they are bounded. |
 | Storage node | An entry for each kept version, and a second copy of all of them at each rereading. | They lie in its catalogue on disk, and are read a page at a time. |
-| Leader | An entry for each kept version. | Open. |
+| Leader | An entry of 770 bytes for each kept version. | It forgets those that the retention can no longer change. `tests/simulation/test_pruner.py` shows that. |
 
 The first guess for the aggregator was the cache of receipts, which was at the top of every short trace. It was only filling.
 
@@ -31,6 +31,16 @@ Its resident memory at 1,000, 4,000 and 8,000 was 90.9, 93.4 and 95.6 MB before,
 
 So it still grows by about 3 kB a round, and the script's slope for the traced one was 6.3. It is not Python's objects. Pools of threads were still filling, and the gaps were still growing, for no known reason.
 The leader's entry for each kept version is the only store found that has no bound, and was too small to show. Nothing was changed, and `tests/known_issues/test_servers.py` has the soak as an expected failure that is not run. At a round every ten minutes, 3 kB is 160 MB a year.
+
+**A third look.** With every `malloc` counted by its caller, no leak showed. What filled was bounded: SQLite's 2 MB of pages, the cache of files, and glibc's caches for each thread. Python 3.12 had [two](pools-gathered-idle-threads.md) [leaks](a-node-kept-the-names-of-versions.md) besides.
+One run then had rounds of a few phones, with TLS, one storage node on SQLite, and receipts kept for two minutes. Resident memory in MB:
+
+| Round | 507 | 2,061 | 5,531 | 11,015 |
+|---|---|---|---|---|
+| The aggregators | 121.1, 119.9 | 122.8, 122.0 | 123.6, 122.9 | 124.5, 124.0 |
+| The storage node | 119.3 | 127.9 | 127.5 | 127.9 |
+
+From round 2,061 that is 0.2 kB a round for an aggregator, and nothing for the node, but for passing peaks of up to 136 MB. Descriptors were level.
 
 **Test.** `test_a_node_remembers_the_writes_of_the_open_round_and_not_of_every_round` in `tests/storage/test_repair.py`, and `tests/support/test_heap.py`. `test_a_nodes_memory_does_not_grow_with_the_versions_that_are_kept`, in the first, is for the entries.
 
