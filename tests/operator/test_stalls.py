@@ -372,8 +372,8 @@ async def a_damaged_ledger(case):
         async def is_refused():
             try:
                 await LedgerClient(storage.peers, only=first.url, deadline_s=1).read("x")
-            except Unavailable:
-                return True
+            except Unavailable:  # An election refuses it too, before anyone has read the damage.
+                return not await is_ready(first) and "damaged" in (await storage.peers.info(first.url)).detail
 
         await until(is_refused)
     words = "its copy of the ledger is damaged"
