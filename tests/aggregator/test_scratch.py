@@ -15,10 +15,10 @@ from layerfold.aggregator.bodies.reader import BodyReader, BodyStart
 from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.counting.uploads import _check
 from layerfold.aggregator.settings import AggregatorSettings
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import names
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support import pages
+from layerfold.support.clock import now_s
 from tests.aggregator.phones import until
 from tests.simulation.loop import VirtualLoop
 

@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.server import Server
-from layerfold.aggregator.http.learning_warnings import warnings
+from layerfold.aggregator.reports.learning_warnings import warnings
 from layerfold.learning.policy import Policy
 from layerfold.learning.state import initial_state
 from layerfold.learning.votes import Concern

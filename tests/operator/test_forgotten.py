@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Missing
-from layerfold.operator import forgotten, losses
+from layerfold.operator import forgotten, rescue
 from layerfold.operator.restore import renumbered
 from layerfold.protocol import records
 from layerfold.protocol.scores import Comparison
@@ -152,7 +152,7 @@ def test_a_rescue_that_is_tried_again_does_not_take_up_its_own_new_number(closed
         assert ([(one.ref, one.has_weights) for one in again], found.highest) == (due, 1000)
         # With a marker the first try had ended. Its number counts, so the operator must say what was spent.
         assert found.known == (decode_manifest(data) if is_marked else before.known)
-        assert losses._loss(opened, world.config, found.known, ref).is_repeated == is_marked
+        assert rescue._loss(opened, world.config, found.known, ref).is_repeated == is_marked
 
     simulate(main)
 

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from layerfold.client import Client
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.operator import losses
+from layerfold.operator import rescue
 from layerfold.operator.catalogue import find_version
 from layerfold.protocol import names, records, tokens
 from layerfold.protocol.privacy import Loss
@@ -35,7 +35,7 @@ async def get(cluster, path, role="maker"):
     return await call(cluster.urls[0] + path, "GET", maker_token(cluster, role))
 
 
-async def rescue(cli, cluster):
+async def stage_rescue(cli, cluster):
     """As if the one node had started on an operator's word."""
     await cluster.aggregators[0].kill()
     async with connect(cluster.storage_urls) as storage:
@@ -114,7 +114,7 @@ async def test_a_rescue_skips_the_numbers_of_lost_versions_whatever_the_clock(
             data = msgspec.json.encode(replace(first, version=highest, previous="v2-manifest.lost"))
             nodes = (await storage.ledger.read(records.STORAGE)).required(records.STORAGE, records.StorageMap)
             await storage.blobs.put({names.version_file(highest, "manifest", data).name: data}, nodes)
-    await rescue(cli, cluster)
+    await stage_rescue(cli, cluster)
     assert "version 1 is known" in await cli.error("resume", "--without-privacy", "--last-version", 0)
     said = highest if who_knows == "the operator" else 1
     await cli.text("resume", "--without-privacy", "--last-version", said)
@@ -168,7 +168,7 @@ async def test_a_rescue_ships_nothing_and_believes_no_maker_until_told(cli, star
     cli.use(cluster := await start_cluster())
     await train_round(cluster)
     number = (await cli.json("release", 1))["number"]
-    await rescue(cli, cluster)
+    await stage_rescue(cli, cluster)
     for role in ("maker", "phone"):
         status, problem = await get(cluster, "/v1/versions/latest", role)
         assert (status, problem["reason"]) == (503, "unavailable")
@@ -211,7 +211,7 @@ async def test_a_rescue_keeps_the_storage_nodes_that_its_ledger_never_heard_of(
     await lose(cluster, lost)
     await lagging.start()
     async with connect([node.url for node in (new, *cluster.ledger_nodes)]) as storage:
-        assert await losses.declare_lost(storage, [node.name for node in lost], cluster.operator_key)
+        assert await rescue.declare_lost(storage, [node.name for node in lost], cluster.operator_key)
         seen = await storage.ledger.read(records.STORAGE)
         assert seen.required(records.STORAGE, records.StorageMap).nodes == {new.name: new.url}
         assert (
@@ -234,7 +234,7 @@ async def test_a_rescue_takes_the_newest_list_where_the_storage_nodes_keep_the_l
     left = lagging, kept, new
     await asyncio.gather(*(node.start() for node in left))
     async with connect([node.url for node in left]) as storage:
-        assert await losses.declare_lost(storage, [kept.name, new.name], cluster.operator_key)
+        assert await rescue.declare_lost(storage, [kept.name, new.name], cluster.operator_key)
         listed = (await storage.ledger.read(records.STORAGE)).required(records.STORAGE, records.StorageMap)
     assert listed.nodes == {node.name: node.url for node in left}
     await asyncio.gather(*(node.ready() for node in left))
@@ -251,7 +251,7 @@ async def test_a_rescue_goes_on_from_a_disk_that_missed_a_new_ledger_node(cli, s
     await lose(cluster, [kept, new])
     await lagging.start()
     async with connect([node.url for node in (*cluster.storage, lagging, kept, new)]) as storage:
-        assert await losses.declare_lost(storage, [kept.name, new.name], cluster.operator_key)
+        assert await rescue.declare_lost(storage, [kept.name, new.name], cluster.operator_key)
         listed = (await storage.ledger.read(records.STORAGE)).required(records.STORAGE, records.StorageMap)
     assert sorted(listed.ledger_nodes) == sorted(node.name for node in (lagging, kept, new))
     await new.ready()
@@ -267,7 +267,7 @@ async def test_a_rescue_goes_on_from_a_ledger_node_that_missed_a_retirement(cli,
     await lose(cluster, lost)
     await lagging.start()
     async with connect([node.url for node in (*cluster.storage, lagging, *lost)]) as storage:
-        assert await losses.declare_lost(storage, [node.name for node in lost], cluster.operator_key)
+        assert await rescue.declare_lost(storage, [node.name for node in lost], cluster.operator_key)
     await asyncio.gather(*(node.ready() for node in (lagging, *lost)))
 
 
@@ -291,7 +291,7 @@ async def test_a_rescue_goes_on_from_a_disk_that_knows_none_of_the_other_ledger_
 
         await until(has_heard)
         await lose(cluster, news)
-        assert await losses.declare_lost(storage, [node.name for node in news], cluster.operator_key)
+        assert await rescue.declare_lost(storage, [node.name for node in news], cluster.operator_key)
         listed = (await storage.ledger.read(records.STORAGE)).required(records.STORAGE, records.StorageMap)
     assert sorted(listed.ledger_nodes) == sorted(node.name for node in (lagging, *news))
     await asyncio.gather(*(node.ready() for node in (lagging, *news)))
@@ -302,7 +302,7 @@ async def test_a_rescue_takes_the_seal_key_that_the_aggregators_have(cli, start_
     await cluster.aggregators[0].kill()
     async with connect(cluster.storage_urls) as storage:
         assert await storage.ledger.write(Transaction("forget", {}, {records.SEAL: b'"an earlier key"'}))
-    await rescue(cli, cluster)
+    await stage_rescue(cli, cluster)
     await cli.text("resume", "--last-version", 0, "--without-privacy")
 
 
@@ -319,7 +319,7 @@ async def test_a_node_that_missed_a_rescue_does_not_bring_back_its_list_of_nodes
     await cluster.aggregators[0].kill()
     async with connect([node.url for node in (old, *cluster.ledger_nodes)]) as storage:
         assert await storage.ledger.write(transactions.rescue("an id"))
-        await losses.declare_lost(storage, [cluster.ledger_nodes[0].name], cluster.operator_key)
+        await rescue.declare_lost(storage, [cluster.ledger_nodes[0].name], cluster.operator_key)
     await (new := cluster.add_storage()).start()
     await cli.text("nodes", "replace", old.name, new.name, new.url)
     await old.kill()
@@ -345,7 +345,7 @@ async def test_receipts_are_not_disowned_when_a_rescue_lost_their_key(cli, start
         held = [receipt for _, receipt in await train_round(cluster) if receipt.maker == "maker-0"]
         await cluster.aggregators[0].kill()
         assert await storage.ledger.write(Transaction("forget", {}, {k: e.value for k, e in stale.items()}))
-    await rescue(cli, cluster)
+    await stage_rescue(cli, cluster)
     await cli.text("keys", "replace", "root")
     await cli.text("resume", "--last-version", 2, "--without-privacy")
     await cli.text("receipts", 2, "--maker", "maker-0", "--proof", "proof")

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError
 from layerfold.learning.state import initial_state
 from layerfold.privacy import accounting, blinding, record
-from layerfold.privacy.losses import Word, settle
+from layerfold.privacy.lost_rounds import Word, settle
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.privacy import BudgetSettings, Loss, Settlement, Spending, shown

@@ -3,7 +3,7 @@
 import itertools
 from types import SimpleNamespace
 
-from layerfold.privacy import old_runs
+from layerfold.migrations import old_runs
 from layerfold.protocol.privacy import Spending
 
 

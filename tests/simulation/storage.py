@@ -11,7 +11,7 @@ from layerfold.protocol import records
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import garbage
 from layerfold.storage.coding import pieces, rule
-from layerfold.storage.coding.census import Census
+from layerfold.storage.coding.held_pieces import Census
 from layerfold.storage.interfaces import Entry, Snapshot, Span, Transaction, under
 from layerfold.storage.node.index import Catalogue
 from layerfold.storage.node.renewal import Renewal

@@ -6,9 +6,10 @@ import itertools
 
 import pytest
 
-from layerfold.aggregator.state.tracker import Tracker, now_s
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.protocol import records, tickets, tokens
 from layerfold.protocol.messages import CheckIn, Invitation, Profile
+from layerfold.support.clock import now_s
 from tests.simulation.loop import watched
 from tests.simulation.world import KEY, PROFILE, counted, simulate
 

@@ -13,9 +13,9 @@ from layerfold.aggregator.counting.seats import Seats
 from layerfold.aggregator.http.file_cache import FileCache
 from layerfold.aggregator.http.upload_routes import UploadRoutes
 from layerfold.aggregator.state import archive
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import names, records, tickets
 from layerfold.protocol.reasons import Refusal
+from layerfold.support.clock import now_s
 from tests.simulation.loop import watched
 from tests.simulation.world import counted, simulated
 

@@ -6,10 +6,10 @@ import contextlib
 import pytest
 
 from layerfold.aggregator import reach
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.errors import Unavailable
 from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.protocol.reasons import Refusal
+from layerfold.support.clock import now_s
 from tests.simulation.loop import watched
 from tests.simulation.world import counted, simulated
 

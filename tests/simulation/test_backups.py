@@ -13,12 +13,12 @@ from msgspec import json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
-from layerfold.operator import losses
+from layerfold.operator import rescue
 from layerfold.operator.backup import Backup, back_up
 from layerfold.operator.backup_folder import Folder
 from layerfold.operator.rekey import endorse, with_new_keys
 from layerfold.operator.restore import fresh_number, restored_settings
-from layerfold.privacy.losses import Word, advice
+from layerfold.privacy.lost_rounds import Word, advice
 from layerfold.protocol import records, scored
 from layerfold.protocol.keyring import is_signed
 from layerfold.protocol.numbering import after_jump
@@ -136,7 +136,7 @@ async def test_a_restore_knows_of_an_earlier_one_on_a_clock_that_was_ahead(world
     with mock.patch.object(operator, "_resume"):
         await restored(operator, backup.path)
     with pytest.raises(LayerfoldError, match="--spent"):
-        await losses.settle(operator.link, operator.link, Word(last_version=1))
+        await rescue.settle(operator.link, operator.link, Word(last_version=1))
 
 
 @with_operator
@@ -267,9 +267,9 @@ async def test_a_rescue_trusts_its_own_operator_and_no_key_that_the_disks_show_r
         await operator.rescue(stale)
     assert world.config.operators == trusted(OPERATOR)
     with pytest.raises(LayerfoldError, match="keys replace"):
-        await losses.settle(operator.link, operator.link, Word(2))
+        await rescue.settle(operator.link, operator.link, Word(2))
     replace_keys()
-    assert await losses.settle(operator.link, operator.link, Word(2))
+    assert await rescue.settle(operator.link, operator.link, Word(2))
 
 
 async def endorsed(operator, **choices):
@@ -392,7 +392,7 @@ async def test_resume_refuses_a_budget_that_cannot_teach_real_phones(world, oper
         await restored(operator, await taken(operator))
     world.configure(is_public=True)
     with pytest.raises(LayerfoldError, match=r"`layerfold settings`.*must suit the fleet"):
-        await losses.settle(operator.link, operator.link, Word(1))
+        await rescue.settle(operator.link, operator.link, Word(1))
     assert not world.config.loss.settlement
 
 
@@ -403,7 +403,7 @@ async def test_a_second_loss_before_resume_keeps_the_first_ones_rounds_in_doubt(
         await operator.rescue()
         assert world.config.loss.version == 1 and world.config.loss.is_repeated
         await restored(operator, await taken(operator))
-    assert (await losses.settle(operator.link, operator.link, Word(5, 3.0))).in_doubt == ((2, 5),)
+    assert (await rescue.settle(operator.link, operator.link, Word(5, 3.0))).in_doubt == ((2, 5),)
     world.ledger.set(records.RESCUE, records.Rescue("an id"))
     with pytest.raises(LayerfoldError, match="a rescue has begun"):
         await taken(operator)
@@ -420,7 +420,7 @@ def test_a_second_loss_still_asks_about_settings_that_the_first_one_forgot(secon
             now = world.ledger.revision, world.ledger.entries
             await (operator.rescue(now) if second == "rescue" else restored(operator, await taken(operator)))
         with pytest.raises(LayerfoldError, match="If a budget was set after version 0,"):
-            await losses.settle(operator.link, operator.link, Word())
+            await rescue.settle(operator.link, operator.link, Word())
 
     simulate(main)
 
@@ -441,7 +441,7 @@ async def test_a_release_before_resume_is_numbered_above_those_that_were_lost(wo
         await operator.rescue()
     await operator.release()
     shipped, highest = operator.shipping.target, 10**15
-    await losses.settle(operator.link, operator.link, Word(highest, 3.0))
+    await rescue.settle(operator.link, operator.link, Word(highest, 3.0))
     assert operator.shipping.number > highest and operator.shipping.target == shipped
 
 
@@ -487,8 +487,8 @@ def test_a_ledger_that_is_ahead_of_the_manifests_does_not_price_the_rounds_betwe
             assert "If a budget was set after version 1," in advice(world.config.loss, None)
         else:
             with pytest.raises(LayerfoldError, match="--spent"):
-                await losses.settle(operator.link, operator.link, word)
-        paid = await losses.settle(operator.link, operator.link, word._replace(epsilon=operator.epsilon))
+                await rescue.settle(operator.link, operator.link, word)
+        paid = await rescue.settle(operator.link, operator.link, word._replace(epsilon=operator.epsilon))
         assert paid.rho >= operator.rho and paid.in_doubt == ((2, 5),)
 
     simulate(main)

@@ -12,9 +12,9 @@ from benchmarks.admission_model import LEAN, Cluster, WalkIns, play
 from layerfold.aggregator.admission import limits
 from layerfold.aggregator.counting.commit import Committer
 from layerfold.aggregator.counting.speed import CommitSpeed
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.protocol.settings import RoundSettings
+from layerfold.support.clock import now_s
 from tests.simulation.loop import watched
 from tests.simulation.test_admission import invited_update
 from tests.simulation.world import simulate

@@ -8,10 +8,10 @@ import pytest
 
 from layerfold.aggregator.admission import gate, lots
 from layerfold.aggregator.admission.recall import Recall
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import records, tokens
 from layerfold.protocol.messages import CheckIn, Invitation, Profile
 from layerfold.protocol.reasons import Refusal
+from layerfold.support.clock import now_s
 from tests.simulation.test_admission import PACED, Crowd
 from tests.simulation.world import PROFILE, SEAL_KEY, counted, simulate, token
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from layerfold.aggregator.http import diagnosis
+from layerfold.aggregator.reports import diagnosis
 from layerfold.protocol.operator import Evaluation, Score, VersionSummary
 from tests.simulation.world import counted, simulated, why_late
 

@@ -7,12 +7,12 @@ import pytest
 
 from layerfold.aggregator.counting import claims
 from layerfold.aggregator.state import tracker
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import records
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.storage.interfaces import under
+from layerfold.support.clock import now_s
 from tests.simulation.loop import watched
 from tests.simulation.storm import MAKERS
 from tests.simulation.test_arrived import lose_a_folded_body

@@ -5,9 +5,9 @@ from unittest import mock
 
 import pytest
 
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import records
 from layerfold.protocol.messages import Receipt
+from layerfold.support.clock import now_s
 from tests.simulation.loop import PROCESS, watched
 from tests.simulation.world import counted, simulated
 

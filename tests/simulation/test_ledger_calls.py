@@ -6,10 +6,10 @@ import pytest
 
 from layerfold.aggregator.counting.claims import Claims
 from layerfold.aggregator.http.phone_routes import PhoneRoutes
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import records
 from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.storage.interfaces import under
+from layerfold.support.clock import now_s
 from tests.simulation.loop import watched
 from tests.simulation.world import counted, simulated, token
 

@@ -13,11 +13,11 @@ from layerfold.aggregator.closing.flows import Flows
 from layerfold.aggregator.counting.layer_sums import Sums
 from layerfold.aggregator.peers import messages
 from layerfold.aggregator.peers.exchange import SILENCE_S
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import records
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.storage import garbage
 from layerfold.storage.interfaces import under
+from layerfold.support.clock import now_s
 from tests.simulation.loop import watched
 from tests.simulation.peers import PeerLink
 from tests.simulation.world import counted, simulate, simulated, why_late

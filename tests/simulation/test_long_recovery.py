@@ -7,13 +7,13 @@ from typing import NamedTuple
 import pytest
 from msgspec.structs import replace
 
-from layerfold.aggregator.http.score_reports import ScoreReports
+from layerfold.aggregator.reports.score_reports import ScoreReports
 from layerfold.errors import LayerfoldError
-from layerfold.operator import losses
+from layerfold.operator import rescue
 from layerfold.operator.backup import back_up
 from layerfold.operator.backup_folder import Folder
 from layerfold.operator.rekey import endorse
-from layerfold.privacy.losses import Word
+from layerfold.privacy.lost_rounds import Word
 from layerfold.protocol import records, scored
 from layerfold.protocol.scores import Comparison
 from layerfold.protocol.settings import Retention
@@ -182,12 +182,12 @@ class BusyOperator(Operator):
         word = Word(last, without_privacy=self.privacy == "off")
         if self.changed_at < loss.sure_version:
             try:
-                return await losses.settle(self.link, self.link, word)
+                return await rescue.settle(self.link, self.link, word)
             except LayerfoldError as error:
                 assert "--spent" in str(error)
         else:
             self._set_the_budget()
-        return await losses.settle(self.link, self.link, word._replace(epsilon=self.epsilon))
+        return await rescue.settle(self.link, self.link, word._replace(epsilon=self.epsilon))
 
     async def check_all(self):
         self.check()

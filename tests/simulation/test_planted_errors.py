@@ -14,9 +14,9 @@ from layerfold.aggregator.closing import summarise
 from layerfold.aggregator.closing.closer import Closer
 from layerfold.aggregator.closing.replay import Replayer
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.http import server_warnings, status
 from layerfold.aggregator.peers.exchange import Exchange
 from layerfold.aggregator.presence import Presence
+from layerfold.aggregator.reports import server_warnings, status
 from layerfold.aggregator.state import book
 from layerfold.errors import LayerfoldError
 from layerfold.learning import optimiser

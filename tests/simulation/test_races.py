@@ -7,11 +7,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import records
 from layerfold.protocol.messages import Receipt
 from layerfold.storage import garbage
 from layerfold.storage.interfaces import under
+from layerfold.support.clock import now_s
 from tests.simulation.loop import watched
 from tests.simulation.world import SETTINGS, counted, simulate, simulated
 

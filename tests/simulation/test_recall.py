@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from benchmarks.admission_model import PROFILES, Cluster, Fleet, Roamers, play
 from layerfold.aggregator.admission import recall
-from layerfold.aggregator.admission.census import FleetSize
+from layerfold.aggregator.admission.fleet_size import FleetSize
 from layerfold.aggregator.admission.lots import Applicant
 from layerfold.client.phone import told_wait_s
 from layerfold.protocol import tokens

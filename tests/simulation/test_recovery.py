@@ -11,10 +11,10 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
-from layerfold.operator import losses, shipping_report
+from layerfold.operator import rescue, shipping_report
 from layerfold.operator.backup import Backup, back_up
 from layerfold.operator.restore import restore
-from layerfold.privacy.losses import Word
+from layerfold.privacy.lost_rounds import Word
 from layerfold.protocol import records
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.privacy import BudgetSettings
@@ -172,7 +172,7 @@ class Operator:
         async def command():
             while not ledger.get(records.RESCUE, records.Rescue).is_finished:
                 seen = ledger.read(under(records.LIVE))
-                await losses.finish(self.link, self.link, Holdings(storage, self.link), seen, OPERATOR)
+                await rescue.finish(self.link, self.link, Holdings(storage, self.link), seen, OPERATOR)
 
         await self._killed_at_first(command)
         for node in storage.nodes:
@@ -187,10 +187,10 @@ class Operator:
         last = max((number for number in self.published if number != own), default=0)
         word = Word(last, without_privacy=not self.world.config.settings.budget)
         try:
-            paid = await losses.settle(self.link, self.link, word)
+            paid = await rescue.settle(self.link, self.link, word)
         except LayerfoldError as error:
             assert "--spent" in str(error)
-            paid = await losses.settle(self.link, self.link, word._replace(epsilon=self.epsilon))
+            paid = await rescue.settle(self.link, self.link, word._replace(epsilon=self.epsilon))
         await self.world.until(lambda: not paid or self.round.number > paid.round)
         self.world.configure(paused=False, loss=None)
         await asyncio.sleep(2)

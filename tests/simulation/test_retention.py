@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from layerfold.aggregator.closing.retention import within
-from layerfold.aggregator.http import forecast
+from layerfold.aggregator.reports import forecast
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.operator import NodeHealth, VersionSummary
 from layerfold.protocol.settings import Retention

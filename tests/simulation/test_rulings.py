@@ -5,12 +5,12 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import records
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.messages import Invitation, Release
 from layerfold.protocol.scores import Comparison
 from layerfold.protocol.settings import Retention
+from layerfold.support.clock import now_s
 from tests.simulation.world import counted, simulated, why_late
 
 DAY_S = 86_400

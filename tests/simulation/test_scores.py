@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from layerfold.aggregator.http.score_reports import ScoreReports
+from layerfold.aggregator.reports.score_reports import ScoreReports
 from layerfold.protocol import names, records, scores
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.privacy import BudgetSettings, Loss

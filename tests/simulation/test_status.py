@@ -11,9 +11,8 @@ from msgspec.structs import replace
 from layerfold.aggregator.http import maker_routes
 from layerfold.aggregator.http.answers import AGGREGATOR
 from layerfold.aggregator.http.counts import with_counts
-from layerfold.aggregator.http.status import Reporter
 from layerfold.aggregator.http.watch_routes import WatchRoutes
-from layerfold.aggregator.state.tracker import now_s
+from layerfold.aggregator.reports.status import Reporter
 from layerfold.errors import Unavailable
 from layerfold.operator import survey
 from layerfold.protocol import records, tokens
@@ -21,6 +20,7 @@ from layerfold.protocol.operator import NodeHealth
 from layerfold.protocol.privacy import UNCHOSEN, BudgetSettings
 from layerfold.protocol.settings import Retention
 from layerfold.storage.client import peers
+from layerfold.support.clock import now_s
 from tests.simulation.test_scores import scored
 from tests.simulation.world import KEY, counted, simulated
 

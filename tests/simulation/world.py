@@ -18,9 +18,8 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.counting import backlog
-from layerfold.aggregator.http import diagnosis
+from layerfold.aggregator.reports import diagnosis
 from layerfold.aggregator.settings import AggregatorSettings
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.errors import Unavailable
 from layerfold.models import Checkpoint
 from layerfold.operator.initialise import first_config, initialise
@@ -33,6 +32,7 @@ from layerfold.protocol.scores import BASE, Score
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.tickets import Ticket
 from layerfold.protocol.update import encode_update
+from layerfold.support.clock import now_s
 from layerfold.trust.seal import SealKey
 from tests.simulation.history import History
 from tests.simulation.link import Link, Weather

@@ -8,7 +8,7 @@ import pytest
 
 from layerfold.errors import Unavailable
 from layerfold.storage.coding import isal, pieces, rule
-from layerfold.storage.coding.census import Census
+from layerfold.storage.coding.held_pieces import Census
 from tests.storage.rig import a_sum
 
 

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from layerfold.aggregator.http import diagnosis, server_warnings
+from layerfold.aggregator.reports import diagnosis, server_warnings
 from layerfold.errors import Unavailable
 from layerfold.protocol.operator import AggregatorHealth, NodeHealth
 from layerfold.protocol.records import StorageMap

@@ -13,10 +13,9 @@ from layerfold.aggregator import polling, reach
 from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.admission.intake import Intake
-from layerfold.aggregator.closing import old_verdicts
 from layerfold.aggregator.closing.closer import Closer
 from layerfold.aggregator.closing.failures import Uncomputable
-from layerfold.aggregator.closing.losses import Losses
+from layerfold.aggregator.closing.impasses import Impasses
 from layerfold.aggregator.closing.retention import Pruner
 from layerfold.aggregator.counting import claims
 from layerfold.aggregator.counting.arrived import Orphans
@@ -30,15 +29,17 @@ from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.archive import Archive
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.notary import Notary
-from layerfold.aggregator.state.tracker import State, Tracker, now_s
+from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.migrations import old_verdicts
 from layerfold.protocol import records
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.storage.client.monotonic import GONE_BACK, MonotonicLedger
 from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support import logs
+from layerfold.support.clock import now_s
 from layerfold.support.supervisor import Supervisor
 from layerfold.trust.seal import SealKey
 
@@ -92,7 +93,7 @@ class Aggregator:
         self._orphans = Orphans(settings.flush_s, lambda state: self.admission.invited(*state, now_s()))
         self._peers = peers
         self._closing: tuple[Exchange, Closer] | None = None
-        self._losses = Losses(2 * settings.poll_s)
+        self._impasses = Impasses(2 * settings.poll_s)
         self._news = asyncio.Event()
 
     @property
@@ -168,7 +169,7 @@ class Aggregator:
                     self._poll(me),
                     self._presence.beat(me),
                     self._close(me, closer),
-                    closer.replayer.run(self.settings.poll_s, self._losses),
+                    closer.replayer.run(self.settings.poll_s, self._impasses),
                     keep("greeting other aggregators", lambda: exchange.greet_forever(self.settings.poll_s)),
                     keep(
                         "watching storage",
@@ -295,8 +296,8 @@ class Aggregator:
             cut_off_from=tuple(self._cut_off_from(state.view)[:3]),
             stores_bytes_per_s=self.load.commits.speed.bytes_per_s,
             misses_storage=self.load.misses_storage,
-            lost_blob=self._losses.of(state.book.number),
-            failed_step=state.book.failure or self._losses.of(state.book.number, Uncomputable),
+            lost_blob=self._impasses.of(state.book.number),
+            failed_step=state.book.failure or self._impasses.of(state.book.number, Uncomputable),
             failing=tuple(self.supervisor.failing),
             open_uploads=self.uploads.open,
             refusals=self.refusals,
@@ -314,7 +315,7 @@ class Aggregator:
                         state = await (self.tracker.fresh() if attempt else self.tracker.recent())
                         if self._orphans.are_awaited(state, now_s()) and state.view.round.phase == "closing":
                             break
-                        if await self._losses.noting(state.book.number, closer.step(state)):
+                        if await self._impasses.noting(state.book.number, closer.step(state)):
                             self._react(me, await self.tracker.fresh())
                         break
 

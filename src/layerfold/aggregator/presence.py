@@ -12,7 +12,7 @@ from layerfold.aggregator import absences, metrics
 from layerfold.aggregator.in_force import InForce
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
-from layerfold.aggregator.state.tracker import State, Tracker, now_s
+from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.privacy import choice
@@ -21,6 +21,7 @@ from layerfold.storage import outage, transactions
 from layerfold.storage.interfaces import Transaction
 from layerfold.storage.messages import STRANGER
 from layerfold.support import logs
+from layerfold.support.clock import now_s
 from layerfold.support.sharing import wait_for_event
 
 logger = logging.getLogger(__name__)

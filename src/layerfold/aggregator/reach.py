@@ -8,10 +8,11 @@ import os
 from layerfold.aggregator.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
-from layerfold.aggregator.state.tracker import Tracker, now_s
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.errors import Unavailable
 from layerfold.protocol import names
 from layerfold.storage import outage
+from layerfold.support.clock import now_s
 from layerfold.support.sharing import tick
 
 CANNOT_STORE = "it gave up on a write, and has not been able to store on the storage nodes since"

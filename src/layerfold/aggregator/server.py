@@ -27,10 +27,11 @@ from layerfold.aggregator.http.quick_routes import SHUTDOWN_S, QuickRoutes
 from layerfold.aggregator.http.upload_routes import UploadRoutes
 from layerfold.aggregator.peers.sockets import Sockets
 from layerfold.aggregator.settings import AggregatorSettings
-from layerfold.aggregator.state.tracker import Tracker, now_s
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.errors import LayerfoldError
 from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support import descriptors, heap, logs, serving, tls
+from layerfold.support.clock import now_s
 from layerfold.support.sharing import tick
 from layerfold.support.wire import openssl
 from layerfold.trust import seal

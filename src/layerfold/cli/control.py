@@ -51,9 +51,9 @@ def resume(
 
     After `restore` or `nodes declare-lost` it needs your word on the rounds that were lost, to pay for them.
     """
-    from layerfold.operator.losses import settle
+    from layerfold.operator.rescue import settle
     from layerfold.privacy.accounting import epsilon_of
-    from layerfold.privacy.losses import Word
+    from layerfold.privacy.lost_rounds import Word
     from layerfold.protocol.privacy import MAX_EPSILON, shown
 
     if spent is not None and not 0 <= spent <= MAX_EPSILON:

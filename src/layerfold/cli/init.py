@@ -74,7 +74,7 @@ def init(
     from layerfold.models.sources import open_checkpoint
     from layerfold.operator import fragility, report
     from layerfold.operator.initialise import first_config, first_spending, initialise
-    from layerfold.privacy import choice, losses, worth
+    from layerfold.privacy import choice, lost_rounds, worth
     from layerfold.protocol import records, tokens
     from layerfold.protocol.privacy import UNCHOSEN, shown
     from layerfold.protocol.settings import RoundSettings, check_reachable
@@ -121,7 +121,7 @@ def init(
     opened = f"Round 1 is open for {settings.goal:,} phones, with Q = {settings.quorum}."
     first = replace(first, privacy_choice="unjudged" if "privacy" in given else "none", is_public=is_public)
     if is_public and "privacy" not in given:
-        first, opened = choice.waiting(first), losses.advice(UNCHOSEN, None)
+        first, opened = choice.waiting(first), lost_rounds.advice(UNCHOSEN, None)
 
     async def work(ledger: "Ledger", blobs: "Blobs") -> tuple["VersionRef", list[str]]:
         ref = await initialise(ledger, blobs, checkpoint, first)

@@ -133,14 +133,14 @@ def declare_lost(
     It waits for the ledger to start, and can be run again.
     """
     from layerfold.cli._operator import load
-    from layerfold.operator import losses
+    from layerfold.operator import rescue
     from layerfold.storage import membership
     from layerfold.trust.keys import load_key
 
     key = load_key(load(config).key_path)
 
     async def declare(cluster: "Cluster") -> None:
-        if await losses.declare_lost(cluster, names, key) and not json:
+        if await rescue.declare_lost(cluster, names, key) and not json:
             print(
                 "The ledger may have gone back, so the cluster is paused and ships nothing. Start the "
                 "aggregators, revoke again any key that was revoked lately, run `layerfold keys replace "

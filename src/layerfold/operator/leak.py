@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator import catalogue, deployment, rekey
 from layerfold.operator.settings import OperatorSettings
-from layerfold.privacy import losses
+from layerfold.privacy import lost_rounds
 from layerfold.protocol import keyring, names, records, tokens
 from layerfold.storage import Cluster, connect, membership, transactions
 from layerfold.storage.interfaces import Ledger, Snapshot, under
@@ -163,7 +163,7 @@ async def _reseal(ledger: Ledger, seen: Snapshot, new_key: Path) -> None:
     is_done = seen.decoded(records.SEAL, str) == fingerprint
     has_updates = not is_done and bool(seen.decoded_under(records.SEQUENCE, int))
     if has_updates:
-        losses.require_that_round_may_end(config.loss, config.settings.budget)
+        lost_rounds.require_that_round_may_end(config.loss, config.settings.budget)
     wanted = replace(config, paused=True, ended_round=number if has_updates else config.ended_round)
     if wanted != config and not await ledger.write(transactions.configure(seen, wanted)):
         raise Unavailable("the settings changed meanwhile")

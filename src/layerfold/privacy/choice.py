@@ -6,7 +6,7 @@ made, and the first such aggregator judges that before it joins.
 
 from msgspec.structs import replace
 
-from layerfold.privacy import losses, worth
+from layerfold.privacy import lost_rounds, worth
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.privacy import UNCHOSEN, Loss
 from layerfold.protocol.records import Config, Round
@@ -31,7 +31,7 @@ def _made(config: Config, opened: Round, base: Manifest) -> Config:
     config = replace(config, privacy_choice="fresh", paused=True, loss=None)
     if _follows(opened, config, base):
         return config
-    loss = None if opened.settings.budget else losses.chosen(config.settings.budget, opened.number)
+    loss = None if opened.settings.budget else lost_rounds.chosen(config.settings.budget, opened.number)
     return replace(config, loss=loss, ended_round=opened.number)
 
 

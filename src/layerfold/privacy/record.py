@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from layerfold.privacy import accounting, losses
+from layerfold.privacy import accounting, lost_rounds
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.privacy import Loss, Runs, Spending
 
@@ -45,8 +45,8 @@ def after_round(
     # A round that has been paused since it opened has invited nobody.
     if private is None and (phones or not loss or loss.repeats_numbers):
         more.append((number, number))
-    if paid := losses.paid_with(loss, base):
-        spent = losses.settled(spent, paid, base)
+    if paid := lost_rounds.paid_with(loss, base):
+        spent = lost_rounds.settled(spent, paid, base)
         more += paid.in_doubt
     salt = base.privacy.salt if base.privacy else ""
     return spent and _listing(replace(spent, salt=spent.salt or salt), unprotected(base), tuple(more))

@@ -14,7 +14,7 @@ from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import Cluster, garbage, messages, paging
 from layerfold.storage.client.blobs import NAMES_PER_REQUEST
 from layerfold.storage.coding import pieces
-from layerfold.storage.coding.census import Census
+from layerfold.storage.coding.held_pieces import Census
 from layerfold.support.tasks import each
 
 TURN_S = 5.0

@@ -18,13 +18,14 @@ from layerfold.aggregator.admission.lots import Applicant
 from layerfold.aggregator.admission.recall import LEEWAY
 from layerfold.aggregator.settings import OWN_FILES, AggregatorSettings
 from layerfold.aggregator.state.notary import Notary
-from layerfold.aggregator.state.tracker import State, Tracker, now_s
+from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
-from layerfold.privacy import losses
+from layerfold.privacy import lost_rounds
 from layerfold.protocol import tickets, tokens
 from layerfold.protocol.messages import CheckIn, ComeBack, ComeBackReason, Compare, Invitation
 from layerfold.protocol.privacy import Bound
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.support.clock import now_s
 from layerfold.support.sharing import Memo
 
 _LONGEST_REST_S = 3 * 86_400
@@ -44,7 +45,7 @@ class Candidate(NamedTuple):
 def authenticate(state: State, token: str, *roles: tokens.Role) -> tokens.Caller:
     """With no `roles`, any will do."""
     caller = tokens.verify(token, state.view.config.makers, state.view.config.operators)
-    if caller.role in ("phone", "maker") and losses.holds_the_round(state.view.config.loss):
+    if caller.role in ("phone", "maker") and lost_rounds.holds_the_round(state.view.config.loss):
         raise Refusal(
             Reason.UNAVAILABLE, "the ledger was rescued, and may not know that a key was revoked", 30
         )

@@ -7,11 +7,12 @@ from contextlib import AbstractAsyncContextManager
 from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.counting.uploads import Receive, Uploads
 from layerfold.aggregator.load import Load, Upload
-from layerfold.aggregator.state.tracker import Tracker, now_s
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.tickets import Ticket
+from layerfold.support.clock import now_s
 
 Body = AbstractAsyncContextManager[Bytes]
 

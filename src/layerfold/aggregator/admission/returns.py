@@ -5,8 +5,8 @@ from collections import Counter
 from collections.abc import Callable
 
 from layerfold.aggregator.admission.appointments import Appointments
-from layerfold.aggregator.admission.census import Census, FleetSize
 from layerfold.aggregator.admission.draw import Draw
+from layerfold.aggregator.admission.fleet_size import Census, FleetSize
 from layerfold.aggregator.admission.lots import Applicant
 from layerfold.aggregator.admission.recall import LEEWAY, Recall
 from layerfold.aggregator.state.others import MOST_TOLD, Others

@@ -2,9 +2,9 @@
 
 import asyncio
 
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.tensors import MAX_HEADER_BYTES
+from layerfold.support.clock import now_s
 
 _FREE_BYTES = 16 << 10
 """This much costs no more than the rest of a request."""

@@ -12,8 +12,8 @@ from typing import NamedTuple
 from aiohttp import web
 
 from layerfold.aggregator.counting.underway import Coming
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.support.clock import now_s
 from layerfold.support.wire.connection import Connection
 
 

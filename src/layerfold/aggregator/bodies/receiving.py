@@ -13,8 +13,8 @@ from layerfold.aggregator.bodies.reader import BodyReader
 from layerfold.aggregator.bodies.scratch import ScratchDisk, stalled
 from layerfold.aggregator.bodies.spool import Spool, Spools, UploadKey
 from layerfold.aggregator.settings import AggregatorSettings
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.support.clock import now_s
 from layerfold.support.pages import recycled_buffer
 
 _BUFFER_PATIENCE_S = 2.0

@@ -25,15 +25,16 @@ from layerfold.aggregator.peers.exchange import Exchange
 from layerfold.aggregator.peers.messages import Question, Tagged
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
-from layerfold.aggregator.state.tracker import State, Tracker, now_s
+from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Unavailable
-from layerfold.privacy import losses
+from layerfold.privacy import lost_rounds
 from layerfold.protocol import records
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import under
 from layerfold.support import logs
+from layerfold.support.clock import now_s
 from layerfold.trust.seal import SealKey
 
 logger = logging.getLogger(__name__)
@@ -92,7 +93,7 @@ class Closer:
     async def step(self, state: State) -> bool:
         """Do what the round needs of this aggregator now. Return whether that was anything."""
         view, book = state
-        if losses.holds_the_round(view.config.loss):
+        if lost_rounds.holds_the_round(view.config.loss):
             return False
         leads = view.leader == self._me.id
         if self._bases and self._bases.base is not book.base:

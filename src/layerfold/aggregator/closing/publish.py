@@ -11,12 +11,13 @@ from layerfold.aggregator.closing.final import rules_of
 from layerfold.aggregator.closing.listing import BYTES_A_RECEIPT, Listing
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.incarnation import Incarnation
-from layerfold.aggregator.state.tracker import State, Tracker, now_s
+from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Missing
 from layerfold.learning.fixed_point import unit_exponent
-from layerfold.privacy import old_runs, record
+from layerfold.migrations import old_runs
+from layerfold.privacy import record
 from layerfold.protocol import names, records
 from layerfold.protocol.messages import (
     CountedLayer,
@@ -33,6 +34,7 @@ from layerfold.protocol.tickets import phone_key
 from layerfold.protocol.weights import decode_manifest, first_version, sign_manifest
 from layerfold.storage import paging, transactions
 from layerfold.support import logs
+from layerfold.support.clock import now_s
 
 logger = logging.getLogger(__name__)
 

@@ -16,7 +16,7 @@ from layerfold.aggregator.closing.replay import miscount
 from layerfold.aggregator.closing.shares import LostShare, Salvaged, Shares
 from layerfold.aggregator.peers.messages import Tagged
 from layerfold.aggregator.state.durable import top_up
-from layerfold.aggregator.state.tracker import Tracker, now_s
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost, Missing, Unavailable
 from layerfold.learning import fixed_point, optimiser
@@ -25,6 +25,7 @@ from layerfold.protocol.messages import FileRef, LayerFiles
 from layerfold.protocol.weights import Floats
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Snapshot
+from layerfold.support.clock import now_s
 from layerfold.trust.seal import SealKey
 
 _LAYERS_AT_ONCE = 12

@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from layerfold.aggregator.closing import holdings, rules
 from layerfold.aggregator.closing.holdings import Holding
-from layerfold.aggregator.closing.losses import Losses
+from layerfold.aggregator.closing.impasses import Impasses
 from layerfold.aggregator.counting import log
 from layerfold.aggregator.counting.layer_sums import SealedPart, Sums, by_layer
 from layerfold.aggregator.state.book import Book
@@ -59,7 +59,7 @@ class Replayer:
         self._tracker, self._me, self._key = tracker, me, key
         self._turn = asyncio.Lock()
 
-    async def run(self, poll_s: float, losses: Losses) -> None:
+    async def run(self, poll_s: float, impasses: Impasses) -> None:
         """Replay each incarnation that is fenced while its round is open, if it falls to this one."""
         done = set[str]()
         while True:
@@ -72,9 +72,9 @@ class Replayer:
                     owners = await holdings.with_logs(self._tracker.ledger, sorted(fenced))
                     done |= fenced.difference(owners)
                     if not owners:
-                        losses.forget()  # Before the seal only a log can be missed, and none is.
+                        impasses.forget()  # Before the seal only a log can be missed, and none is.
                     for owner in rules.logs_to_replay(view, owners, self._me.id):
-                        await losses.noting(book.number, self.store(state, owner))
+                        await impasses.noting(book.number, self.store(state, owner))
 
     async def fold(
         self,

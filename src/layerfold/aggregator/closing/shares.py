@@ -22,7 +22,7 @@ from layerfold.aggregator.peers.exchange import Exchange, OutOfReach
 from layerfold.aggregator.peers.messages import Group, Live, Logs, Question, Tagged
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
-from layerfold.aggregator.state.tracker import State, Tracker, now_s
+from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.workers import CORES, compute
 from layerfold.errors import Lost, Unavailable
 from layerfold.learning.sums import SumPart
@@ -30,6 +30,7 @@ from layerfold.learning.total import Total
 from layerfold.protocol import records
 from layerfold.protocol.records import Count
 from layerfold.support import logs
+from layerfold.support.clock import now_s
 from layerfold.support.sharing import Memo, spawn
 from layerfold.support.tasks import each
 from layerfold.trust.seal import Seal

@@ -9,12 +9,13 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.counting.finder import Finder
 from layerfold.aggregator.state.incarnation import Incarnation
-from layerfold.aggregator.state.tracker import State, Tracker, now_s
+from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Ledger, Span
+from layerfold.support.clock import now_s
 from layerfold.support.sharing import Gathering, spawn
 
 _MAX_BATCH = 100

@@ -23,13 +23,14 @@ from layerfold.aggregator.counting.tally import Tally
 from layerfold.aggregator.counting.underway import Coming, Underway
 from layerfold.aggregator.state.archive import Archive
 from layerfold.aggregator.state.book import Book
-from layerfold.aggregator.state.tracker import State, Tracker, now_s
+from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.learning.fixed_point import Scaled
-from layerfold.privacy import blinding, losses, proofs
+from layerfold.privacy import blinding, lost_rounds, proofs
 from layerfold.protocol import names
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.tickets import Ticket, phone_key
+from layerfold.support.clock import now_s
 from layerfold.support.sharing import spawn, wait_for_event
 from layerfold.trust.seal import SealKey, sealed_bytes
 
@@ -376,7 +377,7 @@ class Uploads:
             return Refusal(Reason.BEHIND, f"this server has not seen round {ticket.round}")
         if self._settling(state, ticket):
             return Refusal(Reason.IN_PROGRESS, "an attempt by this phone is being saved")
-        if losses.holds_the_round(view.config.loss):
+        if lost_rounds.holds_the_round(view.config.loss):
             return Refusal(Reason.UNAVAILABLE, "the ledger was rescued, and this round will be dropped", 30)
         if book.failure:
             return Refusal(Reason.UNAVAILABLE, book.failure, 30)

@@ -13,10 +13,11 @@ from aiohttp import web
 from layerfold.aggregator import metrics
 from layerfold.aggregator.admission.checkin import authenticate
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.state.tracker import State, now_s
+from layerfold.aggregator.state.tracker import State
 from layerfold.errors import Unavailable
 from layerfold.protocol import tokens
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.support.clock import now_s
 from layerfold.support.wire.connection import Connection
 
 logger = logging.getLogger(__name__)

@@ -11,7 +11,7 @@ from aiohttp import web
 from msgspec import Raw
 
 from layerfold.aggregator.http.answers import AGGREGATOR, caller, json_answer, json_body, read_body
-from layerfold.aggregator.state.tracker import State, now_s
+from layerfold.aggregator.state.tracker import State
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import commands, names, records, tokens
 from layerfold.protocol.commands import Done
@@ -19,6 +19,7 @@ from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Transaction
 from layerfold.support import config, logs, numbers
+from layerfold.support.clock import now_s
 
 logger = logging.getLogger(__name__)
 

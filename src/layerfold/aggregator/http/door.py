@@ -18,8 +18,8 @@ from layerfold.aggregator import metrics
 from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.support.clock import now_s
 from layerfold.support.sharing import tick
 from layerfold.support.wire.connection import Connection
 from layerfold.support.wire.credentials import Credentials

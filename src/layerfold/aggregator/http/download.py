@@ -10,9 +10,9 @@ from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import Patience, connection_of, problem_answer
 from layerfold.aggregator.http.door import Door
 from layerfold.aggregator.http.file_cache import File, FileCache
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol.names import CDN_SUFFIX
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.support.clock import now_s
 from layerfold.support.wire.connection import Connection, after
 from layerfold.support.wire.lanes import Parts
 

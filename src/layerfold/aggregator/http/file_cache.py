@@ -4,12 +4,13 @@ import asyncio
 import weakref
 from collections import OrderedDict
 
-from layerfold.aggregator.state.tracker import State, Tracker, now_s
+from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.errors import Missing
 from layerfold.protocol import names
 from layerfold.protocol.messages import FileRef, Manifest
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.weights import decode_manifest
+from layerfold.support.clock import now_s
 from layerfold.support.pages import HUGE_PAGE_BYTES, huge_buffer
 from layerfold.support.sharing import Memo
 from layerfold.support.tasks import each

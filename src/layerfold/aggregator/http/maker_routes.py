@@ -9,7 +9,7 @@ from aiohttp import web
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import caller, json_answer, whole_number
 from layerfold.aggregator.http.counts import with_counts
-from layerfold.aggregator.http.score_reports import ScoreReports
+from layerfold.aggregator.reports.score_reports import ScoreReports
 from layerfold.aggregator.state.notary import sign_receipt
 from layerfold.aggregator.state.tracker import State
 from layerfold.errors import Unavailable

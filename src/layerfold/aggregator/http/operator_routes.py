@@ -12,7 +12,7 @@ from layerfold.aggregator.http.changes import changes_in, make_change, patched
 from layerfold.aggregator.state.tracker import State
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.models.checkpoint import check_update_limits
-from layerfold.privacy import choice, losses, worth
+from layerfold.privacy import choice, lost_rounds, worth
 from layerfold.protocol import records, tokens
 from layerfold.protocol.maker_keys import with_maker_key, without_maker_key
 from layerfold.protocol.operator import Absence, Evaluation
@@ -54,7 +54,7 @@ class OperatorRoutes:
             if paused:
                 return replace(config, paused=True)
             if (loss := config.loss) and not (loss.settlement and loss.settlement.round < state.book.number):
-                why = losses.advice(loss, config.settings.budget)
+                why = lost_rounds.advice(loss, config.settings.budget)
                 raise Unavailable(why) if loss.settlement else LayerfoldError(why)
             if config.privacy_choice == "fresh" and state.view.is_ended:
                 raise Unavailable(f"round {state.book.number} is ending, since it opened under other terms")
@@ -72,7 +72,7 @@ class OperatorRoutes:
                 raise LayerfoldError(f"round {number} has not opened: the open one is {state.book.number}")
             if number < state.book.number:
                 return config
-            losses.require_that_round_may_end(config.loss, config.settings.budget)
+            lost_rounds.require_that_round_may_end(config.loss, config.settings.budget)
             return replace(config, ended_round=number)
 
         return await self._configure(request, change, lambda _: {"round": number})

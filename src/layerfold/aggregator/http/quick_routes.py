@@ -23,9 +23,9 @@ from layerfold.aggregator.http.door import Door
 from layerfold.aggregator.http.phone_routes import PhoneRoutes
 from layerfold.aggregator.http.plain_requests import PlainRequest, Unusual, parse
 from layerfold.aggregator.http.upload_routes import UploadRoutes
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol.messages import CheckIn, ComeBack, Receipt
 from layerfold.protocol.reasons import Reason
+from layerfold.support.clock import now_s
 from layerfold.support.sharing import tick
 from layerfold.support.wire.connection import Connection
 

@@ -25,10 +25,10 @@ from layerfold.aggregator.http.answers import (
     whole_number,
 )
 from layerfold.aggregator.http.door import Door
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.protocol import tickets
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.support.clock import now_s
 from layerfold.support.wire.connection import Connection
 
 _DIGEST = re.compile(r"[0-9a-f]{32}|[0-9a-f]{64}")

@@ -13,10 +13,10 @@ from layerfold.aggregator.closing import retention
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import caller, json_answer, json_body, whole_number
 from layerfold.aggregator.http.changes import changes_in, make_change, patched
-from layerfold.aggregator.http.score_reports import ScoreReports
-from layerfold.aggregator.state.tracker import State, now_s
+from layerfold.aggregator.reports.score_reports import ScoreReports
+from layerfold.aggregator.state.tracker import State
 from layerfold.errors import LayerfoldError
-from layerfold.privacy import losses
+from layerfold.privacy import lost_rounds
 from layerfold.protocol import records
 from layerfold.protocol.messages import Release, VersionRef
 from layerfold.protocol.operator import Deletions, Reverted
@@ -27,6 +27,7 @@ from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.shipping import Action, Audience, Shipping
 from layerfold.storage import paging, transactions
 from layerfold.storage.interfaces import Transaction
+from layerfold.support.clock import now_s
 
 Keep = Callable[[int], Awaitable[VersionRef]]
 
@@ -166,7 +167,7 @@ class VersionRoutes:
                         "so this changed nothing: wait for its end",
                     )
                 return None, {"version": last.round, "reverted_to": asked.version}
-            losses.require_that_round_may_end(view.config.loss, view.config.settings.budget)
+            lost_rounds.require_that_round_may_end(view.config.loss, view.config.settings.budget)
             entry, kept = await self._archive.kept(asked.version)
             shown = (*(last.last if last else ()), Reverted(view.round.number, asked.version, time.time()))
             wanted = records.Revert(asked.id, view.round.number, entry.ref, shown[-_REVERTS_SHOWN:])

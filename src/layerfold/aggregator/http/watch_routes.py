@@ -12,16 +12,16 @@ from layerfold.aggregator import metrics
 from layerfold.aggregator.admission.checkin import authenticate
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import bearer, caller, json_answer, problem_answer, whole_number
-from layerfold.aggregator.http.cluster_metrics import ClusterMetrics
 from layerfold.aggregator.http.counts import with_counts
-from layerfold.aggregator.http.status import Reporter
-from layerfold.aggregator.state.tracker import now_s
+from layerfold.aggregator.reports.cluster_metrics import ClusterMetrics
+from layerfold.aggregator.reports.status import Reporter
 from layerfold.errors import Unavailable
 from layerfold.protocol import tokens
 from layerfold.protocol.operator import NodeHealth, Status
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.storage import outage
 from layerfold.support import tls
+from layerfold.support.clock import now_s
 from layerfold.support.sharing import SharedRead
 
 _ROLES: tuple[tokens.Role, ...] = ("operator", "scorer", "viewer")

@@ -11,13 +11,14 @@ import msgspec
 from layerfold.aggregator.peers import messages
 from layerfold.aggregator.peers.messages import Greeting, Question, Request, Tagged
 from layerfold.aggregator.state.incarnation import Incarnation
-from layerfold.aggregator.state.tracker import Tracker, now_s
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Lost, Unavailable
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import Count, Member
 from layerfold.support import logs
+from layerfold.support.clock import now_s
 from layerfold.support.sharing import spawn, tick
 from layerfold.trust.seal import SealKey
 

@@ -10,11 +10,11 @@ import logging
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field
 
-from layerfold.aggregator.state.tracker import now_s
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.support import logs
+from layerfold.support.clock import now_s
 
 logger = logging.getLogger(__name__)
 

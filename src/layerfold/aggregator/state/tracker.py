@@ -32,6 +32,7 @@ from layerfold.storage import transactions
 from layerfold.storage.client.monotonic import MonotonicLedger
 from layerfold.storage.gateway import MAX_OPERATIONS
 from layerfold.storage.interfaces import Blobs, Entry, Snapshot, Span, Transaction, under
+from layerfold.support.clock import now_s
 from layerfold.support.sharing import SharedRead, spawn
 from layerfold.support.supervisor import words_for
 from layerfold.support.tasks import each
@@ -77,10 +78,6 @@ def _only_the_clips(learning: LearningState, base: Manifest) -> LearningState:
 def is_paced(book: Book) -> bool:
     """Its phones would not feel a second's wait."""
     return book.settings.invite_s >= _PACED_S
-
-
-def now_s() -> float:
-    return asyncio.get_running_loop().time()
 
 
 class Tracker:

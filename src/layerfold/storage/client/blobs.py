@@ -14,7 +14,7 @@ from layerfold.storage.client.health import health
 from layerfold.storage.client.peer import PATIENCE_S, Peer, best_first
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.client.spread import BATCHES_AT_ONCE, Batch, Paces, batched, spread
-from layerfold.storage.coding.census import Census
+from layerfold.storage.coding.held_pieces import Census
 from layerfold.support.tasks import each
 
 NAMES_PER_REQUEST = 2000

@@ -7,7 +7,7 @@ the list of nodes. Another node's start is that node's business. A restart with 
 from collections.abc import Collection, Iterable
 
 from layerfold.protocol import names
-from layerfold.storage.coding.census import Census
+from layerfold.storage.coding.held_pieces import Census
 
 QUIET_S = 2.5
 """Longer than a commit's interval."""

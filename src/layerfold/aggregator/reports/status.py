@@ -13,10 +13,16 @@ from layerfold.aggregator import absences
 from layerfold.aggregator.admission import limits
 from layerfold.aggregator.closing import retention
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.http import diagnosis, forecast, learning_warnings, server_warnings, trust_warnings
-from layerfold.aggregator.http.score_reports import ScoreReports
+from layerfold.aggregator.reports import (
+    diagnosis,
+    forecast,
+    learning_warnings,
+    server_warnings,
+    trust_warnings,
+)
+from layerfold.aggregator.reports.score_reports import ScoreReports
 from layerfold.aggregator.state.book import Book
-from layerfold.aggregator.state.tracker import State, now_s
+from layerfold.aggregator.state.tracker import State
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Unavailable
 from layerfold.privacy import accounting, worth
@@ -37,6 +43,7 @@ from layerfold.protocol.settings import Retention
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import outage, paging
 from layerfold.storage.interfaces import Snapshot, Span, under
+from layerfold.support.clock import now_s
 from layerfold.support.sharing import Memo
 
 MAX_HISTORY = 500

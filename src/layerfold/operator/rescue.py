@@ -17,7 +17,7 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator import forgotten
 from layerfold.operator.catalogue import current_round, shipping
 from layerfold.operator.restore import renumbered
-from layerfold.privacy import losses, worth
+from layerfold.privacy import lost_rounds, worth
 from layerfold.protocol import names, numbering, records, scored, tokens
 from layerfold.protocol.maker_keys import require_own_keys
 from layerfold.protocol.messages import Manifest, Receipt, Unhonoured, VersionRef
@@ -46,7 +46,7 @@ async def declare_lost(cluster: Cluster, lost: Collection[str], operator_key: Ed
                 continue
             if not records.is_being_rescued(rescue):
                 config = seen.decoded(records.CONFIG, records.Config)
-                return losses.holds_the_round(config.loss if config else None)
+                return lost_rounds.holds_the_round(config.loss if config else None)
             cluster.blobs.use(seen.required(records.STORAGE, records.StorageMap))
             source = await salvage.Witnesses.of(cluster, lost)
             await finish(cluster.ledger, cluster.blobs, source, seen, operator_key)
@@ -201,7 +201,7 @@ def _round_after(entry: records.VersionEntry, opened: records.Round, config: rec
     )
 
 
-async def settle(ledger: Ledger, blobs: Blobs, word: losses.Word) -> Settlement | None:
+async def settle(ledger: Ledger, blobs: Blobs, word: lost_rounds.Word) -> Settlement | None:
     """End the open round, so that its version records the cost. None if nothing needs recording.
 
     The numbers first skip ahead if the operator knows of a higher one, as after a wrong clock.
@@ -218,7 +218,9 @@ async def settle(ledger: Ledger, blobs: Blobs, word: losses.Word) -> Settlement 
         if skips := loss.repeats_numbers or said > latest:
             latest = numbering.after_jump(max(said, opened.number, config.release_floor), time.time())
         known = decode_manifest(await blobs.get(loss.manifest or opened.base.manifest))
-        paid = losses.settle(loss, known, word, latest + 1, opened.settings.budget, config.settings.budget)
+        paid = lost_rounds.settle(
+            loss, known, word, latest + 1, opened.settings.budget, config.settings.budget
+        )
         secrets = seen.required(records.SECRETS, records.Secrets)
         if loss.replaced_key == _manifest_key(secrets):
             raise LayerfoldError(

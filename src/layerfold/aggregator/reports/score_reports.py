@@ -10,7 +10,7 @@ from typing import NamedTuple, Self
 import msgspec
 from msgspec.structs import replace
 
-from layerfold.aggregator.state.tracker import State, Tracker, now_s
+from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.errors import Missing, Unavailable
 from layerfold.learning import scoring, trends
 from layerfold.protocol import records, scored
@@ -20,6 +20,7 @@ from layerfold.protocol.scores import Comparison, ComparisonResult, Rise, RoundS
 from layerfold.protocol.weights import decode_manifest, first_version
 from layerfold.storage import paging
 from layerfold.storage.interfaces import Span
+from layerfold.support.clock import now_s
 from layerfold.support.sharing import Memo
 
 _KEPT = 512

@@ -13,7 +13,7 @@ from layerfold.errors import Lost
 logger = logging.getLogger(__name__)
 
 
-class Losses:
+class Impasses:
     def __init__(self, pause_s: float) -> None:
         self._pause_s, self._round = pause_s, 0
         self._why: dict[type[Exception], str] = {}

@@ -8,7 +8,7 @@ from layerfold.aggregator.admission import limits
 from layerfold.aggregator.closing.rules import hold, unflushed
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.view import View
-from layerfold.privacy import losses
+from layerfold.privacy import lost_rounds
 from layerfold.protocol.operator import AggregatorHealth, NodeHealth, VersionSummary
 from layerfold.storage import outage
 
@@ -57,8 +57,8 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
     settings, layers = book.settings, book.base.layout.layers
     if view.leader is None:
         return "No aggregator leads. One takes over within seconds."
-    if (loss := view.config.loss) and losses.holds_the_round(loss):
-        return losses.advice(loss, view.config.settings.budget)
+    if (loss := view.config.loss) and lost_rounds.holds_the_round(loss):
+        return lost_rounds.advice(loss, view.config.settings.budget)
     if lost := _lost_blobs(view, book):
         return (
             f"The round cannot finish, because {lost[0]}. Bring back a disk that has it, or give up those "
@@ -78,7 +78,7 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
         )
     match hold(view, book, 0.0 if book.is_due(now_s) else None):
         case "paused" if view.config.loss:
-            return losses.advice(view.config.loss, view.config.settings.budget)
+            return lost_rounds.advice(view.config.loss, view.config.settings.budget)
         case "paused":
             return "An operator paused the rounds. `layerfold resume` starts them again."
         case "spent":
