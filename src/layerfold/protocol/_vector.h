@@ -1,6 +1,9 @@
 /* What the loops over a model's values share. They assume a little-endian processor. */
+#pragma once
 #include <stdint.h>
 #include <string.h>
+
+#include "_packing.h"
 
 #if defined(__x86_64__) && defined(__GLIBC__) && !defined(VECTORISED)
 #define VECTORISED __attribute__((target_clones("avx512f", "avx2", "default")))
@@ -10,7 +13,6 @@
 #define INLINE static inline __attribute__((always_inline))
 
 #define MAGNITUDE 0x7fffffff
-enum { INT4_VALUES = 32, INT4_BYTES = 18, INT6_VALUES = 64, INT6_BYTES = 52 };
 
 INLINE int32_t bits_of(float value) {
     int32_t bits;
