@@ -12,10 +12,14 @@ from pathlib import Path
 import pytest
 import tomli_w
 
+from layerfold.aggregator.server import require_safe
+from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.errors import LayerfoldError
 from layerfold.operator import deployment
 from layerfold.operator import settings as operator_settings
-from layerfold.support import tls
+from layerfold.storage import roles
+from layerfold.storage.settings import StorageSettings, checked_name
+from layerfold.support import config, tls
 from layerfold.trust import authority
 from layerfold.trust.authority import Authority
 from layerfold.trust.hosts import Hosts
@@ -171,7 +175,14 @@ def test_an_unknown_format_is_refused(folder):
         ("0.0.0.0", "neither a host's name"),
         ("bücher", "neither a host's name"),
         ("a:7400,a:7500", "already listed"),
-        ("b:8442", "needs ports 8442 to 8444"),
+        ("b:8442", "needs ports 8442, 8443, 8444"),
+        ("b:9443", "the aggregator on b has 9443"),
+        ("localhost,127.0.0.1", "has 7400"),
+        ("c:65534", "the highest is 65535"),
+        ("[fd00::1],fd00--1", "both be called fd00--1"),
+        ("[fe80::1]", "is not HOST|neither"),
+        ("224.0.0.1", "is not HOST|neither"),
+        ("xn--a.test", "is not HOST|neither"),
     ],
 )
 def test_a_bad_host_is_named(storage, cause):
@@ -299,3 +310,32 @@ def test_a_link_to_a_certificate_that_only_the_host_has_is_kept(tmp_path):
         notes = deployment.write(tmp_path, deployment.read_hosts(tmp_path), new_authority).notes
         assert all(link.is_symlink() and not link.exists() for link in links)
         assert "phones.crt is yours to renew" in " ".join(notes) and "ca.crt leads to must" in " ".join(notes)
+
+
+@pytest.mark.parametrize(
+    "host",
+    [
+        "layerfold-storage-0.layerfold-storage.federated-learning.svc.cluster.local",
+        ".".join(["a" * 63] * 4)[:253],
+        "[::1]",
+        "[::ffff:10.0.0.1]",
+        "[fd00::]",
+        "xn--strae-oqa.test",
+    ],
+)
+def test_servers_accept_what_it_writes(tmp_path, host):
+    certs(tmp_path, storage=[host], aggregators=[host], data_dir=str(tmp_path / "data"))
+    (place,) = tmp_path.glob("hosts/*")
+    node = config.load(StorageSettings, place / "storage.toml", {})
+    aggregator = config.load(AggregatorSettings, place / "aggregator.toml", {})
+    node.check()
+    require_safe(aggregator)
+    checked_name(roles.leaving(node.name))
+    for folder in (node.data_dir, aggregator.scratch_dir):
+        Path(folder).mkdir(parents=True)
+
+
+def test_a_port_in_the_list_of_hosts_is_checked(tmp_path):
+    (tmp_path / "hosts.toml").write_text("storage = {a = 7400}\naggregators = {b = 0}")
+    with pytest.raises(LayerfoldError, match="aggregators"):
+        certs(tmp_path)

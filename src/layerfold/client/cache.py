@@ -8,6 +8,7 @@ from pathlib import Path
 
 from layerfold.protocol import names
 from layerfold.protocol.messages import FileRef
+from layerfold.support import paths
 
 logger = logging.getLogger(__name__)
 
@@ -29,6 +30,7 @@ class Cache:
     """
 
     def __init__(self, directory: Path) -> None:
+        paths.refuse_url(directory, "cache_dir")
         self._directory = directory
 
     def has_any(self, wanted: Sequence[FileRef]) -> bool:

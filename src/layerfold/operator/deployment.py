@@ -126,18 +126,27 @@ def _write_host(place: Path, host: str, old: Hosts, hosts: Hosts, authority: Aut
         }
 
     if host in hosts.storage | hosts.ledger:
-        first = {"data_dir": f"{hosts.data_dir}/storage-{name}", "ledger": "etcd", "cluster_tls": cluster_tls}
+        first = {
+            "data_dir": _data_folder(hosts, "storage", name),
+            "ledger": "etcd",
+            "cluster_tls": cluster_tls,
+        }
         _write_settings(place / "storage.toml", {"name": name, **first}, of_a_node, old, hosts)
     if host in hosts.aggregators:
         tls = authority.issue("phones", [host, *hosts.public_names], folder=place, for_phones=True)
         first = {
             "name": name,
-            "scratch_dir": f"{hosts.data_dir}/aggregator-{name}",
+            "scratch_dir": _data_folder(hosts, "aggregator", name),
             "seal_key": seal.FILE_NAME,
             "tls": _relative(tls),
             "cluster_tls": cluster_tls,
         }
         _write_settings(place / _AGGREGATOR_FILE, first, of_an_aggregator, old, hosts)
+
+
+def _data_folder(hosts: Hosts, role: str, name: str) -> str:
+    """A folder's name has at most 255 bytes."""
+    return f"{hosts.data_dir}/{f'{role}-{name}'[:255]}"
 
 
 def _uses_own_seal_file(place: Path) -> bool:

@@ -32,7 +32,7 @@ def last_retired(snapshot: Snapshot) -> dict[str, str]:
 
 def leaving(name: str) -> str:
     """What a node is called while another takes over its name, so that both can be listed."""
-    return f"{name[:55]}.leaving"
+    return f"{name[: 55 if len(name) < 64 else 253]}.leaving"  # Stored lists have the shorter ones cut so.
 
 
 def is_listed(member: str, voters: Collection[str]) -> bool:

@@ -15,8 +15,12 @@ Port = Annotated[int, Meta(ge=1, le=65_535)]
 
 
 def checked_name(name: str) -> str:
-    if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}", name):
-        raise LayerfoldError(f"a storage node's name has only letters, digits, '.', '_' and '-': {name!r}")
+    """Any host's name will do, even with `.leaving` after it."""
+    if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,252}(\.leaving)?", name):
+        raise LayerfoldError(
+            "a storage node's name begins with a letter or a digit, and has up to 253 of those, "
+            f"'.', '_' and '-': {name!r}"
+        )
     return name
 
 

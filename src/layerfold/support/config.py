@@ -11,11 +11,12 @@ import msgspec
 import msgspec.inspect
 
 from layerfold.errors import LayerfoldError
-from layerfold.support import numbers
+from layerfold.support import numbers, paths
 
 T = TypeVar("T")
 Kinds = tuple[msgspec.inspect.Type, ...]
 _NUMBERS = msgspec.inspect.IntType | msgspec.inspect.FloatType
+_OF_A_PATH = re.compile(r"(.*[._])?(cert|keys?|ca|dir|file)")
 
 
 def read_toml(path: Path) -> dict[str, Any]:
@@ -127,7 +128,12 @@ def _anchored(values: Mapping[str, Any], folder: Path) -> dict[str, Any]:
 def load(kind: type[T], path: Path | None, flags: Mapping[str, Any]) -> T:
     """A flag that is None was not given."""
     given = {key: value for key, value in flags.items() if value is not None}
-    written = _anchored(read_toml(path), path.absolute().parent) if path else {}
+    written = read_toml(path) if path else {}
+    for name, value in _leaves(merged(written, given)):
+        is_a_node = name.partition(".")[0].endswith("nodes")  # It may have any name.
+        if isinstance(value, str) and _OF_A_PATH.fullmatch(name) and not is_a_node:
+            paths.refuse_url(value, name)
+    written = _anchored(written, path.absolute().parent) if path else {}
     return convert(merged(written, given), kind, str(path or "settings"))
 
 

@@ -1,14 +1,18 @@
 """The list of a cluster's hosts, and how it changes. No I/O."""
 
+import contextlib
 import ipaddress
 import re
-from collections.abc import Iterable
-from typing import Literal
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Annotated, Literal
 from urllib.parse import urlsplit
 
-from msgspec import Struct
+from msgspec import Meta, Struct
+from yarl import URL
 
 from layerfold.errors import LayerfoldError
+from layerfold.support import paths
 
 STORAGE_PORT = 7400
 AGGREGATOR_PORT = 8443
@@ -17,7 +21,7 @@ STORAGE_PORT_COUNT = 3  # The blob server, then etcd's client and peer ports.
 _LABEL = r"[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?"
 _HOST_NAME = re.compile(rf"(?=.{{1,253}}$)(?![0-9.]+$){_LABEL}(\.{_LABEL})*")
 
-Ports = dict[str, int]
+Ports = dict[str, Annotated[int, Meta(ge=1, le=65_535)]]
 """Host -> the port of its server."""
 
 
@@ -62,12 +66,25 @@ class Hosts(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             _checked(host)
         if both := sorted(self.storage.keys() & self.ledger.keys()):
             raise LayerfoldError(f"{both[0]} cannot be both a --storage host and a --ledger host")
+        paths.refuse_url(self.data_dir, "--data-dir")
+        servers = self.storage | self.ledger | self.aggregators
+        if twice := [name for name, count in Counter(map(node_name, servers)).items() if count > 1]:
+            raise LayerfoldError(f"two hosts would both be called {twice[0]}")
+        users: dict[tuple[str, int], str] = {}
+        for host, user, ports in self._ports():
+            needs = f"the {user} on {host} needs ports {', '.join(map(str, ports))} for itself"
+            if max(ports) > 65_535:
+                raise LayerfoldError(f"{needs}, and the highest is 65535")
+            for port in ports:
+                if (place := (_bound_host(host), port)) in users:
+                    raise LayerfoldError(f"{needs}, and {users[place]} has {port}")
+                users[place] = f"the {user} on {host}"
+
+    def _ports(self) -> Iterator[tuple[str, str, Sequence[int]]]:
+        for host, port in self.aggregators.items():
+            yield host, "aggregator", (port, peer_port(port))
         for host, port in (self.storage | self.ledger).items():
-            ports = range(port, port + STORAGE_PORT_COUNT)
-            if ports[-1] > 65_535 or self.aggregators.get(host) in ports:
-                raise LayerfoldError(
-                    f"the storage node on {host} needs ports {port} to {ports[-1]} for itself"
-                )
+            yield host, "storage node", range(port, port + STORAGE_PORT_COUNT)
 
 
 def address(host: str, port: int) -> str:
@@ -81,13 +98,17 @@ def peer_port(phones_port: int) -> int:
 
 def listen_address(host: str, port: int) -> str:
     """A name may stand for any of its host's addresses, so its server listens on all of them."""
-    if host == "localhost":
-        return address("127.0.0.1", port)
+    host = _bound_host(host)
     return address("::" if _HOST_NAME.fullmatch(host) else host, port)
 
 
+def _bound_host(host: str) -> str:
+    return "127.0.0.1" if host == "localhost" else host
+
+
 def node_name(host: str) -> str:
-    return host.replace(":", "-")
+    """A name begins with a letter or a digit, and `0::1` is `::1`."""
+    return re.sub("^:", "0:", host).replace(":", "-")
 
 
 def _changed(known: Ports, added: Iterable[str], gone: set[str], default_port: int) -> Ports:
@@ -117,9 +138,12 @@ def _parse(text: str) -> tuple[str, int | None]:
 def _checked(host: str) -> str:
     try:
         ip = ipaddress.ip_address(host)
-        if not ip.is_unspecified and "%" not in host:
+        ip = getattr(ip, "ipv4_mapped", None) or ip
+        needs_a_zone = ip.version == 6 and ip.is_link_local
+        if not (ip.is_unspecified or ip.is_multicast or needs_a_zone or "%" in host):
             return str(ip)
     except ValueError:
-        if _HOST_NAME.fullmatch(host):
-            return host
+        with contextlib.suppress(UnicodeError):  # Servers decode a label that begins with `xn--`.
+            if _HOST_NAME.fullmatch(host) and URL(f"//{host}").host:
+                return host
     raise LayerfoldError(f"{host!r} is neither a host's name nor its IP address")

@@ -9,7 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import tokens
-from layerfold.support import files
+from layerfold.support import files, paths
 
 _UNREADABLE = (OSError, ValueError, TypeError, UnsupportedAlgorithm)
 
@@ -47,6 +47,7 @@ def load_public_key(hex_or_path: str) -> str:
     """Return a public key in hex, given in hex or as a PEM file."""
     if re.fullmatch(r"[0-9a-fA-F]{64}", hex_or_path):
         return hex_or_path.lower()
+    paths.refuse_url(hex_or_path, "a public key")
     try:
         key = serialization.load_pem_public_key(Path(hex_or_path).read_bytes())
     except _UNREADABLE as error:
