@@ -26,7 +26,8 @@ from layerfold.protocol import codes, names, tensors, tickets, tokens
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.messages import CheckIn, Profile
 from layerfold.protocol.reasons import Refusal
-from layerfold.protocol.update import UpdateFormat, encode_update
+from layerfold.protocol.update import UpdateFormat
+from tests.kit.bodies import encode_update
 
 CASES = int(os.environ.get("LAYERFOLD_FUZZ_CASES", 4000))
 KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))

@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from xxhash import xxh3_128_hexdigest
 
 from layerfold.client import Body, Client, NotPrivate
 from layerfold.client.body import Piece
@@ -11,7 +10,7 @@ from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.scores import BASE, Score
 from layerfold.protocol.update import encode_update
-from tests.client.fake_aggregator import refuse, signed_receipt
+from tests.client.fake_aggregator import refuse
 from tests.client.test_answers import deltas_for
 
 LAYOUT = Layout(tuple(Layer(name, (TensorSpec(name, (2, 3)),)) for name in "ab"))
@@ -19,8 +18,8 @@ ONES, SCORE = np.ones(6, "f4"), Score(3.9, 0.2, 0.4)
 
 
 def test_the_order_of_deltas_and_scores_changes_no_byte():
-    one = encode_update(LAYOUT, {0: ONES, 1: -ONES}, 1, "int8", {BASE: SCORE, 4: None})
-    assert one == encode_update(LAYOUT, {1: -ONES, 0: ONES}, 1, "int8", {4: None, BASE: SCORE})
+    one = encode_update(LAYOUT, {0: ONES, 1: -ONES}, 1, "int4", {BASE: SCORE, 4: None})
+    assert one == encode_update(LAYOUT, {1: -ONES, 0: ONES}, 1, "int4", {4: None, BASE: SCORE})
 
 
 @pytest.mark.parametrize("deltas", [{2: ONES}, {-1: ONES}, {"0": ONES}, {0: ONES[:5]}, {0: np.ones(7)}])
@@ -45,10 +44,8 @@ async def test_a_saved_body_of_a_private_round_goes_as_submit_would_send_it(fake
     assert len(sizes) == 1
 
 
-async def test_a_private_body_that_was_counted_in_its_other_form_is_never_called_refused(fake):
-    invitation, body = fake.invitation(private_layers=(0,)), encode_update(LAYOUT, {0: ONES}, 4)
-    digest = xxh3_128_hexdigest(body)
-    fake.receipts[digest] = signed_receipt(digest)
+async def test_a_conflict_on_a_private_bodys_other_digest_is_not_called_a_refusal(fake):
+    invitation, digest = fake.invitation(private_layers=(0,)), "1" * 32
 
     async def conflict(request, handler):
         is_other = request.match_info.get("digest", digest) != digest
@@ -56,7 +53,6 @@ async def test_a_private_body_that_was_counted_in_its_other_form_is_never_called
 
     fake.hook = conflict
     async with Client(fake.url, "token") as client:
-        assert await client.upload(invitation, body) == signed_receipt(digest)
         with pytest.raises(LayerfoldError, match="upload the body again") as raised:
             await client.receipt(invitation, "0" * 32)
     assert not isinstance(raised.value, Refusal)

@@ -9,8 +9,7 @@ from msgspec.structs import replace
 from layerfold.client import Body, Client
 from layerfold.client.body import Piece
 from layerfold.errors import LayerfoldError
-from layerfold.protocol import tensors, tokens
-from layerfold.protocol.layout import Layer, Layout, TensorSpec
+from layerfold.protocol import tokens
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.recipe import Recipe, RecipeSettings
 from layerfold.protocol.settings import RoundSettings
@@ -29,7 +28,7 @@ async def test_the_client_follows_the_recipe_in_its_invitation(start_cluster, ti
         trained_from, real = await client.download(invitation), await client.download(invitation.base)
         receipt = await client.submit(invitation, deltas, 3)
         assert await client.submit(invitation, deltas, 3) == receipt
-    assert msgspec.to_builtins(invitation.recipe) == msgspec.to_builtins(replace(recipe, importance=False))
+    assert msgspec.to_builtins(invitation.recipe) == msgspec.to_builtins(recipe)
     weight = tiny_checkpoint.tensors["blocks.0.weight"]
     np.testing.assert_equal(real.tensors["blocks.0.weight"], weight)
     np.testing.assert_equal(trained_from.tensors["blocks.0.weight"], weight.astype(ml_dtypes.bfloat16))
@@ -47,29 +46,19 @@ def test_a_phone_passes_over_what_it_does_not_know_and_an_operator_is_told():
             config.convert({"recipe": {name: value}}, RoundSettings, "settings")
 
 
-def test_int8_keeps_values_far_below_its_step_on_average():
-    layout = Layout((Layer("head", (TensorSpec("w", (1000, 100)),)),))
-    delta = np.full(100_000, 0.1, np.float32)
-    delta[0] = 127
-    sent = tensors.view(encode_update(layout, {0: delta}, 1, "int8")).tensors["w"].array().ravel()
-    assert sent[1:].mean() == pytest.approx(0.1, abs=0.005)
-
-
 def test_a_stored_recipe_no_longer_asks_for_int8():
     stored = msgspec.convert({"wire": "int8", "importance": False}, RecipeSettings)
     assert (stored.wire, stored.importance) == ("int4", False)
 
 
-async def test_importance_is_asked_for_in_a_way_that_older_phones_pass_over(
-    start_cluster, tiny_settings, tiny_checkpoint
-):
+async def test_an_invitation_gives_the_makers_usual_norms(start_cluster, tiny_settings, tiny_checkpoint):
     cluster = await start_cluster(replace(tiny_settings, goal=5, quorum=5, max_maker_share=1))
     for phone, (number, usual) in enumerate([(1, ())] * 5 + [(2, (0, 1))]):
         token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject=f"p{phone}")
         async with Client(cluster.urls, token) as client, asyncio.timeout(60):
             while getattr(invitation := await client.check_in(Profile(9)), "round", 0) < number:
                 await asyncio.sleep(0.05)
-            assert invitation.usual_norms[:2] == usual and not invitation.recipe.importance
+            assert invitation.usual_norms[:2] == usual and invitation.recipe.importance
             layers = enumerate(tiny_checkpoint.layout.layers)
             deltas = {index: index * np.eye(1, each.size, dtype=np.float32)[0] for index, each in layers}
             await client.submit(invitation, deltas, 1)

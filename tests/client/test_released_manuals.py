@@ -1,4 +1,4 @@
-"""The programs in each release's manual run, as they were printed, on today's client."""
+"""The programs in the last release's manual run, as they were printed, on today's client."""
 
 import ast
 import re
@@ -20,19 +20,19 @@ from layerfold.protocol.settings import RoundSettings
 from layerfold.support import config
 from layerfold.trust.keys import create_key
 from tests.examples.test_distilgpt2 import WORDS, tiny_gpt2  # noqa: F401
-from tests.test_rolling_upgrade import RELEASES, ROOT
-from tests.trust.callers import call, layerfold
+from tests.kit.releases import LAST, RELEASES, ROOT
+from tests.trust.callers import layerfold
 
 
-def released(release, path):
-    shown = subprocess.run(["git", "show", f"{RELEASES[release]}:{path}"], cwd=ROOT, capture_output=True)
+def released(path):
+    shown = subprocess.run(["git", "show", f"{RELEASES[LAST]}:{path}"], cwd=ROOT, capture_output=True)
     if shown.returncode:
-        pytest.skip(f"this checkout lacks release {release}")
+        pytest.skip(f"this checkout lacks release {LAST}")
     return shown.stdout.decode()
 
 
-def programs(release):
-    return re.findall(r"```python\n(.*?)```", released(release, "docs/client.md"), re.S)
+def programs():
+    return re.findall(r"```python\n(.*?)```", released("docs/client.md"), re.S)
 
 
 async def run(program, **given):
@@ -53,16 +53,12 @@ def folder(tmp_path):
 
 
 @pytest.mark.parametrize("privacy", ["off", BudgetSettings(epsilon=8, rounds=10, layers=2)])
-@pytest.mark.parametrize("release", RELEASES)
-async def test_the_first_program(release, privacy, start_cluster, tiny_settings, tmp_path, monkeypatch):
-    take_part = (await run(programs(release)[0]))["take_part"]
+async def test_the_first_program(privacy, start_cluster, tiny_settings, tmp_path, monkeypatch):
+    take_part = (await run(programs()[0]))["take_part"]
     cluster = await start_cluster(replace(tiny_settings, privacy=privacy))
     monkeypatch.chdir(tmp_path)
-    if release == "0.1.0":
-        key = (await call(f"{cluster.urls[0]}/v1/info"))[1]["manifest_key"]
-    else:
-        key = tokens.public_hex(create_key(Path("root")))
-        await layerfold("keys", "endorse", "root", "--config", cluster.config_path)
+    key = tokens.public_hex(create_key(Path("root")))
+    await layerfold("keys", "endorse", "root", "--config", cluster.config_path)
 
     def train(model, prices):
         sizes = [layer.size for layer in model.manifest.layout.layers]
@@ -72,9 +68,8 @@ async def test_the_first_program(release, privacy, start_cluster, tiny_settings,
     assert (receipt.phone, len(receipt.layers), receipt.examples) == ("a", 2, 16 if privacy == "off" else 1)
 
 
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
-async def test_training_and_planning(release, start_cluster, tiny_settings, tiny_gpt2, folder):  # noqa: F811
-    (module, checkpoint), (_, training, planning) = tiny_gpt2, programs(release)
+async def test_training_and_planning(start_cluster, tiny_settings, tiny_gpt2, folder):  # noqa: F811
+    (module, checkpoint), (_, training, planning) = tiny_gpt2, programs()
     cluster = await start_cluster(tiny_settings, checkpoint)
     tokenizer = transformers.AutoTokenizer.from_pretrained(folder.with_name("model"))
     async with Client(cluster.urls, token_of(cluster, "a")) as client:
@@ -87,12 +82,9 @@ async def test_training_and_planning(release, start_cluster, tiny_settings, tiny
     assert (planned["answer"].round, planned["plan"].profile.budget) == (1, 3)
 
 
-@pytest.mark.parametrize("release", RELEASES)
-async def test_the_example(release, start_cluster, tiny_gpt2, folder):  # noqa: F811
-    example = await run(released(release, "examples/distilgpt2/phones.py"), __name__="phones")
-    (path := folder.with_name("settings.toml")).write_text(
-        released(release, "examples/distilgpt2/settings.toml")
-    )
+async def test_the_example(start_cluster, tiny_gpt2, folder):  # noqa: F811
+    example = await run(released("examples/distilgpt2/phones.py"), __name__="phones")
+    (path := folder.with_name("settings.toml")).write_text(released("examples/distilgpt2/settings.toml"))
     cluster = await start_cluster(config.load(RoundSettings, path, {}), tiny_gpt2[1])
     options = Namespace(folder=folder, model=folder.with_name("model"), rounds=1, config=cluster.config_path)
     await example["main"](options)

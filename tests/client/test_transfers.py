@@ -80,11 +80,9 @@ async def test_a_cut_file_that_is_kept_gzipped_is_fetched_afresh(fake):
     await assert_downloads(fake, timeouts=Timeouts(transfer_patience_s=5))
 
 
-async def test_the_cache_holds_one_version_after_a_kill_and_a_rollback(fake, tmp_path):
+async def test_the_cache_holds_one_version_after_a_rollback(fake, tmp_path):
     old, old_files = fake.ref, {refs.float32.name for refs, _ in fake.layers.values()}
     fake.publish(2)
-    (draft := tmp_path / "tmpab12_xyz").mkdir()
-    (draft / min(old_files)).write_bytes(b"cut short")
     (tmp_path / "tmpofanapp").mkdir()
     async with Client(fake.url, "token", cache_dir=tmp_path) as client:
         await client.download(fake.ref)

@@ -17,8 +17,9 @@ from layerfold.learning.total import Total
 from layerfold.protocol import codes, names, tensors
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.reasons import Reason, Refusal
-from layerfold.protocol.update import UpdateFormat, Wire, encode_update
+from layerfold.protocol.update import UpdateFormat, Wire
 from layerfold.sim.chaos.checker import arithmetic
+from tests.kit.bodies import encode_update
 
 LAYOUT = Layout((Layer("l", (TensorSpec("w", (9, 11)), TensorSpec("b", (5,)))),))
 SIZE = LAYOUT.layers[0].size

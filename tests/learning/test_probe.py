@@ -3,7 +3,8 @@ import pytest
 
 from layerfold.learning import fixed_point, probe
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
-from layerfold.protocol.update import UpdateFormat, encode_update
+from layerfold.protocol.update import UpdateFormat
+from tests.kit.bodies import encode_update
 
 SMALL = Layer("small", (TensorSpec("a", (3, 15)), TensorSpec("none", (0,)), TensorSpec("b", (7,))))
 LARGE = Layer("large", (TensorSpec("a", (301, 257)), TensorSpec("b", (5,)), TensorSpec("c", (256, 512))))

@@ -7,13 +7,9 @@ from types import SimpleNamespace
 
 import numpy as np
 from msgspec import json
-from msgspec.structs import replace
 from safetensors.numpy import save_file
 
-from layerfold import storage
 from layerfold.operator import settings
-from layerfold.protocol import records
-from layerfold.storage.interfaces import Transaction
 from layerfold.trust.keys import trusted
 from tests.aggregator.phones import until
 
@@ -56,20 +52,6 @@ async def test_keyrings_rise_across_a_restore_and_a_clock_that_was_fast(cli, sta
     cli.use(await start_cluster(checkpoint=None))
     await cli.text("restore", "kept")
     assert (await cli.json("keys", "replace", "root.key"))["keyring"] > first["keyring"]
-
-
-async def test_the_config_of_an_older_release_is_not_rewritten(cli, start_cluster):
-    cli.use(cluster := await start_cluster())
-    await cluster.aggregators[0].stop()
-    ours = settings.load(cluster.config_path)
-    async with storage.connect(ours.storage, ours.cluster_tls) as nodes:
-        older = replace(
-            (await nodes.ledger.read(records.ROUND)).required(records.ROUND, records.Round), format=2
-        )
-        await nodes.ledger.write(Transaction("", {}, {records.ROUND: json.encode(older)}))
-    await cli.text("keys", "generate", "new.key")
-    shutil.copy("new.key", ours.key_path)
-    assert "has not been upgraded" in await cli.error("keys", "adopt")
 
 
 async def test_a_key_that_is_written_straight_to_the_ledger_is_logged(cli, start_cluster):

@@ -16,8 +16,9 @@ from layerfold.protocol.messages import Manifest, Profile, Receipt
 from layerfold.protocol.privacy import Budget, BudgetSettings
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.tickets import Ticket
-from layerfold.protocol.update import UpdateFormat, encode_update
+from layerfold.protocol.update import UpdateFormat
 from layerfold.trust.seal import SealKey
+from tests.kit.bodies import encode_update
 
 LAYOUT = Layout(
     tuple(Layer(f"l{i}", (TensorSpec(f"w{i}", (129, 257)), TensorSpec(f"b{i}", (7,)))) for i in range(3))

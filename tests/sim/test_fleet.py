@@ -10,9 +10,9 @@ import pytest
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
-from layerfold.protocol.update import encode_update
 from layerfold.sim.fleet import Churn, Fleet, FleetSettings
 from layerfold.sim.phones.population import Population
+from tests.kit.bodies import encode_update
 
 EVERY_FATE = Churn(vanish=0.3, late=0.1, cut=0.15, lost_receipt=0.15, duplicate=0.15)
 

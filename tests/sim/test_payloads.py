@@ -19,7 +19,7 @@ def receipt(phone, layers=(3, 23), multiplier=1e6, shift=2):
     return Receipt(1, "acme", phone, phone, 12, Profile(2), counted)
 
 
-@pytest.mark.parametrize("wire", ["float32", "bfloat16", "int8", "int4"])
+@pytest.mark.parametrize("wire", ["float32", "bfloat16", "int4"])
 async def test_the_pools_short_cut_agrees_with_folding_every_body(tmp_path, wire):
     write_pool(tmp_path, LAYOUT, wire, seed=1)
     receipts = [receipt(f"p{i}", (i % 4, 23), 2.0**20 * (1 + i % 2), i % 3) for i in range(30)]

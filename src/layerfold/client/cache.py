@@ -55,14 +55,11 @@ class Cache:
                 path.unlink(missing_ok=True)
 
     def make_room(self, wanted: Collection[str]) -> None:
-        """Delete every other version's files, and the drafts that releases up to 0.3.0 left when killed."""
+        """Delete every other version's files."""
         with _if_the_disk_allows():
             for _, path in self._files("v*"):
                 if path.name not in wanted:
                     path.unlink(missing_ok=True)
-            for _, draft in self._files("tmp????????/v*"):
-                draft.unlink(missing_ok=True)
-                draft.parent.rmdir()
 
     def _files(self, pattern: str) -> list[tuple[int, Path]]:
         found = ((names.parse(path.name), path) for path in self._directory.glob(pattern))

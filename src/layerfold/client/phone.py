@@ -395,21 +395,11 @@ class Client:
         self._anchor.require_key()
         if not isinstance(body, Body):
             body = await asyncio.to_thread(Body, [Piece(memoryview(body))])
-        ticket, given_digest = _ticket(invitation), body.digest
         if _is_private(invitation):
             await asyncio.to_thread(body.make_private)
-        try:
-            return await upload.upload(
-                self._servers, self._anchor, ticket, body, lambda: self._new_ticket(invitation)
-            )
-        except Refusal as refusal:
-            # A release up to 0.3.0 may have sent the body as it was given.
-            may_be_ours = refusal.reason is Reason.CONFLICT and body.digest != given_digest
-            if may_be_ours and (
-                receipt := await upload.find(self._servers, self._anchor, ticket, given_digest)
-            ):
-                return receipt
-            raise
+        return await upload.upload(
+            self._servers, self._anchor, _ticket(invitation), body, lambda: self._new_ticket(invitation)
+        )
 
     async def _new_ticket(self, old: Invitation | str) -> str | None:
         """One under which the same bytes can count."""

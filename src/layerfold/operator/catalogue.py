@@ -19,15 +19,6 @@ def current_round(snapshot: Snapshot) -> records.Round:
     return records.decode_round(snapshot.entries[records.ROUND].value)
 
 
-def require_current_format(snapshot: Snapshot) -> None:
-    """Before the config is written: an older release's aggregators would exit on this one's."""
-    if current_round(snapshot).format < records.LEDGER_FORMAT:
-        raise LayerfoldError(
-            "the cluster has not been upgraded to this release, so nothing changed: start one of its "
-            "aggregators first, or use the older release's command"
-        )
-
-
 def shipping(snapshot: Snapshot) -> Shipping:
     return snapshot.decoded(records.RELEASE, Shipping) or Shipping()
 
@@ -53,7 +44,6 @@ async def find_version(ledger: Ledger, version: int | None, released: bool = Fal
 async def set_operators(ledger: Ledger, operators: dict[str, str]) -> None:
     for _ in range(_ATTEMPTS):
         snapshot = await ledger.read(records.ROUND, records.CONFIG, records.SECRETS)
-        require_current_format(snapshot)
         config = snapshot.required(records.CONFIG, records.Config)
         if config.operators == operators:
             return

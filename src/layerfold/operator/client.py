@@ -151,13 +151,7 @@ class OperatorClient:
 
     async def comparisons(self, version: int) -> list[ComparisonResult]:
         """Those of its weights, on either side and under any number. The newest first."""
-        try:
-            return await self._get(f"/v1/admin/comparisons/{version}", list[ComparisonResult])
-        except Refusal as refusal:
-            if refusal.reason is not Reason.NOT_FOUND:
-                raise
-        last = (await self.status(history=0)).comparison  # During an upgrade, from an aggregator of 0.3.0.
-        return [last] if last else []
+        return await self._get(f"/v1/admin/comparisons/{version}", list[ComparisonResult])
 
     async def current_release(self) -> Release:
         return await self._get("/v1/release", Release)
@@ -208,12 +202,7 @@ class OperatorClient:
         raise Unavailable("other commands keep getting in first, so this one changed nothing")
 
     async def _new_command(self, is_score: bool) -> dict[str, str]:
-        try:
-            marks = await self._get("/v1/admin/marks", commands.Marks)
-        except Refusal as refusal:
-            if refusal.reason is not Reason.NOT_FOUND:
-                raise
-            marks = commands.Marks(0, 0)  # During an upgrade, from an aggregator of 0.3.0. It reads no mark.
+        marks = await self._get("/v1/admin/marks", commands.Marks)
         mark = marks.scores if is_score else marks.changes
         return {commands.HEADER: str(commands.Command(secrets.token_hex(8), mark))}
 

@@ -152,7 +152,6 @@ def _clear(notes: Path) -> None:
 
 
 def _records(seen: Snapshot) -> tuple[records.Config, records.Secrets]:
-    catalogue.require_current_format(seen)
     return seen.required(records.CONFIG, records.Config), seen.required(records.SECRETS, records.Secrets)
 
 

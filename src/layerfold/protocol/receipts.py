@@ -87,7 +87,7 @@ def check(proof: Proof, held: Sequence[Receipt], keyring: Keyring) -> Findings:
     not_signed = []
     for receipt in own:
         text = statement(receipt)
-        # Release 0.1.0's client drops the signature. The record is signed, so it vouches for such a receipt.
+        # The record is signed, so it vouches for a receipt that was saved without its signature.
         is_vouched = text in recorded and (proof.key_may_be_lost or not receipt.signature)
         if is_vouched or (receipt.signature and is_signed(key, receipt.signature, text.encode())):
             signed[text] = receipt.phone

@@ -5,8 +5,7 @@ from typing import Annotated, Literal, cast, get_args
 from msgspec import Meta, Struct
 from msgspec.structs import force_setattr
 
-NamedWire = Literal["float32", "bfloat16", "int8", "int4"]
-Wire = Literal[NamedWire, "factored"]
+Wire = Literal["float32", "bfloat16", "int4", "factored"]
 """`factored` is `int4` with a factor for each column."""
 TrainingPrecision = Literal["float32", "bfloat16", "int6"]
 Precision = Literal[TrainingPrecision, "average"]
@@ -26,15 +25,13 @@ class Recipe(Struct, frozen=True, kw_only=True):
     wire: str = "float32"
     """The type of uploads."""
     factors: bool = False
-    """Whether `int4` should have a factor for each column. As a `wire` that they did not know, this would
-    make older phones send float32."""
+    """Whether `int4` should have a factor for each column."""
     precision: str = "float32"
     """Which of a layer's files to train from."""
     recompute: bool = True
     """Whether a phone should run blocks again on its way back, if it then reaches deeper ones."""
     importance: bool = True
-    """Invitations say false, and ask with their `usual_norms`. Phones up to release 0.3.0 take true to mean
-    their bare norms, with which training drifts (`journal/importance-by-default.md`)."""
+    """Whether a phone should also prefer the layers on which its own gradient is unusually large."""
 
     # A later server may name a type that this release lacks. Every server has float32.
     @property
@@ -51,11 +48,9 @@ class Recipe(Struct, frozen=True, kw_only=True):
 class RecipeSettings(Recipe, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """As an operator writes it."""
 
-    wire: NamedWire = "int4"
+    wire: Literal["float32", "bfloat16", "int8", "int4"] = "int4"
     factors: bool = True
     precision: TrainingPrecision = "int6"
-    importance: bool = True
-    """Whether a phone should also prefer the layers on which its own gradient is unusually large."""
 
     def __post_init__(self) -> None:
         """Earlier releases stored and offered `int8`, which has twice the bytes of `int4` and more error."""

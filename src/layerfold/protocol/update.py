@@ -8,7 +8,6 @@ import ml_dtypes
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
-from xxhash import xxh3_64_intdigest
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import codes, scores, tensors
@@ -56,12 +55,6 @@ def encode_update(
         values = np.ascontiguousarray(deltas[index], np.float32)
         if values.shape != (size := layout.layers[index].size,):
             raise LayerfoldError(f"layer {index} needs {size} values in a flat array, got {values.shape}")
-        if wire == "int8":
-            scale = np.abs(values).max() / np.float32(127)
-            if not np.isfinite(scale):
-                raise _not_finite(index)
-            metadata[f"scale.{index}"] = f"{scale:.17e}"  # of one length, which then tells nothing
-            values = _round_at_random(values / (scale or 1)).clip(-127, 127).astype(np.int8)
         for name, tensor in split(layout.layers[index], values).items():
             if pack and codes.is_worth_packing(tensor.shape):
                 if (groups := pack(tensor)) is None:
@@ -97,16 +90,6 @@ def private_header(text: bytes) -> bytes | None:
 
 def _not_finite(index: int) -> LayerfoldError:
     return LayerfoldError(f"layer {index} has a value that is NaN, infinite or nearly so")
-
-
-def _round_at_random(values: Floats) -> Floats:
-    """Right on average. To the nearest, every phone would lose the same small values, and so would the mean.
-
-    The values seed the draws, so the same deltas give the same bytes and other phones draw differently.
-    """
-    rounded = np.random.default_rng(xxh3_64_intdigest(values.data)).random(len(values), np.float32)
-    rounded += values
-    return np.floor(rounded, out=rounded)
 
 
 class UpdateFormat:

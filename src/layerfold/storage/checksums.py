@@ -1,7 +1,7 @@
 """The checksum at the end of every value in the ledger, since neither etcd's database nor SQLite has one.
 
 It is the CRC-32 of the key and the value, in binary, with a tab for 0 and a line feed for 1. To JSON that is
-white space, so the servers of an older release can read such records while a cluster is being upgraded.
+white space, so `etcdctl get` still prints JSON.
 """
 
 import zlib

@@ -18,7 +18,7 @@ SUM_KEYS = (
 
 
 class _Named(msgspec.Struct):
-    """A share, or a part as format 2 listed them. Nodes are upgraded first, so they meet both."""
+    """A share, or a part as format 2 listed them. Nodes start before the ledger is upgraded."""
 
     name: str = ""
     parts: list[records.Part] = []

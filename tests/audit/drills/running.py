@@ -18,7 +18,7 @@ from tests.audit.drills.manners import Manners
 from tests.audit.drills.new_keys import NewKeys
 from tests.audit.drills.rescue import Rescue
 from tests.audit.drills.steering import Steering
-from tests.audit.drills.upgrades import BusyUpgrade, Upgrade
+from tests.audit.drills.upgrades import Upgrade
 from tests.audit.faults import Stall
 from tests.audit.record import Recorder, load
 from tests.audit.variants import MEDIUM, VARIANTS
@@ -41,7 +41,6 @@ DRILLS = {
     "keeping": (Keeping, replace(QUICK, blocks=MEDIUM, sizes=((3, 0, 2), (5, 3, 2)))),
     "rescue": (Rescue, replace(VARIANTS["lean"], blocks=MEDIUM, sizes=((3, 0, 2), (5, 3, 2)))),
     "upgrade": (Upgrade, VARIANTS["lean"]),
-    "busy-upgrade": (BusyUpgrade, replace(VARIANTS["lean"], blocks=MEDIUM)),
 }
 
 

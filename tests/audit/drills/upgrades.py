@@ -2,12 +2,9 @@
 
 import asyncio
 import contextlib
-import itertools
 
-from tests.audit.checker import check_order, check_updates, update_of
 from tests.audit.drills.drill import Drill, one
 from tests.audit.drills.readings import check_sums, counted_in, read
-from tests.audit.faults import STALL_S
 from tests.audit.old_phones import OldPhones, check_old_phones, version_of
 from tests.audit.operating import BUDGET
 from tests.audit.private import record_noise
@@ -83,33 +80,22 @@ class Upgrade(Drill):
         for _ in range(count):
             await self.send(1)
 
-    async def fill_the_open_round(self):
-        await self.commits(3)
-
     async def upgrade(self):
-        """The changelog's steps, with a receipt between each two."""
+        """The changelog's steps. An odd seed crashes the old aggregators."""
         cluster, faults = self.cluster, self.faults
-        cluster.release = None
-        await cluster.certs()
-        for node in cluster.storage:
-            await faults.terminate(node)
-            node.release = None
-            node.start()
-            await faults.ready([node])
-            await self.commits(1)
-        await self.fill_the_open_round()
+        await self.commits(3 + len(cluster.storage))
         logs = {path.name for node in cluster.storage for path in node.disk.glob("blobs/sums/log*")}
         self.record.add("old_logs", count=len(logs))
-        first, *others = cluster.aggregators
-        await (faults.kill(cluster.aggregators) if self.is_odd else faults.terminate(first))
-        for node in cluster.aggregators:
+        if self.is_odd:
+            await faults.kill(cluster.aggregators)
+        nodes = [*cluster.aggregators, *cluster.storage]
+        await asyncio.gather(*(faults.terminate(node) for node in nodes if node.running))
+        cluster.release = None
+        await cluster.certs()
+        for node in nodes:
             node.release = None
-        first.start()
-        async with asyncio.timeout(STALL_S):
-            while any(node.running for node in others):
-                await asyncio.sleep(0.2)
-        faults.start(others)
-        await faults.ready(cluster.aggregators)
+        faults.start(nodes)
+        await faults.ready(nodes)
         if self.is_first:
             await self.must("keys", "endorse", "root.pem")
 
@@ -164,79 +150,6 @@ class Upgrade(Drill):
 
         yield from (("whole", forget_a_receipt_of_the_open_round), ("whole", restore_other_weights))
         yield from (("totals", drop_the_old_logs), ("exactly_once", leave_a_receipt_out))
-
-
-class BusyUpgrade(Upgrade):
-    """The same steps while phones of every habit, and the old release's own, never stop."""
-
-    async def run(self):
-        await self.init_old({"goal": 2000, "deadline_s": 15, "phone_s": 6})
-        phones, faults = self.phones, self.faults
-        phones.names, phones.packs = 400, not self.is_first
-        async with asyncio.TaskGroup() as group:
-            jobs = [*(phones.play() for _ in range(30)), *map(phones.watch, phones.urls), self.ask_again()]
-            jobs.append(OldPhones(phones, self.cluster.ca, self.release, 100).play())
-            tasks = [group.create_task(job) for job in jobs]
-            await faults.progress(1)
-            await self.upgrade()
-            phones.packs = True
-            await faults.strike(faults.minority(), "empty")
-            await faults.progress()
-            for task in tasks:
-                task.cancel()
-        await self.must("pause")
-        self.record.add("reading")
-        self.record.add("last_version", version=await self.read_with_noise())
-
-    async def ask_again(self):
-        while True:
-            await asyncio.sleep(0.05)
-            if self.phones.uploads:
-                await self.phones.update(self.phones.pick(self.phones.uploads))
-
-    async def commits(self, count):
-        for _ in range(count):
-            await self.faults.at_a_receipt()
-
-    async def fill_the_open_round(self):
-        await self.faults.progress(1)
-        await asyncio.sleep(4)
-        await self.commits(3)
-
-    @staticmethod
-    def check(history, data, report):
-        if not report.require(history.last, "progress", "the drill did not end"):
-            return
-        listed = {update_of(receipt): receipt for receipt in itertools.chain(*history.counted.values())}
-        upgraded_at = history.time_of("old_logs")
-        by_the_old = {update_of(e) for e in history.answered("update") if e["end"] < upgraded_at}
-        for event in history.answered("update"):
-            if "reply" in event and keeps(event["reply"], receipt := listed.get(update_of(event))):
-                event["reply"] = receipt
-        check_order(history, report)
-        check_updates(history, report)
-        check_sums(history.ops["read"][0], history, data, report)
-        check_old_phones(history, report)
-        closed_by_the_old = history.version_before(upgraded_at)
-        report.seen["old receipts in the open round"] = sum(key[0] > closed_by_the_old for key in by_the_old)
-        report.seen["logs of the old release"] = history.ops["old_logs"][0]["count"]
-
-    @staticmethod
-    def corruptions():
-        def old_receipt(events):
-            before = events[: events.index(one(events, "old_logs"))]
-            return one(before[::-1], "update", status=200, method="PUT")
-
-        def forget_an_old_receipt(events, data):
-            event = old_receipt(events)
-            for listing in events:
-                if listing["op"] == "receipts" and listing["status"] == 200:
-                    listing["reply"] = [r for r in listing["reply"] if r["phone"] != event["phone"]]
-
-        def change_an_old_receipt(events, data):
-            old_receipt(events)["reply"]["examples"] += 1
-
-        yield from (("exactly_once", forget_an_old_receipt), ("same_receipt", change_an_old_receipt))
 
 
 def keeps(old, new):

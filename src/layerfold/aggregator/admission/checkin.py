@@ -9,8 +9,6 @@ import functools
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from layerfold.aggregator import metrics
 from layerfold.aggregator.admission import lots
 from layerfold.aggregator.admission.gate import Admission
@@ -193,7 +191,7 @@ class Desk:
             max_layers=len(layers) or book.settings.max_layers,
             files_url=cdn_url or OWN_FILES,
             files_suffix=suffix,
-            recipe=replace(book.settings.recipe, importance=False),
+            recipe=book.settings.recipe,
             next_check_in_s=round(wait_s, 3),
             private_layers=layers,
             budget=Bound(private.budget.epsilon, private.budget.delta) if private else None,

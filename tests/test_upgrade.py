@@ -1,4 +1,4 @@
-"""A cluster that an earlier release runs is upgraded node by node, while that release's phones train."""
+"""A cluster that the last release runs is upgraded in mid-round, and that release's phones carry on."""
 
 import asyncio
 import json
@@ -7,23 +7,20 @@ import subprocess
 import sys
 from collections import defaultdict
 from contextlib import AsyncExitStack
-from pathlib import Path
 
 import msgspec
 import numpy as np
 import pytest
 from blake3 import blake3
 
-from layerfold.errors import LayerfoldError
 from layerfold.local import Node
 from layerfold.operator import settings
 from layerfold.protocol.messages import Receipt
 from layerfold.storage.node.etcd.child import find_etcd
 from layerfold.support.tls import client_context
 from tests.aggregator import twin
+from tests.kit import releases
 
-RELEASES = {"0.1.0": "467a776", "0.2.0": "1ad06cc", "0.3.0": "b52f5b1"}
-ROOT = Path(__file__).parents[1]
 LAY_OUT = """
 import asyncio, sys
 import numpy as np
@@ -70,21 +67,11 @@ asyncio.run(main())
 """
 
 
-@pytest.fixture(params=RELEASES)
-def old_env(request, tmp_path):
-    archive = subprocess.run(["git", "archive", RELEASES[request.param]], cwd=ROOT, capture_output=True)
-    if archive.returncode or not find_etcd():
-        pytest.skip("needs etcd and the repository's history")
-    (source := tmp_path / "release").mkdir()
-    subprocess.run(["tar", "-x"], input=archive.stdout, cwd=source, check=True)
-    build = [sys.executable, "-c", "import setuptools; setuptools.setup()", "build_ext", "--inplace"]
-    subprocess.run(build, cwd=source, check=True, capture_output=True)
-    env = {**os.environ, "PYTHONPATH": str(source / "src")}
-    found = subprocess.check_output(
-        [sys.executable, "-c", "import layerfold; print(layerfold.__file__)"], env=env
-    )
-    assert Path(found.decode()).is_relative_to(source)
-    return env
+@pytest.fixture
+def old_env(tmp_path):
+    if not find_etcd():
+        pytest.skip("needs etcd")
+    return releases.environment_of(releases.LAST, tmp_path / "release")
 
 
 async def python(env, *arguments):
@@ -94,7 +81,7 @@ async def python(env, *arguments):
     return done.stdout
 
 
-async def test_a_rolling_upgrade_keeps_the_open_round_and_the_old_phones(old_env, tmp_path):
+async def test_an_upgrade_keeps_the_open_round_and_the_old_phones(old_env, tmp_path):
     folder, new_env = tmp_path / "cluster", {**os.environ, "HOME": str(tmp_path)}
     await python(old_env, "-c", LAY_OUT, folder)
     operator = settings.load(config := folder / "operator.toml")
@@ -120,11 +107,6 @@ async def test_a_rolling_upgrade_keeps_the_open_round_and_the_old_phones(old_env
                 assert (stated["weight"], stated["phones"], stated["applied"]) == (weight, count, True)
         return [receipt["round"] for receipt, _, _ in results]
 
-    async def restart(node, env):
-        await node.stop()
-        node.env = env
-        await node.start()
-
     storage, (first, second) = nodes("storage", operator.storage), nodes("aggregator", operator.aggregators)
     async with AsyncExitStack() as running:
         for node in (*storage, first, second):
@@ -132,27 +114,16 @@ async def test_a_rolling_upgrade_keeps_the_open_round_and_the_old_phones(old_env
             await node.start(wait=False)
         await asyncio.gather(first.ready(), second.ready())
         assert await train(*"abcdef") == [1] * 6
-        assert await train("a") == [2]
-
-        await restart(first, new_env)
-        with pytest.raises(LayerfoldError, match="upgrade the storage nodes first"):
-            await first.ready(8)
-        await first.stop()
-        for node, phone in zip(storage, "bcd", strict=True):
-            await restart(node, new_env)
-            await node.ready()
+        for phone in "abc":
             assert await train(phone) == [2]
 
-        # The operator's machine goes before the aggregators, and commands both kinds.
-        await python(new_env, "-m", "layerfold", "resume", "--config", config)
-        await first.start()
-        await first.ready()
-        assert await train("e") == [2]
-        await restart(second, new_env)
-        await second.ready()
-        with pytest.raises(AssertionError, match="Upgrade layerfold on this"):
-            await python(old_env, "-m", "layerfold", "pause", "--config", config)
-        assert await train("f") == [2]
+        await first.kill()
+        await asyncio.gather(*(node.stop() for node in (second, *storage)))
+        for node in (*storage, first, second):
+            node.env = new_env
+            await node.start(wait=False)
+        await asyncio.gather(first.ready(), second.ready())
+        assert await train(*"def") == [2] * 3
         assert await train(*"abcdef") == [3] * 6
 
         status = json.loads(await python(new_env, "-m", "layerfold", "status", "--json", "--config", config))
