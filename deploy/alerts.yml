@@ -42,11 +42,11 @@ groups:
         annotations:
           summary: The loss on the phones of {{ $labels.maker }} has stayed {{ $value | printf "%.3f" }} above its best.
       - alert: LayerfoldEvaluatedLossRising
-        expr: max by (maker) (layerfold_cluster_evaluated_loss - min_over_time(layerfold_cluster_evaluated_loss[1d])) > 0.05
+        expr: max by (maker) (layerfold_cluster_evaluated_loss_rise) > 0
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: The held-out loss of {{ $labels.maker }} is above its best of the day. Other text does that too.
+          summary: The held-out loss of {{ $labels.maker }} has stayed {{ $value | printf "%.3f" }} above its best.
       - alert: LayerfoldMakerSilent
         expr: max by (maker) (layerfold_cluster_maker_phones) == 0 unless on () max(layerfold_cluster_paused) == 1
         for: 30m

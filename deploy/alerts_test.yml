@@ -26,6 +26,15 @@ tests:
     promql_expr_test:
       - {expr: ALERTS, eval_time: 1h}
 
+  - name: a loss that a revert or other text has raised is no alarm
+    interval: 1m
+    input_series:
+      - {series: 'up{job="layerfold"}', values: 1x120}
+      - {series: 'layerfold_cluster_evaluated_loss{maker="acme"}', values: 3x10 4-0.001x110}
+      - {series: 'layerfold_cluster_evaluated_loss_rise{maker="acme"}', values: 0x120}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 2h}
+
   - name: one aggregator that is cut off does not page for a sound node
     interval: 1m
     input_series:
@@ -47,7 +56,7 @@ tests:
       - {series: layerfold_cluster_round_late_seconds, values: 0+60x1700}
       - {series: layerfold_cluster_warnings, values: 1x1700}
       - {series: 'layerfold_cluster_loss_rise{maker="acme"}', values: 0.1x1700}
-      - {series: 'layerfold_cluster_evaluated_loss{maker="acme"}', values: 3+0.001x1700}
+      - {series: 'layerfold_cluster_evaluated_loss_rise{maker="acme"}', values: 0.02x1700}
       - {series: 'layerfold_cluster_maker_phones{maker="acme"}', values: 0x1700}
       - {series: layerfold_cluster_epsilon_spent, values: 7.9x1700}
       - {series: layerfold_cluster_epsilon_budget, values: 8x1700}

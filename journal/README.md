@@ -80,6 +80,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Letting each layer find its rate](feedback-rates.md)
 - [Limiting what one maker's faults can do](one-vote-a-maker.md)
 - [Scoring versions on the phones](scores-on-phones.md)
+- [One watch on the loss](one-watch-on-the-loss.md)
 - [Learning for thousands of rounds](long-runs.md)
 - [One maker could steer the rate](steering-by-one-maker.md)
 - [Pushes that cannot be told from text](pushes-that-cannot-be-told.md)

@@ -35,7 +35,7 @@ to the 2,000 tokens used. This changed two things. Comparisons fetch bfloat16, a
 
 ## The alarm
 
-`experiments/score_alarms.py` draws curves with a sampling deviation of 0.02. A week is 1,000 rounds of one maker.
+[A later entry](one-watch-on-the-loss.md) has today's rule. The first form of `experiments/score_alarms.py` drew curves with a sampling deviation of 0.02. A week is 1,000 rounds of one maker.
 
 | Rule | Flat weeks with an alarm, of 200 | The same, with a grid error of 0.05 | Rounds to see +0.2 nats | Rounds to see +0.002 a round |
 |---|---|---|---|---|

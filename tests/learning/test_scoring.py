@@ -1,9 +1,9 @@
-"""Error bars, verdicts and alerts, on drawn scores whose truth is known."""
+"""Error bars and verdicts, on drawn scores whose truth is known."""
 
 import numpy as np
 import pytest
 
-from layerfold.learning import scoring, trends
+from layerfold.learning import scoring
 from layerfold.privacy import noised_scores as private_scores
 from layerfold.protocol import scores
 from layerfold.protocol.messages import VersionRef
@@ -72,28 +72,6 @@ def test_one_maker_cannot_decide_for_the_others():
     assert scoring.verdict(liar, members=9) == "unclear" and scoring.verdict(liar, members=1) == "better"
     assert scoring.verdict(liar | {"a": with_loss(0)}, 9) == "unclear"
     assert scoring.verdict(liar | {"a": with_loss(0.1), "b": with_loss(0.1)}, 9) == "worse"
-
-
-def alarms(losses, margin):
-    known, raised = {}, []
-    for version, loss in enumerate(losses):
-        known = trends.advance(known, version, {"m": with_loss(loss, margin)})
-        raised += [version] if trends.rises(known) else []
-    return raised
-
-
-def test_only_a_sustained_rise_is_an_alarm():
-    assert not alarms(np.random.default_rng(0).normal(4, 0.05, 3000), 0.1)
-    assert not alarms(np.random.default_rng(0).normal(4, 0.05, 1000), 0.03)
-    assert not alarms([4, 4, 4, 9, 9, 4, 9, 4], 0.1)
-    assert alarms([4, 4, 4, 5, 5, 5, 5, 4], 0.1) == [5, 6]
-    assert alarms(4 + 0.001 * np.arange(300), 0.05)[0] < 150
-
-
-@pytest.mark.parametrize("rise_at", [990, 1003, 1060])
-def test_a_rise_is_an_alarm_when_the_best_level_has_just_been_forgotten(rise_at):
-    raised = alarms([2.99] * 4 + [3] * (rise_at - 4) + [4] * 1100, 0.001)
-    assert raised == list(range(rise_at + 2, raised[-1] + 1)) and 950 <= raised[-1] - rise_at <= 1003
 
 
 def test_a_liar_moves_the_median_only_within_the_others_range():

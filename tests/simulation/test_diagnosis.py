@@ -3,7 +3,7 @@
 import pytest
 
 from layerfold.aggregator.reports import diagnosis
-from layerfold.protocol.operator import Evaluation, Score, VersionSummary
+from layerfold.protocol.operator import VersionSummary
 from tests.simulation.world import counted, simulated, why_late
 
 
@@ -33,8 +33,7 @@ async def test_a_full_maker_and_missing_keys_are_named(world):
     assert "No maker has a key" in await why_late(server)
 
 
-def summary(by_layer=(5, 5), loss=None, makers_loss=None, text="", **more):
-    evaluation = loss and Evaluation(0, Score(loss, 0, 0), {"acme": Score(makers_loss or loss, 0, 0)}, text)
+def summary(by_layer=(5, 5), **more):
     return VersionSummary(
         version=0,
         published_at=0,
@@ -42,7 +41,7 @@ def summary(by_layer=(5, 5), loss=None, makers_loss=None, text="", **more):
         phones=5,
         quorum=2,
         by_layer=list(by_layer),
-        evaluation=evaluation,
+        evaluation=None,
         **more,
     )
 
@@ -55,12 +54,6 @@ def summary(by_layer=(5, 5), loss=None, makers_loss=None, text="", **more):
         ([summary((1, 5)), summary((2, 5)), summary((0, 5))], None),
         ([summary(), summary((1, 5)), summary((0, 1)), summary((1, 5))], "3 rounds running: bottom."),
         ([summary((0, 5), first_layer=1)] * 3, None),
-        ([summary(loss=3.0)] * 4 + [summary(loss=4.0, reverted_to=0), summary(loss=3.9)], None),
-        ([summary(loss=3.0)], None),
-        ([summary(loss=3.0)] * 4 + [summary(loss=4.0, text="harder")] * 4, None),
-        ([summary(loss=loss) for loss in (3.0, 2.9, 2.8, 2.7, 2.73, 2.69)], None),
-        ([summary(loss=loss) for loss in (3.0, 2.7, 2.7, 2.7, 2.73, 2.76)], "rising for all makers (+0.030)"),
-        ([summary(loss=3 - n / 10, makers_loss=3 + n / 10) for n in range(5)], "rising for acme (+0.200)."),
     ],
 )
 def test_warnings_about_learning(history, expected):

@@ -7,18 +7,22 @@ from unittest import mock
 import pytest
 from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
+from prometheus_client import generate_latest
 
 from layerfold.aggregator.http import maker_routes
 from layerfold.aggregator.http.answers import AGGREGATOR
 from layerfold.aggregator.http.counts import with_counts
 from layerfold.aggregator.http.watch_routes import WatchRoutes
+from layerfold.aggregator.reports import evaluations
+from layerfold.aggregator.reports.cluster_metrics import ClusterMetrics
 from layerfold.aggregator.reports.status import Reporter
 from layerfold.errors import Unavailable
 from layerfold.operator import survey
 from layerfold.protocol import records, tokens
-from layerfold.protocol.operator import NodeHealth
+from layerfold.protocol.operator import Evaluation, NodeHealth, Score
 from layerfold.protocol.privacy import UNCHOSEN, BudgetSettings
 from layerfold.protocol.settings import Retention
+from layerfold.storage import transactions
 from layerfold.storage.client import peers
 from layerfold.support.clock import now_s
 from tests.simulation.test_scores import scored
@@ -206,7 +210,85 @@ async def test_a_revert_is_not_advised_again_until_phones_have_scored_what_it_pu
     await world.published(5)
     for status in (await status_of(server), await play(world, server, acme=None)):
         assert not status.rises and "revert" not in " ".join(status.warnings)
-    assert (await play(world, server, acme=9)).rises
+    for loss in (4, 9, 9):
+        assert not (await play(world, server, acme=loss)).rises
+    assert "`layerfold revert 6`" in " ".join((await play(world, server, acme=9)).warnings)
+
+
+async def revert_to(world, version):
+    number = world.history.round.number
+    world.configure(
+        ended_round=number, revert=records.Revert("id", number, world.ledger.versions()[version].ref)
+    )
+    await world.published(number)
+
+
+async def evaluate(server, version, loss, text="", overall=None):
+    new = Evaluation(version, Score(overall or loss, 0, 0), {"acme": Score(loss, 0, 0)}, text)
+    tracker = server.core.tracker
+    watch = await evaluations.watch_after(tracker.ledger, (await tracker.fresh()).view, new)
+    await tracker.ledger.write(transactions.score({}, new, watch))
+    return [each for each in (await status_of(server)).warnings if "loss" in each]
+
+
+@simulated
+async def test_no_loss_that_falls_after_a_revert_is_warned_of(world):
+    [server] = await world.start(1, quorum=2)
+
+    async def warnings_at(loss):
+        await play(world, server, acme=loss)
+        return await evaluate(server, world.history.round.number - 2, loss)
+
+    for loss in (4.0, 3.95, 3.9, 3.85, 3.8, 3.75, 3.7, 4.5, 4.5):
+        assert not await warnings_at(loss)
+    assert len(await warnings_at(4.5)) == 2
+    await revert_to(world, 2)
+    for loss in (3.9, 3.899, 3.898, 3.897, 3.896):
+        assert not await warnings_at(loss)
+
+
+@pytest.mark.parametrize(("first", "advised"), [(5.0, None), (3.1, "revert 0")])
+@simulated
+async def test_only_a_version_that_was_better_is_advised_once_the_best_is_deleted(world, first, advised):
+    [server] = await world.start(1, quorum=2)
+    world.configure(retention=Retention(versions=2), kept_through=0)
+    for loss in (first, *[3.0] * 7, 4.0, 4.0, 4.0):
+        await play(world, server, acme=loss)
+    await world.until(lambda: not world.ledger.versions()[9].has_weights)
+    [warning] = [each for each in (await status_of(server)).warnings if "loss" in each]
+    assert advised in warning if advised else "revert" not in warning
+
+
+@simulated
+async def test_a_slow_rise_shows_though_retention_has_deleted_its_start(world):
+    [server] = await world.start(1, quorum=2)
+    world.configure(retention=Retention(versions=2, receipt_days=0))
+    for version in range(1, 32):
+        await play(world, server, acme=None)
+        found = await evaluate(server, version, 3 + version / 2000, overall=3 - version / 100)
+    await world.until(lambda: 20 not in world.ledger.versions())
+    assert found == ["Held-out loss is rising for acme (+0.015 since version 1)."]
+    status = await status_of(server)
+    text = generate_latest(ClusterMetrics(status, status.storage)).decode()
+    assert 'evaluated_loss_rise{maker="acme"} 0.01' in text and 'last_layer_phones{layer="l2"} 2.0' in text
+    assert 'evaluated_top3{maker="acme"} 0.0' in text and '_layer_phones{layer="l2"} 0.0' in text
+
+
+@simulated
+async def test_the_watch_takes_scores_in_any_order_and_follows_the_newest_text(world):
+    [server] = await world.start(1, quorum=2)
+    for _ in range(9):
+        await play(world, server, acme=None)
+    for version in world.rng.sample(range(9), 9):
+        found = await evaluate(server, version, 3 + version / 100)
+    assert found == [
+        "Held-out loss is rising for all makers (+0.080 since version 0), acme (+0.080 since version 0)."
+    ]
+    assert await evaluate(server, 4, 1.0, "other") == found
+    assert not await evaluate(server, 9, 9.0, "other", overall=1e308)
+    assert await evaluate(server, 9, 3.08) == found
+    world.configure(release_floor=9)  # As a restore or a rescue does.
+    assert not await evaluate(server, 8, 3.08) and not await evaluate(server, 9, 3.08)
 
 
 @simulated

@@ -6,7 +6,7 @@ from msgspec import Meta, Struct
 
 from layerfold.protocol.messages import Release
 from layerfold.protocol.privacy import Spending
-from layerfold.protocol.scores import ComparisonResult, Rise, VersionScores
+from layerfold.protocol.scores import ComparisonResult, Rise, Trend, VersionScores
 from layerfold.protocol.scores import Score as Score
 from layerfold.protocol.settings import Retention, RoundSettings
 from layerfold.protocol.shipping import Shipping
@@ -18,6 +18,14 @@ class Evaluation(Struct, frozen=True, forbid_unknown_fields=True):
     makers: dict[str, Score]
     text: Annotated[str, Meta(max_length=64)] = ""
     """Marks the text that was scored. Only scores with the same mark can be compared."""
+
+
+class EvaluationWatch(Struct, frozen=True):
+    """What the watch on the loss knows of one text, as of the newest version that was scored on it."""
+
+    text: str
+    version: int
+    trends: dict[str, Trend]
 
 
 Fault = Literal["down", "stranger", "empty", "disk", "ledger_full"]
@@ -156,6 +164,8 @@ class Status(Struct, frozen=True, kw_only=True):
     """
     baseline: Baseline | None = None
     rises: list[Rise] = []
+    evaluated_rises: list[Rise] = []
+    """The same of the evaluator's scores. Their mean is under the name "all makers"."""
     comparison: ComparisonResult | None = None
     privacy: Spending | None = None
     """As of the latest version. None if no round was ever private."""

@@ -61,6 +61,7 @@ EVALUATION = "evaluation/"  # operator.Evaluation
 ABSENT = "note/absent/"  # + an aggregator's name: operator.Absence
 STARTS = "note/starts/"  # + a storage node's name: the dates of its last few starts
 BACKUP = "note/backup"  # operator.LastBackup
+WATCH = "note/watch"  # operator.EvaluationWatch
 
 RESTORE = "restore"  # a mark that is present while a restore fills the ledger, which takes many transactions
 RESCUES = "rescues/"  # + a rescue's id: empty. It keeps a late node from marking that one again.

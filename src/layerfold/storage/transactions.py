@@ -49,7 +49,7 @@ from msgspec.structs import replace
 from layerfold.protocol import names, records
 from layerfold.protocol.commands import REMEMBERED, Done
 from layerfold.protocol.messages import Receipt
-from layerfold.protocol.operator import Absence, Evaluation, LastBackup
+from layerfold.protocol.operator import Absence, Evaluation, EvaluationWatch, LastBackup
 from layerfold.protocol.shipping import Shipping
 from layerfold.storage.interfaces import Snapshot, Span, Transaction, under
 
@@ -287,10 +287,10 @@ def release(seen: Seen, kept: Guards, shipping: Shipping) -> Transaction:
     )
 
 
-def score(listed: Guards, evaluation: Evaluation) -> Transaction:
-    return Transaction(
-        "operate", listed, {records.version_key(evaluation.version, records.EVALUATION): encode(evaluation)}
-    )
+def score(listed: Guards, evaluation: Evaluation, watch: EvaluationWatch | None) -> Transaction:
+    """Its `command` keeps any other score from coming between the read of the watch and this."""
+    puts = {records.version_key(evaluation.version, records.EVALUATION): encode(evaluation)}
+    return Transaction("operate", listed, puts | ({records.WATCH: encode(watch)} if watch else {}))
 
 
 def command(marked: Guards, key: str, done: Sequence[Done], change: Transaction | None) -> Transaction:

@@ -5,10 +5,13 @@ publishes has the older weights, and its record says that no layer was applied. 
 transaction, so a crash leaves either the request or its result.
 """
 
+import math
+
 from msgspec.structs import replace
 
 from layerfold.aggregator.state.view import View
 from layerfold.protocol.messages import Manifest, VersionRef
+from layerfold.protocol.records import Config
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage.interfaces import Blobs
 
@@ -16,6 +19,12 @@ from layerfold.storage.interfaces import Blobs
 def pending(view: View) -> VersionRef | None:
     revert = view.config.revert
     return revert.target if revert and revert.round == view.round.number else None
+
+
+def fresh_start(config: Config, up_to: float = math.inf) -> int:
+    """The last version that a revert, restore or rescue has published or is about to, or else 0."""
+    reverts = [config.revert.round, *(one.version for one in config.revert.last)] if config.revert else []
+    return max(version for version in (0, config.release_floor, *reverts) if version <= up_to)
 
 
 async def wanted(view: View, blobs: Blobs) -> Manifest | None:

@@ -10,6 +10,7 @@ from functools import partial
 
 import msgspec
 
+from layerfold.aggregator.closing import revert
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost, Missing
@@ -48,6 +49,9 @@ def summarise(view: View, book: Book, key: SealKey, before: RoundScores) -> Roun
     comparison, quorum, recipe = view.comparison, book.settings.quorum, book.settings.recipe
     basis = f"{recipe.precision} {recipe.window}"
     known = before.trends if before.basis == basis else {}
+    since = revert.fresh_start(view.config, book.base.version)
+    # The loss of weights that were given up may be so far off that its range would cut every score.
+    centres = {maker: trend for maker, trend in known.items() if trend.recent[-1].version >= since}
     makers: dict[str, Figures] = {}
     differences: dict[str, Figures] = {}
     for maker, reports in _reports(book, key).items():
@@ -58,7 +62,7 @@ def summarise(view: View, book: Book, key: SealKey, before: RoundScores) -> Roun
             is_again = view.config.loss and not choice.is_about_choice(view.config.loss)
             again = book.private.noise_id(book.receipts.values()) if is_again else ""
             noised = partial(book.private.noised_sums, key, label=maker + again)
-            within = private_scores.base_range(known.get(maker))
+            within = private_scores.base_range(centres.get(maker))
             found = private_scores.figures(reports, comparison, within, quorum, noised)
         else:
             paired = [scoring.difference_rows(reports, comparison)] if comparison else []
@@ -67,6 +71,7 @@ def summarise(view: View, book: Book, key: SealKey, before: RoundScores) -> Roun
             into.update({maker: figures} if figures else {})
     verdict = scoring.verdict(differences, len(view.config.makers))
     compared = ComparisonResult(comparison, verdict, differences) if comparison else None
-    after = trends.advance(known, book.base.version, makers)
+    losses = {maker: figures.loss for maker, figures in makers.items()}
+    after = trends.advance(known, book.base.version, losses, trends.PHONES, since)
     base = scoring.version_scores(book.base.version, makers)
     return RoundScores(base=base, compared=compared, trends=after, basis=basis) if after or compared else None

@@ -9,6 +9,7 @@ from layerfold.aggregator.closing import retention
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import json_answer, json_body, whole_number
 from layerfold.aggregator.http.changes import changes_in, make_change, patched
+from layerfold.aggregator.reports import evaluations
 from layerfold.aggregator.state.tracker import State
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.models.checkpoint import check_update_limits
@@ -143,7 +144,8 @@ class OperatorRoutes:
 
         async def make(state: State) -> tuple[Transaction, None]:
             listed = await self._aggregator.archive.listed(evaluation.version)
-            return transactions.score(listed, evaluation), None
+            watch = await evaluations.watch_after(self._aggregator.tracker.ledger, state.view, evaluation)
+            return transactions.score(listed, evaluation, watch), None
 
         await make_change(request, make, str(evaluation.version), is_score=True)
         return json_answer(evaluation)

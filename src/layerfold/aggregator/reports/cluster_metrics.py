@@ -6,6 +6,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from prometheus_client.metrics_core import GaugeMetricFamily, Metric
 
 from layerfold.protocol.operator import NodeHealth, Status
+from layerfold.protocol.scores import Rise, Score
 
 
 def _gauge(name: str, meaning: str, value: float) -> Metric:
@@ -62,10 +63,23 @@ def _learning(status: Status) -> Iterator[Metric]:
         yield _gauge("epsilon_budget", "Only while privacy is on.", budget.epsilon)
     phones = {maker: current.by_maker.get(maker, 0) for maker in status.makers}
     yield _by("maker", "maker_phones", "Counted in the open round.", phones)
-    scored = status.scores[-1].makers if status.scores else {}
-    yield _by("maker", "loss", "The newest, from the phones.", {m: f.loss.mean for m, f in scored.items()})
-    rises = dict.fromkeys(scored, 0.0) | {rise.maker: rise.loss - rise.best_loss for rise in status.rises}
-    yield _by("maker", "loss_rise", "Above its best, once that has lasted for some rounds. Else 0.", rises)
+    by_layer = dict(zip(status.layers, current.by_layer, strict=True))
+    yield _by("layer", "layer_phones", "Counted in the open round.", by_layer)
+    trained = [summary for summary in status.history if summary.by_layer][-1:]
+    by_layer = {name: n for last in trained for name, n in zip(status.layers, last.by_layer, strict=True)}
+    yield _by("layer", "last_layer_phones", "Counted in the last published round.", by_layer)
+    yield _gauge("quorum", "The phones that a layer needs in the open round.", current.settings.quorum)
+    figures = status.scores[-1].makers if status.scores else {}
+    scored = {maker: Score(f.loss.mean, f.top1.mean, f.top3.mean) for maker, f in figures.items()}
+    yield from _scores("", "the phones", scored, status.rises)
     evaluations = [summary.evaluation for summary in status.history if summary.evaluation]
-    losses = {maker: score.loss for last in evaluations[-1:] for maker, score in last.makers.items()}
-    yield _by("maker", "evaluated_loss", "The newest, from `layerfold evaluate`.", losses)
+    evaluated = evaluations[-1].makers if evaluations else {}
+    yield from _scores("evaluated_", "`layerfold evaluate`", evaluated, status.evaluated_rises)
+
+
+def _scores(prefix: str, source: str, scores: Mapping[str, Score], rises: Sequence[Rise]) -> Iterator[Metric]:
+    for name in Score.__struct_fields__:
+        values = {maker: getattr(score, name) for maker, score in scores.items()}
+        yield _by("maker", prefix + name, f"The newest, from {source}.", values)
+    above = dict.fromkeys(scores, 0.0) | {rise.maker: rise.loss - rise.best_loss for rise in rises}
+    yield _by("maker", f"{prefix}loss_rise", "Above its best, once that has lasted. Else 0.", above)

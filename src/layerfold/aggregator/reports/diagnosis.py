@@ -13,12 +13,10 @@ from layerfold.protocol.operator import AggregatorHealth, NodeHealth, VersionSum
 from layerfold.storage import outage
 
 STARVED_ROUNDS = 3
-LOSS_RISE_NATS = 0.01
-_SMOOTHING_VERSIONS = 3
 _LIVE_BEAT_S = 30.0
 
 
-def _listed(names: Sequence[str]) -> str:
+def listed(names: Sequence[str]) -> str:
     return ", ".join(names[:6]) + (f" and {len(names) - 6} more" if len(names) > 6 else "")
 
 
@@ -74,7 +72,7 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
     if view.round.phase == "closing":
         saving = sorted(view.members[member].name for member in unflushed(view))
         return (
-            f"The round is closing: aggregators are saving their last updates ({_listed(saving) or 'done'})."
+            f"The round is closing: aggregators are saving their last updates ({listed(saving) or 'done'})."
         )
     match hold(view, book, 0.0 if book.is_due(now_s) else None):
         case "paused" if view.config.loss:
@@ -94,7 +92,7 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
             return (
                 f"{why}: {book.counted} of {settings.goal} counted, {invited} invited, "
                 f"{settings.deadline_s - book.elapsed_s(now_s):.0f} s to the deadline."
-            ) + (f" At max_maker_share: {_listed(full)}." if full else "")
+            ) + (f" At max_maker_share: {listed(full)}." if full else "")
         case "any_quorum" if book.private and book.private.period and book.private.place:
             return (
                 f"No layer has its quorum of {settings.quorum} phones, so the round stays open. For privacy "
@@ -109,19 +107,11 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
             )
         case "quorum":
             short = [f"{layers[layer].name} ({book.by_layer[layer]})" for layer in book.shortfalls()]
-            return f"Waiting up to {settings.quorum_wait_s:g} s for layers below quorum: {_listed(short)}."
+            return f"Waiting up to {settings.quorum_wait_s:g} s for layers below quorum: {listed(short)}."
     return "The round is about to close."
 
 
-def _loss_rise(losses: Sequence[float]) -> float:
-    """How far the newest few losses are above the best run of as many."""
-    width = max(1, min(_SMOOTHING_VERSIONS, len(losses) - 1))
-    means = [sum(losses[start : start + width]) / width for start in range(len(losses) - width + 1)]
-    return means[-1] - min(means)
-
-
 def warnings(layers: Sequence[str], history: Sequence[VersionSummary]) -> list[str]:
-    found = []
     # A round with no phone was ended by an operator, or by the privacy budget.
     rounds = [summary for summary in history if summary.by_layer and summary.phones][-STARVED_ROUNDS:]
     starved = [
@@ -130,19 +120,5 @@ def warnings(layers: Sequence[str], history: Sequence[VersionSummary]) -> list[s
         if all(i >= past.first_layer and past.by_layer[i] < past.quorum for past in rounds)
     ]
     if starved and len(rounds) == STARVED_ROUNDS:
-        found.append(f"Starved, below quorum for {STARVED_ROUNDS} rounds running: {_listed(starved)}.")
-    losses: dict[str, list[float]] = {}
-    # A revert raises the loss on purpose.
-    reverts = [index for index, summary in enumerate(history) if summary.reverted_to is not None]
-    scored = [summary.evaluation for summary in history[max(reverts, default=0) :] if summary.evaluation]
-    for evaluation in (each for each in scored if each.text == scored[-1].text):
-        for name, score in [("all makers", evaluation.overall), *sorted(evaluation.makers.items())]:
-            losses.setdefault(name, []).append(score.loss)
-    rising = [
-        f"{name} (+{rise:.3f})"
-        for name, series in losses.items()
-        if (rise := _loss_rise(series)) > LOSS_RISE_NATS
-    ]
-    if rising:
-        found.append(f"Held-out loss is rising for {_listed(rising)}.")
-    return found
+        return [f"Starved, below quorum for {STARVED_ROUNDS} rounds running: {listed(starved)}."]
+    return []

@@ -1,15 +1,19 @@
 """Reads the phones' scores back, for operators and makers."""
 
 import asyncio
+import bisect
 import contextlib
 import copy
 import math
+import statistics
 from collections.abc import Iterable, Sequence
+from itertools import chain
 from typing import NamedTuple, Self
 
 import msgspec
 from msgspec.structs import replace
 
+from layerfold.aggregator.closing import revert
 from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.errors import Missing, Unavailable
 from layerfold.learning import scoring, trends
@@ -84,16 +88,37 @@ class ScoreReports:
                 [], ["The phones' last scores cannot be read, so a rise in their loss would not show."]
             )
         known = trends.reporting(last.trends, book.base.version)
-        # Scores from before a revert are of weights that have been given up.
-        since = view.config.revert.round if view.config.revert else 0
-        current = {maker: trend for maker, trend in known.items() if trend.recent[-1].version >= since}
-        rises = trends.rises(
-            {maker: trend for maker, trend in current.items() if maker in view.config.makers}
-        )
-        kept = await self._kept((book.number, view.revision_of(records.PRUNED))) if rises else []
+        admitted = {maker: trend for maker, trend in known.items() if maker in view.config.makers}
+        rises = trends.rises(admitted, trends.PHONES, revert.fresh_start(view.config))
         if scoring.is_majority(len(rises), len(known), len(view.config.makers)):
-            return Alerts(rises, [_shared_rise(rises, len(known), kept)])
-        return Alerts(rises, [_own_rise(rise, kept) for rise in rises])
+            best = sorted(rise.best_version for rise in rises)[len(rises) // 2]
+            sound = await self._sound_version(state, last, rises, best)
+            return Alerts(rises, [_shared_rise(rises, len(known), best, sound)])
+        found = await asyncio.gather(
+            *(self._sound_version(state, last, [rise], rise.best_version) for rise in rises)
+        )
+        return Alerts(rises, list(map(_own_rise, rises, found)))
+
+    async def _sound_version(
+        self, state: State, last: RoundScores, rises: Sequence[Rise], best: int
+    ) -> int | None:
+        """`best`, or once that is deleted a kept neighbour that most of those makers scored clearly lower.
+
+        Age alone says nothing: an older version may be less trained, or one that a revert gave up.
+        """
+        kept = await self._kept((state.book.number, state.view.revision_of(records.PRUNED)))
+        if best in kept:
+            return best
+        place = bisect.bisect(kept, best)
+        neighbours = kept[max(0, place - 1) : place + 1]
+        now = {rise.maker: last.trends[rise.maker].recent[-1].loss for rise in rises}
+        gains: dict[int, float] = {}
+        for one in chain(*await asyncio.gather(*(self._scored([version + 1]) for version in neighbours))):
+            if one.base and one.basis == last.basis:
+                pairs = [(now[m], then.loss) for m, then in one.base.makers.items() if m in now]
+                if 2 * sum(trends.is_above(*pair, trends.PHONES) for pair in pairs) > len(rises):
+                    gains[one.base.version] = statistics.median(a.mean - b.mean for a, b in pairs)
+        return max(gains, key=gains.__getitem__, default=None)
 
     async def comparison(self, state: State) -> ComparisonResult | None:
         """The last one that was asked for."""
@@ -200,29 +225,29 @@ class ScoreReports:
             return RoundScores()
 
 
-def _advice(words: str, best: int, kept: list[int]) -> str:
-    """`words` name the newest kept version from before the rise. One after `best` may be damaged already."""
-    if earlier := [version for version in kept if version <= best]:
-        return words.format(max(earlier))
+def _advice(words: str, best: int, sound: int | None) -> str:
+    if sound is not None:
+        return words.format(sound)
     return (
-        f"Retention has deleted version {best} and all before it. `layerfold compare` can judge those that "
-        "are left, and a backup may hold an older one."
+        f"Retention has deleted version {best}, and no kept version near it is known to be better than the "
+        "latest. `layerfold compare` can judge those that are left, and a backup may hold an older one."
     )
 
 
-def _shared_rise(rises: list[Rise], makers: int, kept: list[int]) -> str:
-    best = sorted(rise.best_version for rise in rises)[len(rises) // 2]
+def _shared_rise(rises: list[Rise], makers: int, best: int, sound: int | None) -> str:
     return (
         f"The phones' loss has risen and stayed up for {len(rises)} of {makers} makers, so the model is "
         "getting worse. `layerfold scores` shows the curves. "
-    ) + _advice("`layerfold revert {}` goes back to the kept version that is nearest their best.", best, kept)
+    ) + _advice(
+        "`layerfold revert {}` goes back to the kept version that is nearest their best.", best, sound
+    )
 
 
-def _own_rise(rise: Rise, kept: list[int]) -> str:
+def _own_rise(rise: Rise, sound: int | None) -> str:
     words = (
         "To tell a worse model from a change in its text or app, run `layerfold compare latest --against {}`."
     )
     return (
         f"The loss on the phones of {rise.maker} has stayed up for {trends.SUSTAINED} rounds: "
         f"{rise.loss:.3f}, from {rise.best_loss:.3f} at version {rise.best_version}. "
-    ) + _advice(words, rise.best_version, kept)
+    ) + _advice(words, rise.best_version, sound)

@@ -15,6 +15,7 @@ from layerfold.aggregator.closing import retention
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.reports import (
     diagnosis,
+    evaluations,
     forecast,
     learning_warnings,
     server_warnings,
@@ -51,6 +52,7 @@ _WARNING_HISTORY = 20
 _READS_AT_ONCE = 16
 _RECENT_S = 600
 _FILES_S, _FILES_IN_OUTAGE_S = 6.0, 0.5
+_NOTES = absences.KEYS, under(records.STARTS), records.BACKUP, records.WATCH
 _INCOMPLETE = "Storage has not given every recent version's record, so the history is incomplete."
 
 
@@ -107,7 +109,7 @@ class Reporter:
         invited = self._aggregator.admission.invited(*state, now_s())  # Before the round can end.
         view, book = state = await self._tracker.with_every_beat(state)
         history_length, date_s = min(history_length, MAX_HISTORY), time.time()
-        notes = await self._tracker.ledger.read(absences.KEYS, under(records.STARTS), records.BACKUP)
+        notes = await self._tracker.ledger.read(*_NOTES)
         members, absent = _members(view, date_s), absences.current(notes, view, date_s)
         storage = [_with_starts(node, notes, date_s) for node in await self._tracker.blobs.health()]
         until_s = min(until_s, now_s() + (_FILES_S if outage.reaches_most(storage) else _FILES_IN_OUTAGE_S))
@@ -128,6 +130,7 @@ class Reporter:
             scores.comparison(state),
             scores.from_baseline(state, [each.version for each in shown]),
         )
+        evaluated_rises = evaluations.rises(notes, view)
         useless = worth.objection(view.config.settings, book.base.privacy, book.base.layout)
         name, revert = self._aggregator.settings.name, view.config.revert
         is_cut_off = diagnosis.is_cut_off(
@@ -155,6 +158,7 @@ class Reporter:
             + distrust
             + ([useless] if useless else [])
             + diagnosis.warnings(layers, history[-_WARNING_HISTORY:])
+            + evaluations.warnings(evaluated_rises)
             + alerts.warnings
             + limits.warnings(view)
             + learning_warnings.warnings(book.policy.concerns(), layers)
@@ -172,6 +176,7 @@ class Reporter:
             scores=curves,
             baseline=baseline if shown else None,
             rises=alerts.rises,
+            evaluated_rises=evaluated_rises,
             comparison=comparison,
             privacy=_spending(book),
             unprotected=unprotected(book.base),

@@ -25,13 +25,13 @@ export function drawScores(status) {
   };
   byId("phones-card").hidden = !scores.length;
   byId("loss-card").hidden = scores.length > 0 && !evaluations.length;
-  drawCard(status, "phones", names, scores, baseline?.scores, withBar, ["Median", (each) => plain(each.median)]);
+  drawCard(status, "phones", status.rises, names, scores, baseline?.scores, withBar, ["Median", (each) => plain(each.median)]);
   const base = baseline?.evaluation?.text === scored.at(-1)?.text ? baseline?.evaluation : undefined;
-  drawCard(status, "loss", names, evaluations, base, plain, ["All makers", (each) => plain(each.overall)]);
+  drawCard(status, "loss", status.evaluated_rises, names, evaluations, base, plain, ["All makers", (each) => plain(each.overall)]);
   drawRate(history);
 }
 
-function drawCard({ history, round, rises, shipping }, id, names, versions, base, pointOf, [summaryName, summaryOf]) {
+function drawCard({ history, round, shipping }, id, rises, names, versions, base, pointOf, [summaryName, summaryOf]) {
   const order = positions(history);
   const ages = new Map([...order].map(([version, position]) => [version, order.get(history.at(-1).version) - position]));
   const line = (name, colour, counted, pointIn) => {
@@ -45,7 +45,7 @@ function drawCard({ history, round, rises, shipping }, id, names, versions, base
 
   const isOld = (point) => ages.get(point.version) > OLD_AFTER_VERSIONS;
   const makerRow = ({ name, colour, counted, from, points: { length, [length - 1]: last } }) => {
-    const rising = id === "phones" && rises.some((rise) => rise.maker === name);
+    const rising = rises.some((rise) => rise.maker === (colour === "overall" ? "all makers" : name));
     const label = [html("i", { class: `swatch ${colour}` }), name, rising ? [" ", pill("bad", "rising")] : []].flat();
     if (!last) return row(label, "–", "–", "–", "–", "–", count(counted));
     const change = last.value - from?.value;
