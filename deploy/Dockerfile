@@ -6,12 +6,11 @@ COPY src /source/src
 # The wheel of cryptography brings a recent OpenSSL. Built from source it would take the system's slower one.
 RUN python -m venv /opt/layerfold \
  && /opt/layerfold/bin/pip install --no-cache-dir --only-binary cryptography /source
+COPY scripts/install-etcd.sh /source/
+RUN /source/install-etcd.sh /opt/layerfold --strict
 
 FROM python:3.11-slim-bookworm
-RUN apt-get update \
- && apt-get install --yes --no-install-recommends etcd-server \
- && rm -rf /var/lib/apt/lists/* \
- && useradd --uid 10001 --home-dir /var/lib/layerfold layerfold \
+RUN useradd --uid 10001 --home-dir /var/lib/layerfold layerfold \
  && install -d -o layerfold -m 700 /etc/layerfold /var/lib/layerfold
 COPY --from=build /opt/layerfold /opt/layerfold
 ENV PATH=/opt/layerfold/bin:$PATH

@@ -2,14 +2,17 @@
 
 import asyncio
 import os
+import subprocess
 from pathlib import Path
 
 import pytest
 
+from layerfold.aggregator.reports import server_warnings
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.storage import connect
 from layerfold.storage.interfaces import Transaction
-from layerfold.storage.node.etcd import child
+from layerfold.storage.node.etcd import certificates, child, database
+from layerfold.storage.settings import StorageSettings
 from layerfold.support import tls
 from layerfold.trust.authority import Authority
 from tests.storage.rig import Rig, until
@@ -23,32 +26,91 @@ def fake_etcd(tmp_path, monkeypatch):
         (tmp_path / "etcd").write_text(f"#!/bin/sh\n{script}\n")
         (tmp_path / "etcd").chmod(0o755)
         monkeypatch.setenv("PATH", str(tmp_path))
+        child.installed.cache_clear()
 
-    return install
+    yield install
+    child.installed.cache_clear()
 
 
-def test_an_etcd_that_can_corrupt_data_is_refused(fake_etcd):
+def settings_in(folder, **more):
+    return StorageSettings(name="a", data_dir=str(folder), nodes={"a": "http://127.0.0.1:7400"}, **more)
+
+
+def test_an_etcd_that_can_corrupt_data_is_refused(fake_etcd, tmp_path):
     for version in ("3.4.22", "3.5.6", "3.5.21"):
         fake_etcd(f"echo etcd Version: {version}")
-        child.require_safe_etcd()
+        child.require_safe_etcd(settings_in(tmp_path))
     for version in ("3.6.0", "3.10.1"):
         fake_etcd(f"echo etcd Version: {version}")
         with pytest.raises(LayerfoldError, match="untested_etcd = true"):
-            child.require_safe_etcd()
-        child.require_safe_etcd(allows_untested=True)
+            child.require_safe_etcd(settings_in(tmp_path))
+        child.require_safe_etcd(settings_in(tmp_path, untested_etcd=True))
     for version in ("3.3.27", "3.4.9", "3.4.21", "3.5.0", "3.5.2", "3.5.5"):
         fake_etcd(f"echo etcd Version: {version}")
         with pytest.raises(LayerfoldError, match=f"etcd {version}, which can corrupt"):
-            child.require_safe_etcd(allows_untested=True)
+            child.require_safe_etcd(settings_in(tmp_path, untested_etcd=True))
 
 
-def test_etcd_gets_its_variable_on_arm64(fake_etcd, monkeypatch):
+def test_etcd_gets_its_variable_on_arm64(fake_etcd, monkeypatch, tmp_path):
     fake_etcd('[ "$ETCD_UNSUPPORTED_ARCH" = arm64 ] && echo etcd Version: 3.4.23 || echo unsupported >&2')
     monkeypatch.setattr("platform.machine", lambda: "x86_64")
     with pytest.raises(LayerfoldError, match="does not say its version: unsupported"):
-        child.require_safe_etcd()
+        child.require_safe_etcd(settings_in(tmp_path))
     monkeypatch.setattr("platform.machine", lambda: "aarch64")
-    child.require_safe_etcd()
+    child.require_safe_etcd(settings_in(tmp_path))
+
+
+@pytest.mark.parametrize(("version", "prefix"), [("3.5.30", "experimental-"), ("3.6.16", ""), ("3.7.5", "")])
+def test_each_line_gets_its_own_flags(fake_etcd, tmp_path, monkeypatch, version, prefix):
+    fake_etcd(f"echo etcd Version: {version}")
+    monkeypatch.setattr(child, "listen_urls", lambda _: ["", ""])
+    flags = child.command(settings_in(tmp_path), tmp_path, {}, None, tls.Identity("cert", "key", "ca"))
+    special = [flag for flag in flags[1:] if "=true" in flag and ("experimental" in flag or "san" in flag)]
+    assert special == [f"--{prefix}peer-skip-client-san-verification=true"]
+
+
+def test_a_ledger_of_3_4_skips_no_line(fake_etcd, tmp_path):
+    archive = Path(__file__).parents[1] / "fixtures/cluster-format-4-etcd.tar.xz"
+    subprocess.run(["tar", "-xf", archive, "-C", tmp_path], check=True)
+    settings = settings_in(tmp_path / "cluster/ledger-0/data", untested_etcd=True)
+    fake_etcd("echo etcd Version: 3.5.30")
+    child.require_safe_etcd(settings)
+    fake_etcd("echo etcd Version: 3.6.16")
+    with pytest.raises(LayerfoldError, match=r"of etcd 3\.4\. First run every node on 3\.5"):
+        child.require_safe_etcd(settings)
+
+
+@needs_etcd
+async def test_an_older_line_is_refused_before_it_touches_the_ledger(tmp_path, fake_etcd):
+    async with Rig(tmp_path, 1) as rig:
+        (node,) = rig.nodes
+        await until(lambda: database.cluster_version(node.data / "etcd/member/snap/db") > "3.4.0")
+        node.kill()
+        fake_etcd("echo etcd Version: 3.4.23")
+        node.start()
+        assert node.process.wait(60) == 1
+        assert "3.4.23, which cannot open this node's ledger" in node.log.read_text()
+
+
+@needs_etcd
+@pytest.mark.parametrize(("version", "is_named"), [("3.5.16", True), ("3.5.28", False)])
+async def test_status_names_an_etcd_with_known_bugs(tmp_path, fake_etcd, version, is_named):
+    fake_etcd(f'[ "$1" = --version ] && echo etcd Version: {version} || exec {child.find_etcd()} "$@"')
+    async with Rig(tmp_path, 1) as rig:
+        warnings = server_warnings.warnings([], [], await rig.blobs.health())
+    assert any(f"etcd {version}, on s0, has known bugs" in one for one in warnings) == is_named
+
+
+def test_a_removed_member_may_end_in_either_way():
+    words = '{"level":"fatal","msg":"listener failed","error":"server is stopping"}'
+    assert child.blame(1, words) == child.blame(0, "") == "folder"
+
+
+def test_certificates_are_guarded_in_a_python_without_memfd(tmp_path, monkeypatch):
+    monkeypatch.delattr(os, "memfd_create", raising=False)
+    identity = Authority.open_or_create(tmp_path).issue("node", [])
+    with certificates.copies_of(certificates.follow(identity).current()) as copies:
+        assert Path(copies.identity.key).read_bytes() == Path(identity.key).read_bytes()
 
 
 async def fill(rig, key_of):

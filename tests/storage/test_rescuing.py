@@ -15,7 +15,7 @@ from layerfold.protocol import records
 from layerfold.storage import membership
 from layerfold.storage.messages import Position, Report, majority
 from layerfold.storage.node.datadir import read_memory
-from layerfold.storage.node.etcd import joining, startup, wal
+from layerfold.storage.node.etcd import child, joining, startup, wal
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.etcd.history import is_lost
 from layerfold.storage.node.etcd.member import Member
@@ -50,12 +50,14 @@ async def test_a_declared_member_that_ran_on_is_shut_out_of_the_rescued_ledger(t
         await declared(rig, [emptied, away], lambda info: info.serving)
         await rig.set({"rescued": b"history"})
 
-        with subprocess.Popen(command) as old:
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as old:
             try:
                 await until(lambda: old.poll() is not None, 30)
             finally:
                 old.kill()
-        assert old.returncode == 0, "etcd exits with 0 when it hears that it was removed"
+            words = old.stderr.read()
+        assert old.returncode == 0 or "server is stopping" in words, "it hears that it was removed"
+        assert child.blame(old.returncode, words) == "folder"
 
         await rig.start(away)
         members = await EtcdAdmin(rig.peers, (await away.info()).ledger_url).members()

@@ -52,6 +52,7 @@ class NodeHealth(Struct, frozen=True):
     recent_starts: int = 0
     """In the last ten minutes. Only a status has this."""
     holds: Holds = "both"
+    etcd_version: str = ""
 
 
 class AggregatorHealth(Struct, frozen=True):

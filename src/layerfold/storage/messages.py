@@ -145,6 +145,7 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     certificate_expires_at: float | None = None
     fault: Fault | None = None
     date: float | None = None
+    etcd_version: str = ""
     follows: frozenset[str] = frozenset()
     """The rescues that its ledger has marked."""
 

@@ -4,7 +4,7 @@ import statistics
 from collections.abc import Iterator, Sequence
 
 from layerfold.protocol.operator import Absence, AggregatorHealth, NodeHealth
-from layerfold.storage import outage, roles
+from layerfold.storage import etcd_releases, outage, roles
 
 RESTARTS = 4
 WRONG_CLOCK_S = 30.0
@@ -52,7 +52,7 @@ def warnings(
         )
     elif {"both", "ledger"} <= {node.holds for node in storage}:
         found.append("The ledger is half moved. Run `layerfold nodes move-ledger` again to finish.")
-    return [*found, *_cut_off(aggregators), *_wrong_clocks(aggregators, storage)]
+    return [*found, *_cut_off(aggregators), *_wrong_clocks(aggregators, storage), *_old_etcd(storage)]
 
 
 def shared(names: Sequence[str]) -> list[str]:
@@ -83,4 +83,15 @@ def _wrong_clocks(aggregators: Sequence[AggregatorHealth], storage: Sequence[Nod
             yield (
                 f"The clock of {name} is {abs(off_s) / 60:,.1f} minutes {way} the others. Rounds keep their "
                 "pace, but tokens and certificates go by the date: run `timedatectl set-ntp true` there."
+            )
+
+
+def _old_etcd(storage: Sequence[NodeHealth]) -> Iterator[str]:
+    running = [node for node in storage if node.etcd_version and node.holds != "blobs"]
+    for version in sorted({node.etcd_version for node in running}):
+        if etcd_releases.Release.of(version).has_known_bugs:
+            names = ", ".join(node.name for node in running if node.etcd_version == version)
+            yield (
+                f"etcd {version}, on {names}, has known bugs that can corrupt the ledger. Install the newest "
+                "patch of 3.5 or of its own line, as scripts/install-etcd.sh does, and restart those nodes."
             )

@@ -58,4 +58,5 @@ def _described(
         info.fault,
         info.date and info.date - date,
         holds=holds,
+        etcd_version=info.etcd_version,
     )

@@ -37,7 +37,7 @@ async def serve(settings: StorageSettings) -> None:
     """Run until cancelled."""
     settings.check()
     if settings.ledger == "etcd":
-        child.require_safe_etcd(settings.untested_etcd)
+        child.require_safe_etcd(settings)
     listed = None
     while True:
         listed = (await _serve_once(settings, listed)).map
@@ -100,6 +100,7 @@ async def _serve_once(settings: StorageSettings, listed: StorageMap | None) -> N
             state.serving = True
             state.say("member", "")
         else:
+            state.etcd_version = str(child.installed())
             state.frozen_members = partial(_frozen_members, asyncio.get_running_loop(), peers, settings)
             loops["the care of etcd"] = Member(state, peers).run
             loops["the watch on etcd's leader"] = partial(resign_when_slow, state, peers)

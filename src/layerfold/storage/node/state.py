@@ -79,6 +79,7 @@ class NodeState:
         """For HTTP threads. It calls the node of this name."""
         self.frozen_members: Callable[[], list[str]] = list
         """For HTTP threads. It calls every etcd member."""
+        self.etcd_version = ""
         self.serving = False
         """Clients may use its own share of the ledger."""
         self.is_attached = False
@@ -318,5 +319,6 @@ class NodeState:
             is_out_of_reserve=not self._room_bytes(RESERVE_BYTES // 2),
             fault=self._fault(),
             date=time.time(),
+            etcd_version=self.etcd_version,
             follows=memory.follows,
         )

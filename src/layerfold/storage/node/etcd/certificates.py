@@ -4,13 +4,17 @@ The copies are files in memory, so that the key is on no further disk.
 """
 
 import contextlib
+import ctypes
 import os
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 from layerfold.errors import LayerfoldError
 from layerfold.support import tls
+
+_MFD_CLOEXEC = 1
 
 
 class Contents(NamedTuple):
@@ -34,12 +38,20 @@ class Copies:
         self.contents = contents
 
 
+def _file_in_memory(name: str) -> int:
+    """Pythons that were built against an old C library, such as conda's, lack `os.memfd_create`."""
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(number := ctypes.get_errno(), os.strerror(number))
+    return descriptor
+
+
 @contextlib.contextmanager
 def copies_of(contents: Contents) -> Iterator[Copies]:
     with contextlib.ExitStack() as stack:
         descriptors = []
         for name in Contents._fields:
-            descriptors.append(os.memfd_create(name))
+            descriptors.append(_file_in_memory(name))
             stack.callback(os.close, descriptors[-1])
         copies = Copies(descriptors)
         copies.fill(contents)
@@ -48,7 +60,7 @@ def copies_of(contents: Contents) -> Iterator[Copies]:
 
 def follow(identity: tls.Identity | None) -> tls.Following[Contents] | None:
     """None without TLS, and where there are no files in memory: etcd then reads the originals."""
-    return tls.Following(identity, _read) if identity and hasattr(os, "memfd_create") else None
+    return tls.Following(identity, _read) if identity and sys.platform == "linux" else None
 
 
 def _read(identity: tls.Identity) -> Contents:

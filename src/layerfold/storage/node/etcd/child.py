@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import ctypes
 import errno
+import functools
 import logging
 import os
 import platform
@@ -19,6 +20,9 @@ from pathlib import Path
 from typing import Literal, NamedTuple
 
 from layerfold.errors import LayerfoldError
+from layerfold.storage.etcd_releases import ADVICE, Release
+from layerfold.storage.node.datadir import DataDir
+from layerfold.storage.node.etcd import database
 from layerfold.storage.settings import StorageSettings, address, origin
 from layerfold.support import logs, tls
 
@@ -64,29 +68,32 @@ def _environment(threads: int = 1) -> dict[str, str]:
     }
 
 
-def require_safe_etcd(allows_untested: bool = False) -> None:
-    """Earlier releases can lose or corrupt data in a crash, some of them during a defragmentation."""
-    advice = "Install 3.4.22 or a later 3.4, or 3.5.6 or a later 3.5"
+@functools.cache
+def installed() -> Release:
+    """As it was when this process began. The flags for one line also suit the next."""
     if (path := find_etcd()) is None:
-        raise LayerfoldError(f'etcd is not on PATH. {advice}, or on one node set ledger = "sqlite"')
+        raise LayerfoldError(f'etcd is not on PATH. {ADVICE}, or on one node set ledger = "sqlite"')
     try:
         done = subprocess.run(
             [path, "--version"], env=_environment(), capture_output=True, errors="replace", timeout=30
         )
     except (OSError, subprocess.TimeoutExpired) as error:
         raise LayerfoldError(f"cannot run {path}: {error}") from None
-    found = re.search(r"etcd Version: ((\d+)\.(\d+)\.(\d+))", done.stdout)
+    found = re.search(r"etcd Version: (\d+\.\d+\.\d+)", done.stdout)
     if found is None:
         raise LayerfoldError(f"{path} does not say its version: {(done.stderr or done.stdout).strip()[:300]}")
-    version = tuple(map(int, found.groups()[1:]))
-    if version < (3, 4, 22) or (3, 5, 0) <= version < (3, 5, 6):
-        raise LayerfoldError(f"{path} is etcd {found[1]}, which can corrupt its data in a crash. {advice}")
-    # A node reads etcd's log files itself, and sets flags that etcd calls experimental.
-    if version >= (3, 6) and not allows_untested:
-        raise LayerfoldError(
-            f"{path} is etcd {found[1]}, which has not been tested with Layerfold. {advice}. "
-            "If this cluster already runs that release, do not go back: set untested_etcd = true"
-        )
+    return Release.of(found[1])
+
+
+def require_safe_etcd(settings: StorageSettings) -> None:
+    """The wrong line would exit at each start, and a sound folder could be given up for that."""
+    stored = None
+    with contextlib.suppress(OSError, ValueError):  # The member names what is wrong with the disk.
+        stored = Release.of(database.cluster_version(DataDir(settings).etcd / "member/snap/db"))
+    if objection := installed().objection(settings.untested_etcd, stored):
+        raise LayerfoldError(f"{find_etcd()} is etcd {installed()}, which {objection}")
+    if installed().has_known_bugs:
+        logs.event(log, "etcd_has_known_bugs", logging.WARNING, version=str(installed()), advice=ADVICE)
 
 
 def listen_urls(settings: StorageSettings) -> list[str]:
@@ -147,7 +154,8 @@ def command(
             flags[f"{side}trusted-ca-file"] = identity.ca
             flags[f"{side}client-cert-auth"] = "true"
         # The cluster's authority vouches for a peer. Behind NAT its calls come from an address that it lacks.
-        flags["experimental-peer-skip-client-san-verification"] = "true"
+        prefix = "experimental-" if installed() < (3, 6) else ""
+        flags[f"{prefix}peer-skip-client-san-verification"] = "true"
     return [find_etcd() or "etcd", *(f"--{flag}={value}" for flag, value in flags.items())]
 
 
@@ -161,7 +169,7 @@ def _words_for(*numbers: int) -> list[str]:
 _OF_THE_MACHINE = [
     *_words_for(errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EMFILE, errno.ENFILE, errno.ENOMEM),
     *_words_for(errno.EAGAIN, errno.EADDRINUSE),
-    *("disk quota", "out of memory", "os thread", "pthread_create"),
+    *("disk quota", "out of memory", "os thread", "pthread_create", "downgrade"),
 ]
 _OF_NO_ACCESS = _words_for(errno.EIO, errno.EACCES, errno.EPERM)
 _OF_THE_FOLDER = re.compile(
@@ -170,13 +178,15 @@ _OF_THE_FOLDER = re.compile(
 
 
 def blame(status: int, last_words: str) -> Blame:
-    """Only the folder's own fault makes it count as empty. A member that was removed exits with 0."""
+    """Only the folder's own fault makes it count as empty. So does that of a member that was removed."""
     words = last_words.lower()
     if status < 0 or any(cause in words for cause in _OF_THE_MACHINE):
         return "machine"
     if any(cause in words for cause in _OF_NO_ACCESS):
         return "unknown"
-    return "folder" if status == 0 or _OF_THE_FOLDER.search(words) else "unknown"
+    # It stops by itself, and etcd's main thread sees either that or the listeners' end first.
+    was_removed = status == 0 or "server is stopping" in words
+    return "folder" if was_removed or _OF_THE_FOLDER.search(words) else "unknown"
 
 
 class Etcd:

@@ -31,15 +31,27 @@ def is_damaged(path: Path) -> bool:
 
 def applied_entry(path: Path) -> int | None:
     """The last entry of the log that it holds. None if it is damaged."""
+    value = _value_of(path, _APPLIED)
+    return None if value is None else int.from_bytes(value, "big")
+
+
+def cluster_version(path: Path) -> str:
+    """The line of etcd that its cluster last agreed on, such as 3.5.0. Empty if that is unknown."""
+    return (_value_of(path, b"clusterVersion", checks_all=False) or b"").decode()
+
+
+def _value_of(path: Path, key: bytes, checks_all: bool = True) -> bytes | None:
     if not path.exists() or not (size_bytes := path.stat().st_size):
-        return 0
-    wanted = {_APPLIED: b""}
+        return b""
+    wanted = {key: b""}
     with path.open("rb") as file:
         try:
-            _walk(lambda count, offset: os.pread(file.fileno(), count, offset), size_bytes, wanted)
+            _walk(
+                lambda count, offset: os.pread(file.fileno(), count, offset), size_bytes, wanted, checks_all
+            )
         except (_Damage, struct.error):
             return None
-    return int.from_bytes(wanted[_APPLIED], "big")
+    return wanted[key]
 
 
 def _require(condition: object) -> None:
@@ -47,14 +59,16 @@ def _require(condition: object) -> None:
         raise _Damage
 
 
-def _walk(read: Callable[[int, int], bytes], size_bytes: int, wanted: dict[bytes, bytes]) -> None:
+def _walk(
+    read: Callable[[int, int], bytes], size_bytes: int, wanted: dict[bytes, bytes], checks_all: bool
+) -> None:
     """Fills in the values of the keys in `wanted`."""
     first = _meta(read(_META.size, _PAGE.size))
     second = _meta(read(_META.size, _PAGE.size + (first[1] if first else mmap.PAGESIZE)))
     _require(first or second)
     _, page_bytes, root, pages = max(filter(None, (first, second)))
     pages, waiting, taken = min(pages, size_bytes // page_bytes), [root], set[int]()
-    while waiting:
+    while waiting and (checks_all or not all(wanted.values())):
         _require(2 <= (number := waiting.pop()) < pages)
         own_number, _, _, further = _PAGE.unpack(read(_PAGE.size, number * page_bytes))
         _require(own_number == number and number + further < pages)
