@@ -148,7 +148,7 @@ async def test_a_rescue_publishes_nothing_before_the_operators_word(
             loss = Loss(version=1, manifest=stale.base.manifest, repeats_numbers=True, **budgets)
             config = replace(seen.required(records.CONFIG, records.Config), paused=True, loss=loss)
             assert await storage.ledger.write(transactions.configure(seen, config))
-    await (cluster.aggregators[0].start() if by == "0.3.0" else rescue(cli, cluster))
+    await (cluster.aggregators[0].start() if by == "0.3.0" else stage_rescue(cli, cluster))
     await cluster.ready()
     before = (await cluster.status()).version
     await status_says(cli, "--last-version N")
