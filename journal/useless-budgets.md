@@ -29,4 +29,33 @@ The rule ignores the model's size and the period's length, so it catches only th
 A phone counts once in `gap` rounds, so a fleet fills at most `fleet / gap` places a round. Admission's own estimate of the fleet was rejected as the source: it is 0 at `init`, and takes a day to settle on 2 million phones.
 So the operator states `fleet`. The same number shows a δ that is too large.
 
+## The phones counted
+
+Up to release 0.4.0 the rule judged only the settings. [A round of 24 phones then cost ε = 1.31](bugs/a-thin-round-spent-the-budget.md), under a `goal` of 5,000. The same least number now applies to the round itself.
+
+| Way in which noise alone was paid for | Now |
+|---|---|
+| The deadline, or a `goal` that an earlier release or period allowed | The round stays open and invites twice what it lacks. Makers' caps are lifted, as they are with no layer at Q. |
+| `end-round` on a thin or empty round | The round is *withheld*: no total, no score, and the account, the turns and the last noise stay as they were. The next round takes its place in the period. |
+| `revert` | Withheld, if the revert came before the seal. |
+| One thin layer in a full round | Q is at least half of that layer's part of the least round. |
+| A fleet smaller than `fleet` says | Rounds run while they find enough rested phones, and then wait. |
+| A round that 0.4.0 opened | The rule needs nothing stored in an open round. One that it had sealed is paid for. |
+
+**Why a withheld round is free.** The proof's transcript is the releases. Whether a round is withheld depends on who took part with which layers, which is public, and on the operator. So the rounds that do release form a period by themselves, with turns still `gap` apart.
+Nothing here reads a value, or how many phones had a score: a close that waited for those would tell of them.
+
+**Why the seal records the threshold.** Reducers store noised weights before anything is published, so they and the publisher must agree. A cluster can become public, and a revert can arrive, at any moment.
+Recording the verdict was rejected: a new leader may seal on old counts, and would throw a full round away.
+
+**Why half.** With the whole part, a round that just passes has half of its layers under Q by luck, and a layer that skips a round loses the cancellation of its noise. At 521 phones of one layer each, half is 6.5 standard deviations under the mean. We did not measure learning at that size.
+
+**Rejected: refusing `end-round`.** Settings are fixed for a round, so it is the only way out of a plan that the fleet cannot fill.
+
+**A wrong guess.** We first kept the old period through a withheld round under another budget. A restore that counts lost rounds assumes that every change begins a period, and could then have paid too little. It now also tries the open round as withheld, and takes the dearer case.
+
+**Not covered.** Phones that send zeros count, since noticing them would leak. The scores' share is paid with each turn, even where no maker has enough phones for a figure.
+
+## Trials
+
 On loopback these are warnings, because tests and first trials run private rounds with a handful of phones on purpose. The audit does so across network namespaces, which is why `simulated_phones` exists.

@@ -20,6 +20,9 @@ async def test_init_status_and_export_from_a_file(cli, start_cluster, tiny_check
     Path("typo.toml").write_text("[learning]\nrat = 2\n")
 
     assert "blocks.3" in await cli.text("init", "tiny.safetensors", "--dry-run")
+    useless = "init", "tiny.safetensors", "--dry-run", "--json", "--set=privacy.epsilon=8", "--set=goal=100"
+    assert "drowns" in await cli.error(*useless, "--set=fleet=2000000")
+    assert "layout" in await cli.text(*useless, "--set=simulated_phones=true")
     assert "`gaol`" in await cli.error("init", "tiny.safetensors", "--set", "gaol=3")
     assert "typo.toml" in (error := await cli.error("init", "tiny.safetensors", "--settings", "typo.toml"))
     assert "`rat`" in error

@@ -297,7 +297,8 @@ async def test_a_trial_that_is_opened_to_phones_waits_for_a_useful_choice(
     await cli.text("resume")
     status = await cluster.status()
     assert (status.round.number, status.round.settings.fleet) == (2, 100000)
-    assert (status.unprotected, status.privacy.rho > 0) == (((), True) if choice else (((1, 1),), False))
+    assert status.unprotected == (() if choice else ((1, 1),))
+    assert status.privacy.rho == 0, "a private round of one phone is withheld"
 
 
 @pytest.mark.parametrize("first", [["--settings=saved.toml"], ["--set=privacy=off"]])

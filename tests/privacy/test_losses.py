@@ -52,6 +52,13 @@ def test_lost_rounds_cost_what_they_and_the_open_one_really_did(before, lost):
         assert (after.rho, after.period) == (paid.rho, None)
 
 
+def test_a_lost_round_that_was_withheld_may_have_left_the_next_budget_more_to_spend():
+    """Had it run, too little would be left for a period."""
+    known, greedy = run([BUDGET] * 2), BudgetSettings(epsilon=9.99, rounds=1, turns=1)
+    loss, truth = loss_at(known, greedy, OTHER), run([OTHER] * 5, known)
+    assert settle(loss, known, Word(known.version + 5), 3, OTHER, OTHER).rho >= rho(truth)
+
+
 def test_a_stated_epsilon_adds_the_dearest_round():
     known, period = run([BUDGET] * 2), accounting.plan(BUDGET, None, LAYOUT, 1)
     spent = [0] + [accounting.spent_rho(period, done) for done in range(1, 13)]

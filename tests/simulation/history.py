@@ -81,7 +81,11 @@ class History:
         assert (new.number, old.phase) == (old.number + 1, "sealed"), f"round {old.number} -> {new.number}"
         assert new.settings == self._config.settings, "the round opened with old settings"
         manifest = parsed_manifest(self._file(new.base.manifest))
-        assert (manifest.previous, manifest.round.quorum) == (old.base.manifest, old.settings.quorum)
+        assert manifest.previous == old.base.manifest
+        may_be_raised = old.settings.budget and self._config.is_public
+        assert manifest.round.quorum == old.settings.quorum or (
+            may_be_raised and manifest.round.quorum > old.settings.quorum
+        )
         shards = (
             msgspec.json.decode(self._file(f.name), type=list[Receipt]) for f in manifest.round.receipts
         )
@@ -139,9 +143,12 @@ class History:
 
     def _check_privacy(self, settings, before, after, counted):
         budget, receipts = msgspec.to_builtins(settings.budget), [receipt for receipt, _ in counted]
+        if self._config.is_public and not any(layer.total_hash for layer in after.round.layers):
+            assert after.privacy.rho == (before.privacy.rho if before.privacy else 0), "paid for nothing"
+            return [None] * len(after.layers)
         assert list(self._privacy.problems(before, after, budget, receipts)) == []
         sent = [(receipt, {layer: [delta] for layer, delta in deltas.items()}) for receipt, deltas in counted]
-        return [total.hash() for total in self._privacy.totals(before, after, sent, settings.quorum)]
+        return [total.hash() for total in self._privacy.totals(before, after, sent, after.round.quorum)]
 
     def _file(self, name):
         data = self._storage.find(name)

@@ -100,8 +100,8 @@ def init(
         checkpoint = _built_in(model)
     if (spent := first_spending(checkpoint)) and not as_json:
         say([f"This model had spent epsilon {shown(spent.epsilon)}, which counts against any budget."])
-    if is_public and (why := worth.refusal(settings, spent, checkpoint.layout)):
-        raise LayerfoldError(why)
+    if (is_public or dry_run) and (why := worth.refusal(settings, spent, checkpoint.layout)):
+        raise LayerfoldError(why + " A trial can pass with --set simulated_phones=true." * dry_run)
     checkpoint, told = fragility.marked(checkpoint)
     if not as_json:
         if why := worth.objection(settings, spent, checkpoint.layout):

@@ -51,12 +51,12 @@ def status_lines(status: Status) -> list[str]:
         *_privacy(status),
         *(f"Warning: {warning}" for warning in status.warnings),
     ]
-    most = max(settings.quorum, *current.by_layer)
+    most = max(current.quorum, *current.by_layer)
     coverage = [
-        [index, name, count, "below Q" if count < settings.quorum else "", "#" * (count * _BAR_CELLS // most)]
+        [index, name, count, "below Q" if count < current.quorum else "", "#" * (count * _BAR_CELLS // most)]
         for index, (name, count) in enumerate(zip(status.layers, current.by_layer, strict=True))
     ][current.first_layer :]
-    lines += ["", *table(["Layer", "Name", "Phones", f"Q = {settings.quorum}", ""], coverage), ""]
+    lines += ["", *table(["Layer", "Name", "Phones", f"Q = {current.quorum}", ""], coverage), ""]
     for title, counts in (("By maker", current.by_maker), ("Refusals", status.refusals)):
         listed = ", ".join(f"{name} {count:,}" for name, count in sorted(counts.items()))
         lines.append(f"{title}: {listed or 'none'}")

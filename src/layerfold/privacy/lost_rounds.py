@@ -39,8 +39,8 @@ def advice(loss: Loss, budget: Budget | None) -> str:
     if loss == UNCHOSEN:
         return (
             "Training has NOT begun, because versions can reveal what people typed and nobody has chosen a "
-            "useful privacy budget. Run `layerfold settings --set privacy.epsilon=8 --set fleet=PHONES`, or "
-            "`layerfold settings --set privacy=off`, and then `layerfold resume`."
+            "useful privacy budget. Run `layerfold settings --set privacy.epsilon=3.69 --set fleet=PHONES`, "
+            "or `layerfold settings --set privacy=off`, and then `layerfold resume`."
         )
     begun = f"Rounds after version {loss.version} may have been lost, and with them some privacy budget."
     off = "" if budget else " --without-privacy"
@@ -78,16 +78,22 @@ def chosen(budget: Budget | None, number: int) -> Loss | None:
     return replace(UNCHOSEN, settlement=Settlement(number, 0.0, budget.delta)) if budget else None
 
 
+def _after(spent: Spending | None, budget: Budget | None, count: int, known: Manifest) -> Spending | None:
+    if budget is None:
+        return accounting.after_plain_round(spent)
+    if (period := accounting.plan(budget, spent, known.layout, known.version + 1)) is None:
+        return spent
+    done = min(budget.rounds, count + (spent.rounds if spent and spent.period == period else 0))
+    spent = accounting.spending(accounting.spent_rho(period, done), budget.delta, None)
+    return replace(spent, period=period, rounds=done)
+
+
 def _after_rounds(known: Manifest, loss: Loss, rounds: int) -> float:
-    spent = known.privacy
-    for budget, count in ((loss.open_budget, 1), (loss.next_budget, rounds - 1)):
-        if budget is None:
-            spent = accounting.after_plain_round(spent) if count else spent
-        elif count and (period := accounting.plan(budget, spent, known.layout, known.version + 1)):
-            done = min(budget.rounds, count + (spent.rounds if spent and spent.period == period else 0))
-            spent = accounting.spending(accounting.spent_rho(period, done), budget.delta, None)
-            spent = replace(spent, period=period, rounds=done)
-    return spent.rho if spent else 0.0
+    """An open round that was withheld leaves more for the next budget to plan with, and perhaps to spend."""
+    ways = [_after(known.privacy, loss.open_budget, count, known) for count in (0, 1)]
+    if rounds > 1:
+        ways = [_after(spent, loss.next_budget, rounds - 1, known) for spent in ways]
+    return max(spent.rho if spent else 0.0 for spent in ways)
 
 
 def _dearest_round(known: Manifest, budgets: list[Budget]) -> float:

@@ -59,7 +59,7 @@ class PrivateRound:
         self._salt = base.salt + (spent.salt if spent else "")
         self.period = period = accounting.plan(budget, spent, base.layout, self._number)
         """None if the budget is spent. The round then takes no update."""
-        going_on = spent if spent and period and spent.period == period else None
+        self._going_on = going_on = spent if spent and period and spent.period == period else None
         self.place = going_on.rounds if going_on else 0
         self._last_noise_id = going_on.noise_id if going_on else ""
         self._last_noise_key = going_on.noise_key if going_on else ""
@@ -146,15 +146,26 @@ class PrivateRound:
             paces=dict(sorted(found.items())),
         )
 
+    def unspent(self) -> Spending:
+        """For the manifest of a round that released nothing. The next takes its place in the period."""
+        spent = self._base.privacy
+        since = spent.private_since if spent and spent.private_since else self._number
+        same = accounting.spending(accounting.rho_before(self.budget, spent), self.budget.delta, since)
+        return (
+            replace(self._going_on, private_since=since)
+            if self._going_on
+            else replace(same, period=self.period)
+        )
+
     def spending(self, receipts: Sequence[Receipt], noise_key: str = "") -> tuple[Spending, dict[str, bytes]]:
         """For the round's manifest, with the new files that it names."""
-        spent, period, delta = self._base.privacy, self.period, self.budget.delta
-        since = spent.private_since if spent and spent.private_since else self._number
+        before, period = self.unspent(), self.period
         if period is None:
-            return accounting.spending(accounting.rho_before(self.budget, spent), delta, since), {}
+            return before, {}
         turns, blobs = self.turns.after(
             [phone_key(each.maker, each.phone) for each in receipts], self._number
         )
-        spending = accounting.spending(accounting.spent_rho(period, self.place + 1), delta, since)
+        rho = accounting.spent_rho(period, self.place + 1)
+        spending = accounting.spending(rho, self.budget.delta, before.private_since)
         spending = replace(spending, noise_id=self.noise_id(receipts), noise_key=noise_key)
         return replace(spending, period=period, rounds=self.place + 1, turns=turns), blobs

@@ -4,11 +4,20 @@ import math
 
 from layerfold.privacy import accounting, gaussian
 from layerfold.protocol.layout import Layout
-from layerfold.protocol.privacy import Spending
+from layerfold.protocol.privacy import Period, Spending
 from layerfold.protocol.settings import RoundSettings
 
 LEAST_PHONES_A_DEVIATION = 100
 """A round's updates, end to end, over the deviation of its noise: `journal/useless-budgets.md`."""
+
+
+def least_phones(period: Period) -> int:
+    return math.ceil(LEAST_PHONES_A_DEVIATION * math.sqrt(gaussian.VARIANCE) / (period.norm << period.shift))
+
+
+def layer_quorum(phones: int, layers: int) -> int:
+    """Half of a layer's part of the least round, which no luck of the draw takes a layer below."""
+    return math.ceil(phones / layers / 2)
 
 
 def objection(settings: RoundSettings, spent: Spending | None, layout: Layout) -> str | None:
@@ -22,8 +31,7 @@ def objection(settings: RoundSettings, spent: Spending | None, layout: Layout) -
             "invited. Lower privacy.rounds or privacy.layers, or raise privacy.epsilon."
         )
         return too_thin if accounting.rho_left(budget, spent) else None
-    least = math.ceil(LEAST_PHONES_A_DEVIATION * math.sqrt(gaussian.VARIANCE) / (period.norm << period.shift))
-    if settings.goal < least:
+    if settings.goal < (least := least_phones(period)):
         return (
             f"The noise of this privacy budget drowns a round of {settings.goal:,} phones, so it would be "
             f"spent for nothing. Raise goal to {least:,} at the very least, or raise privacy.epsilon."

@@ -99,6 +99,8 @@ class RoundStatus(Struct, frozen=True, kw_only=True):
     by_layer: list[int]
     by_maker: dict[str, int]
     settings: RoundSettings
+    quorum: int
+    """Q. A privacy budget can raise it above the setting."""
     first_layer: int = 0
     """A private round trains no layer below this."""
 

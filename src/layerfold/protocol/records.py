@@ -98,6 +98,10 @@ class Round(Struct, frozen=True, kw_only=True):
     """Set by the seal: the incarnations that share out the layers, the fastest first."""
     unsettled: tuple[str, ...] = ()
     """Those of them that were still saving updates."""
+    least_phones: int = 0
+    """Set by the seal. With fewer, a private round releases nothing and costs nothing."""
+    is_dropped: bool = False
+    """Set by the seal. It does so with any number, because it is being reverted."""
     is_upgraded: bool = False
     """A release from before format 3 opened it."""
 

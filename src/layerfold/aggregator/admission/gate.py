@@ -41,7 +41,7 @@ def rare_reach(book: Book, before: int) -> int:
     Phones that were rare `before` had help, so they are common only at twice as many. A round that was cut
     short says nothing of them.
     """
-    quorum = book.settings.quorum
+    quorum = book.quorum
     if book.counted < _LARGE_IN_QUORUMS * quorum:
         return before if book.settings.goal >= _LARGE_IN_QUORUMS * quorum else -1
     reaches, few = sorted(Counter(book.by_reach).elements()), _RARE_QUORUMS * quorum
@@ -114,7 +114,7 @@ class Admission:
             return None
         if self._left_by_maker.get(applicant.maker, 1) <= 0:
             return "maker_full"
-        if current.quota.is_due and applicant.reach > max(book.shortfalls(), default=-1):
+        if current.quota.is_due and not book.lacking and applicant.reach > max(book.shortfalls(), default=-1):
             return "not_sampled"
         if self._returns.is_barred(applicant, now_s):
             return "not_sampled"
@@ -264,7 +264,7 @@ class Admission:
         if now_s - self._limited_s > lingers_s and not quota.is_too_late:
             self._limit = "trips" if quota.is_cut else None
         self._left_by_maker = quota.places_by_maker(view.config.makers, places, servers, now_s)
-        self._rare_places = math.ceil(_PLACES_IN_QUORUMS * settings.quorum / servers)
+        self._rare_places = math.ceil(_PLACES_IN_QUORUMS * current.book.quorum / servers)
         return places
 
     def _slowest_stage(

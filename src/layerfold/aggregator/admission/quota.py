@@ -95,7 +95,7 @@ class Quota:
         # Once it is due, only phones invited since were steered to the layers that lack some.
         since_s = math.inf if self._due_s is None else now_s - self._due_s
         patience_s = settings.phone_s
-        if self._flight and max(book.by_layer) < settings.quorum:
+        if self._flight and not book.is_enough:
             # If hardly anyone is back, a jam is likelier than that all have vanished. More would lengthen it.
             since_s, patience_s = math.inf, max(patience_s, min(settings.deadline_s, _JAM_TRIPS * patience_s))
         heard_s = trip_s and trip_s + self._window_s  # The count of receipts is about that late.
@@ -108,7 +108,8 @@ class Quota:
             self._counted_early = book.counted
         if self.is_due:
             # Twice the shortfall, because a phone may vanish or choose another layer.
-            self.wanted, self.is_too_late = max(0, round(2 * sum(book.shortfalls().values()) - busy)), False
+            short = max(book.lacking, sum(book.shortfalls().values()))
+            self.wanted, self.is_too_late = max(0, round(2 * short - busy)), False
             return
         progress = min(1.0, (elapsed_s + self._window_s) / self.spread_s) if self.spread_s else 1.0
         target = progress * (self._aim + math.floor(_SPARE * self._aim))
@@ -120,8 +121,7 @@ class Quota:
         left_s = max(self._window_s, timetable.last_call_s(settings, trip_s or 0.0) - elapsed_s)
         behind_s = (wanted * settings.return_rate / self._aim + 1 - progress) * self.spread_s
         self._haste = min(_MOST_HASTE, max(_LEAST_HASTE, behind_s / left_s)) / _MOST_HASTE
-        ends_on_time = max(book.by_layer) >= settings.quorum
-        self.is_too_late = bool(wanted and ends_on_time and elapsed_s + (trip_s or 0) > settings.deadline_s)
+        self.is_too_late = bool(wanted and book.is_enough and elapsed_s + (trip_s or 0) > settings.deadline_s)
         self.wanted = 0 if self.is_too_late else self._held_to_flight(wanted, at_work, age_s)
 
     def _held_to_flight(self, wanted: int, at_work: float, age_s: float) -> int:

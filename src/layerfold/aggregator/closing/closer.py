@@ -12,7 +12,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from layerfold.aggregator.closing import holdings, plan, rules
+from layerfold.aggregator.closing import holdings, plan, revert, rules
 from layerfold.aggregator.closing.bases import Bases
 from layerfold.aggregator.closing.final import Finaliser
 from layerfold.aggregator.closing.listing import Lister
@@ -116,6 +116,8 @@ class Closer:
             reducers = view.reducers or plan.reducers(view, book)
             unsettled = tuple(sorted(rules.unflushed(view)))
             sealed = replace(view.round, phase="sealed", reducers=reducers, unsettled=unsettled)
+            is_dropped = bool(book.least_phones and revert.pending(view))
+            sealed = replace(sealed, least_phones=book.least_phones, is_dropped=is_dropped)
             return await self._move(state, "seal", sealed)
         if not leads or rules.hold(view, book, book.due_for_s(now_s())):
             return leads and rules.is_nearly_due(book, now_s()) and await self._plan(state)

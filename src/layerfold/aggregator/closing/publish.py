@@ -77,11 +77,12 @@ def version_files(
         for one in layers:
             counts[one.layer] = counts[one.layer][0] - 1, counts[one.layer][1] - one.weight
     rules = rules_of(book, book.final) if book.final else []
+    quorum = max(book.quorum, book.least_phones) if book.lacking else book.quorum
     outcomes = tuple(
         LayerOutcome(
             phones=phones,
             weight=weight,
-            applied=phones >= book.settings.quorum and not results[layer].failed,
+            applied=phones >= quorum and not results[layer].failed,
             clip=book.policy.clip(layer),
             unit_exponent=unit_exponent(book.policy.clip(layer)),
             total_hash=(results[layer].total_hash or None) if phones else None,
@@ -95,6 +96,8 @@ def version_files(
     spent, loss = None, view.config.loss
     if view.config.privacy_choice == "fresh" and not book.receipts:
         loss = loss or UNCHOSEN  # Nobody has been invited yet, so correcting the choice costs nothing.
+    elif book.private and book.is_withheld:
+        spent = book.private.unspent()
     elif book.private:
         spent, turns = book.private.spending(list(book.receipts.values()), view.seal or "")
         blobs |= turns
@@ -120,7 +123,7 @@ def version_files(
         learning=add("learning", msgspec.json.encode(learning)),
         round=RoundRecord(
             len(book.receipts),
-            book.settings.quorum,
+            quorum,
             book.settings.learning.optimiser,
             outcomes,
             listing.shards,

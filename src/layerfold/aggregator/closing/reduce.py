@@ -110,7 +110,7 @@ class Reducer:
             (found.count for found in salvaged),
             records.Count(book.by_layer[layer] - given_up.phones, self._weights[layer] - given_up.weight),
         )
-        old = self._bases.take(layer) if counted.phones >= book.settings.quorum else None
+        old = self._bases.take(layer) if counted.phones >= book.quorum and not book.is_withheld else None
         if book.private and not old:
             return records.Reduced(view.epoch, "", files, rate)
         sound = [one for one in owners if one not in lost]

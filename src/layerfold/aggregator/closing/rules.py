@@ -6,7 +6,7 @@ from typing import Literal
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.view import View
 
-Hold = Literal["paused", "spent", "phones", "any_quorum", "quorum"]
+Hold = Literal["paused", "spent", "phones", "thin", "any_quorum", "quorum"]
 
 _NEARLY_ALL, _SOON_S = 0.95, 10.0
 _COMMITS_A_FLUSH = 3
@@ -28,6 +28,8 @@ def hold(view: View, book: Book, due_for_s: float | None) -> Hold | None:
         return "spent" if view.config.settings.privacy == book.settings.privacy else None
     if due_for_s is None:
         return "phones"
+    if book.lacking:
+        return "thin"
     if starved == len(book.open_layers):
         return "any_quorum"
     if starved and due_for_s < book.settings.quorum_wait_s:

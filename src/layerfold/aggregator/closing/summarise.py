@@ -55,7 +55,7 @@ def summarise(view: View, book: Book, key: SealKey, before: RoundScores) -> Roun
     makers: dict[str, Figures] = {}
     differences: dict[str, Figures] = {}
     for maker, reports in _reports(book, key).items():
-        if len(reports) < quorum:
+        if len(reports) < quorum or book.is_withheld:
             continue
         if book.private:
             # If the round ran before with other phones, equal figures would show that those had no scores.

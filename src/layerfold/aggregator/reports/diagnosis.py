@@ -48,7 +48,9 @@ def is_stalled(view: View, book: Book, now_s: float) -> bool:
     held = hold(view, book, 0.0 if book.is_due(now_s) else None) if view.round.phase == "open" else None
     if view.config.loss or (held == "phones" and not view.config.makers):
         return True
-    return held in ("spent", "any_quorum") or bool(_lost_blobs(view, book) or _failed_steps(view, book))
+    return held in ("spent", "thin", "any_quorum") or bool(
+        _lost_blobs(view, book) or _failed_steps(view, book)
+    )
 
 
 def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
@@ -84,7 +86,7 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
                 "The privacy budget is spent, so no phone is invited. To spend more, raise it with "
                 "`layerfold settings --set privacy.epsilon=N`."
             )
-        case "phones" | "any_quorum" if not view.config.makers:
+        case "phones" | "thin" | "any_quorum" if not view.config.makers:
             return "No maker has a key, so no phone can check in. Admit one with `layerfold makers add`."
         case "phones":
             full = [maker for maker in sorted(book.by_maker) if book.maker_is_full(maker, now_s)]
@@ -93,15 +95,22 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
                 f"{why}: {book.counted} of {settings.goal} counted, {invited} invited, "
                 f"{settings.deadline_s - book.elapsed_s(now_s):.0f} s to the deadline."
             ) + (f" At max_maker_share: {listed(full)}." if full else "")
+        case "thin":
+            return (
+                f"The round has {book.counted:,} phones, and the noise of the privacy budget would drown "
+                f"fewer than {book.least_phones:,}, so it stays open and spends nothing. If that many cannot "
+                "come, enrol more phones, or lower `privacy.rounds` to suit the fleet and run "
+                "`layerfold end-round`, which drops these updates at no cost."
+            )
         case "any_quorum" if book.private and book.private.period and book.private.place:
             return (
-                f"No layer has its quorum of {settings.quorum} phones, so the round stays open. For privacy "
+                f"No layer has its quorum of {book.quorum} phones, so the round stays open. For privacy "
                 f"a phone counts once in {book.private.period.gap} rounds. If the fleet is too small, "
                 "lower `goal` or raise `privacy.turns`, and close this round with `layerfold end-round`."
             )
         case "any_quorum":
             return (
-                f"No layer has its quorum of {settings.quorum} phones (the best has {max(book.by_layer)}), "
+                f"No layer has its quorum of {book.quorum} phones (the best has {max(book.by_layer)}), "
                 "so the round stays open. If that many cannot come, lower `quorum` in the settings, and "
                 "close this round with `layerfold end-round`."
             )

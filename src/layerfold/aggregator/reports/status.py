@@ -149,6 +149,7 @@ class Reporter:
                 by_layer=book.by_layer,
                 by_maker=dict(book.by_maker),
                 settings=book.settings,
+                quorum=book.quorum,
                 first_layer=_first_layer(book.base) if book.is_spent else book.open_layers.start,
             ),
             waiting_for=obstacle or diagnosis.waiting_for(view, book, invited, now_s()),

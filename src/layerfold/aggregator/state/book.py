@@ -13,6 +13,7 @@ from layerfold.aggregator.state.view import View
 from layerfold.learning import fixed_point
 from layerfold.learning.policy import Policy
 from layerfold.learning.state import LearningState
+from layerfold.privacy import worth
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol import names, scores
 from layerfold.protocol.messages import Manifest, Receipt
@@ -37,6 +38,8 @@ class Book:
         self.failure = ""
         """Why the base's learning state is of no use. `learning` then stands in, only to end the round."""
         self.open_layers = private.layers if private else range(len(base.layers))
+        self.least_phones, self._is_dropped = 0, False
+        """With fewer, the round is not worth its part of a privacy budget."""
         self.format = UpdateFormat(base.layout, opened.settings.max_layers)
         self.first_seen_s = now_s
         self.clock = RoundClock(age_s, now_s)
@@ -88,6 +91,15 @@ class Book:
 
     def layer_weights(self) -> list[int]:
         return self.counts.weights
+
+    def follow_guard(self, view: View) -> None:
+        """The seal fixes it, so that no reducer releases a total that the publisher does not pay for."""
+        if view.round.phase == "sealed":
+            self.least_phones, self._is_dropped = view.round.least_phones, view.round.is_dropped
+        elif self.private and self.private.period and view.config.is_public:
+            self.least_phones = (
+                0 if self.settings.simulated_phones else worth.least_phones(self.private.period)
+            )
 
     def hear(self, digest: Digest | None, final: Final | None) -> None:
         if final and final.round == self.number:
@@ -145,9 +157,29 @@ class Book:
         self.due_at_s = min(self.due_at_s, self.elapsed_s(now_s), self.settings.deadline_s)
         return self.elapsed_s(now_s) - self.due_at_s
 
+    @property
+    def quorum(self) -> int:
+        """Q. A privacy budget can raise it above the setting."""
+        return max(self.settings.quorum, worth.layer_quorum(self.least_phones, len(self.open_layers)))
+
+    @property
+    def lacking(self) -> int:
+        """How many more phones the round needs to reach `least_phones`."""
+        return max(0, self.least_phones - self.counted)
+
+    @property
+    def is_enough(self) -> bool:
+        """A close now would change some layer."""
+        return not self.lacking and max(self.by_layer) >= self.quorum
+
+    @property
+    def is_withheld(self) -> bool:
+        """Of a sealed round: it releases no total and no score, so it costs no budget and no turn."""
+        return self._is_dropped or bool(self.least_phones and not self.is_enough)
+
     def shortfalls(self) -> dict[int, int]:
         """Layer -> how many more phones it needs to reach Q."""
-        lacking = ((layer, self.settings.quorum - self.by_layer[layer]) for layer in self.open_layers)
+        lacking = ((layer, self.quorum - self.by_layer[layer]) for layer in self.open_layers)
         return {layer: phones for layer, phones in lacking if phones > 0}
 
     @property
@@ -160,7 +192,7 @@ class Book:
         elapsed_s = self.elapsed_s(now_s)
         if self.counted:
             self._first_update_s = min(self._first_update_s, elapsed_s)
-        if self.is_informed and self.is_due(now_s) and max(self.by_layer) < self.settings.quorum:
+        if self.is_informed and self.is_due(now_s) and not self.is_enough:
             return None
         return maker_caps.maker_limit(
             self.settings, len(self.by_maker), self._expected_makers, elapsed_s - self._first_update_s

@@ -64,7 +64,7 @@ export function drawCoverage({ layers, round, history }) {
   const openX = width - openWidth;
   const openCount = (phones, layer) => {
     const label = text(openX + openWidth / 2, y(layer) + row / 2 + 3, "middle", count(phones));
-    label.classList.add(`on-${level(phones, round.settings.quorum, true)}`);
+    label.classList.add(`on-${level(phones, round.quorum, true)}`);
     return label;
   };
   const map = svg(
@@ -73,14 +73,14 @@ export function drawCoverage({ layers, round, history }) {
     labels.flatMap((label, i) => (i % labelEvery ? [] : text(left - 8, y(i) + row / 2 + 3, "end", label))),
     past.flatMap((v, i) => column(v.version, v, v.quorum, left + i * cell, cell, false)),
     versionAxis(past, (i) => left + (i + 0.5) * cell - 0.75, top, bottom, openX + 8),
-    column(round.number, round, round.settings.quorum, openX, openWidth, true),
+    column(round.number, round, round.quorum, openX, openWidth, true),
     row >= LINE_PX ? round.by_layer.map(openCount).slice(round.first_layer) : [],
     text(openX + openWidth / 2, bottom + 14, "middle", "now"),
   );
   shown = { rounds: [...past.map((v) => v.version), round.number], layers: layers.length };
   fill("coverage", map);
   fill("coverage-span", past.length < trained.length ? `With so many layers, only the last ${past.length} rounds are drawn.` : "");
-  fill("coverage-key", key(round.settings.quorum));
+  fill("coverage-key", key(round.quorum));
   choose(chosen);
 }
 

@@ -45,8 +45,8 @@ export function verdict({ aggregators, absent, storage, warnings, round, paused,
 }
 
 function drawRound({ round, paused, stalled, waiting_for }) {
-  const { goal, quorum, deadline_s } = round.settings;
-  const atQuorum = round.by_layer.slice(round.first_layer).filter((phones) => phones >= quorum).length;
+  const { goal, deadline_s } = round.settings;
+  const atQuorum = round.by_layer.slice(round.first_layer).filter((phones) => phones >= round.quorum).length;
   const meter = (label, value, max, format, late = false) =>
     html(
       "label",

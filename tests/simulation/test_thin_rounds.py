@@ -1,0 +1,109 @@
+"""No budget is spent on a round, or a layer, that its noise would drown."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from layerfold.aggregator.reports import diagnosis
+from layerfold.privacy import noised_scores
+from layerfold.protocol import records
+from layerfold.protocol.messages import Invitation, Profile
+from layerfold.protocol.privacy import BudgetSettings
+from layerfold.support.clock import now_s
+from tests.simulation.world import counted, simulated, why_late
+
+BUDGET = BudgetSettings(epsilon=50, rounds=4, turns=1, layers=2)
+LEAST, QUORUM = 20, 5
+
+
+async def start(world, servers=2, is_public=True, **changes):
+    started = await world.start(servers, **{"goal": 100, "deadline_s": 30, "privacy": BUDGET} | changes)
+    world.configure(is_public=is_public)
+    return started
+
+
+async def send(world, server, name, count, layers=(1, 2)):
+    updates = [world.update(f"{name}{number}", layers) for number in range(count)]
+    await asyncio.gather(*(counted(server, update) for update in updates))
+
+
+async def full_round(world, server, name):
+    number = world.history.round.number
+    await send(world, server, name, LEAST)
+    return await world.published(number)
+
+
+@pytest.mark.parametrize("goal", [100, 5])
+@simulated
+async def test_a_thin_round_waits_and_invites_until_it_has_enough(world, goal):
+    server, other = await start(world, goal=goal)
+    await send(world, server, "a", LEAST - 1)
+    await asyncio.sleep(300)
+    assert world.history.round.phase == "open" and world.history.round.number == 1
+    assert f"has {LEAST - 1} phones" in await why_late(other) and f"than {LEAST}," in await why_late(other)
+    assert diagnosis.is_stalled(*await other.core.tracker.fresh(), now_s())
+    assert isinstance(await other.check_in("late", profile=Profile(1, reach=2)), Invitation)
+    await send(world, other, "b", 1)
+    assert [layer.applied for layer in (await world.published(1)).round.layers] == [False, True, True]
+
+
+@pytest.mark.parametrize("changes", [{"is_public": False}, {"simulated_phones": True}])
+@simulated
+async def test_a_trial_does_not_wait(world, changes):
+    [server] = await start(world, 1, **changes)
+    await send(world, server, "a", 2)
+    assert (await world.published(1)).privacy.rho > 0
+
+
+@simulated
+async def test_a_thin_layer_gets_no_noise(world):
+    server, _ = await start(world)
+    await send(world, server, "a", QUORUM - 1)
+    await send(world, server, "b", LEAST, (2,))
+    record = (await world.published(1)).round
+    assert (record.quorum, record.layers[1].total_hash, record.layers[2].applied) == (QUORUM, None, True)
+
+
+@pytest.mark.parametrize("rounds_before", [0, 1])
+@pytest.mark.parametrize(("phones", "reverts"), [(0, False), (LEAST - 1, False), (3, True), (LEAST, True)])
+@simulated
+async def test_a_round_that_is_given_up_costs_no_budget_and_no_turn(world, rounds_before, phones, reverts):
+    """The history checks that the next round takes back the noise of the last one that had any."""
+    server, _ = await start(world)
+    before = (await full_round(world, server, "a")).privacy if rounds_before else None
+    number = rounds_before + 1
+    await send(world, server, "b", phones)
+    revert = records.Revert("id", number, world.history.refs[0]) if reverts else None
+    with mock.patch.object(noised_scores, "figures") as scored:
+        world.configure(ended_round=number, revert=revert)
+        given_up = await world.published(number)
+    assert not scored.called and not any(layer.total_hash for layer in given_up.round.layers)
+    assert given_up.privacy == before if before else (given_up.privacy.rho, given_up.is_private) == (0, True)
+    assert (await full_round(world, server, "b")).privacy.rounds == number
+
+
+@pytest.mark.parametrize("change", ["public", "revert"])
+@simulated
+async def test_what_the_seal_let_out_is_paid_for_whatever_comes_after_it(world, change):
+    """That also covers a round that an earlier release sealed."""
+    server, _ = await start(world, is_public=change == "revert")
+    await send(world, server, "a", 3 if change == "public" else LEAST)
+    sealed = asyncio.Event()
+    world.ledger.watchers.append(lambda transaction: transaction.label == "seal" and sealed.set())
+    await sealed.wait()
+    revert = records.Revert("id", 1, world.history.refs[0]) if change == "revert" else None
+    world.configure(is_public=True, revert=revert, ended_round=int(bool(revert)))
+    assert (await world.published(1)).privacy.rho > 0
+
+
+@simulated
+async def test_a_withheld_round_under_another_budget_ends_the_period(world):
+    """After a loss, the count of rounds assumes that each change of the budget began a period."""
+    server, _ = await start(world)
+    world.configure(settings=replace(world.config.settings, privacy=replace(BUDGET, rounds=5)))
+    first = await full_round(world, server, "a")
+    world.configure(ended_round=2)
+    after = (await world.published(2)).privacy
+    assert (after.rho, after.rounds, after.period.first_version) == (first.privacy.rho, 0, 2)
