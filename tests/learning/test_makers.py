@@ -262,6 +262,40 @@ def test_no_clip_shows_the_norm_of_a_few_phones_or_any_norm_exactly(phones, norm
     )
 
 
+def shown_after(sent):
+    """All that phones can read of two rounds of these (maker, norm, examples), with one layer trained."""
+    receipts = [
+        Receipt(1, name, "", "", n, ANY, (CountedLayer(1, norm, 256, 0.0, 0),)) for name, norm, n in sent
+    ]
+    policy = Policy(initial_state(LAYOUT), LAYOUT, RoundSettings())
+    for _ in range(2):
+        policy = Policy(policy.advance(receipts, {}), LAYOUT, RoundSettings())
+    norms = [policy.usual_norms(maker) for maker, _, _ in sent]
+    return [policy.clip(layer) for layer in range(3)], norms, [policy.weight("a", ANY, 1, n) for n in (1, 99)]
+
+
+@pytest.mark.parametrize(
+    ("others", "scales"),
+    [
+        ([("a", 1)] * 20, (1e-3, 0.05, 0.3, 0.7, 50)),
+        ([("a", 1)] * 4, (1e-3, 0.05, 0.3, 0.7, 50)),
+        ([("a", 1)] * 20 + [("b", 0.1)] * 20, (1e-3, 0.2, 0.3, 0.7, 50)),
+        ([("a", 1)] * 20 + [("lone", 1)], (1e-3, 0.3, 0.7)),
+        ([("a", 1)] * 3 + [("b", 0.2)], (0.3, 0.5, 0.7)),
+        ([("a", 1)] * 2, (1e-3, 0.3, 0.7)),
+    ],
+)
+def test_nothing_that_phones_read_follows_one_phones_norm_or_examples(others, scales):
+    sent = [(maker, size / 100, round(12 * size)) for maker, size in others]
+    first, *rest = (shown_after([*sent, ("lone", each / 100, 1 + round(12 * each))]) for each in scales)
+    assert rest == [first] * len(rest)
+
+
+def test_makers_with_one_phone_each_outvote_a_faulty_one_with_four():
+    clips, _, _ = shown_after([("a", 0.01, 9), ("b", 0.01, 9)] + [("faulty", 3e4, 9)] * 4)
+    assert 0.003 < clips[1] < 0.3
+
+
 def after_rounds_at(rates, faulty=""):
     """The policy after each round. Phones follow the recipe, and at a lower rate `c` skips layer 0."""
     state = initial_state(LAYOUT)

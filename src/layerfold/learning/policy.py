@@ -246,7 +246,7 @@ class Policy:
             median_norms=usual,
             phone_rate=votes.followed_rate(state.phone_rate, self._phone_rate),
             last_phone_rate=self._phone_rate,
-            median_examples=votes.usual_examples(state.median_examples, seen),
+            median_examples=votes.usual_examples(state.median_examples, seen, self._quorum),
             controllers=dict(sorted(controllers.items())),
             coverage=coverage,
             makers=seen,

@@ -66,6 +66,8 @@ class Maker(Struct, frozen=True):
     first_round: int = 1
     norm_phones: list[int] = []
     """How many phones each of `norms` is the median of. Empty up to release 0.3.0."""
+    phones: int = 0
+    """How many `examples` is the median of. 0 up to release 0.4.0."""
 
 
 class Concern(Struct, frozen=True):
@@ -89,6 +91,7 @@ def observe(
             first_round=old.first_round,
             last_round=number,
             examples=float(np.median(cohort.examples[cohort.maker == index])),
+            phones=int(np.count_nonzero(cohort.maker == index)),
             norms=np.where(norms[index] > 0, norms[index], old.norms).tolist(),
             reaching=(reaching[index] + old.reaching).tolist(),
             credits=np.clip(owed, LEAST_CREDIT, 1).tolist(),
@@ -171,11 +174,27 @@ def _rough(norm: float) -> float:
     return norm and float(f"{2 ** (round(SHOWN_STEPS * math.log2(norm)) / SHOWN_STEPS):.3g}")
 
 
-def _on_shared_layers(makers: Mapping[str, Maker], quorum: int) -> dict[str, Maker]:
-    """Without the norms of layers that only a few phones have trained, and too few to step them."""
-    phones = sum(np.greater(each.norms, 0) * (each.norm_phones or 0) for each in makers.values())
-    is_shared = phones >= min(quorum, SHOWN_PHONES)
-    return {name: _with_norms(maker, is_shared) for name, maker in makers.items()}
+def _showable(medians: Reals, phones: Reals, quorum: int) -> Reals:
+    """Each maker's vote, from its median of so many phones. No vote follows a median of only a few.
+
+    Makers with few phones vote for the median of all those phones, and have no vote if they are still few.
+    Among three makers, one that is far from that median adds its order of magnitude, to outvote a fault.
+    """
+    least = min(quorum, SHOWN_PHONES)
+    is_small = (medians > 0) & (phones < least)
+    own, counts, votes = medians[is_small], phones[is_small].astype(int), np.where(is_small, 0.0, medians)
+    if counts.sum() >= least:
+        pooled = _lower_median(np.repeat(own, counts).tolist())
+        steps = np.trunc((np.log(own) - math.log(pooled)) / math.log(FAR))
+        votes[is_small] = pooled * FAR ** (steps * (np.count_nonzero(medians) >= SHOWN_MAKERS))
+    return votes
+
+
+def _with_showable_norms(makers: Mapping[str, Maker], layer_count: int, quorum: int) -> dict[str, Maker]:
+    norms = np.reshape([each.norms for each in makers.values()], (-1, layer_count))
+    phones = np.reshape([each.norm_phones or [0] * layer_count for each in makers.values()], norms.shape)
+    votes = np.array([_showable(*layer, quorum) for layer in zip(norms.T, phones.T, strict=True)]).T
+    return {name: replace(makers[name], norms=row) for name, row in zip(makers, votes.tolist(), strict=True)}
 
 
 def _with_norms(maker: Maker, is_kept: ArrayLike) -> Maker:
@@ -190,7 +209,7 @@ def usual_norms(
     Every phone can read these in the clips, and a median is some phone's own norm. So they are rough.
     """
     earlier, voted = (
-        _voted_norms(_on_shared_layers(makers, quorum), len(old), max(old) or guess).tolist()
+        _voted_norms(_with_showable_norms(makers, len(old), quorum), len(old), max(old) or guess).tolist()
         for makers in (before, now)
     )
     return [
@@ -236,8 +255,10 @@ def at_rate(makers: dict[str, Maker], last: float, asked: float) -> dict[str, Ma
     return {name: _with_norms(maker, False) for name, maker in makers.items()}
 
 
-def usual_examples(old: float, makers: Mapping[str, Maker]) -> float:
-    return _slowly(old, _lower_median([maker.examples for maker in makers.values()]))
+def usual_examples(old: float, makers: Mapping[str, Maker], quorum: int) -> float:
+    """Every phone can read this in the weight that its receipt states."""
+    medians, phones = np.reshape([(each.examples, each.phones) for each in makers.values()], (-1, 2)).T
+    return _slowly(old, _lower_median(_showable(medians, phones, quorum).tolist()))
 
 
 def outsized(norms: Sequence[float] | Reals, usual: Sequence[float]) -> list[bool]:

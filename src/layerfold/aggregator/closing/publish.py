@@ -88,7 +88,7 @@ def version_files(
             total_hash=(results[layer].total_hash or None) if phones else None,
             rate=results[layer].rate if phones else 0.0,
             lost=book.by_layer[layer] - phones,
-            damping=rules[layer].damping if rules else 1.0,
+            damping=rules[layer].damping if rules and phones >= quorum else 1.0,
             shrinking=rules[layer].shrinking if rules else 1.0,
         )
         for layer, (phones, weight) in counts.items()
