@@ -16,4 +16,4 @@ digest: a trial got 200 for a phone with no text and 409 for one with some. That
 
 Whether a past round was private is read from the newest manifest's list of unprotected rounds, so the check costs one keyed hash and no read.
 
-A ticket of 0.2.0 has no proof, and its retry is owed a receipt. The first newer aggregator notes the round from which proofs are needed. Earlier private rounds take old tickets until `keys replace` retires their key.
+A ticket of 0.2.0 has no proof. Releases 0.3.0 and 0.4.0 took such tickets for the rounds before their upgrade, which [left those rounds open](bugs/tickets-of-0-2-0-have-no-proof.md). They now get `no_longer_known`.

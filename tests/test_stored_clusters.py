@@ -21,9 +21,11 @@ from layerfold.errors import LayerfoldError
 from layerfold.local import LocalCluster
 from layerfold.operator.backup import Backup, back_up
 from layerfold.operator.restore import restore
-from layerfold.protocol import names, records, tokens
+from layerfold.privacy import proofs
+from layerfold.protocol import names, records, tickets, tokens
 from layerfold.protocol.weights import decode_layer, decode_manifest
 from layerfold.storage import connect
+from layerfold.trust import seal
 from layerfold.trust.keys import load_key
 from tests.aggregator import twin
 from tests.aggregator.phones import Phones, Upload, until
@@ -187,12 +189,33 @@ async def test_an_aggregator_that_reads_no_commits_counts_no_stored_update_again
         assert (await phones.manifest(len(versions))).round.phones == len(counted)
 
 
+async def with_proofs(phones, folder, updates):
+    """A backup's reader can forge the tickets of 0.2.0, so they answer for no digest, right or wrong."""
+    for update in updates:
+        for path in (update.upload.path, f"/v1/updates/{'0' * 64}"):
+            assert (await phones.insist("GET", path, update.upload.ticket)).json[
+                "reason"
+            ] == "no_longer_known"
+    async with connect(phones.cluster.storage_urls) as storage:
+        secrets = (await storage.ledger.read(records.SECRETS)).required(records.SECRETS, records.Secrets)
+    key = seal.load(folder / "cluster/keys" / seal.FILE_NAME)
+
+    def proven(upload):
+        ticket = tickets.verify(upload.ticket, secrets.ticket_key)
+        ticket = msgspec.structs.replace(ticket, proof=proofs.proof(ticket, key, secrets.salt))
+        return Upload(tickets.issue(ticket, secrets.ticket_key), upload.body, upload.deltas)
+
+    return [update._replace(upload=proven(update.upload)) for update in updates]
+
+
 @pytest.mark.parametrize("archive", sorted(FIXTURES.glob("*-private.tar.xz")), ids=lambda path: path.name)
 async def test_a_stored_private_period_goes_on_with_the_same_noise_turns_and_account(archive, tmp_path):
     """Each round takes back most of the last one's noise, so a later release must draw that again."""
     versions, updates = unpack(archive, tmp_path)
     async with opened(tmp_path) as cluster:
         phones = phones_of(cluster, tmp_path)
+        if "0.2.0" in archive.name:
+            updates = await with_proofs(phones, tmp_path, updates)
         await check_what_was_stored(phones, tmp_path, versions, updates)
         await phones.count([update.upload for update in updates])
         await cluster.operator.resume()

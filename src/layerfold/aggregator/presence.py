@@ -152,7 +152,7 @@ class Presence:
         if old := [node.name for node in nodes if 0 < node.ledger_format < records.LEDGER_FORMAT]:
             self.barred = f"upgrade the storage nodes first: an older release runs on {', '.join(old)}"
             raise Unavailable(self.barred)
-        if not await self._tracker.ledger.write(transactions.upgrade(view, view.round, view.config)):
+        if not await self._tracker.ledger.write(transactions.upgrade(view, view.round)):
             raise Unavailable("the ledger changed while its format was being raised")
         logs.event(logger, "upgraded", ledger_format=records.LEDGER_FORMAT, round=view.round.number)
 

@@ -30,7 +30,7 @@ def first_config(
     public_keys: Iterable[tuple[str, str]] = (),
 ) -> records.Config:
     makers = {check_name("a maker", maker): trusted(key) for maker, key in maker_keys.items()}
-    config = records.Config(settings=settings, makers=makers, operators=trusted(operator_key), proofs_from=1)
+    config = records.Config(settings=settings, makers=makers, operators=trusted(operator_key))
     for maker, public in public_keys:
         config = with_maker_key(config, maker, public)
     return config

@@ -131,7 +131,6 @@ async def restore(
             settings=restored_settings(backup),
             paused=True,
             loss=replace(loss, manifest=ref.manifest),
-            proofs_from=index.config.proofs_from or latest.version + 1,
             revert=None,
             operators=trusted(operator_key),
             release_floor=number,

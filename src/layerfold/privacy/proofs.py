@@ -24,22 +24,11 @@ def proof(ticket: Ticket, key: SealKey, salt: str) -> str:
     return keyed.hex()[:_DIGITS] + key.fingerprint
 
 
-def _is_proven(ticket: Ticket, key: SealKey, salt: str, proofs_from: int | None) -> bool:
-    if ticket.proof:
-        return hmac.compare_digest(
-            ticket.proof[:_DIGITS].encode(), proof(ticket, key, salt)[:_DIGITS].encode()
-        )
-    # Release 0.2.0 gave no proofs. Its tickets pass until their key is retired, which blanks `key_id`.
-    return bool(ticket.key_id) and ticket.round < (proofs_from or ticket.round + 1)
-
-
 def _unknown(ticket: Ticket) -> Refusal:
     return Refusal(Reason.NO_LONGER_KNOWN, f"round {ticket.round} was lost, or its keys have been replaced")
 
 
-def checked(
-    ticket: Ticket, key: SealKey, salt: str, base: Manifest, is_private: bool, proofs_from: int | None
-) -> Ticket:
+def checked(ticket: Ticket, key: SealKey, salt: str, base: Manifest, is_private: bool) -> Ticket:
     """`base` and `is_private` are of the open round. No refusal here depends on what the phone sent."""
     if ticket.round > base.version + 1:
         raise Refusal(Reason.BEHIND, f"this server has not seen round {ticket.round}")
@@ -48,12 +37,12 @@ def checked(
         if ticket.layers:  # The ledger went back, and this round's number is in use again.
             raise Refusal(Reason.BAD_TICKET, "the ticket is for a private round, and this one is not")
         return ticket
-    if _is_proven(ticket, key, salt, proofs_from):
+    if hmac.compare_digest(ticket.proof[:_DIGITS].encode(), proof(ticket, key, salt)[:_DIGITS].encode()):
         return ticket
     if not is_open and any(first <= ticket.round <= last for first, last in unprotected(base)):
         return replace(ticket, proof=_UNPROVEN)
-    # Under an earlier seal key its update may have been counted.
-    if is_open and (len(ticket.proof) < _DIGITS or ticket.proof.endswith(key.fingerprint)):
+    # Its update may have been counted under an earlier seal key, or by release 0.2.0, which drew no salt.
+    if is_open and base.salt and (len(ticket.proof) < _DIGITS or ticket.proof.endswith(key.fingerprint)):
         raise Refusal(Reason.BAD_TICKET, "the ticket was not issued under this cluster's seal key")
     raise _unknown(ticket)
 

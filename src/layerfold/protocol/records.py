@@ -179,8 +179,6 @@ class Config(Struct, frozen=True, kw_only=True):
     """Only a trial on loopback has the first two. It is "fresh" until `resume`: `privacy/choice.py`."""
     is_public: bool = False
     """Phones on other machines can reach it, or once could."""
-    proofs_from: int | None = None
-    """The first round whose private tickets need a proof. None until a release after 0.2.0 has served."""
 
 
 class RetiredKeys(Struct, frozen=True):

@@ -86,17 +86,15 @@ def together(first: Transaction, rider: Transaction) -> Transaction:
     )
 
 
-def upgrade(seen: Seen, opened: records.Round, config: records.Config) -> Transaction:
+def upgrade(seen: Seen, opened: records.Round) -> Transaction:
     """An older aggregator exits when it reads the new format. What it committed stays."""
     puts = {
         records.ROUND: encode(
             replace(opened, format=records.LEDGER_FORMAT, is_upgraded=opened.has_old_claims)
         ),
-        records.CONFIG: encode(replace(config, proofs_from=config.proofs_from or opened.number + 1)),
     }
     deletes = [under(records.MEMBER), under(records.BEAT), under(records.REDUCED)]
-    guards = unchanged(seen, records.ROUND, records.CONFIG)
-    return Transaction("upgrade", guards, puts | _NEW_ROSTER, deletes, records.ROUND)
+    return Transaction("upgrade", unchanged(seen, records.ROUND), puts | _NEW_ROSTER, deletes, records.ROUND)
 
 
 def join(

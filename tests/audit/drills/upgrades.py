@@ -40,10 +40,6 @@ class Upgrade(Drill):
         self.phones.uploads = [upload for upload in uploads if upload["about"]["round"] < OPEN_ROUND]
         await read(self, "restored", OPEN_ROUND - 1)
         await self.must("keys", "replace", "root.pem")
-        if (
-            has_budget and version_of(self.release) == "0.2.0"
-        ):  # Its backups cannot say that phones are simulated.
-            await self.must("settings", "--set", "simulated_phones=true")
         await self.must("resume", *(["--last-version", last] if has_budget else ["--without-privacy"]))
         await self.old_client_plays(number := await self.latest() + 1)
         self.record.add("played", phones=(await self.manifest(number))["round"]["phones"])
@@ -52,9 +48,10 @@ class Upgrade(Drill):
         """Returns whether the rounds are private."""
         self.release = self.cluster.release
         self.is_first = version_of(self.release) == "0.1.0"
-        has_budget = self.is_odd and not self.is_first
+        # The private tickets of 0.2.0 get no answer. `test_stored_clusters.py` has that release's period.
+        has_budget = self.is_odd and version_of(self.release) not in ("0.1.0", "0.2.0")
         settings = settings | {"return_rate": 0.2, "learning.optimiser": "momentum"}
-        if has_budget and version_of(self.release) != "0.2.0":
+        if has_budget:
             settings["simulated_phones"] = "true"
         if not has_budget and version_of(self.release) not in ("0.1.0", "0.2.0"):
             settings["privacy"] = "off"  # Since 0.3.0 a cluster invites nobody until this is chosen.
