@@ -97,6 +97,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 
 ## Privacy and trust
 
+- [Keyrings and tokens name their cluster](cluster-ids.md)
 - [The privacy account, and its proof](privacy-accounting.md)
 - [Learning under noise, and what a budget costs](private-learning.md)
 - [What secure aggregation would cost](secure-aggregation.md)

@@ -19,7 +19,7 @@ import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 
 /** The root key's word on which key signs manifests, and on who signs the servers' certificates. */
-record Keyring(long number, String manifestKey, String authorities, List<Json> earlierKeys) {
+record Keyring(long number, String cluster, String manifestKey, String authorities, List<Json> earlierKeys) {
     /** The DER prefix that turns the protocol's 32-byte Ed25519 key into the form that Java reads. */
     private static final String ED25519_PREFIX = "302a300506032b6570032100";
     private static final Duration PATIENCE = Duration.ofSeconds(10);
@@ -36,13 +36,14 @@ record Keyring(long number, String manifestKey, String authorities, List<Json> e
         return Json.answer(body);
     }
 
-    /** An app saves `number`, and passes it as `seen`, so that a keyring with a leaked key cannot come back. */
-    static Keyring verified(Json signed, String rootKey, long seen) throws GeneralSecurityException {
+    /** An app saves `number`, and passes it as `seen`, so that a keyring with a leaked key cannot come back. A null `cluster` takes any. */
+    static Keyring verified(Json signed, String rootKey, String cluster, long seen) throws GeneralSecurityException {
         if (signed.isNull()) throw new GeneralSecurityException("the cluster has no keyring");
         if (!isSigned(rootKey, signed.get("signature"), "layerfold keyring\n" + signed.get("text").value())) {
             throw new GeneralSecurityException("the keyring was not signed with the root key");
         }
         Keyring ring = read(signed);
+        if (cluster != null && !cluster.equalsIgnoreCase(ring.cluster)) throw new GeneralSecurityException("the keyring is another cluster's");
         if (ring.number < seen) throw new GeneralSecurityException("the keyring has been replaced");
         return ring;
     }
@@ -54,14 +55,16 @@ record Keyring(long number, String manifestKey, String authorities, List<Json> e
         }
         Json signed = info.get("keyring");
         boolean vouches = isSigned(manifestKey, info.get("countersignature"), "layerfold earlier keys\n" + signed.get("text").value());
-        return new Keyring(0, manifestKey, "", vouches ? read(signed).earlierKeys : List.of());
+        return new Keyring(0, null, manifestKey, "", vouches ? read(signed).earlierKeys : List.of());
     }
 
     private static Keyring read(Json signed) throws GeneralSecurityException {
         Json ring = Json.parse(signed.get("text").text().getBytes(StandardCharsets.UTF_8));
         if (ring.get("format").integer() != 1) throw new GeneralSecurityException("unknown keyring format");
-        return new Keyring(ring.get("number").whole(), ring.get("manifest_key").text(), ring.get("authorities").text(),
-                ring.get("earlier_keys").items());
+        List<Json> earlier = ring.get("earlier_keys").items();
+        String key = ring.get("manifest_key").text(), first = earlier.isEmpty() ? key : earlier.get(0).get("key").text();
+        String cluster = ring.get("cluster").value() instanceof String id && !id.isEmpty() ? id : first.substring(0, 16);
+        return new Keyring(ring.get("number").whole(), cluster, key, ring.get("authorities").text(), earlier);
     }
 
     /** A round's receipts are signed with the key that it opened with. */

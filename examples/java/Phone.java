@@ -18,7 +18,7 @@ public final class Phone {
     public static void main(String[] args) throws InterruptedException {
         String token = System.getenv("LAYERFOLD_TOKEN");
         if (token == null || args.length < 2 || args.length > 3) {
-            System.err.println("usage: LAYERFOLD_TOKEN=TOKEN java Phone URL[,URL...] root:ROOT_KEY|MANIFEST_KEY [CA_FILE]");
+            System.err.println("usage: LAYERFOLD_TOKEN=TOKEN java Phone URL[,URL...] root:ROOT_KEY[:CLUSTER]|MANIFEST_KEY [CA_FILE]");
             System.exit(2);
         }
         try {

@@ -23,21 +23,25 @@ final class Trust {
     /** Null if a manifest key is pinned instead. */
     final String rootKey;
     private final String pinnedAuthorities;
+    /** If the app names none, that of the first keyring. */
+    private String cluster;
     /** With a root key, null until the first `refresh`. */
     Keyring ring;
 
-    /** `key` is "root:" and the root key, or a manifest key. `pinnedAuthorities` is PEM, or null. */
+    /** `key` is "root:KEY:CLUSTER", "root:KEY" or a manifest key. `pinnedAuthorities` is PEM, or null. */
     Trust(String key, String pinnedAuthorities) throws IOException, GeneralSecurityException {
         this.pinnedAuthorities = pinnedAuthorities;
-        rootKey = key.startsWith(ROOT) ? key.substring(ROOT.length()) : null;
-        if (rootKey == null) adopt(new Keyring(0, key, "", List.of()));
+        String[] parts = key.split(":");
+        rootKey = key.startsWith(ROOT) && parts.length > 1 ? parts[1] : null;
+        cluster = parts.length > 2 ? parts[2] : null;
+        if (rootKey == null) adopt(new Keyring(0, null, key, "", List.of()));
     }
 
     /** Takes this server's keyring. It throws if the server is behind, or is another cluster's. */
     void refresh(URI server) throws IOException, InterruptedException, GeneralSecurityException {
         Json info = Keyring.info(server);
         Keyring newest = rootKey == null ? Keyring.pinned(info, ring.manifestKey())
-                : Keyring.verified(info.get("keyring"), rootKey, ring == null ? 0 : ring.number());
+                : Keyring.verified(info.get("keyring"), rootKey, cluster, ring == null ? 0 : ring.number());
         if (newest.equals(ring)) return;
         if (ring != null && rootKey != null) System.err.println("following keyring " + newest.number());
         adopt(newest);
@@ -52,6 +56,7 @@ final class Trust {
         http = builder.build();
         files = builder.followRedirects(HttpClient.Redirect.NORMAL).build();
         ring = newest;
+        cluster = newest.cluster();
     }
 
     private static List<Certificate> systemAuthorities() throws GeneralSecurityException {

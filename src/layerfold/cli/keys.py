@@ -1,5 +1,6 @@
 """The commands that use a private key. A maker runs them without the operator's settings."""
 
+import functools
 from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, Literal
@@ -17,6 +18,11 @@ RootArgument = Annotated[
 NewRootOption = Annotated[
     bool, typer.Option("--new-root", help="Change the root itself. Every app then needs a release.")
 ]
+ClusterOption = Annotated[
+    str | None,
+    typer.Option(metavar="ID", help="The cluster's id to sign. Needed if the root key has served another."),
+]
+_INFO_TIMEOUT_S = 3.0
 
 
 def register(app: typer.Typer) -> None:
@@ -64,27 +70,30 @@ def endorse(
         bool,
         typer.Option("--never-leaked", help="After a restore: keep its key, for apps that pin that one."),
     ] = False,
+    cluster: ClusterOption = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Have the root key vouch for the cluster's signing key and certificate authority, as they are."""
-    _endorse(root, config, as_json, new_keys=False, new_root=new_root, never_leaked=never_leaked)
+    _endorse(root, cluster, config, as_json, new_keys=False, new_root=new_root, never_leaked=never_leaked)
 
 
 def replace(
     root: RootArgument,
     new_root: NewRootOption = False,
+    cluster: ClusterOption = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Replace the keys that sign manifests, releases, receipts and tickets. Apps that pin the root follow."""
-    _endorse(root, config, as_json, new_keys=True, new_root=new_root)
+    _endorse(root, cluster, config, as_json, new_keys=True, new_root=new_root)
 
 
 def replace_all(
     folder: Annotated[Path, typer.Argument(help="The folder that `layerfold certs` wrote.")],
     root: RootArgument,
     wait: Annotated[float, typer.Option(min=0, help="Seconds to wait for the servers at each step.")] = 3600,
+    cluster: ClusterOption = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -100,7 +109,9 @@ def replace_all(
 
     settings = load(config or folder / "operator" / FILE_NAME)
     ring, left = asyncio.run(
-        leak.replace_all(folder, settings, keys.load_key(root), _numbering(root), wait, _tell)
+        leak.replace_all(
+            folder, settings, keys.load_key(root), _numbering(root), wait, _tell, _naming(root, cluster)
+        )
     )
     show(
         as_json,
@@ -123,7 +134,16 @@ def _numbering(root: Path) -> Callable[[int], int]:
     return lambda least: rekey.noted_number(root, _tell, least)
 
 
-def _endorse(path: Path, config: Path | None, as_json: bool, *, new_keys: bool, **choices: bool) -> None:
+def _naming(root: Path, chosen: str | None) -> Callable[[str, bool], str]:
+    from layerfold.operator import rekey
+    from layerfold.protocol.keyring import checked_cluster_id
+
+    return functools.partial(rekey.noted_cluster, root, _tell, chosen and checked_cluster_id(chosen))
+
+
+def _endorse(
+    path: Path, cluster: str | None, config: Path | None, as_json: bool, *, new_keys: bool, **choices: bool
+) -> None:
     from layerfold.operator import rekey
     from layerfold.protocol.tokens import public_hex
     from layerfold.trust import authority, keys
@@ -133,14 +153,25 @@ def _endorse(path: Path, config: Path | None, as_json: bool, *, new_keys: bool, 
     ring = with_storage(
         settings,
         lambda ledger, _: rekey.endorse(
-            ledger, root, authorities, _numbering(path), new_keys=new_keys, **choices
+            ledger,
+            root,
+            authorities,
+            _numbering(path),
+            new_keys=new_keys,
+            cluster_from=_naming(path, cluster),
+            **choices,
         ),
     )
     show(
         as_json,
-        {"root_key": public_hex(root), "keyring": ring.number, "manifest_key": ring.manifest_key},
+        {
+            "root_key": public_hex(root),
+            "cluster": ring.cluster,
+            "keyring": ring.number,
+            "manifest_key": ring.manifest_key,
+        },
         f"Published keyring {ring.number}, with the {'new ' * new_keys}manifest key {ring.manifest_key}.",
-        f"Apps pin the root key {public_hex(root)}. Put {path} back offline.",
+        f"Apps pin the root key {public_hex(root)} and the cluster {ring.cluster}. Put {path} back offline.",
         *(["Phones that were invited and have not uploaded must check in again. Take a backup."] * new_keys),
     )
 
@@ -151,6 +182,12 @@ def token(
     phone: Annotated[str | None, typer.Option(help="The phone's name within its maker.")] = None,
     key: KeyOption = None,
     hours: Annotated[float, typer.Option(help="How long it is valid.")] = 24,
+    cluster: Annotated[
+        str | None,
+        typer.Option(
+            metavar="ID", help="The cluster that it is for, or `any`. Default: ask the settings' one."
+        ),
+    ] = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -175,5 +212,32 @@ def token(
             f"{phone!r} cannot be the name of a phone: it must match {tokens.PHONE_NAME.pattern}"
         )
     private = keys.load_key(key or key_in_settings(config, maker))
-    text = tokens.sign(private, role, maker=maker or "", subject=phone or "", valid_s=hours * 3600)
+    named = _cluster_for(role in tokens.MAKERS_ROLES, cluster, config)
+    text = tokens.sign(
+        private, role, maker=maker or "", subject=phone or "", valid_s=hours * 3600, cluster=named
+    )
     show(as_json, {"token": text}, text)
+
+
+def _cluster_for(is_a_makers: bool, given: str | None, config: Path | None) -> str:
+    """A maker may use one key on many clusters. An operator has one for each, and needs tokens in outages."""
+    import asyncio
+
+    from layerfold.operator.client import OperatorClient
+    from layerfold.protocol.keyring import checked_cluster_id
+
+    if given is not None:
+        return "" if given == "any" else checked_cluster_id(given)
+    try:
+        settings = load(config)
+        client = OperatorClient(
+            settings.aggregators, "", settings.ssl_context(), patience_s=0, timeout_s=_INFO_TIMEOUT_S
+        )
+        return asyncio.run(client.cluster_id())
+    except LayerfoldError as error:
+        if is_a_makers:
+            raise LayerfoldError(
+                f"pass --cluster with the id that the operator gave you, which /v1/info also has ({error})"
+            ) from None
+        _tell(f"The token is good on any cluster that trusts this key, since none gave its id: {error}")
+        return ""

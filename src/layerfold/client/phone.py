@@ -84,6 +84,7 @@ class Client:
         token: str,
         *,
         root_key: str | None = None,
+        cluster: str | None = None,
         keyring: str | None = None,
         manifest_key: str | None = None,
         ca: Trust = None,
@@ -103,7 +104,7 @@ class Client:
         if session and ca:
             raise LayerfoldError("a shared session brings its own trust: pass `ca` to `open_session`")
         self.token, self.seen_version, self.seen_release = token, seen_version, seen_release
-        self._anchor = Anchor(self._urls, root_key, manifest_key, keyring)
+        self._anchor = Anchor(self._urls, root_key, manifest_key, keyring, cluster)
         self._cache = Cache(Path(cache_dir)) if cache_dir is not None else None
         self._read_only_cache = ReadOnlyCache(Path(cache_dir)) if cache_dir is not None else None
         self._ca, self._shared_session, self._timeouts = ca, session, timeouts or Timeouts()

@@ -1,5 +1,6 @@
 """Which keys and certificate authorities a phone believes."""
 
+import contextlib
 import dataclasses
 import functools
 import re
@@ -40,16 +41,29 @@ def _checked(name: str, key: str | None) -> str | None:
     return key and key.strip().lower()
 
 
+class _OtherCluster(LayerfoldError):
+    pass
+
+
 class Anchor:
     """Follows the keyring that `root_key` signs, and fetches it again whenever what it has stops working."""
 
     def __init__(
-        self, urls: Sequence[str], root_key: str | None, manifest_key: str | None, saved: str | None
+        self,
+        urls: Sequence[str],
+        root_key: str | None,
+        manifest_key: str | None,
+        saved: str | None,
+        cluster: str | None,
     ) -> None:
         self._urls = urls
         self._root_key, self._pinned = _checked("root_key", root_key), _checked("manifest_key", manifest_key)
         if root_key and manifest_key:
             raise LayerfoldError("give root_key or manifest_key, not both")
+        if cluster is not None and not root_key:
+            raise LayerfoldError("cluster needs root_key, whose keyring names it")
+        self._cluster = "" if cluster is None else keyring.checked_cluster_id(cluster)
+        """If the app names none, that of the first keyring."""
         self._ring = keyring.Keyring(number=0, manifest_key=self._pinned or "")
         self._own_sessions: list[aiohttp.ClientSession] = []
         self._follows_authorities = False
@@ -59,9 +73,10 @@ class Anchor:
                 signed = msgspec.json.decode(saved, type=SignedKeyring)
             except msgspec.DecodeError as error:
                 raise LayerfoldError(f"the saved keyring is damaged: {error}") from None
-            # One that was saved before the app shipped with a new root says nothing any more.
+            # One that was saved before the app shipped with a new root or cluster says nothing any more.
             if signed.root_key == self._root_key or keyring.is_of(signed, self._root_key or ""):
-                self._adopt(signed)
+                with contextlib.suppress(_OtherCluster):
+                    self._adopt(signed)
 
     def connect(self, ca: Trust, shared: aiohttp.ClientSession | None, timeouts: Timeouts) -> Servers:
         """An app that gives its own `ca` or session has chosen whom to trust."""
@@ -161,8 +176,13 @@ class Anchor:
 
     def _adopt(self, signed: SignedKeyring | None) -> None:
         ring, held = keyring.verify(signed, self._root_key or ""), self._ring.number
+        if self._cluster not in ("", ring.cluster_id):
+            raise _OtherCluster(
+                f"the server is of the cluster {ring.cluster_id}, and this phone of {self._cluster}. "
+                "To move it, pass the new id as `cluster`"
+            )
         if ring.number < held:
             raise LayerfoldError(f"the server offers keyring {ring.number}, and {held} replaced it")
         assert signed
-        self._ring = ring
+        self._ring, self._cluster = ring, ring.cluster_id
         self.saved = msgspec.json.encode(msgspec.structs.replace(signed, root_key=self._root_key)).decode()

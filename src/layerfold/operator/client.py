@@ -173,6 +173,9 @@ class OperatorClient:
     async def maker_figures(self) -> MakerFigures:
         return await self._get("/v1/maker", MakerFigures)
 
+    async def cluster_id(self) -> str:
+        return (await self._get("/v1/info", ServerInfo)).cluster
+
     async def pins(self) -> Pins:
         """For the `Client` of an operator's own tool, which knows its servers by their certificates."""
         info = await self._get("/v1/info", ServerInfo)

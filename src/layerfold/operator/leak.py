@@ -55,6 +55,7 @@ async def replace_all(
     number_from: Callable[[int], int],
     patience_s: float,
     say: Callable[[str], None],
+    cluster_from: rekey.ClusterChoice = lambda found, _: found,
 ) -> Replaced:
     """`folder` is the one that `certs` wrote. The cluster is left paused."""
     notes, key_path = folder / NOTES, settings.key_path
@@ -103,7 +104,9 @@ async def replace_all(
         await _reseal(cluster.ledger, seen, notes / seal.FILE_NAME)  # The thief could write until now.
         await catalogue.set_operators(cluster.ledger, keys.trusted(keys.load_key(key_path)))
         authorities = authority.certificates_in(Path(settings.ca)) if settings.ca else ""
-        return await rekey.endorse(cluster.ledger, root, authorities, number_from, new_keys=True)
+        return await rekey.endorse(
+            cluster.ledger, root, authorities, number_from, new_keys=True, cluster_from=cluster_from
+        )
 
     earlier = _earlier_run(notes, _authority(folder))
     if earlier:

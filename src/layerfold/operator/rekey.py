@@ -18,6 +18,8 @@ from layerfold.storage.interfaces import Ledger
 from layerfold.support import files
 
 _ATTEMPTS = 10
+ClusterChoice = Callable[[str, bool], str]
+"""Is given the cluster's id, and whether the root has vouched for it."""
 
 
 def _public(private: bytes) -> str:
@@ -98,6 +100,35 @@ def noted_number(root: Path, warn: Callable[[str], None], least: int) -> int:
     return number
 
 
+def noted_cluster(
+    root: Path, warn: Callable[[str], None], chosen: str | None, found: str, is_vouched: bool
+) -> str:
+    """Return the id to sign. The clusters that a root key serves are noted beside it.
+
+    Under one root, either cluster's keys could speak for the other to a phone that has met neither.
+    """
+    path = Path(f"{root}.clusters")
+    try:
+        served = path.read_text(encoding="utf-8-sig").split() if path.exists() else []
+    except (OSError, ValueError) as error:
+        raise LayerfoldError(f"cannot read the root key's clusters from {path}: {error}") from None
+    if (cluster := chosen or found) in served:
+        return cluster
+    if served and not (chosen or is_vouched):
+        raise LayerfoldError(
+            f"that root key serves the cluster {', '.join(served)}, and this is {found}. Give it a root of "
+            f"its own, from `layerfold keys generate`. If it is that cluster, pass --cluster {served[-1]}. "
+            f"To share the root, pass --cluster {found}, and have every app pin its cluster"
+        )
+    if served:
+        warn(f"The root key also serves the cluster {', '.join(served)}: have every app pin its cluster.")
+    try:
+        files.write(path, "".join(f"{one}\n" for one in (*served, cluster)).encode())
+    except OSError as error:
+        warn(f"Cannot write {path} ({error.strerror}): add {cluster} to it yourself.")
+    return cluster
+
+
 def check_root(root_key: str, config: records.Config, secrets: records.Secrets, new_root: bool) -> None:
     if any(root_key in keys.values() for keys in (config.operators, *config.makers.values())):
         raise LayerfoldError("that key signs tokens. The root must be a key of its own, kept offline")
@@ -117,6 +148,7 @@ async def endorse(
     new_keys: bool,
     new_root: bool = False,
     never_leaked: bool = False,
+    cluster_from: ClusterChoice = lambda found, _: found,
 ) -> keyring.Keyring:
     for _ in range(_ATTEMPTS):
         snapshot = await ledger.read(records.ROUND, records.SECRETS, records.CONFIG)
@@ -138,7 +170,10 @@ async def endorse(
                 "since: run `layerfold keys replace`, which also endorses"
             )
         secrets = replace(secrets, may_be_replaced=False)
+        is_vouched = secrets.keyring is not None and keyring.is_of(secrets.keyring, root_key)
+        cluster = cluster_from(keyring.cluster_id(secrets.keyring, secrets.first_key), is_vouched)
         ring = keyring_of(secrets, authorities, number_from(_next_number(secrets, root_key)), open_round)
+        ring = replace(ring, cluster=cluster)
         signed = keyring.sign(ring, root)
         if await ledger.write(transactions.keys(snapshot, replace(secrets, keyring=signed))):
             return ring

@@ -3,6 +3,10 @@
 Apps pin only the root. No server holds it, so a key that leaks from one cannot appoint its successor.
 """
 
+import contextlib
+import functools
+import re
+
 import msgspec
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
@@ -13,6 +17,7 @@ from layerfold.protocol.messages import SignedKeyring
 from layerfold.protocol.tokens import public_hex
 
 KEYRING_FORMAT = 1
+_CLUSTER_DIGITS = 16
 _PURPOSE = b"layerfold keyring\n"
 
 
@@ -32,6 +37,14 @@ class Keyring(msgspec.Struct, frozen=True, kw_only=True):
     """Oldest first."""
     authorities: str = ""
     """In PEM: what signs the aggregators' certificates, if the system does not trust it already."""
+    cluster: str = ""
+    """Empty in those that releases up to 0.4.0 signed."""
+
+    @property
+    def cluster_id(self) -> str:
+        """A cluster is named after its first manifest key, so a keyring without the field tells it too."""
+        first = self.earlier_keys[0].key if self.earlier_keys else self.manifest_key
+        return self.cluster or first[:_CLUSTER_DIGITS]
 
     def receipt_key(self, round_number: int) -> str:
         earlier = (old.key for old in self.earlier_keys if round_number <= old.last_round)
@@ -67,3 +80,17 @@ def verify(signed: SignedKeyring | None, root_key: str) -> Keyring:
     if not is_of(signed, root_key):
         raise LayerfoldError("the keyring is not signed by root_key")
     return formats.decode(signed.text.encode(), Keyring, KEYRING_FORMAT, "the keyring")
+
+
+@functools.lru_cache(8)
+def cluster_id(signed: SignedKeyring | None, first_private_key: bytes) -> str:
+    """By a cluster's own records. It stays the same through changes of keys, restores and rescues."""
+    with contextlib.suppress(LayerfoldError, msgspec.DecodeError):
+        return verify(signed, signed.root_key if signed else "").cluster_id
+    return public_hex(Ed25519PrivateKey.from_private_bytes(first_private_key))[:_CLUSTER_DIGITS]
+
+
+def checked_cluster_id(text: str) -> str:
+    if not re.fullmatch(f"[0-9a-f]{{{_CLUSTER_DIGITS}}}", cleaned := text.strip().lower()):
+        raise LayerfoldError(f"a cluster's id is {_CLUSTER_DIGITS} hex digits, as in /v1/info, not {text!r}")
+    return cleaned

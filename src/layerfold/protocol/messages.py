@@ -258,3 +258,5 @@ class ServerInfo(Struct, frozen=True):
     files_suffix: str = ""
     countersignature: str = ""
     """`manifest_key`'s, of the keyring. By it a phone that pins that key learns the earlier ones."""
+    cluster: str = ""
+    """What tokens name. A phone believes only the keyring's word for it."""

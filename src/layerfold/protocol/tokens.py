@@ -40,10 +40,20 @@ def key_id(public_key_hex: str) -> str:
 
 
 def sign(
-    key: Ed25519PrivateKey, role: Role, *, maker: str = "", subject: str = "", valid_s: float = 86_400
+    key: Ed25519PrivateKey,
+    role: Role,
+    *,
+    maker: str = "",
+    subject: str = "",
+    valid_s: float = 86_400,
+    cluster: str = "",
 ) -> str:
-    """Make a token. A phone's has a maker and a subject, a maker's only a maker, the rest neither."""
+    """Make a token. A phone's has a maker and a subject, a maker's only a maker, the rest neither.
+
+    Without `cluster`, it is good on every cluster that trusts the key.
+    """
     claims = {"aud": f"layerfold:{role}", "iss": maker, "sub": subject, "exp": int(time.time() + valid_s)}
+    claims |= {"cluster": cluster} if cluster else {}
     return jwt.encode(claims, jwt.Key.load(key, "EdDSA"), "EdDSA", {"kid": key_id(public_hex(key))})
 
 
@@ -69,7 +79,9 @@ def _loaded(public_key_hex: str) -> jwt.Key:
     return jwt.Key.load(Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key_hex)), "EdDSA")
 
 
-def verify(token: str, makers: Mapping[str, Mapping[str, str]], operators: Mapping[str, str]) -> Caller:
+def verify(
+    token: str, makers: Mapping[str, Mapping[str, str]], operators: Mapping[str, str], cluster: str = ""
+) -> Caller:
     try:
         kid = _key_named_in(token.partition(".")[0])
         public = next((keys[kid] for keys in (*makers.values(), operators) if kid in keys), None)
@@ -85,6 +97,8 @@ def verify(token: str, makers: Mapping[str, Mapping[str, str]], operators: Mappi
         if (makers.get(maker, {}) if role in MAKERS_ROLES else operators).get(kid) != public:
             raise jwt.InvalidKeyError(_UNKNOWN_KEY)
         _check_times(claims, time.time())
+        if claims.get("cluster", cluster) != cluster:
+            raise jwt.InvalidAudienceError(f'its "cluster" is not this one, which is {cluster}')
     except (jwt.PyJWTError, UnicodeError) as error:
         raise Refusal(Reason.BAD_TOKEN, f"the token is not valid: {error}") from None
     subject = claims.get("sub", "")

@@ -19,7 +19,7 @@ from layerfold.aggregator.state.notary import Notary
 from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.privacy import lost_rounds
-from layerfold.protocol import tickets, tokens
+from layerfold.protocol import keyring, tickets, tokens
 from layerfold.protocol.messages import CheckIn, ComeBack, ComeBackReason, Compare, Invitation
 from layerfold.protocol.privacy import Bound
 from layerfold.protocol.reasons import Reason, Refusal
@@ -42,7 +42,9 @@ class Candidate(NamedTuple):
 
 def authenticate(state: State, token: str, *roles: tokens.Role) -> tokens.Caller:
     """With no `roles`, any will do."""
-    caller = tokens.verify(token, state.view.config.makers, state.view.config.operators)
+    config, secrets = state.view.config, state.view.secrets
+    cluster = keyring.cluster_id(secrets.keyring, secrets.first_key)
+    caller = tokens.verify(token, config.makers, config.operators, cluster)
     if caller.role in ("phone", "maker") and lost_rounds.holds_the_round(state.view.config.loss):
         raise Refusal(
             Reason.UNAVAILABLE, "the ledger was rescued, and may not know that a key was revoked", 30

@@ -21,6 +21,7 @@ class PhoneRoutes:
         view = (await self._aggregator.tracker.fresh_soon()).view
         key, ring = signing_key(view.secrets), view.secrets.keyring
         info = ServerInfo(PROTOCOL_VERSION, tokens.public_hex(key), ring, *self._aggregator.settings.cdn)
+        info = replace(info, cluster=keyring.cluster_id(ring, view.secrets.first_key))
         if ring and view.secrets.retired:
             info = replace(info, countersignature=key.sign(keyring.to_countersign(ring)).hex())
         return json_answer(info)
