@@ -19,7 +19,7 @@ On generated text, with 64 phones and a change at round 60, one run each:
 | Scaling it, though the phones kept a rate of their own | 0.3228 | 0.3191 | 0.3160 | 0.3065 |
 | A rise of 30 times, with no scaling | 0.3228 | 0.3172 | 0.3145 | 0.3074 |
 
-So a rise needs nothing, and apps that ignore the recipe lose little.
+So a rise seemed to need nothing, [which was wrong](a-mistyped-rate-lengthened-the-heads-steps.md), and apps that ignore the recipe lose little.
 
 **Test.** `tests/learning/test_optimiser.py`: `test_lowering_the_phones_rate_leaves_the_steps_as_they_would_have_been`.
 

@@ -199,7 +199,7 @@ def cut_momentum(layer, momentum, mean):
     return by_strips(layer, np.arange(1, len(mean) + 1), lambda numbers: cut(numbers - 1))
 
 
-def direction(optimiser, layer, mean, state, steps, damping=1, shrinking=1):
+def direction(optimiser, layer, mean, state, steps, damping=1, shrinking=1, rising=1):
     """The optimiser's D, and its next state."""
     state = {name: each * shrinking ** (2 if name == "v" else 1) for name, each in state.items()}
     if (optimiser, layer["kind"]) == ("muon", "block") and "m" in state:
@@ -211,7 +211,11 @@ def direction(optimiser, layer, mean, state, steps, damping=1, shrinking=1):
     old = 1 - new
     m = old * state.get("m", 0) + new * mean
     if optimiser == "adam" or (optimiser == "muon" and layer["kind"] == "head"):
-        v = 0.99 * state.get("v", 0) + 0.01 * mean * mean
+        v = state.get("v", 0)
+        if rising > 1 and np.any(v):
+            grown = np.square(mean, dtype=float).sum() * (1 - 0.99 ** (steps - 1)) / v.sum(dtype=float)
+            v = v * min(max(float(grown), 1), rising**2)
+        v = 0.99 * v + 0.01 * mean * mean
         spread = np.sqrt(v / (1 - 0.99**steps))
         ratio = (m / (1 - 0.9**steps)) / (spread + 0.03 * spread.mean() + 1e-15)
         return np.clip(ratio, -3, 3), {"m": m, "v": v}

@@ -204,29 +204,40 @@ def test_both_checkers_follow_the_step_through_zeros_and_sudden_falls():
         assert np.linalg.norm(moved - due) < 1e-3 * np.linalg.norm(due)
 
 
+def weights_after(name, rates, below_q_in=None, sent=None):
+    layer, learning = layer_of((8, 8)), LearningSettings(optimiser=name)
+    layout, checker = Layout((layer,)), Optimiser({"optimiser": name}, layer)
+    state, weights, memory, audited, steps = initial_state(layout), np.zeros(64, "f4"), {}, {}, 0
+    for number, rate in enumerate(rates):
+        policy = Policy(state, layout, RoundSettings(recipe=RecipeSettings(rate=rate), learning=learning))
+        [rule], mean, pace = policy.rules([]), normal(64, number) * np.float32(sent or rate), None
+        if number != below_q_in:
+            memory["private_momentum"], old = normal(64), weights  # As after a private round.
+            fixed = replace(rule, least=0.01, most=0.01, calm=0.01)
+            weights, memory, took, pace = optimiser.step(learning, layer, old, mean, memory, steps, fixed)
+            steps += 1
+            checker.shrink(rule.shrinking, rule.rising)
+            assert checker.explains(old, weights, mean, took)
+            due, audited = formats.direction(
+                name, to_builtins(layer), mean, audited, steps, 1, rule.shrinking, rule.rising
+            )
+            np.testing.assert_allclose(weights - old, took * due, atol=1e-5)
+        state = policy.advance([], {0: pace})
+    return weights
+
+
 @pytest.mark.parametrize("name", ["adam", "muon"])
 @pytest.mark.parametrize("below_q_in", [None, 10], ids=["at once", "after a round below Q"])
 def test_lowering_the_phones_rate_leaves_the_steps_as_they_would_have_been(name, below_q_in):
-    def weights_after(rates):
-        layer, learning = layer_of((8, 8)), LearningSettings(optimiser=name)
-        layout, checker = Layout((layer,)), Optimiser({"optimiser": name}, layer)
-        state, weights, memory, audited, steps = initial_state(layout), np.zeros(64, "f4"), {}, {}, 0
-        for number, rate in enumerate(rates):
-            policy = Policy(state, layout, RoundSettings(recipe=RecipeSettings(rate=rate), learning=learning))
-            [rule], mean, pace = policy.rules([]), normal(64, number) * np.float32(rate), None
-            if number != below_q_in:
-                memory["private_momentum"], old = normal(64), weights  # As after a private round.
-                fixed = replace(rule, least=0.01, most=0.01, calm=0.01)
-                weights, memory, took, pace = optimiser.step(learning, layer, old, mean, memory, steps, fixed)
-                steps += 1
-                checker.shrink(rule.shrinking)
-                assert checker.explains(old, weights, mean, took)
-                due, audited = formats.direction(
-                    name, to_builtins(layer), mean, audited, steps, 1, rule.shrinking
-                )
-                np.testing.assert_allclose(weights - old, took * due, atol=1e-5)
-            state = policy.advance([], {0: pace})
-        return weights
+    lowered = weights_after(name, [1e-3] * 10 + [3e-5] * 10, below_q_in)
+    np.testing.assert_allclose(lowered, weights_after(name, [1e-3] * 20, below_q_in), atol=1e-5)
 
-    lowered = weights_after([1e-3] * 10 + [3e-5] * 10)
-    np.testing.assert_allclose(lowered, weights_after([1e-3] * 20), atol=1e-5)
+
+@pytest.mark.parametrize("sent", [None, 3e-5], ids=["phones obey", "phones keep their rate"])
+@pytest.mark.parametrize("before", [[3e-5] * 99 + [3e-8], [3e-5] * 95 + [3e-6] * 5, [1e-6] * 100])
+def test_raising_the_phones_rate_leaves_adams_steps_about_as_long(before, sent):
+    def moved(rates):
+        after, start = (weights_after("adam", rates + [3e-5] * more, sent=sent) for more in (10, 0))
+        return np.linalg.norm(after - start)
+
+    assert 0.6 < moved(before) / moved([3e-5] * 100) < 1.4

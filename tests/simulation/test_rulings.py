@@ -262,6 +262,8 @@ async def test_a_manifest_states_how_far_the_phones_rate_fell_since_a_layers_las
         [each.layers[i].shrinking for i in layers] for each, layers in zip(rounds, stepped, strict=True)
     ]
     assert stated == [[1, 1], [0.25], [1, 0.25]]
+    world.configure(settings=settings)
+    assert [(await run_round(world, server, (0,))).round.layers[0].rising for _ in range(2)] == [1, 4]
 
 
 @simulated

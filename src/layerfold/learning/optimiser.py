@@ -72,6 +72,7 @@ def step(
         state = state if rule.shrinking == 1 else _shrunk(state, rule.shrinking)
         remembered = _borne_out(layer, mean, state) if method(settings, layer) == "muon" else state
         mean = mean if rule.damping == 1 else mean * np.float32(rule.damping)
+        remembered = remembered if rule.rising == 1 else _risen(remembered, mean, steps, rule.rising)
         moved, kept = _direction(settings, layer, mean, remembered, steps)
         rate, pace = rule.factor, None
         if rule.pace:
@@ -136,6 +137,14 @@ def _shrunk(state: Mapping[str, Floats], factor: float) -> Mapping[str, Floats]:
     """Old momentum would drown the new means, and then old variance would all but stop the layer."""
     powers = {"momentum": 1, "variance": 2}
     return {name: values * np.float32(factor ** powers.get(name, 0)) for name, values in state.items()}
+
+
+def _risen(state: Mapping[str, Floats], mean: Floats, steps: int, most: float) -> Mapping[str, Floats]:
+    """Old variance would make Adam's steps several times too long. Only the means show if phones obeyed."""
+    if "variance" not in state or not (known := float(state["variance"].sum(dtype=np.float64))):
+        return state
+    factor = min(most * most, product(mean, mean) * (1 - VARIANCE_DECAY**steps) / known)
+    return {**state, "variance": (state["variance"] * np.float64(max(1.0, factor))).astype(np.float32)}
 
 
 def _borne_out(layer: Layer, mean: Floats, state: Mapping[str, Floats]) -> Mapping[str, Floats]:

@@ -1,5 +1,6 @@
 """Every learning decision of a round, as a pure function of the state published with its base version."""
 
+import math
 from collections.abc import Mapping, Sequence
 
 import numpy as np
@@ -170,6 +171,7 @@ class Policy:
                 damping=float(pushes.damping[index]),
                 calm=within.first,
                 phone_rate=votes.followed_rate(self._state.phone_rate, self._phone_rate),
+                rising=max(1.0, self._phone_rate / (pace.phone_rate or math.inf)),
             )
             for index, (pace, within, (lowest, highest)) in enumerate(
                 zip(paces, ranges, pushes.believed.tolist(), strict=True)

@@ -121,6 +121,8 @@ class Rule:
     """A swing takes the rate no lower than this, so a maker that swings on purpose cannot stop a layer."""
     phone_rate: float = 0.0
     """This round's, as in `Pace`."""
+    rising: float = 1.0
+    """How far `recipe.rate` is above that of the last step. The means may grow by as much, or not at all."""
 
     @property
     def shrinking(self) -> float:

@@ -164,6 +164,8 @@ class LayerOutcome(Struct, frozen=True):
     """What the optimiser multiplied the mean by. It is under 1 when one maker began to push the layer."""
     shrinking: float = 1.0
     """What it first scaled its state by. It is under 1 when `recipe.rate` has fallen since the last step."""
+    rising: float = 1.0
+    """The most that Adam's spread was then scaled by. It is over 1 for a time after that rate has risen."""
 
 
 class Unhonoured(Struct, frozen=True):

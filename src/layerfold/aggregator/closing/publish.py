@@ -90,6 +90,7 @@ def version_files(
             lost=book.by_layer[layer] - phones,
             damping=rules[layer].damping if rules and phones >= quorum else 1.0,
             shrinking=rules[layer].shrinking if rules else 1.0,
+            rising=rules[layer].rising if rules else 1.0,
         )
         for layer, (phones, weight) in counts.items()
     )

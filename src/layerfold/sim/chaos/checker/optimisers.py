@@ -22,13 +22,14 @@ class Optimiser:
         kind = settings["optimiser"]
         self._kind = "adam" if (kind, layer.kind) == ("muon", "head") else kind
         self._layer = layer
-        self._steps = 0
+        self._steps, self._rising = 0, 1.0
         self._momentum = self._variance = np.zeros(layer.size)
 
     def knows_state(self, steps: int) -> bool:
         return bool(self._kind == "mean" or steps == self._steps)
 
-    def shrink(self, factor: float) -> None:
+    def shrink(self, factor: float, rising: float = 1.0) -> None:
+        self._rising = rising
         self._momentum, self._variance = factor * self._momentum, factor**2 * self._variance
 
     def explains(self, old: Floats, new: Floats, mean: Floats, rate: float, damping: float = 1.0) -> bool:
@@ -48,6 +49,9 @@ class Optimiser:
         old = 1 - new
         self._momentum = old * self._momentum + new * mean
         if self._kind == "adam":
+            if self._variance.any():
+                wanted = (mean**2).sum() * (1 - 0.99 ** (self._steps - 1)) / self._variance.sum()
+                self._variance = self._variance * np.clip(wanted, 1, self._rising**2)
             self._variance = 0.99 * self._variance + 0.01 * mean**2
             spread = np.sqrt(self._variance / (1 - 0.99**self._steps))
             spread += 0.03 * spread.mean() + 1e-15

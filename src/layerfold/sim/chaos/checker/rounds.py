@@ -162,6 +162,6 @@ class Audit:
             self.tally["not_recomputed"] += 1
             return
         self.tally["stepped"] += 1
-        optimiser.shrink(outcome.shrinking)
+        optimiser.shrink(outcome.shrinking, outcome.rising)
         if not optimiser.explains(start, weights, total.mean(outcome.clip), outcome.rate, outcome.damping):
             yield Violation("counted_once", f"{name} is not the step that its total gives")
