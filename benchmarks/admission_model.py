@@ -36,12 +36,12 @@ _OVERLOADED = Setback("overloaded", retry_after_s=1)
 
 
 class Book:
-    is_spent = False
+    is_spent, lacking = False, 0
 
     def __init__(self, number, settings, expected, now_s):
         self.number, self.settings, self.opened_s, self._expected = number, settings, now_s, expected
         self.receipts, self.by_maker, self.by_layer, self._first_s = {}, Counter(), [0] * LAYERS, None
-        self.by_reach = Counter()
+        self.by_reach, self.quorum = Counter(), settings.quorum
 
     @property
     def counted(self):
@@ -61,6 +61,10 @@ class Book:
 
     def is_due(self, now_s):
         return self.counted >= self.settings.goal or self.elapsed_s(now_s) >= self.settings.deadline_s
+
+    @property
+    def is_enough(self):
+        return max(self.by_layer) >= self.quorum
 
     def shortfalls(self):
         return {i: self.settings.quorum - n for i, n in enumerate(self.by_layer) if n < self.settings.quorum}
