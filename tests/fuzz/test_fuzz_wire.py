@@ -58,7 +58,8 @@ def play(address, seed):
             plain.sendall(stream[: (count := rng.choice([7, 5000, 300_000]))])
             del stream[:count]
         if fault in ("reset", "deaf"):
-            plain.recv(fault == "deaf")
+            if fault == "deaf":  # Answers to key updates come earlier, and a reset drops what is unsent.
+                peer.read()
             plain.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         else:
             if fault != "none":

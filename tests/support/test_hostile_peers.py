@@ -5,6 +5,7 @@ import contextlib
 import fcntl
 import socket
 import ssl
+import struct
 import subprocess
 import sys
 import termios
@@ -249,3 +250,27 @@ async def main(identity):
 asyncio.run(main({identity!r}))
 """
     subprocess.run([sys.executable, "-c", program], check=True)
+
+
+def test_bytes_that_came_before_a_reset_are_read_though_no_answer_can_go_back(identity):
+    credentials, inbox = (
+        Credentials.server(tls.Identity(identity.cert, identity.key), require_peer=False),
+        bytearray(1),
+    )
+
+    def greet():
+        (peer := ByHand(listener.getsockname())).socket.sendall(peer.record(b"a"))
+        return peer
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(1) as pool:
+        greeting, own = pool.submit(greet), listener.accept()[0]
+        own.setblocking(False)
+        link = Link(own.fileno(), credentials.context(), True)
+        assert link.receive([inbox], 1, 60) == 1
+        with own:
+            with (peer := greeting.result()).socket:
+                peer.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                peer.socket.sendall(b"".join(peer.key_update(True) + peer.record(b"b") for _ in range(4)))
+                peer.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            assert [link.receive([inbox], 1, 60) for _ in range(5)] == [1, 1, 1, 1, 0] and link.has_ended
+            assert not link.send([b"p"], 60) and link.error

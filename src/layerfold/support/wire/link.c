@@ -177,6 +177,8 @@ static Progress move_plainly(Link *link, Py_ssize_t until) {
 static Progress send_records(Link *link, char *records, Py_ssize_t size, Py_ssize_t plain_bytes) {
     REQUIRE(!link->unsent || records == link->unsent);
     Py_ssize_t sent = send(link->fd, records, size, MSG_NOSIGNAL);
+    /* A peer that has gone needs no answer, and all that it sent before can still be read. */
+    if (sent < 0 && link->is_open && link->job != SEND && (errno == EPIPE || errno == ECONNRESET)) sent = size;
     if (sent < 0 && !would_block(sent)) return end(link, errno);
     if ((link->unsent_bytes = size - Py_MAX(0, sent))) {
         if (!link->unsent && !(link->unsent = malloc(link->unsent_bytes))) return end(link, ENOMEM);
