@@ -10,11 +10,15 @@ COPY scripts/install-etcd.sh /source/
 RUN /source/install-etcd.sh /opt/layerfold --strict
 
 FROM python:3.11-slim-bookworm
-RUN useradd --uid 10001 --home-dir /var/lib/layerfold layerfold \
+RUN apt-get update \
+ && apt-get install --yes --no-install-recommends tini \
+ && rm -rf /var/lib/apt/lists/* \
+ && useradd --uid 10001 --home-dir /var/lib/layerfold layerfold \
  && install -d -o layerfold -m 700 /etc/layerfold /var/lib/layerfold
 COPY --from=build /opt/layerfold /opt/layerfold
 ENV PATH=/opt/layerfold/bin:$PATH
 USER 10001
 WORKDIR /etc/layerfold
 EXPOSE 7400 7401 7402 8443 9443
-ENTRYPOINT ["layerfold"]
+# Process 1 would lose a SIGTERM that came while Python was starting.
+ENTRYPOINT ["tini", "-s", "--", "layerfold"]

@@ -10,7 +10,6 @@ name: layerfold
 x-server: &server
   image: layerfold
   pull_policy: never
-  init: true
   restart: unless-stopped
   stop_grace_period: 90s
   cap_drop: [ALL]

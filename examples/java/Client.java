@@ -363,7 +363,7 @@ final class Client {
             String offset = headers.firstValue("Upload-Offset").orElse("");
             return new Refusal(problem, offset.matches("[0-9]{1,9}") ? Integer.parseInt(offset) : 0);
         }
-        String what = "status " + status + " with no reason";
+        String what = "status " + status + (status == 413 ? " from a proxy, whose limit on a body's size must be raised" : " with no reason");
         throw status / 100 != 4 || status == 408 || status == 429 ? new IOException(what) : new Hopeless(what);
     }
 

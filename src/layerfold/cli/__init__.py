@@ -1,75 +1,14 @@
 """The `layerfold` command. Each module here adds its own commands with `register(app)`."""
 
-import functools
-import importlib
 import os
-import pkgutil
-import sys
-from collections.abc import Callable
-from pathlib import Path
-from typing import Annotated, Any
-
-import typer
-
-from layerfold.errors import LayerfoldError
-from layerfold.support import numbers, paths
-
-
-def _print_version(asked: bool) -> None:
-    if asked:
-        from importlib import metadata
-
-        print(f"layerfold {metadata.version('layerfold')}")
-        raise typer.Exit
-
-
-def _before_any_command(
-    version: Annotated[
-        bool, typer.Option("--version", callback=_print_version, is_eager=True, help="Show the version.")
-    ] = False,
-) -> None:
-    """Options that come before any command."""
-
-
-def _refusing_urls(command: Callable[..., Any]) -> Callable[..., Any]:
-    @functools.wraps(command)
-    def checked(**arguments: Any) -> Any:
-        for name, value in arguments.items():
-            for one in value if isinstance(value, list) else [value]:
-                if isinstance(one, Path):
-                    paths.refuse_url(one, f"the {name.replace('_', ' ')} argument")
-        return command(**arguments)
-
-    return checked
-
-
-def _guard_paths(app: typer.Typer) -> None:
-    """Here and not in each command, so that no new one can forget it."""
-    for command in app.registered_commands:
-        command.callback = command.callback and _refusing_urls(command.callback)
-    for group in app.registered_groups:
-        if group.typer_instance:
-            _guard_paths(group.typer_instance)
+import signal
 
 
 def main() -> None:
-    # Layers are reduced in parallel already, and OpenBLAS's idle threads spin.
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    app = typer.Typer(
-        help="Federated fine-tuning in which each phone trains only the layers it can afford.",
-        no_args_is_help=True,
-        add_completion=False,
-        pretty_exceptions_enable=False,
-    )
-    app.callback()(_before_any_command)
-    for module in pkgutil.iter_modules(__path__):
-        if not module.name.startswith("_"):
-            importlib.import_module(f"{__name__}.{module.name}").register(app)
-    _guard_paths(app)
-    try:
-        for value in (argument.rpartition("=")[2] for argument in sys.argv[1:]):
-            if numbers.ROUND_THOUSANDS.fullmatch(value):
-                numbers.refuse_ambiguous(value)
-        app()
-    except LayerfoldError as error:
-        sys.exit(f"layerfold: {error}")
+    # A container's first process gets no signal for which it has no handler. The imports take a while.
+    if os.getpid() == 1:
+        for number in (signal.SIGTERM, signal.SIGHUP):
+            signal.signal(number, lambda number, _: os._exit(128 + number))
+    from layerfold.cli._app import run
+
+    run()

@@ -1,5 +1,6 @@
 """Keeps one version's files in a folder."""
 
+import asyncio
 import contextlib
 import logging
 import os
@@ -13,6 +14,8 @@ from layerfold.support import paths
 logger = logging.getLogger(__name__)
 
 _MANIFESTS_KEPT = 4
+_STEP_BYTES = 256 << 10
+"""The most of each file that a killed app fetches again."""
 
 
 @contextlib.contextmanager
@@ -41,18 +44,22 @@ class Cache:
             return file.readinto(buffer)
         return 0
 
-    def write(self, name: str, data: memoryview) -> None:
-        """In place, so that all a killed app leaves is one more start."""
+    def write(self, name: str, data: memoryview, kept_bytes: int = 0) -> bool:
+        """In place, after the start that it may have already. Returns whether the disk took it."""
+        path = self._directory / name
         with _if_the_disk_allows():
             self._directory.mkdir(parents=True, exist_ok=True)
             try:
-                (self._directory / name).write_bytes(data)
+                with path.open("ab") as file:
+                    file.write(data[file.truncate(min(kept_bytes, file.tell())) :])
             except OSError:
-                (self._directory / name).unlink(missing_ok=True)
-                raise
-            manifests = sorted(self._files("v*-manifest.*"))
-            for _, path in manifests[:-_MANIFESTS_KEPT]:
                 path.unlink(missing_ok=True)
+                raise
+            if not kept_bytes:
+                for _, old in sorted(self._files("v*-manifest.*"))[:-_MANIFESTS_KEPT]:
+                    old.unlink(missing_ok=True)
+            return True
+        return False
 
     def make_room(self, wanted: Collection[str]) -> None:
         """Delete every other version's files."""
@@ -69,8 +76,31 @@ class Cache:
 class ReadOnlyCache(Cache):
     """For a version that is wanted once, and must not push out the one that will be wanted again."""
 
-    def write(self, name: str, data: memoryview) -> None:
-        pass
+    def write(self, name: str, data: memoryview, kept_bytes: int = 0) -> bool:
+        return False
 
     def make_room(self, wanted: Collection[str]) -> None:
         pass
+
+
+class Saver:
+    """Keeps a file in the cache as it arrives, since the system may kill an app without a word."""
+
+    def __init__(self, cache: Cache | None, name: str, saved_bytes: int = 0) -> None:
+        self._cache = cache if isinstance(names.parse(name), names.VersionFileName) else None
+        self._name, self._saved_bytes = name, saved_bytes
+
+    def rewind(self, to_bytes: int) -> None:
+        self._saved_bytes = min(self._saved_bytes, to_bytes)
+
+    async def keep_up(self, held: memoryview) -> None:
+        if len(held) >= self._saved_bytes + _STEP_BYTES:
+            await self.save(held)
+
+    async def save(self, held: memoryview) -> None:
+        if not self._cache or len(held) <= self._saved_bytes:
+            return
+        if await asyncio.to_thread(self._cache.write, self._name, held, self._saved_bytes):
+            self._saved_bytes = len(held)
+        else:
+            self._cache = None

@@ -9,7 +9,7 @@ from urllib.parse import urljoin
 
 import aiohttp
 
-from layerfold.client.cache import Cache
+from layerfold.client.cache import Cache, Saver
 from layerfold.client.retry import PROGRESS_BYTES, Setback, judge
 from layerfold.client.servers import Servers, network_setbacks, read_problem
 from layerfold.errors import LayerfoldError
@@ -41,7 +41,7 @@ SERVERS_OWN = Source("v1/files/", "")
 
 
 class Begun(NamedTuple):
-    """Room for a whole file, whose start is filled but not checked."""
+    """Room for a whole file, whose start is filled but not checked. The cache has that start too."""
 
     buffer: memoryview
     held_bytes: int
@@ -55,9 +55,12 @@ def _timeout(servers: Servers) -> aiohttp.ClientTimeout:
 
 
 class _Download:
-    def __init__(self, servers: Servers, source: Source, name: str, begun: Begun) -> None:
+    def __init__(
+        self, servers: Servers, source: Source, name: str, begun: Begun, cache: Cache | None = None
+    ) -> None:
         self._servers, self._path, self._name = servers, source.address(name), name
         self.buffer, self.held_bytes = begun
+        self.saver = Saver(cache, name, self.held_bytes)
         self._furthest_bytes, self._fresh_starts = 0, 0
 
     @property
@@ -79,6 +82,7 @@ class _Download:
             except Setback as own:  # A front end may pass no files.
                 raise (of_cdn if own.hopeless else own) from None
             self.buffer, self.held_bytes = other.buffer, other.held_bytes
+            self.saver.rewind(0)
 
     async def attempt(self, url: str) -> None:
         if self.held_bytes == len(self.buffer):
@@ -123,12 +127,14 @@ class _Download:
                 self.held_bytes = 0
                 raise Setback("a range that leaves a gap", hopeless=True)
             self.held_bytes = start
+            self.saver.rewind(start)
             async for chunk, _ in response.content.iter_chunks():
                 end = self.held_bytes + len(chunk)
                 if end > len(self.buffer):
                     self.held_bytes = 0
                     raise Setback(f"{self._name} is over {len(self.buffer)} bytes", hopeless=True)
                 self.buffer[self.held_bytes : end], self.held_bytes = chunk, end
+                await self.saver.keep_up(self.held)
             return size_bytes is not None and self.held_bytes >= size_bytes
 
 
@@ -152,21 +158,19 @@ async def fetch(
 ) -> memoryview:
     if not isinstance(names.parse(name), names.VersionFileName):
         raise LayerfoldError(f"{name!r} is not the name of a version's file")
-    download = _Download(servers, source, name, begun or Begun(uncleared_buffer(most_bytes), 0))
-    if cache and not begun:
-        download.held_bytes = await asyncio.to_thread(cache.read_into, name, download.buffer)
-        if await download.is_whole():
-            return download.held
+    if not begun:
+        buffer = uncleared_buffer(most_bytes)
+        begun = Begun(buffer, await asyncio.to_thread(cache.read_into, name, buffer) if cache else 0)
+    download = _Download(servers, source, name, begun, cache)
     try:
-        if not (begun and await download.is_whole()):
+        if not ((cache or begun.held_bytes) and await download.is_whole()):
             attempt: Callable[[str], Awaitable[None]] = download.attempt
             if may_fall_back and source.url != SERVERS_OWN.url:
                 own = _Download(servers, SERVERS_OWN, name, Begun(uncleared_buffer(most_bytes), 0))
                 attempt = partial(download.attempt_either, own)
             await servers.persist(attempt, servers.timeouts.transfer_patience_s)
     finally:
-        if cache and download.held_bytes:
-            await asyncio.to_thread(cache.write, name, download.held)
+        await download.saver.save(download.held)
     return download.held
 
 
@@ -198,7 +202,7 @@ async def begin_all(
                 return
             chunk = memoryview(b"")
             for part in parts:
-                buffer, held_bytes = uncleared_buffer(part.size_bytes), 0
+                buffer, held_bytes, saver = uncleared_buffer(part.size_bytes), 0, Saver(cache, part.name)
                 try:
                     while held_bytes < len(buffer) and (
                         chunk := chunk or memoryview(await response.content.readany())
@@ -206,12 +210,11 @@ async def begin_all(
                         count = min(len(chunk), len(buffer) - held_bytes)
                         buffer[held_bytes : held_bytes + count], chunk = chunk[:count], chunk[count:]
                         held_bytes += count
+                        await saver.keep_up(buffer[:held_bytes])
                 except (aiohttp.ClientError, OSError):
                     pass  # `fetch` gets the rest.
-                except asyncio.CancelledError:
-                    if cache and held_bytes and isinstance(names.parse(part.name), names.VersionFileName):
-                        await asyncio.to_thread(cache.write, part.name, buffer[:held_bytes])
-                    raise
+                finally:
+                    await saver.save(buffer[:held_bytes])
                 on_begun(part, Begun(buffer, held_bytes))
                 if held_bytes < len(buffer):
                     return

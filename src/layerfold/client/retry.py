@@ -19,6 +19,12 @@ _ABOUT_ONE_SERVER = {
     for reason in (Reason.BEHIND, Reason.OVERLOADED, Reason.DRAINING, Reason.UNAVAILABLE, Reason.MAKER_FULL)
 }
 """Another server may still hold some of a full maker's places."""
+_OF_A_FRONT_END = {
+    413: "from a proxy or load balancer: the update is over its limit on a body's size, which must be raised",
+    502: "from a proxy or load balancer, which cannot reach an aggregator or does not trust it",
+    504: "from a proxy or load balancer, which stopped waiting for an aggregator",
+}
+"""An aggregator's own refusals have a reason."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -72,9 +78,9 @@ def judge(status: int, problem: Problem | None) -> Setback | LayerfoldError:
     """Turn an answer that is no success into the exception to raise. Only a `Setback` is retried."""
     if problem is None:
         hopeless = status < 500 and status not in (408, 429)
-        what = (
-            "is a redirect, which a credential does not follow" if status // 100 == 3 else "without a reason"
-        )
+        what = _OF_A_FRONT_END.get(status, "without a reason")
+        if status // 100 == 3:
+            what = "is a redirect, which a credential does not follow"
         return Setback(f"HTTP status {status} {what}", hopeless=hopeless)
     text = f"{problem.reason}: {problem.message}"
     if problem.retry_after_s is not None:

@@ -1,0 +1,114 @@
+"""The manual's settings for nginx, before two aggregators with TLS."""
+
+import asyncio
+import contextlib
+import os
+import re
+import shutil
+import ssl
+import subprocess
+from pathlib import Path
+
+import aiohttp
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from safetensors.numpy import save_file
+
+from layerfold.client import Client
+from layerfold.errors import Unavailable
+from layerfold.local.ports import Ports
+from layerfold.models.layers import Patterns
+from layerfold.models.sources import open_checkpoint
+from layerfold.operator import settings as operator_settings
+from layerfold.protocol import names, tokens
+from layerfold.protocol.messages import Invitation, Profile
+from layerfold.protocol.update import encode_update
+from layerfold.trust.authority import Authority
+from tests.aggregator.phones import until
+
+NGINX = shutil.which("nginx", path=os.environ["PATH"] + ":/usr/sbin")
+pytestmark = pytest.mark.skipif(not NGINX, reason="nginx is not installed")
+MANUAL = Path(__file__).parents[2] / "docs/operations.md"
+AROUND = """daemon off; master_process off; pid nginx.pid; events {{}}
+http {{ access_log off; client_body_temp_path a; proxy_temp_path b; fastcgi_temp_path c;
+uwsgi_temp_path d; scgi_temp_path e; {} }}"""
+VALUES, CUT_BYTES = 1 << 20, 1 << 20
+
+
+@contextlib.asynccontextmanager
+async def balancing(cluster, folder, without=None):
+    """Gives its port, and the authority of its own certificate."""
+    public, ports = Authority.open_or_create(folder / "public"), Ports()
+    identity, port = public.issue("nginx", []), ports.reserve()
+    (settings,) = re.findall(r"```nginx\n(.*?)```", MANUAL.read_text(), re.DOTALL)
+    for example, ours in {
+        **{f"aggregator-{n}:8443": url.removeprefix("https://") for n, url in enumerate(cluster.urls, 1)},
+        "listen 443": f"listen 127.0.0.1:{port}",
+        "/etc/nginx/public.crt": identity.cert,
+        "/etc/nginx/public.key": identity.key,
+        "/etc/nginx/ca.crt": operator_settings.load(cluster.config_path).ca,
+        "fl.example.com": "localhost",
+        **({without: ""} if without else {}),
+    }.items():
+        assert example in settings
+        settings = settings.replace(example, ours)
+    (folder / "nginx.conf").write_text(AROUND.format(settings))
+    with subprocess.Popen([NGINX, "-p", folder, "-c", "nginx.conf", "-e", "stderr"]) as nginx:
+        try:
+            yield port, public.ca
+        finally:
+            nginx.kill()
+            ports.release()
+
+
+@pytest.fixture
+async def cluster(start_cluster, tiny_settings, tmp_path):
+    path = tmp_path / "model.safetensors"
+    save_file({f"blocks.{n}.weight": np.ones((1024, VALUES >> 10), "f4") for n in range(2)}, path)
+    checkpoint = open_checkpoint(str(path), Patterns(), {})
+    return await start_cluster(replace(tiny_settings, goal=10, quorum=1), checkpoint, aggregators=2, tls=True)
+
+
+@contextlib.asynccontextmanager
+async def invited(cluster, port, ca, name):
+    token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject=name)
+    async with Client(f"https://127.0.0.1:{port}", token, ca=ca) as client:
+        while not isinstance(invitation := await client.check_in(Profile(2)), Invitation):
+            await asyncio.sleep(0.05)
+        layout = (await client.download(invitation)).manifest.layout
+        deltas = {n: np.random.default_rng(n).normal(size=VALUES).astype("f4") for n in range(2)}
+        yield client, invitation, encode_update(layout, deltas, 1)
+
+
+async def test_a_large_upload_that_is_cut_resumes_where_it_began(cluster, tmp_path):
+    async with balancing(cluster, tmp_path) as (port, ca):
+        trust = ssl.create_default_context(cafile=ca)
+        for name in "abc":
+            async with invited(cluster, port, ca, name) as (client, invitation, body):
+                path, bearer = f"/v1/updates/{names.digest(body)}", f"Bearer {invitation.ticket}"
+                _, writer = await asyncio.open_connection("127.0.0.1", port, ssl=trust)
+                head = f"PUT {path} HTTP/1.1\r\nHost: a\r\nAuthorization: {bearer}\r\n"
+                writer.write(f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + bytes(body)[:CUT_BYTES])
+                await writer.drain()
+                writer.close()
+
+                async def is_held(url=f"https://127.0.0.1:{port}{path}", bearer=bearer):
+                    async with (
+                        aiohttp.ClientSession(headers={"Authorization": bearer}) as session,
+                        session.get(url, ssl=trust) as answer,
+                    ):
+                        return int(answer.headers.get("Upload-Offset", 0)) > CUT_BYTES // 2
+
+                await until(is_held)
+                assert [await is_held() for _ in range(4)] == [True] * 4
+                assert (await client.upload(invitation, body)).phone == name
+
+
+async def test_a_phone_names_the_default_limit_on_bodies(cluster, tmp_path):
+    async with (
+        balancing(cluster, tmp_path, without="client_max_body_size 0;") as (port, ca),
+        invited(cluster, port, ca, "a") as (client, invitation, body),
+    ):
+        with pytest.raises(Unavailable, match="load balancer: the update is over its limit"):
+            await client.upload(invitation, body)
