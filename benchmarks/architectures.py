@@ -27,6 +27,7 @@ from layerfold.client.training_names import Binding
 from layerfold.errors import LayerfoldError
 from layerfold.models.layers import Patterns
 from layerfold.models.sources import open_checkpoint
+from layerfold.operator import loadable
 from layerfold.operator.export import export
 from layerfold.operator.initialise import write_version_0
 from layerfold.protocol import weights
@@ -131,6 +132,8 @@ def build(kind, folder, batch):
 async def round_trip(reference, folder, batch):
     """One step on every layer must come out of the export as plain SGD on transformers' own module."""
     checkpoint, files = open_checkpoint(str(folder / "in"), Patterns(), {}), Files()
+    checkpoint, told = loadable.checked(checkpoint, may_freeze=True)
+    assert not told, told
     checkpoint.check(1)
     manifest, layout = await write_version_0(files, None, checkpoint), checkpoint.layout
     module = type(reference).from_pretrained(folder / "in")
@@ -145,9 +148,7 @@ async def round_trip(reference, folder, batch):
     names = {parameter: name for name, parameter in module.named_parameters()}
     start = dict(reference.named_parameters())
     trained = {names[each]: index for index, layer in enumerate(trainer.parameters) for each in layer}
-    deltas = trainer.train(
-        [batch], {index for name, index in trained.items() if start[name].grad is not None}
-    )
+    deltas = trainer.train([batch], range(len(layout.layers)))  # It raises if the loss skips one.
     layers = list(manifest.layers)
     for index, delta in deltas.items():
         layer = layout.layers[index]

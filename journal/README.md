@@ -81,6 +81,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Letting each layer find its rate](feedback-rates.md)
 - [Limiting what one maker's faults can do](one-vote-a-maker.md)
 - [Scoring versions on the phones](scores-on-phones.md)
+- [Text as it was typed, and words that the vocabulary lacks](text-as-typed.md)
 - [One watch on the loss](one-watch-on-the-loss.md)
 - [Learning for thousands of rounds](long-runs.md)
 - [One maker could steer the rate](steering-by-one-maker.md)
@@ -92,6 +93,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 
 - [Finding layers without PyTorch](finding-layers.md)
 - [Matching a file's names to a module's](module-names.md)
+- [What `init` can know of a model that it does not run](what-init-can-know.md)
 - [A probe that fits in a phone](probe-memory.md)
 - [A second client, from the protocol alone](second-client.md)
 

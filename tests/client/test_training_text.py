@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 import torch
 
-from layerfold.client.training_text import Text, is_held_out, read_tokens, text_files, windows
+from layerfold.client.training_text import Text, is_held_out, text_files, windows
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.recipe import Recipe
 from tests.models.tiny import saved
@@ -18,7 +18,7 @@ class Letters:
 
 
 def read(folder):
-    return "".join(map(chr, read_tokens(text_files(folder), Letters()).tolist()))
+    return "".join(map(chr, Text(text_files(folder), Letters()).tokens.tolist()))
 
 
 def test_a_phone_with_no_file_has_an_empty_text(tmp_path):
@@ -106,7 +106,7 @@ def test_no_trained_token_is_held_out_once_a_file_has_grown_or_lost_its_front():
 def test_no_trained_token_is_held_out_once_a_file_with_an_end_of_text_token_has_grown(merging):
     trained, leaked = set(), set()
     for end in range(200, 3000):
-        tokens = np.array([*range(2, end), *merging, Letters.eos_token_id])  # As `read_tokens` gives a file.
+        tokens = np.array([*range(2, end), *merging, Letters.eos_token_id])  # As `Text` reads a file.
         marks = is_held_out(tokens)
         leaked |= trained.intersection(tokens[marks].tolist()) - {Letters.eos_token_id}
         trained.update(tokens[~marks].tolist())

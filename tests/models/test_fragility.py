@@ -19,7 +19,7 @@ def checkpoint(tmp_path, monkeypatch):
     """One neuron is huge, and exact zeros in the next matrix keep it from mattering."""
     monkeypatch.setattr(fragility, "_MEASURED_VALUES", range(10**9))
     torch.manual_seed(0)
-    sizes = {"vocab_size": 64, "hidden_size": 64, "intermediate_size": 64, "num_attention_heads": 2}
+    sizes = {"vocab_size": 96, "hidden_size": 64, "intermediate_size": 64, "num_attention_heads": 2}
     module = transformers.LlamaForCausalLM(transformers.LlamaConfig(**sizes, num_hidden_layers=6))
     with torch.no_grad():
         mlp = module.model.layers[1].mlp
@@ -56,3 +56,12 @@ def test_a_model_that_cannot_be_run_is_loaded_as_it_is(checkpoint):
     checkpoint.assets["config.json"] = b'{"model_type": "our-own"}'
     same, [told] = fragility.marked(checkpoint)
     assert same is checkpoint and told.startswith("Not checked")
+
+
+def test_a_large_vocabulary_is_cut_for_the_check(checkpoint, monkeypatch):
+    monkeypatch.setattr(fragility, "_MOST_TOKENS", 48)
+    widths, real = set(), torch.multinomial
+    monkeypatch.setattr(
+        torch, "multinomial", lambda odds, *a, **k: widths.add(odds.shape[1]) or real(odds, *a, **k)
+    )
+    assert FRAGILE in fragility.marked(checkpoint)[1][0] and widths == {48}

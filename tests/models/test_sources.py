@@ -118,7 +118,7 @@ def test_only_copies_of_an_embedding_are_tied(opened):
             "wte.weight holds NaN or an infinity",
         ),
         ({"h.0.w": np.ones(2)}, "h.0.w is F64"),
-        ({"h.0.w": np.ones(2, ml_dtypes.float8_e4m3fn)}, "'h.0.w' is 'F8_E4M3', not one of"),
+        ({"h.0.w": np.ones(2, ml_dtypes.float8_e4m3fn)}, "h.0.w is quantised, as F8_E4M3"),
         ({f"h.{i}.w": ONES for i in range(1025)}, "1,025 layers"),
         ({f"h.{i % 2}.w{i}": ONES for i in range(4097)}, "4,097 tensors"),
         ({"h.0." + "w" * (1 << 20): ONES}, "bytes of header"),
@@ -242,3 +242,32 @@ def test_a_hub_model_comes_with_the_shards_that_its_index_lists(tmp_path, monkey
     monkeypatch.setattr(huggingface_hub, "list_repo_files", lambda repository, revision: listed)
     checkpoint = open_checkpoint("acme/tiny", Patterns(), {})
     assert checkpoint.tensors.keys() == shards.keys() and checkpoint.left_behind == ("onnx", "parts/notes")
+
+
+@pytest.mark.parametrize("pattern", ["**/*.txt", "./top.txt", "*.txt", "sub/**/*.txt", "*/[a-i]*.txt"])
+def test_file_takes_the_same_from_the_hub_as_from_a_folder(tmp_path, monkeypatch, pattern):
+    hub, cache, names = tmp_path / "hub", tmp_path / "cache", ["top.txt", "sub/in.txt", "sub/deep/in.txt"]
+    for folder in hub, cache:
+        (folder / "sub/deep").mkdir(parents=True)
+    for name in (names := [*names, "model.safetensors"]):
+        save_file({"h.0.w": ONES}, hub / name)
+
+    def download(repository, revision, allow_patterns):
+        for name in huggingface_hub.utils.filter_repo_objects(names, allow_patterns=allow_patterns):
+            shutil.copy(hub / name, cache / name)
+        return cache
+
+    monkeypatch.setattr(huggingface_hub, "snapshot_download", download)
+    monkeypatch.setattr(huggingface_hub, "list_repo_files", lambda repository, revision: names)
+    there, here = (open_checkpoint(source, Patterns(), {}, [pattern]) for source in ("acme/tiny", str(hub)))
+    assert there.assets == here.assets
+
+
+@pytest.mark.parametrize("error", [OverflowError("timestamp out of range"), Exception("peer hung up")])
+def test_any_failure_of_the_hubs_library_is_a_message(monkeypatch, error):
+    def download(*_, **__):
+        raise error
+
+    monkeypatch.setattr(huggingface_hub, "snapshot_download", download)
+    with pytest.raises(LayerfoldError, match=f"the hub did not give it.*{error}"):
+        open_checkpoint("acme/tiny", Patterns(), {})

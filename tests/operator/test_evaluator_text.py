@@ -11,7 +11,7 @@ from layerfold.errors import LayerfoldError
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.evaluator_text import TextScorer, files_by_maker
 from layerfold.protocol.tokens import public_hex
-from tests.models.tiny import downloaded, opened, saved
+from tests.models.tiny import SIZES, downloaded, opened, saved
 
 WORDS = [3 + n * n % 21 for n in range(40)]
 
@@ -145,3 +145,30 @@ async def test_evaluate_goes_on_when_the_keys_that_it_first_saw_are_replaced(
 
     monkeypatch.setattr(OperatorClient, "pins", pins)
     assert (await cli.json("evaluate", "--once", "--text", tmp_path / "text"))["version"] == 0
+
+
+async def test_words_outside_the_vocabulary_are_missed_and_their_share_is_given(tmp_path):
+    saved(tmp_path / "model", "llama")
+    found = await evaluated(tmp_path / "model", [3, *["привет", "мир", "😀", 4] * 10])
+    assert found.unknown == {"acme": 0.75} and found.overall.top3 <= 0.25
+
+
+async def test_a_model_without_its_tokenizers_files_is_refused(tmp_path):
+    saved(tmp_path / "model", "gpt2")
+    for path in (tmp_path / "model").glob("tokenizer*"):
+        path.unlink()
+    with pytest.raises(LayerfoldError, match="tokenizer"):
+        await evaluated(tmp_path / "model")
+
+
+async def test_a_text_model_that_is_wrapped_with_a_vision_tower_is_scored(tmp_path):
+    saved(folder := tmp_path / "model", "llama")
+    text = SIZES | dict(num_key_value_heads=2, head_dim=32, layer_types=["full_attention"] * 2)
+    vision = dict(depth=1, hidden_size=16, intermediate_size=16, num_heads=2, out_hidden_size=16)
+    config = transformers.Qwen3_5Config(text_config=text, vision_config=vision)
+    transformers.Qwen3_5ForConditionalGeneration(config).save_pretrained(folder)
+    module = transformers.AutoModelForCausalLM.from_pretrained(folder)
+    assert (await evaluated(folder)).overall.loss == mean_loss(module, [WORDS])
+    adapter = peft.LoraConfig(r=2, target_modules=["v_proj"], init_lora_weights=False)
+    (module := peft.get_peft_model(module, adapter)).save_pretrained(tmp_path / "lora")
+    assert (await evaluated(tmp_path / "lora")).overall.loss == mean_loss(module, [WORDS])

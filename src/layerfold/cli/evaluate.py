@@ -22,6 +22,10 @@ def _table(evaluation: Evaluation) -> list[str]:
     title = f"Version {evaluation.version}, text {evaluation.text}"
     width = max(len(title), *(len(name) for name, _ in rows))
     lines = [f"{name:{width}} {each.loss:8.4f} {each.top1:7.1%} {each.top3:7.1%}" for name, each in rows]
+    lines += [
+        f"The vocabulary lacks {share:.1%} of {name}'s text, which counts as missed."
+        for name, share in evaluation.unknown.items()
+    ]
     return [f"{title:{width}} {'loss':>8} {'top 1':>7} {'top 3':>7}", *lines, ""]
 
 

@@ -1,5 +1,6 @@
 """`layerfold init`."""
 
+import re
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -72,7 +73,7 @@ def init(
 
     from layerfold.models.layers import Patterns
     from layerfold.models.sources import open_checkpoint
-    from layerfold.operator import fragility, report
+    from layerfold.operator import fragility, loadable, report
     from layerfold.operator.initialise import first_config, first_spending, initialise
     from layerfold.privacy import choice, lost_rounds, worth
     from layerfold.protocol import records, tokens
@@ -94,15 +95,17 @@ def init(
     if model not in _BUILT_IN:
         patterns = Patterns(layers or (), head or (), freeze or ())
         checkpoint = open_checkpoint(model, patterns, _ties(tie or []), file or ())
+        checkpoint, told = loadable.checked(checkpoint, may_freeze=not (layers or head))
     elif layers or head or freeze or tie or file:
         raise LayerfoldError(f"the layers of the built-in {model} are fixed. For a folder, write ./{model}")
     else:
-        checkpoint = _built_in(model)
+        checkpoint, told = _built_in(model), []
     if (spent := first_spending(checkpoint)) and not as_json:
         say([f"This model had spent epsilon {shown(spent.epsilon)}, which counts against any budget."])
     if (is_public or dry_run) and (why := worth.refusal(settings, spent, checkpoint.layout)):
         raise LayerfoldError(why + " A trial can pass with --set simulated_phones=true." * dry_run)
-    checkpoint, told = fragility.marked(checkpoint)
+    checkpoint, fragile = fragility.marked(checkpoint)
+    told += _unused(checkpoint) + fragile
     if not as_json:
         if why := worth.objection(settings, spent, checkpoint.layout):
             say([f"Warning: {why}"])
@@ -139,6 +142,16 @@ def init(
         },
         f"Published version 0. {opened}",
         f"Makers: {', '.join(admitted) or 'none yet. Add them with `layerfold makers add`.'}",
+    )
+
+
+def _unused(checkpoint: "Checkpoint") -> list[str]:
+    from layerfold.models.layers import block_of
+
+    blocks = {re.sub(r"\d+$", "*", block) for name in checkpoint.unused if (block := block_of(name))}
+    names = ", ".join(sorted(blocks or checkpoint.unused))
+    return (
+        [f"Frozen unless --layers names them, since a loss on text never uses them: {names}"] if names else []
     )
 
 

@@ -1,9 +1,10 @@
 """Trains a few layers of any PyTorch module that can load the cluster's model."""
 
+import logging
 import math
 import os
 import threading
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any, Generic, TypeVar
@@ -24,10 +25,16 @@ from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.recipe import Recipe
 from layerfold.protocol.update import for_private_round
+from layerfold.support import logs
+
+logger = logging.getLogger(__name__)
 
 Batch = TypeVar("Batch")
 Deltas = dict[int, NDArray[np.float32]]
 """Layer -> trained weights minus downloaded weights, flat, as `encode_update` takes them."""
+
+_PIECE_VALUES = 1 << 20
+"""PyTorch widens whole copies of operands whose types differ, and a head may be most of a model."""
 
 _locks: WeakKeyDictionary[nn.Module, threading.RLock] = WeakKeyDictionary()
 
@@ -75,6 +82,10 @@ class Trainer(Generic[Batch]):
             self._binding, self._forward = Binding(module, layout), Forward(module)
             self.parameters = self._binding.parameters()
             module.requires_grad_(False)
+
+    @property
+    def converted_values(self) -> int:
+        return self._binding.converted_values()
 
     def load(self, tensors: Mapping[str, NDArray[Any]]) -> None:
         with self.lock:
@@ -160,11 +171,18 @@ class Trainer(Generic[Batch]):
                 f"{buffers[0]!r} is a buffer in the module, and private rounds would add noise to it as part "
                 "of a layer: give it to --freeze at `init`"
             )
+        if lacking := [self.layout.layers[index].name for index in layers if not self.parameters[index]]:
+            raise LayerfoldError(
+                f"the module has no layer {lacking[0]}, and private rounds would spend their budget on noise "
+                "for it: give it to --freeze at `init`"
+            )
         deltas: Deltas = {}
         if batches:
             with suppress(_Diverged), self.training(layers):
                 self._backward(batches[0])
                 deltas = self._descend(batches[1:], layers)
+                for index in sorted({*layers} - deltas.keys()):
+                    logs.event(logger, "layer_unused", logging.WARNING, layer=self.layout.layers[index].name)
         return for_private_round(self.layout, layers, deltas)
 
     @contextmanager
@@ -275,7 +293,8 @@ class Trainer(Generic[Batch]):
         def step() -> None:
             for index, parameter, _, delta in moving:
                 if parameter.grad is not None:
-                    delta.sub_(parameter.grad.to(delta.device), alpha=self.rate)
+                    for piece, gradient in _pieces(delta, parameter.grad):
+                        piece.sub_(gradient.to(piece.device), alpha=self.rate)
                     parameter.grad = None
                     moved.add(index)
 
@@ -283,7 +302,8 @@ class Trainer(Generic[Batch]):
             step()
             for batch in batches:
                 for _, parameter, start, delta in moving:
-                    torch.add(start, delta.to(start.device), out=parameter.detach())
+                    for weights, first, change in _pieces(parameter.detach(), start, delta):
+                        torch.add(first, change.to(first.device), out=weights)
                 self._backward(batch)
                 step()
         finally:
@@ -308,4 +328,14 @@ class Trainer(Generic[Batch]):
 
 
 def _norm(gradient: Tensor) -> float:
-    return float(torch.linalg.vector_norm(gradient.to_dense().float()))
+    return math.hypot(
+        *(float(torch.linalg.vector_norm(each.float())) for (each,) in _pieces(gradient.to_dense()))
+    )
+
+
+def _pieces(*alike: Tensor) -> Iterable[tuple[Tensor, ...]]:
+    """The same few rows of each, in turn."""
+    count = -(-alike[0].numel() // _PIECE_VALUES)
+    if count <= 1 or any(each.is_sparse for each in alike):
+        return [alike]
+    return zip(*(each.tensor_split(count) for each in alike), strict=True)

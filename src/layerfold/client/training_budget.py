@@ -17,6 +17,8 @@ from layerfold.protocol.messages import Invitation, Profile
 
 _OUTSIDE = -1
 """Where work outside any block is booked: the embedding, the head and the loss."""
+_CONVERTING_BYTES = 30
+"""For each value of a fused tensor, whose change is put back in the file's order by moving positions."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -59,6 +61,8 @@ class Costs:
     layers: tuple[LayerCost, ...]
     outside_activation_bytes: int
     outside_flops: int
+    converting_bytes: int = 0
+    """Copies that exist before and after the training, if the module fuses the file's tensors."""
 
     def _on_the_way_back(self, profile: Profile) -> tuple[LayerCost, ...]:
         fed = [layer.feeds for layer in self.layers[profile.reach :] if layer.feeds is not None]
@@ -72,7 +76,8 @@ class Costs:
         working = 2 * max(largest, self.outside_activation_bytes)
         kept = sum(layer.input_bytes if recompute else layer.activation_bytes for layer in passed)
         held = sum(trained[: profile.budget])
-        return self.weight_bytes + held + kept + self.outside_activation_bytes + working
+        running = kept + self.outside_activation_bytes + working
+        return self.weight_bytes + held + max(running, self.converting_bytes)
 
     def flops(self, profile: Profile, recompute: bool, steps: int) -> int:
         """A gradient with respect to a block's input, or to its weights, costs one forward pass each."""
@@ -117,9 +122,11 @@ class Costs:
         Depth comes first because a layer that only some phones can reach drifts toward their text.
         Without `may_recompute`, it recomputes only if nothing else fits.
         """
+        # The module may lack the top layers, and no plan may rest on those alone.
+        top = max((index for index, layer in enumerate(self.layers) if layer.trained_bytes), default=0)
         profiles = [
             Profile(budget, reach, device.device_class)
-            for reach in range(len(self.layers))
+            for reach in range(top + 1)
             for budget in range(min(max_layers, len(self.layers) - reach), 0, -1)
         ]
         choices = [(profile, recompute) for profile in profiles for recompute in (False, True)]
@@ -127,7 +134,7 @@ class Costs:
             choices.sort(key=lambda choice: choice[1])
         if found := self._first_fit(device, steps, choices):
             return found
-        least = Profile(1, len(self.layers) - 1)
+        least = Profile(1, top)
         raise LayerfoldError(
             f"the top layer alone needs {self.memory_bytes(least, False):,} bytes and "
             f"{self.flops(least, False, steps) / device.flops_per_joule:.3g} J, and the device allows "
@@ -194,4 +201,5 @@ def measure(trainer: Trainer[Batch], batch: Batch) -> Costs:
         for index, parameters in enumerate(plain.parameters)
     )
     weight_bytes = sum(tensor.nbytes for tensor in (*module.parameters(), *module.buffers()))
-    return Costs(weight_bytes, layers, activation_bytes[_OUTSIDE], flops[_OUTSIDE])
+    converting_bytes = _CONVERTING_BYTES * plain.converted_values
+    return Costs(weight_bytes, layers, activation_bytes[_OUTSIDE], flops[_OUTSIDE], converting_bytes)

@@ -12,9 +12,11 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
+import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
+from torch.utils.dlpack import from_dlpack
 
 from layerfold.errors import LayerfoldError
 from layerfold.models.checkpoint import all_specs
@@ -27,8 +29,11 @@ _STEPS_FROM_ZERO = 30
 
 
 def as_tensor(array: NDArray[Any]) -> Tensor:
-    """A copy. PyTorch cannot read NumPy's bfloat16, and float32 holds it exactly."""
-    return torch.tensor(array.astype("f4") if array.dtype.kind == "V" else array)
+    """The array's own memory, which must not be written. PyTorch reads bfloat16 and float8 only as bits."""
+    array = np.require(array, requirements=["ALIGNED", "C"])
+    if array.dtype.type.__module__ == "numpy":
+        return from_dlpack(array)
+    return from_dlpack(array.view(f"u{array.itemsize}")).view(getattr(torch, array.dtype.name))
 
 
 @dataclass(frozen=True)
@@ -82,7 +87,7 @@ class _Link:
 class Binding:
     """Raises unless the module holds every layer's tensors, in their shapes."""
 
-    def __init__(self, module: nn.Module, layout: Layout) -> None:
+    def __init__(self, module: nn.Module, layout: Layout, source: str = "manifest") -> None:
         self._layout = layout
         self._rescaling: list[Any] = [
             part for part in module.modules() if hasattr(part, "layers_are_rescaled")
@@ -97,7 +102,7 @@ class Binding:
         inner = _unwrapped(module)
         adapter = _adapter_tensors(inner)
         self._required, self._is_adapter = adapter or dict(module.named_parameters()), bool(adapter)
-        self._links = list(_links(inner, list(specs.values()), own | adapter))
+        self._links = list(_links(inner, list(specs.values()), own | adapter, source))
         in_layers = {spec.name for layer in layout.layers for spec in layer.tensors}
         self.buffers = [
             link.sources[0].name
@@ -108,24 +113,45 @@ class Binding:
         """Those of the module's buffers that `init` took for weights."""
         self._dropped = [*(getattr(inner, "_keys_to_ignore_on_load_unexpected", None) or ())]
 
+    def placed(self) -> set[str]:
+        """The file's tensors that are parameters of the module."""
+        links = (
+            link
+            for link in self._links
+            if any(isinstance(each, nn.Parameter) for each in link.targets.values())
+        )
+        return {self._stored(spec) for link in links for spec in link.sources}
+
+    def unfilled(self, links: Sequence[_Link] | None = None) -> list[str]:
+        """The module's parameters that the file has no tensor for."""
+        filled = {
+            each for link in (self._links if links is None else links) for each in link.targets.values()
+        }
+        return [name for name, parameter in self._required.items() if parameter not in filled]
+
+    def converted_values(self) -> int:
+        """The most values that the module fuses or splits at once, which takes copies of them."""
+        return max(
+            (sum(spec.size for spec in link.sources) for link in self._links if link.convert), default=0
+        )
+
     def load(self, tensors: Mapping[str, NDArray[Any]]) -> None:
         """Copy a downloaded model into the module, in the module's own types. A mismatch changes nothing.
 
         A buffer that came rounded keeps the module's own values: a mask's zeros must stay zeros.
         """
         links = [link for link in self._links if all(self._stored(spec) in tensors for spec in link.sources)]
-        filled = {target for link in links for target in link.targets.values()}
-        for name, parameter in self._required.items():
-            if parameter not in filled:
-                raise LayerfoldError(
-                    f"the downloaded model has no tensor for the module's parameter {name!r}"
-                )
+        if names := self.unfilled(links):
+            raise LayerfoldError(
+                f"the downloaded model has no tensor for the module's parameter {names[0]!r}"
+            )
         for spec in (spec for link in links for spec in link.sources):
             if (shape := tensors[self._stored(spec)].shape) != spec.shape:
                 raise LayerfoldError(f"{spec.name!r} is {spec.shape} in the manifest, and came as {shape}")
 
         def values_of(link: _Link) -> dict[str, Tensor]:
-            return link.to_module([as_tensor(tensors[self._stored(spec)]) for spec in link.sources])
+            values = [as_tensor(tensors[self._stored(spec)]) for spec in link.sources]
+            return link.to_module([each.clone() for each in values] if link.convert else values)
 
         rounded = tensors.rounded if isinstance(tensors, Downloaded) else ()
         spoiled = {
@@ -258,7 +284,9 @@ def _place(tensor: Tensor) -> tuple[object, ...]:
     return tensor.data_ptr(), tensor.shape, tensor.stride()
 
 
-def _links(module: nn.Module, specs: Sequence[TensorSpec], own: Mapping[str, Tensor]) -> Iterator[_Link]:
+def _links(
+    module: nn.Module, specs: Sequence[TensorSpec], own: Mapping[str, Tensor], source: str
+) -> Iterator[_Link]:
     bare = {_WRAPPERS.sub("", name): tensor for name, tensor in own.items()} | dict(own)
     specs_by_name = {spec.name if spec.name in own else _WRAPPERS.sub("", spec.name): spec for spec in specs}
     if any(kind.__name__ == "PreTrainedModel" for kind in type(module).__mro__):
@@ -270,7 +298,7 @@ def _links(module: nn.Module, specs: Sequence[TensorSpec], own: Mapping[str, Ten
         for name, value in link.to_module(blanks).items():
             if value.shape != (shape := link.targets[name].shape):
                 raise LayerfoldError(
-                    f"{name!r} is {tuple(value.shape)} in the manifest, and {tuple(shape)} in the module"
+                    f"{name!r} is {tuple(value.shape)} in the {source}, and {tuple(shape)} in the module"
                 )
         yield link
 

@@ -21,11 +21,11 @@ async def train_and_submit(
     module, rng = trainer.module, np.random.default_rng()
     held_out, batches = (cut(invitation.recipe, module, rng) for cut in (text.held_out, text.batches))
 
-    def scored() -> Score | None:
+    def scored() -> Score:
         modes = {part: part.training for part in module.modules()}
         module.eval()
         try:
-            return score(lambda ids: module(ids, use_cache=False).logits, held_out) if held_out else None
+            return score(lambda ids: module(ids, use_cache=False).logits, held_out, text.gaps)
         finally:
             for part, mode in modes.items():
                 part.training = mode
@@ -33,7 +33,7 @@ async def train_and_submit(
     def load_and_score(model: Model) -> Score | None:
         with trainer.lock:
             trainer.load(model.tensors)
-            return scored()
+            return scored() if held_out else None
 
     def score_and_train() -> tuple[dict[int, Score | None], Deltas]:
         with trainer.lock:

@@ -1,30 +1,86 @@
 """Scores a language model on tokens."""
 
+import math
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 
 import torch
 from torch import Tensor
 from torch.nn import functional
 
 from layerfold.client.threads import stop_if_cancelled
+from layerfold.client.training_vocabulary import Gaps
 from layerfold.protocol.scores import Score
 
 _WORST_NATS = 1e6
 """The loss of a word whose logits overflowed. JSON has no NaN, and a broken model must show as a rise."""
 
 
-def score(logits_of: Callable[[Tensor], Tensor], batches: Iterable[Tensor]) -> Score:
-    """Nats a token, and how often the next token is the likeliest, or among the three likeliest."""
-    sums, count = torch.zeros(3, dtype=torch.float64), 0
+@dataclass
+class Tally:
+    """Sums over the tokens that a vocabulary has. journal/text-as-typed.md says what the others cost."""
+
+    gaps: Gaps
+    known: int = 0
+    unknown: float = 0.0
+    nats: float = 0.0
+    spared_nats: float = 0.0
+    """What the known tokens lost because the model expected an unknown one."""
+    top1: int = 0
+    top3: int = 0
+    blind_nats: float = 0.0
+
+    def add(self, logits: Tensor, tokens: Tensor) -> None:
+        """One sequence, and the logits that follow each of its tokens but the last."""
+        wanted, gaps = tokens[1:], self.gaps
+        unknown = torch.tensor([each for each in gaps.unknown if each < logits.shape[1]], dtype=torch.int64)
+        is_unknown = torch.isin(wanted, unknown)
+        is_before_one = torch.cat([is_unknown[1:], is_unknown.any()[None]]) | bool(gaps.dropped_per_token)
+        is_known = ~is_unknown & ~(torch.isin(wanted, torch.tensor([*gaps.spaces])) & is_before_one)
+        logs = functional.log_softmax(logits, -1, dtype=torch.float32)
+        nats = -logs.gather(1, wanted[:, None])[:, 0]
+        spared = -torch.log1p(-logs[:, unknown].exp().sum(1))
+        logs[:, unknown] = -math.inf  # A keyboard never suggests it.
+        likeliest = logs.topk(min(3, logs.shape[1])).indices
+        hits = (likeliest == wanted[:, None]) & (nats.isfinite() & is_known)[:, None]
+        self.known += int(is_known.sum())
+        self.unknown += int(is_unknown.sum()) + gaps.dropped_per_token * len(wanted)
+        self.nats += float(nats[is_known].nan_to_num(_WORST_NATS, _WORST_NATS).sum())
+        self.spared_nats += float(spared[is_known].nan_to_num(0).sum())
+        self.top1 += int(hits[:, 0].sum())
+        self.top3 += int(hits.sum())
+        self.blind_nats = math.log(logs.shape[1])
+
+    @property
+    def unknown_share(self) -> float:
+        return self.unknown / max(1, self.known + self.unknown)
+
+    def score(self) -> Score:
+        """An unknown word is a miss, and costs a blind guess and a nat, however well it was foreseen.
+
+        For that nat the model is excused what it takes from known tokens by expecting such words, which is
+        never more if it expects them as often as they come. So learning to expect them changes nothing.
+        """
+        count = max(1, self.known + self.unknown)
+        each = max(self.blind_nats, self.nats / max(1, self.known)) + 1
+        nats = self.nats + each * self.unknown - min(self.spared_nats, self.unknown)
+        return Score(nats / count, self.top1 / count, self.top3 / count)
+
+
+def tally(
+    logits_of: Callable[[Tensor], Tensor], batches: Iterable[Tensor], gaps: Gaps | None = None
+) -> Tally:
+    sums = Tally(gaps or Gaps())
     with torch.inference_mode():
-        for tokens in batches:
+        for batch in batches:
             stop_if_cancelled()
-            logits, wanted = logits_of(tokens[:, :-1]).flatten(0, 1).float(), tokens[:, 1:].flatten()
-            nats = functional.cross_entropy(logits, wanted, reduction="none")
-            likeliest = logits.topk(min(3, logits.shape[1])).indices
-            hits = (likeliest == wanted[:, None]) & nats.isfinite()[:, None]
-            sums = sums + torch.stack(
-                [nats.nan_to_num(_WORST_NATS, _WORST_NATS).sum(), hits[:, 0].sum(), hits.sum()]
-            )
-            count += len(wanted)
-    return Score(*(sums / count).tolist())
+            for logits, tokens in zip(logits_of(batch[:, :-1]), batch, strict=True):
+                sums.add(logits, tokens)
+    return sums
+
+
+def score(
+    logits_of: Callable[[Tensor], Tensor], batches: Iterable[Tensor], gaps: Gaps | None = None
+) -> Score:
+    """Nats a token, and how often the next token is the likeliest, or among the three likeliest."""
+    return tally(logits_of, batches, gaps).score()

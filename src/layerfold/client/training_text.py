@@ -1,10 +1,11 @@
 """Turns text files into batches for a Hugging Face causal language model."""
 
 import copy
+import os
 import re
 import stat
-import unicodedata
 from collections.abc import Iterable, Iterator
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +15,7 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 from xxhash import xxh3_64_intdigest
 
+from layerfold.client.training_vocabulary import Gaps, Vocabulary
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.recipe import Recipe
 
@@ -22,17 +24,32 @@ _CONTEXT_NAMES = ("max_position_embeddings", "max_seq_len", "max_target_position
 _HASHED_TOKENS, _PASSAGE_TOKENS, _ONE_IN = 8, 64, 10
 _UNSETTLED_TOKENS = 3
 """The end-of-text token, and those before it that merge with added text, as "." does with a newline."""
+_UNDECIDED_TOKENS = _HASHED_TOKENS - 1 + _UNSETTLED_TOKENS
+_MESSAGE_TOKENS = 128
 
 
 class Text:
     """Files as tokens, to cut into the sequences that the model expects."""
 
     def __init__(self, paths: Iterable[Path], tokenizer: Any) -> None:
-        files = [read_tokens([path], tokenizer) for path in paths] or [read_tokens([], tokenizer)]
-        self.tokens = torch.cat(files)
-        self._is_held_out = torch.cat([torch.from_numpy(is_held_out(each.numpy())) for each in files])
-        plain, marked = (tokenizer("text", add_special_tokens=add).input_ids for add in (False, True))
-        self._start = torch.tensor(marked[: marked.index(plain[0])] if plain else [], dtype=torch.int64)
+        self._vocabulary, paths = Vocabulary(tokenizer), list(paths)
+        self._texts, tokens, marks = (
+            [_read(path) for path in paths],
+            [np.zeros(0, np.int64)],
+            [np.zeros(0, bool)],
+        )
+        for path, text in zip(paths, self._texts, strict=True):
+            tokens.append(np.array(self._vocabulary.read(text), np.int64))
+            marks.append(_held_out_of_file(path.name, tokens[-1]))
+        self.tokens = torch.from_numpy(np.concatenate(tokens))
+        """The files end to end, each followed by the tokenizer's end-of-text token."""
+        self._is_held_out, self._whole = torch.from_numpy(np.concatenate(marks)), self.tokens
+        self._start = torch.tensor(self._vocabulary.start(self._texts), dtype=torch.int64)
+
+    @cached_property
+    def gaps(self) -> Gaps:
+        """For `score`."""
+        return self._vocabulary.gaps(self._texts, self._whole)
 
     def split(self, count: int) -> list["Text"]:
         """Equal shares, for one process that plays several phones."""
@@ -86,7 +103,19 @@ def is_held_out(tokens: NDArray[np.int64]) -> NDArray[np.bool_]:
     is_held, lengths = (hashes[starts] >> 32) % _ONE_IN == 0, np.diff(starts, append=len(tokens))
     is_held[0] &= len(starts) == 1
     offsets = np.arange(len(tokens)) - np.repeat(starts, lengths)
-    return np.asarray(np.repeat(is_held, lengths) & (offsets >= _HASHED_TOKENS - 1 + _UNSETTLED_TOKENS))
+    return np.asarray(np.repeat(is_held, lengths) & (offsets >= _UNDECIDED_TOKENS))
+
+
+def _held_out_of_file(name: str, tokens: NDArray[np.int64]) -> NDArray[np.bool_]:
+    """Some short files are held out whole, to make up for the first tokens that `is_held_out` never marks.
+
+    The lot is drawn from what stays as a file grows, and the chance only falls, so nothing trained joins.
+    """
+    is_drawn = 0 < len(tokens) <= _MESSAGE_TOKENS and (
+        xxh3_64_intdigest(os.fsencode(name), int(tokens[0])) / 2**64
+        < min(1, _UNDECIDED_TOKENS / len(tokens)) / _ONE_IN
+    )
+    return is_held_out(tokens) | is_drawn
 
 
 def _window(recipe: Recipe, module: nn.Module) -> int:
@@ -132,20 +161,14 @@ def _walk(folder: Path, above: tuple[Path, ...], is_strict: bool) -> Iterator[Pa
             yield path
 
 
-def read_tokens(paths: Iterable[Path], tokenizer: Any) -> Tensor:
-    """The files' tokens end to end, each file followed by the tokenizer's end-of-text token."""
-    tokens: list[int] = []
-    for path in paths:
-        try:
-            text = unicodedata.normalize("NFC", path.read_text(encoding="utf-8-sig").strip())
-        except (OSError, UnicodeDecodeError) as error:
-            raise LayerfoldError(f"cannot read {path} as UTF-8 text: {error}") from None
-        if "\0" in text:
-            raise LayerfoldError(f"{path} holds NUL characters: save it as UTF-8, not UTF-16")
-        if text:
-            tokens += tokenizer(text, add_special_tokens=False, verbose=False).input_ids
-            tokens += [] if tokenizer.eos_token_id is None else [tokenizer.eos_token_id]
-    return torch.tensor(tokens, dtype=torch.int64)
+def _read(path: Path) -> str:
+    try:
+        text = path.read_text(encoding="utf-8-sig").strip(" \t\n")
+    except (OSError, UnicodeDecodeError) as error:
+        raise LayerfoldError(f"cannot read {path} as UTF-8 text: {error}") from None
+    if "\0" in text:
+        raise LayerfoldError(f"{path} holds NUL characters: save it as UTF-8, not UTF-16")
+    return text
 
 
 def windows(tokens: Tensor, length: int) -> list[Tensor]:

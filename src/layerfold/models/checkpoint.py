@@ -55,6 +55,8 @@ class Checkpoint:
     """Frozen tensors that are buffers by their values, or by the operator's word."""
     is_unprotected: bool = False
     """A cluster exported it, and may have trained it without privacy."""
+    unused: frozenset[str] = frozenset()
+    """Tensors that are frozen because a loss on text never reaches them."""
 
     def check(self, max_layers: int) -> None:
         """Raise unless a cluster can train this model with updates of `max_layers` layers."""

@@ -49,8 +49,9 @@ def find_layout(
     patterns: Patterns,
     origin: Origin = "transformers",
     masks: Collection[str] = (),
+    unused: Collection[str] = (),
 ) -> Layout:
-    """`masks` are buffers, whatever their names."""
+    """`masks` are buffers, whatever their names. The `unused` are trained only if a pattern names them."""
     given = {spec.name: spec for spec in sorted(specs, key=lambda spec: order.natural(spec.name))}
     stored = [spec for name, spec in given.items() if name not in tied]
     frozen = matching(patterns.freeze, stored, tied) | {spec for spec in stored if spec.name in masks}
@@ -59,9 +60,10 @@ def find_layout(
         free = [spec for spec in free if not spec.name.endswith(".base_layer.weight")]
     head = matching(patterns.head, free, tied)
     free = [spec for spec in free if spec not in head]
-    blocks = _blocks_by_pattern(patterns.layers, free) if patterns.layers else _find_blocks(free, origin)
+    used = [spec for spec in free if spec.name not in unused]
+    blocks = _blocks_by_pattern(patterns.layers, free) if patterns.layers else _find_blocks(used, origin)
     in_blocks = {spec for block in blocks for spec in block.tensors}
-    rest = [spec for spec in free if spec not in in_blocks and spec.name not in tied.values()]
+    rest = [spec for spec in used if spec not in in_blocks and spec.name not in tied.values()]
     if not patterns.head:
         head = _find_head(rest)
     if not patterns.layers:

@@ -7,16 +7,17 @@ import re
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import starmap
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
 from layerfold.errors import LayerfoldError
-from layerfold.models import assets
+from layerfold.models import assets, whole
 from layerfold.models.checkpoint import BUFFERS_BY_TYPE, Checkpoint, is_causal_mask, is_weight
 from layerfold.models.layers import Origin, Patterns, find_layout, matching
 from layerfold.models.tensor_files import Stored, open_file, spec_of
 from layerfold.models.ties import find_ties
+from layerfold.models.unused import unused_by_text
 
 T = TypeVar("T")
 
@@ -39,6 +40,8 @@ class _Adapter(msgspec.Struct):
 
 class Config(msgspec.Struct):
     model_type: str | None = None
+    architectures: list[str] | None = None
+    auto_map: Any = None
     tie_word_embeddings: bool | None = None
     transformers_weights: str | None = None
     """The file of weights, or their index, if it has another name than the usual."""
@@ -77,11 +80,18 @@ def open_checkpoint(
     specs = list(starmap(spec_of, tensors.items()))
     masks = {spec.name for spec in specs if not is_weight(spec) and is_causal_mask(tensors[spec.name])}
     masks |= {name for name in tensors if name.endswith(BUFFERS_BY_TYPE.get(config.model_type or "", ()))}
-    layout = find_layout(specs, tied, patterns, origin, masks)
+    name = assets.ADAPTER_CONFIG if origin == "adapter" else assets.CONFIG
+    settings = _decode(name, files.get(name, b"{}"), dict[str, Any])
+    whole.check_filled(specs)
+    whole.check_unquantised(specs, settings, matching(patterns.freeze, specs, tied))
+    unused = unused_by_text(tensors.keys() - masks, settings)
+    layout = find_layout(specs, tied, patterns, origin, masks, unused)
+    unused &= {spec.name for spec in layout.frozen}
     by_word = {spec.name for spec in matching(patterns.freeze, layout.frozen, tied) if not is_weight(spec)}
     taken = [*files, *(os.path.relpath(each, folder) for each in own)]
     left = _left_behind(path, on_hub, taken) if path.is_dir() else ()
-    return Checkpoint(layout, tensors, files, left, spent_rho, frozenset(masks | by_word), is_unprotected)
+    constants = frozenset(masks | by_word)
+    return Checkpoint(layout, tensors, files, left, spent_rho, constants, is_unprotected, frozenset(unused))
 
 
 def _left_behind(folder: Path, on_hub: Sequence[str], taken: Sequence[str]) -> tuple[str, ...]:
@@ -109,10 +119,10 @@ def _weights_in(folder: Path) -> Path:
     named = _named_weights(folder)
     if named and not named.is_file():
         raise LayerfoldError(f"{folder} lacks {named.name}, which its config names in transformers_weights")
-    whole = [named] if named else [folder / name for name in (WEIGHTS, INDEX) if (folder / name).exists()]
-    if whole and (folder / ADAPTER).exists():
-        raise LayerfoldError(f"{folder} holds a model and an adapter: name {whole[0]} or {folder / ADAPTER}")
-    found = whole[:1] or [path for path in folder.glob("*.safetensors") if not path.name.startswith(".")]
+    model = [named] if named else [folder / name for name in (WEIGHTS, INDEX) if (folder / name).exists()]
+    if model and (folder / ADAPTER).exists():
+        raise LayerfoldError(f"{folder} holds a model and an adapter: name {model[0]} or {folder / ADAPTER}")
+    found = model[:1] or [path for path in folder.glob("*.safetensors") if not path.name.startswith(".")]
     if len(found) != 1 or _SHARD.search(found[0].name):
         raise LayerfoldError(
             f"{folder} has neither {WEIGHTS} nor {INDEX}. Name one file, or save the model again with "
@@ -134,25 +144,25 @@ def _listed(file: Path) -> dict[str, str]:
 
 def _open_index(folder: Path, index: Path) -> Stored:
     wanted = _listed(index)
-    whole = _open_shards([folder / name for name in sorted(set(wanted.values()))])
-    if missing := wanted.keys() - whole.tensors.keys():
+    joined = _open_shards([folder / name for name in sorted(set(wanted.values()))])
+    if missing := wanted.keys() - joined.tensors.keys():
         raise LayerfoldError(f"{index.name} lists {min(missing)}, which is in none of its shards")
-    return whole
+    return joined
 
 
 def _open_shards(paths: Sequence[Path]) -> Stored:
-    whole = Stored({}, {})
+    joined = Stored({}, {})
     for path in paths:
         shard = open_file(path)
-        if twice := shard.tensors.keys() & whole.tensors.keys():
+        if twice := shard.tensors.keys() & joined.tensors.keys():
             raise LayerfoldError(f"{min(twice)} is in {path} and in another shard")
-        whole.tensors.update(shard.tensors)
-        whole.aliases.update(shard.aliases)
-        whole = whole._replace(
-            spent_rho=max(whole.spent_rho, shard.spent_rho),
-            is_unprotected=whole.is_unprotected or shard.is_unprotected,
+        joined.tensors.update(shard.tensors)
+        joined.aliases.update(shard.aliases)
+        joined = joined._replace(
+            spent_rho=max(joined.spent_rho, shard.spent_rho),
+            is_unprotected=joined.is_unprotected or shard.is_unprotected,
         )
-    return whole
+    return joined
 
 
 def _download(name: str, more_files: Sequence[str]) -> tuple[Path, list[str]]:
@@ -172,18 +182,27 @@ def _download(name: str, more_files: Sequence[str]) -> tuple[Path, list[str]]:
 
     usual = [WEIGHTS, INDEX, ADAPTER, "model-*.safetensors", "*.py", *assets.KNOWN]
     try:
-        folder = fetch([*usual, *more_files], revision or None)  # Its name is the commit's.
+        folder = fetch(
+            [*usual, *map(_for_the_hub, more_files)], revision or None
+        )  # Its name is the commit's.
         if named := _named_weights(folder):
             fetch([glob.escape(named.relative_to(folder).as_posix())], folder.name)
         if shards := set(_listed(_weights_in(folder)).values()):
             fetch(map(glob.escape, shards), folder.name)
-    except (OSError, ValueError) as error:
-        cause = " ".join(str(error).split())
+    except LayerfoldError:
+        raise
+    except Exception as error:  # The library lets through the errors of whichever HTTP client it uses.
+        cause = " ".join(f"{type(error).__name__}: {error}".split())
         raise LayerfoldError(f"{name} is no file or folder, and the hub did not give it: {cause}") from None
     try:
         return folder, huggingface_hub.list_repo_files(repository, revision=folder.name)
     except Exception as error:  # The model came from the cache. Which error says so depends on the version.
         return folder, [f"whatever else the hub has ({type(error).__name__})"]
+
+
+def _for_the_hub(pattern: str) -> str:
+    """Matches at least what it would in a folder. The hub's `*` crosses folders, and its `**/` needs one."""
+    return pattern.removeprefix("./").replace("**/", "*")
 
 
 def _decode(source: object, data: bytes, kind: type[T]) -> T:

@@ -7,7 +7,8 @@ import msgspec
 from blake3 import blake3
 from torch import Tensor
 
-from layerfold.client.training_scores import score
+from layerfold.client.training_scores import tally
+from layerfold.client.training_vocabulary import Gaps
 from layerfold.protocol.operator import Evaluation, Score
 
 
@@ -15,14 +16,25 @@ class HeldOut:
     """Each maker's batches of tokens. Without `shares`, makers count equally overall."""
 
     def __init__(
-        self, batches: Mapping[str, Sequence[Tensor]], shares: Sequence[float] | None = None
+        self,
+        batches: Mapping[str, Sequence[Tensor]],
+        shares: Sequence[float] | None = None,
+        gaps: Mapping[str, Gaps] | None = None,
     ) -> None:
-        self._batches, self._shares = batches, shares
+        self._batches, self._shares, self._gaps = batches, shares, gaps or {}
         tokens = {maker: [batch.tolist() for batch in each] for maker, each in batches.items()}
         self.mark = blake3(msgspec.json.encode(tokens)).hexdigest(4)
+        if any(_has_gaps(batches[maker], each) for maker, each in self._gaps.items()):
+            self.mark += "u"  # Up to release 0.4.0, such text got better scores under the same mark.
 
     def evaluate(self, version: int, logits_of: Callable[[Tensor], Tensor]) -> Evaluation:
-        makers = {maker: score(logits_of, batches) for maker, batches in self._batches.items()}
+        sums = {maker: tally(logits_of, each, self._gaps.get(maker)) for maker, each in self._batches.items()}
+        makers = {maker: each.score() for maker, each in sums.items()}
+        unknown = {maker: each.unknown_share for maker, each in sums.items() if each.unknown}
         columns = zip(*((each.loss, each.top1, each.top3) for each in makers.values()), strict=True)
         overall = Score(*(statistics.fmean(column, self._shares) for column in columns))
-        return Evaluation(version, overall, makers, self.mark)
+        return Evaluation(version, overall, makers, self.mark, unknown)
+
+
+def _has_gaps(batches: Sequence[Tensor], gaps: Gaps) -> bool:
+    return bool(gaps.dropped_per_token) or any(token in batch for token in gaps.unknown for batch in batches)

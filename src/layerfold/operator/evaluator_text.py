@@ -15,6 +15,7 @@ from layerfold.client.training_names import as_tensor
 from layerfold.client.training_text import Text, context_length, text_files
 from layerfold.errors import LayerfoldError
 from layerfold.models import assets
+from layerfold.models.layers import block_of
 from layerfold.operator.evaluator_scores import HeldOut
 from layerfold.protocol.operator import Evaluation
 
@@ -22,6 +23,8 @@ _LONGEST_WINDOW = 256
 _OTHER_TASK = re.compile(r"For(?!CausalLM|ConditionalGeneration)[A-Z]")
 _LEAK = 1e-4
 """The share of a change in later logits that may show in earlier ones. Rounding gives about 1e-6."""
+_FEWEST_TOKENS = 2
+"""Without its files, a tokenizer is built with its special tokens, and at most a space."""
 
 
 class TextScorer:
@@ -33,11 +36,16 @@ class TextScorer:
         self._check_causal()
         length = min(_LONGEST_WINDOW, context_length(self._module) or _LONGEST_WINDOW)
         rows = self._module.get_input_embeddings().weight.shape[0]
-        batches = {}
+        batches, gaps = {}, {}
         for maker, paths in files.items():
-            runs = Text(paths, tokenizer).windows(length + 1)  # The model never reads a run's last token.
+            text = Text(paths, tokenizer)
+            runs, gaps[maker] = (
+                text.windows(length + 1),
+                text.gaps,
+            )  # The model never reads a run's last token.
             if not runs:
-                raise LayerfoldError(f"{paths[0]} has too little text to score")
+                cause = " that the vocabulary has" if text.gaps.dropped_per_token else ""
+                raise LayerfoldError(f"{paths[0]} has too little text{cause} to score")
             count = min(sequences, len(runs))
             batches[maker] = [runs[index * len(runs) // count][None] for index in range(count)]
             if (highest := max(int(run.max()) for run in batches[maker])) >= rows:
@@ -45,7 +53,7 @@ class TextScorer:
                     f"the tokenizer gives {maker} the token {highest:,}, and the model's vocabulary has "
                     f"only {rows:,}: the two do not belong together"
                 )
-        self._held_out = HeldOut(batches)
+        self._held_out = HeldOut(batches, gaps=gaps)
 
     def __call__(self, model: Model) -> Evaluation:
         load_weights(self._module, model.manifest.layout, model.tensors)
@@ -99,16 +107,26 @@ def _build(model: Model) -> tuple[Any, Any]:
                 assets.write(Path(scratch), name, data)
             build = _adapted if assets.ADAPTER_CONFIG in model.assets else _whole
             module, source, revision = build(model, scratch)
-            tokenizer = transformers.AutoTokenizer.from_pretrained(
-                source, revision=revision, trust_remote_code=False
-            )
+            tokenizer = _tokenizer(source, revision)
     except ModuleNotFoundError as error:
         raise LayerfoldError(f"scoring this model needs `pip install {error.name}`") from None
     except (OSError, ValueError) as error:
         raise LayerfoldError(f"the model has no usable config, base or tokenizer: {error}") from None
-    if not tokenizer("text", add_special_tokens=False).input_ids:
+    ordinary = tokenizer.get_vocab().keys() - {*tokenizer.get_added_vocab(), *tokenizer.all_special_tokens}
+    if len(ordinary) < _FEWEST_TOKENS:
         raise LayerfoldError("the model was loaded without its tokenizer's files")
     return module.eval(), tokenizer
+
+
+def _tokenizer(source: str, revision: str | None) -> Any:
+    """For some model types, `AutoTokenizer` would rebuild a team's own tokenizer as the stock one."""
+    from transformers import AutoTokenizer, PreTrainedTokenizerFast
+    from transformers.models.auto.tokenization_auto import get_tokenizer_config
+
+    saved_as = get_tokenizer_config(source, revision=revision).get("tokenizer_class")
+    is_own = saved_as in ("TokenizersBackend", "PreTrainedTokenizerFast")
+    kind: Any = PreTrainedTokenizerFast if is_own else AutoTokenizer
+    return kind.from_pretrained(source, revision=revision, trust_remote_code=False)
 
 
 def _whole(model: Model, folder: str) -> tuple[nn.Module, str, str | None]:
@@ -124,16 +142,37 @@ def _refuse_own_code(config: Any) -> None:
             raise LayerfoldError(f"the model has its own code, {name}, which `evaluate` does not run")
 
 
-def whole_model(tensors: Mapping[str, Any], folder: str) -> Any:
-    """The causal language model that the config in `folder` describes, in float32."""
+def whole_model(tensors: Mapping[str, Any], folder: str, most_tokens: int | None = None) -> Any:
+    """The causal language model that the config in `folder` describes, in float32.
+
+    With `most_tokens`, it keeps only that many of the vocabulary's first tokens.
+    """
     config, kind = _causal_class(folder)
-    weights = {name: as_tensor(array) for name, array in tensors.items()}
+    cut = _cut_vocabulary(config, most_tokens) if most_tokens else ()
+    weights = {}
+    for name, array in tensors.items():
+        kept = as_tensor(array[:most_tokens] if array.shape[:1] in cut and not block_of(name) else array)
+        weights[name] = kept.to(torch.float32 if kept.is_floating_point() else kept.dtype, copy=True)
     module, report = kind.from_pretrained(
         None, config=config, state_dict=weights, dtype=torch.float32, output_loading_info=True
     )
     if report["missing_keys"]:
         raise LayerfoldError(f"as a causal language model, the model lacks {min(report['missing_keys'])}")
     return module
+
+
+def _cut_vocabulary(config: Any, most_tokens: int) -> list[tuple[int]]:
+    """Returns the lengths of the tables that no longer fit."""
+    cut = []
+    for part in config, config.get_text_config():
+        for key, value in [*vars(part).items()]:
+            if isinstance(value, int) and value >= most_tokens:
+                if "vocab_size" in key:
+                    cut.append((value,))
+                    setattr(part, key, most_tokens)
+                elif key == "pad_token_id":
+                    setattr(part, key, 0)
+    return cut
 
 
 def _adapted(model: Model, folder: str) -> tuple[nn.Module, str, str | None]:
@@ -165,8 +204,14 @@ def _causal_class(source: str, revision: str | None = None) -> tuple[Any, Any]:
     config = transformers.AutoConfig.from_pretrained(source, revision=revision, trust_remote_code=False)
     saved_as = (config.architectures or [config.model_type])[0]
     if saved_as in MODEL_FOR_CAUSAL_LM_MAPPING_NAMES.values():
-        return config, getattr(transformers, saved_as)
+        return _paired(config, getattr(transformers, saved_as))
     known = type(config) in transformers.MODEL_FOR_CAUSAL_LM_MAPPING
     if not known or config.is_encoder_decoder or _OTHER_TASK.search(saved_as):
         raise LayerfoldError(f"{saved_as} is not a causal language model")
-    return config, transformers.MODEL_FOR_CAUSAL_LM_MAPPING[type(config)]
+    return _paired(config, transformers.MODEL_FOR_CAUSAL_LM_MAPPING[type(config)])
+
+
+def _paired(config: Any, kind: Any) -> tuple[Any, Any]:
+    """A checkpoint may wrap its text model, whose class takes only its own part of the config."""
+    is_wrapped = kind.config_class is config.sub_configs.get("text_config")
+    return config.get_text_config() if is_wrapped else config, kind

@@ -7,6 +7,7 @@ rounding errors. Its weights do not show that, but any tokens do (journal/fragil
 import dataclasses
 import tempfile
 from collections.abc import Mapping
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -18,7 +19,9 @@ from layerfold.protocol import codes
 from layerfold.protocol.layout import Layout, TensorSpec
 
 _MEASURED_VALUES = range(10_000_000, 1_000_000_001)
-"""In the blocks. Measuring takes 12 bytes for each."""
+"""In the blocks. Measuring takes 4 bytes for each, and for each other value that it loads."""
+_MOST_TOKENS = 1 << 16
+"""A larger vocabulary is cut to its first tokens, which are the commonest. It may outweigh the blocks."""
 _SHARE = 0.03
 """Of the blocks' values. As bfloat16, that many add 4.4% to the blocks' download."""
 _LEAST_HARM_NATS = 0.002
@@ -53,26 +56,30 @@ def harms_nats(checkpoint: Checkpoint) -> dict[str, float]:
 
     with tempfile.TemporaryDirectory() as scratch:
         assets.write(Path(scratch), assets.CONFIG, checkpoint.assets[assets.CONFIG])
-        module = whole_model(checkpoint.tensors, scratch).eval().requires_grad_(False)
+        module = whole_model(checkpoint.tensors, scratch, _MOST_TOKENS).eval().requires_grad_(False)
     # transformers renames tensors as it loads them, so they are recognised by their first values.
     loaded = {
         (tuple(each.shape), each.flatten()[:64].numpy().tobytes()): each for each in module.parameters()
     }
-    parameters, errors = {}, {}
+    found: dict[str, float] = {}
+
+    def weigh(spec: TensorSpec, parameter: torch.Tensor) -> None:
+        """As each gradient arrives, so that neither gradients nor errors are kept."""
+        exact, gradient, parameter.grad = parameter.detach().numpy(), parameter.grad, None
+        if (groups := codes.encode_int6(exact, 0, spec.name)) is not None and gradient is not None:
+            error = torch.from_numpy(codes.decode_int6(groups, spec.shape) - exact)
+            found[spec.name] += float((gradient * error).square().sum()) / (2 * _PASSES * _ROWS * _TOKENS)
+
     for spec in _packed(checkpoint.layout):
-        exact = np.asarray(checkpoint.tensors[spec.name], np.float32)
-        parameter = loaded.get((spec.shape, exact.flat[:64].tobytes()))
-        if parameter is not None and (groups := codes.encode_int6(exact, 0, spec.name)) is not None:
-            parameters[spec.name] = parameter.requires_grad_()
-            errors[spec.name] = torch.from_numpy(codes.decode_int6(groups, spec.shape) - exact)
-    found, draw = dict.fromkeys(parameters, 0.0), torch.Generator().manual_seed(0)
+        first = np.asarray(checkpoint.tensors[spec.name].flat[:64], np.float32)
+        if (parameter := loaded.get((spec.shape, first.tobytes()))) is not None:
+            found[spec.name] = 0.0
+            parameter.requires_grad_().register_post_accumulate_grad_hook(partial(weigh, spec))
+    draw = torch.Generator().manual_seed(0)
     for _ in range(_PASSES):
         tokens = torch.randint(module.get_input_embeddings().num_embeddings, (_ROWS, _TOKENS), generator=draw)
         logs = module(tokens).logits.flatten(0, 1).log_softmax(-1)
-        drawn = logs.gather(1, torch.multinomial(logs.detach().exp(), 1, generator=draw)).sum()
-        gradients = torch.autograd.grad(drawn, list(parameters.values()), materialize_grads=True)
-        for name, gradient in zip(parameters, gradients, strict=True):
-            found[name] += float((gradient * errors[name]).square().sum()) / (2 * _PASSES * _ROWS * _TOKENS)
+        logs.gather(1, torch.multinomial(logs.detach().exp(), 1, generator=draw)).sum().backward()
     return found
 
 

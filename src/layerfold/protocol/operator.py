@@ -18,6 +18,8 @@ class Evaluation(Struct, frozen=True, forbid_unknown_fields=True):
     makers: dict[str, Score]
     text: Annotated[str, Meta(max_length=64)] = ""
     """Marks the text that was scored. Only scores with the same mark can be compared."""
+    unknown: dict[str, float] = {}
+    """The share of a maker's text that the vocabulary lacks, if it lacks any."""
 
 
 class EvaluationWatch(Struct, frozen=True):

@@ -1,0 +1,133 @@
+"""What a Hugging Face tokenizer makes of typed text, and what it cannot spell."""
+
+import copy
+import re
+import unicodedata
+from collections.abc import Collection
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any
+
+from torch import Tensor
+
+from layerfold.errors import LayerfoldError
+
+_STRANGE = "\U00010980", "\U00016a50"
+"""Letters of Meroitic and Mro, which a vocabulary has only as bytes."""
+_SPACES = " ▁Ġ"
+"""As SentencePiece and byte-level vocabularies write one."""
+_NUKTA = "\u093c"
+"""Hindi and Marathi are typed with this dot apart, and are otherwise the same when decomposed."""
+_TRIAL_CHARACTERS = 4096
+
+
+@dataclass(frozen=True)
+class Gaps:
+    """Where a vocabulary fails one text."""
+
+    unknown: Collection[int] = ()
+    """Tokens that stand for any word which it lacks."""
+    spaces: Collection[int] = ()
+    """Tokens of a lone space, which such a word leaves behind."""
+    dropped_per_token: float = 0.0
+    """Words that it leaves out, having no token to stand for them."""
+
+
+class Vocabulary:
+    """Gives the same tokens for the same text every time, and leaves the app's tokenizer as it is."""
+
+    def __init__(self, tokenizer: Any) -> None:
+        self._tokenizer = _without_sampling(tokenizer)
+        self._end: list[int] = [] if tokenizer.eos_token_id is None else [tokenizer.eos_token_id]
+
+    def encode(self, text: str, is_marked: bool = False) -> list[int]:
+        return list(self._tokenizer(text, add_special_tokens=is_marked, verbose=False).input_ids)
+
+    def read(self, text: str) -> list[int]:
+        """A file's tokens, and the end-of-text token."""
+        trial = text[:_TRIAL_CHARACTERS]
+        if self.encode(trial) != self.encode(trial):
+            raise LayerfoldError(
+                "the tokenizer does not give the same tokens for the same text, so trained text could be "
+                "scored: switch off its sampling"
+            )
+        return self.encode(self._composed(text)) + self._end if text else []
+
+    def start(self, texts: Collection[str]) -> list[int]:
+        """What the tokenizer puts before a text."""
+        for trial in (text[:_TRIAL_CHARACTERS] for text in texts):
+            if plain := self.encode(trial):
+                marked = self.encode(trial, is_marked=True)
+                places = range(len(marked) - len(plain) + 1)
+                return next((marked[:at] for at in places if marked[at : at + len(plain)] == plain), [])
+        return []
+
+    def gaps(self, texts: Collection[str], tokens: Tensor) -> Gaps:
+        """For `texts`, which `read` made into `tokens`."""
+        lost = "".join(filter(self._is_dropped, set[str]().union(*texts)))
+        dropped = sum(len(re.findall(f"[{re.escape(lost)}]+", text)) for text in texts) if lost else 0
+        # The end of text may stand for unknown words too. If it stands for none here, it is scored.
+        ends = {end for end in self._end if int((tokens == end).sum()) <= sum(map(bool, texts))}
+        return Gaps(self._unknown - ends, self._spaces, dropped / max(1, len(tokens)))
+
+    @cached_property
+    def _spaces(self) -> set[int]:
+        found = self.encode(f"{_STRANGE[0]} {_STRANGE[0]}")
+        return {each for each in found if not self._tokenizer.convert_ids_to_tokens(each).strip(_SPACES)}
+
+    @cached_property
+    def _stand_ins(self) -> set[int]:
+        """What it gives for a letter that it lacks."""
+        one, other = map(self.encode, _STRANGE)
+        return set(one) if one == other else set()
+
+    @cached_property
+    def _unknown(self) -> set[int]:
+        """A tokenizer may not declare its unknown token. GPT-2's declares its end of text, and needs none."""
+        declared = {self._tokenizer.unk_token_id} - {None, self._tokenizer.bos_token_id, *self._end}
+        return declared | (self._stand_ins - self._spaces)
+
+    def _is_dropped(self, character: str) -> bool:
+        """A normaliser may mean to leave out marks and punctuation."""
+        if not unicodedata.category(character).startswith(("L", "N", "So")) or character == "\ufffd":
+            return False
+        back = self._tokenizer.decode(self.encode(character))
+        return character not in back and not back.strip(_SPACES + "\ufffd")
+
+    def _composed(self, text: str) -> str:
+        """Mends a file that a program has decomposed, and leaves typed text as it is.
+
+        NFC alone would also split letters and reorder marks that keyboards type. So a word is composed only
+        if all of its script is decomposed here, and if the vocabulary does not prefer it as it stands.
+        """
+        if unicodedata.is_normalized("NFC", text):
+            return text
+        words = set(re.findall(r"\w\S*", text))
+        typed = _scripts("".join(word for word in words if not unicodedata.is_normalized("NFD", word)))
+        mended = {}
+        for word in words:
+            whole = _NUKTA.join(unicodedata.normalize("NFC", part) for part in word.split(_NUKTA))
+            if whole != word and not _scripts(word) & typed and self._cost(whole) <= self._cost(word):
+                mended[word] = whole
+        return re.sub(r"\w\S*", lambda found: mended.get(found[0], found[0]), text)
+
+    def _cost(self, word: str) -> tuple[int, int]:
+        tokens = self.encode(f" {word}")
+        return sum(map(tokens.count, self._stand_ins)), len(tokens)
+
+
+def _scripts(text: str) -> set[str]:
+    return {unicodedata.name(each, "").partition(" ")[0] for each in set(text) if each.isalpha()}
+
+
+def _without_sampling(tokenizer: Any) -> Any:
+    """BPE dropout and Unigram or SentencePiece sampling may be saved with a tokenizer."""
+    core = getattr(getattr(tokenizer, "backend_tokenizer", None), "model", None)
+    if names := [name for name in ("dropout", "alpha") if getattr(core, name, None) is not None]:
+        tokenizer = copy.deepcopy(tokenizer)
+        for name in names:
+            setattr(tokenizer.backend_tokenizer.model, name, None)
+    elif (getattr(tokenizer, "sp_model_kwargs", None) or {}).get("enable_sampling"):
+        tokenizer = copy.copy(tokenizer)
+        tokenizer.sp_model = type(tokenizer.sp_model)(model_proto=tokenizer.sp_model.serialized_model_proto())
+    return tokenizer
