@@ -11,6 +11,16 @@ class Unavailable(LayerfoldError):
     """Too few servers answered. A write that raises this may still land, even much later."""
 
 
+class Unanswered(Unavailable):
+    """The ledger did not answer. The message names each node, so it is not for strangers."""
+
+    public = "the ledger did not answer. `layerfold status` says what helps"
+
+
+def public_words(error: Exception) -> str:
+    return error.public if isinstance(error, Unanswered) else str(error)
+
+
 class Missing(Unavailable):
     """A blob could not be read, although a majority of nodes, all caught up, gave what they have of it."""
 

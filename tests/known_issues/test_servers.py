@@ -1,6 +1,5 @@
 """Bugs of the aggregators that are still open."""
 
-import asyncio
 import subprocess
 import sys
 
@@ -8,11 +7,9 @@ import pytest
 
 from benchmarks import soak
 from layerfold.aggregator.bodies.buffers import BufferPool
-from layerfold.aggregator.http.counts import with_counts
 from layerfold.aggregator.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
 from tests.simulation.test_capacity import SMALL
-from tests.simulation.world import counted, simulated
 from tests.support.test_hostile_peers import share_held_by_stalled_readers
 
 
@@ -55,19 +52,3 @@ async def test_an_aggregators_memory_levels_off(tmp_path):
 def test_rounds_keep_their_pace_while_a_minority_keeps_restarting():
     chaos = "chaos", "--seed", "16", "--seconds", "5", "--fault", "minority_keeps_restarting"
     subprocess.run([sys.executable, "-m", "layerfold", *chaos], check=True)
-
-
-@known("the counts wait for the dead leader's fence")
-@simulated
-async def test_counts_are_not_old_after_the_leader_died_in_an_outage_of_the_ledger(world):
-    leader, *others = await world.start(servers=3, goal=9, aggregator={"bookkeepers": 1})
-    await asyncio.sleep(2)
-    leader.crash()
-    await counted(others[0], world.update("a"))
-    for server in others:
-        server.link.refuses = lambda label: True
-    await asyncio.sleep(6)
-    for server in others:
-        server.link.refuses = lambda label: False
-    tracker = others[1].core.tracker
-    assert (await with_counts(tracker, await tracker.fresh())).book.counted == 1

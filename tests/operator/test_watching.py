@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import re
 import shutil
 import subprocess
@@ -59,8 +60,30 @@ async def test_every_metric_in_the_rules_is_exported_and_makers_are_named_only_t
     assert "maker-" not in (await scrape(url))["text"]
     assert await scrape(url, tokens.sign(cluster.maker_keys["maker-0"], "maker", maker="maker-0")) == 403
     await cluster.storage[0].kill()
-    found, refused = await asyncio.gather(scrape(url, viewer), scrape(url, "nonsense"))
-    assert (found["cluster_ledger_up",], found["cluster_storage_ready", "storage-0"], refused) == (0, 0, 401)
+    for found in await asyncio.gather(scrape(url, viewer), scrape(url, "nonsense")):
+        assert found["cluster_ledger_up",] == 0 and "storage-0" not in found["text"]
+
+
+async def test_status_advises_on_an_aggregator_that_has_lost_the_ledger_too(cli, start_cluster, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(DEPLOY.parent), os.pathsep)
+    cli.use(cluster := await start_cluster(storage_nodes=3, module="tests.operator.faulty"))
+    await (other := cluster.add_aggregator()).start()
+    await other.ready()
+    (other.directory / "firewall").write_text(" ".join(cluster.storage_urls[1:]))
+    await asyncio.sleep(12)  # It believes for 10 s that a node serves the ledger.
+    warnings = json.loads((await cli.run("status", "--json"))[1])["warnings"]
+    assert "cannot reach storage-1, storage-2, though others can: mend its network" in " ".join(warnings)
+
+    async def said(path):
+        async with session.get(cluster.urls[1] + path) as answer:
+            assert answer.status == 503
+            return await answer.text()
+
+    async with aiohttp.ClientSession(
+        headers={"Authorization": f"Bearer {cluster.operator_token}"}
+    ) as session:
+        for text in await asyncio.gather(*map(said, ("/v1/admin/status", "/v1/admin/release", "/readyz"))):
+            assert "storage-" not in text and "127.0.0.1" not in text
 
 
 async def test_servers_that_have_gone_or_keep_restarting_are_remembered(cli, start_cluster):

@@ -1,7 +1,6 @@
 """`status` and readiness, as each aggregator gives them through faults."""
 
 import asyncio
-import json
 from unittest import mock
 
 import pytest
@@ -10,7 +9,7 @@ from msgspec.structs import replace
 from prometheus_client import generate_latest
 
 from layerfold.aggregator.http import maker_routes
-from layerfold.aggregator.http.answers import AGGREGATOR
+from layerfold.aggregator.http.answers import AGGREGATOR, answering
 from layerfold.aggregator.http.counts import with_counts
 from layerfold.aggregator.http.watch_routes import WatchRoutes
 from layerfold.aggregator.reports import evaluations
@@ -111,6 +110,18 @@ async def test_a_lost_aggregator_is_missed_though_another_has_its_name(world, tw
     assert not (await status_of(first)).absent
 
 
+@pytest.mark.parametrize(("goes", "how"), [(0, "stop"), (0, "crash"), (1, "stop"), (1, "crash")])
+@simulated
+async def test_an_aggregator_that_is_replaced_under_its_name_is_up(world, goes, how):
+    [old], new = await world.start(servers=1), world.new_server(0)
+    await asyncio.sleep(5)
+    getattr((old, new)[goes], how)()
+    await asyncio.sleep(20)
+    status = await status_of((new, old)[goes])
+    assert bool(status.absent) == ((goes, how) == (1, "crash"))
+    assert b'aggregator_up{aggregator="aggregator-0"} 1' in generate_latest(ClusterMetrics(status, []))
+
+
 @simulated
 async def test_a_round_that_waits_for_a_command_is_stalled(world):
     [server] = await world.start(servers=1)
@@ -138,6 +149,38 @@ async def test_counts_do_not_fall_when_every_aggregator_restarts(world):
         return (await with_counts(server.core.tracker, await server.core.tracker.fresh())).book.counted
 
     assert await asyncio.gather(*(first_count(world.new_server(i)) for i in range(4))) == [8] * 4
+
+
+@simulated
+async def test_counts_are_not_old_after_the_leader_died_in_an_outage_of_the_ledger(world):
+    leader, *others = await world.start(servers=3, goal=9, aggregator={"bookkeepers": 1})
+    await asyncio.sleep(2)
+    leader.crash()
+    await counted(others[0], world.update("a"))
+    for server in others:
+        server.link.refuses = lambda label: True
+    await asyncio.sleep(6)
+    for server in others:
+        server.link.refuses = lambda label: False
+    tracker = others[1].core.tracker
+    assert (await with_counts(tracker, await tracker.fresh())).book.counted == 1
+
+
+@simulated
+async def test_a_server_keeps_books_for_a_status_only_while_the_leader_is_silent(world):
+    settings = {"bookkeepers": 1, "fence_after_s": 10}
+    leader, _, other = await world.start(servers=3, goal=9, aggregator=settings)
+    tracker = other.core.tracker
+    await asyncio.sleep(10)
+    for _ in range(100):
+        await asyncio.sleep(0.3)
+        assert not (await with_counts(tracker, await tracker.fresh())).view.is_booked
+    leader.crash()
+    await counted(world.servers[1], world.update("a"))
+    await asyncio.sleep(8)
+    assert (await with_counts(tracker, await tracker.fresh())).book.counted == 1
+    await asyncio.sleep(30)
+    assert (await with_counts(tracker, await tracker.fresh())).view.is_booked == other.is_leader
 
 
 @simulated
@@ -382,20 +425,24 @@ async def test_a_beat_from_before_an_outage_is_not_taken_for_a_slow_clock(world)
     assert "aggregator-2 is 10.0 minutes behind" in warning
 
 
+@pytest.mark.parametrize("refused", [("read",), ("read", "health", "put", "get", "beat")])
+@pytest.mark.parametrize("route", ["status", "metrics"])
 @simulated
-async def test_a_token_that_a_running_ledger_may_have_revoked_reads_no_nodes(world):
+async def test_a_key_that_may_have_been_revoked_reads_no_nodes(world, route, refused):
     [server] = await world.start(servers=1)
-    token = tokens.sign(KEY, "viewer")
-    headers, app = {"Authorization": f"Bearer {token}"}, {AGGREGATOR: server.core}
+    headers = {"Authorization": f"Bearer {tokens.sign(KEY, 'viewer')}"}
 
-    def ask():
-        return WatchRoutes(server.core).status(make_mocked_request("GET", "/", headers, app=app))
+    async def ask():
+        request = make_mocked_request("GET", "/", headers, app={AGGREGATOR: server.core})
+        return (await answering(getattr(WatchRoutes(server.core), route))(request)).body.decode()
 
-    server.link.refuses = lambda label: label == "read"
-    with pytest.raises(Unavailable):
-        await ask()
-    server.link.refuses = lambda label: True
-    assert len(json.loads((await ask()).body)["storage"]) == 3
+    name = (await server.link.health())[0].name
+    assert f'"{name}"' in await ask()
+    server.link.refuses = lambda label: label in refused
+    await asyncio.sleep(1)
+    world.configure(operators={})
+    answer = await ask()
+    assert f'"{name}"' not in answer and ("ledger_up 0" if route == "metrics" else "unavailable") in answer
 
 
 @pytest.mark.parametrize("route", ["receipts", "proof", "unhonoured", "figures"])

@@ -47,7 +47,7 @@ def test_an_outage_is_named_with_what_helps(states, expected):
 def test_no_disk_is_given_up_on_one_aggregators_view_or_beside_a_stranger_or_a_ledger_that_answers():
     for states in itertools.product(["ready", "waiting", "down", "empty", "stranger", "disk"], repeat=3):
         said = [outage.cannot_store(nodes(*states)) or ""]
-        said += [outage.no_ledger(nodes(*states), by_aggregator=True)] if "down" in states else []
+        said += [diagnosis.no_ledger(nodes(*states))]
         said += [outage.no_ledger(nodes(*states))] if "stranger" in states else []
         assert "declare-lost" not in " ".join(said), states
 

@@ -98,7 +98,7 @@ async def test_the_page_follows_a_round(start_cluster, page):
     await expect(page.locator("#link.bad")).to_have_text("1 server not ready")
     await cluster.storage[0].kill()
     await expect(page.get_by_role("alert")).to_contain_text("No storage node answers")
-    await expect(page.locator("#outage .pill")).to_have_text("down")
+    await expect(page.locator("#outage")).to_be_hidden()
 
 
 async def test_charts_survive_a_restore_and_a_huge_loss_and_old_scores_say_so(start_cluster, page):

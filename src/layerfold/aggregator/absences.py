@@ -4,7 +4,6 @@ import contextlib
 import math
 import time
 from collections import Counter
-from collections.abc import Iterable
 
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Unavailable
@@ -28,10 +27,18 @@ def _twins(view: View, incarnation: str) -> int:
     return sum(ran_after(one, incarnation) and ran_after(incarnation, one) for one in named)
 
 
-def of(name: str, why: str, view: View | None, incarnations: Iterable[str]) -> Absence:
-    """`view` is from before those incarnations went."""
-    among = [_twins(view, one) for one in incarnations if one in view.members] if view else []
-    return Absence(name, time.time(), why, max([1, *among]))
+def of(name: str, why: str) -> Absence:
+    """Of one that was stopped. Any other of its name stands in for it."""
+    return Absence(name, time.time(), why)
+
+
+def of_silent(view: View, incarnation: str) -> Absence:
+    """A younger one of its name has replaced it. An older one has not, so this one is missed beside it."""
+    name, joined = view.members[incarnation].name, view.revision_of(records.MEMBER + incarnation)
+    named = (one for one, member in view.members.items() if member.name == name)
+    is_replaced = any(view.revision_of(records.MEMBER + one) > joined for one in named)
+    among = 1 if is_replaced else _twins(view, incarnation)
+    return Absence(name, time.time(), "it fell silent, so look at its log and start it", max(1, among))
 
 
 def shared_names(view: View) -> list[str]:

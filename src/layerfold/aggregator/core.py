@@ -31,7 +31,7 @@ from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.notary import Notary
 from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
-from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.errors import LayerfoldError, Unavailable, public_words
 from layerfold.migrations import old_verdicts
 from layerfold.protocol import records
 from layerfold.protocol.names import Bytes
@@ -118,7 +118,7 @@ class Aggregator:
                 member = await self._peers.listen(self.settings.name, self._answer_peer)
                 await self._live(await self._presence.join(self._seal_key.fingerprint, member))
             except Unavailable as error:
-                self._report(str(error))
+                self._report(error)
             await asyncio.sleep(self.settings.poll_s / 2)
         raise LayerfoldError(f"{GONE_BACK}: start this aggregator again")
 
@@ -153,9 +153,12 @@ class Aggregator:
         gives_way = self.load.has_stalled or not state or self._is_another_well(state.view)
         return self.trouble or (self.load.trouble if gives_way else None)
 
-    def _report(self, trouble: str | None) -> None:
+    def _report(self, why: Unavailable | str | None) -> None:
+        """Anyone can read `trouble`, so only a server that has yet to find its cluster names the nodes."""
+        words = str(why) if why else None
+        trouble = public_words(why) if isinstance(why, Unavailable) and self.tracker.state else words
         if trouble != self.trouble:
-            logs.event(logger, "waiting" if trouble else "serving", why=trouble)
+            logs.event(logger, "waiting" if why else "serving", why=words)
         self.trouble = trouble
 
     async def _live(self, me: Incarnation) -> None:
@@ -236,7 +239,7 @@ class Aggregator:
                 self.tracker.spacing_s = spacing_s
                 spacing_s = min(spacing_s, self._presence.next_look_s)
             except Unavailable as error:
-                self._report(str(error))
+                self._report(error)
                 spacing_s = self.settings.poll_s
         me.retire(GONE_BACK)
 

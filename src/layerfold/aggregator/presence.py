@@ -159,8 +159,7 @@ class Presence:
     async def leave(self, why: str = "it was stopped") -> None:
         """Spare the others the wait before they fence this aggregator."""
         with contextlib.suppress(Unavailable):
-            state = self._tracker.state
-            absence = absences.of(self._settings.name, why, state.view if state else None, self._former_ids)
+            absence = absences.of(self._settings.name, why)
             await self._tracker.ledger.write(transactions.leave(self._former_ids, absence))
 
     async def police(self, me: Incarnation, view: View, may_lead: bool) -> None:
@@ -177,7 +176,7 @@ class Presence:
         for member in left_s:
             if left_s[member] <= 0:
                 name = view.members[member].name
-                absence = absences.of(name, "it fell silent, so look at its log and start it", view, [member])
+                absence = absences.of_silent(view, member)
                 if await ledger.write(transactions.fence(view, me.guard, member, absence)):
                     logs.event(logger, "fenced", logging.WARNING, incarnation=member, name=name)
         if view.leader:

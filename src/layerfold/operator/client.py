@@ -17,7 +17,7 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import commands
 from layerfold.protocol.makers import MakerFigures
 from layerfold.protocol.messages import Receipt, Release, ServerInfo, Unhonoured, VersionRef
-from layerfold.protocol.operator import Deletions, Evaluation, Status
+from layerfold.protocol.operator import REACHES_HEADER, Deletions, Evaluation, Status
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.receipts import Proof
 from layerfold.protocol.recipe import Precision
@@ -57,21 +57,28 @@ class OperatorClient:
         self._urls, self._token, self._ssl_context = list(urls), token, ssl_context
         self._failover: Failover | None = None
         self._patience_s, self._timeout_s = patience_s, timeout_s
+        self.reaches = ""
+        """The `REACHES_HEADER` of the last refusal."""
 
     async def status(self, history: int = 50) -> Status:
         return await self._get(f"/v1/admin/status?history={history}", Status)
 
     async def is_public(self) -> bool:
         """Whether an aggregator says that phones on other machines can reach it. This needs no model."""
+        return any(one.get("public") for one in await self._health())
 
-        async def says_so(url: str) -> bool:
+    async def is_alive(self) -> bool:
+        return any(await self._health())
+
+    async def _health(self) -> list[dict[str, Any]]:
+        async def of(url: str) -> dict[str, Any]:
             with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
                 async with session.get(f"{url.rstrip('/')}/healthz", ssl=self._ssl_context or True) as answer:
-                    return bool(msgspec.json.decode(await answer.read(), type=dict).get("public"))
-            return False
+                    return msgspec.json.decode(await answer.read(), type=dict[str, Any])
+            return {}
 
         async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(_CHOICE_S)) as session:
-            return any(await asyncio.gather(*map(says_so, self._urls)))
+            return await asyncio.gather(*map(of, self._urls))
 
     async def pause(self) -> None:
         await self._command("POST", "/v1/admin/pause")
@@ -229,6 +236,7 @@ class OperatorClient:
                     ) as response,
                 ):
                     if response.status >= 300:
+                        self.reaches = response.headers.get(REACHES_HEADER, "")
                         raise judge(response.status, await read_problem(response))
                     return await response.read()
 

@@ -58,40 +58,64 @@ async def _ask_aggregators(settings: OperatorSettings, history: int) -> tuple[St
     """Asks all of them: one that is down is missing from the others' status, and is worth a warning."""
     token, context = settings.operator_token(), settings.ssl_context()
 
-    async def ask(url: str) -> Answer:
-        client = OperatorClient([url], token, context, patience_s=0, timeout_s=_ANSWER_S)
+    clients = {
+        url: OperatorClient([url], token, context, patience_s=0, timeout_s=_ANSWER_S)
+        for url in settings.aggregators
+    }
+    answers = await _enough_answers(clients, history)
+    statuses = [answer for answer in answers.values() if isinstance(answer, Status)]
+    refusals = {url: answer for url, answer in answers.items() if isinstance(answer, Refusal)}
+    if refusals and not statuses:
+        raise next(iter(refusals.values()))
+    status = merged(statuses) if statuses else None
+    problems = [
+        _cut_off(url, clients[url].reaches, status) or f"Aggregator {answer}"
+        for url, answer in answers.items()
+        if isinstance(answer, Unavailable)
+    ]
+    problems += [
+        f"Aggregator {url} alone refused the token: {why.problem.message}" for url, why in refusals.items()
+    ]
+    ends_at = {holder: end for each in statuses for holder, end in each.certificates.items()}
+    own = {"the operator": tls.expires_at(settings.cluster_tls)}
+    return status, problems + tls.expiry_warnings(ends_at | own, time.time())
+
+
+def _cut_off(url: str, reaches: str, status: Status | None) -> str | None:
+    """One that cannot check a token names no node, so the names come from another's status."""
+    nodes = sorted(status.storage, key=lambda node: node.name) if status else []
+    if len(reaches) != len(nodes):
+        return None
+    missed = [one.name for one, bit in zip(nodes, reaches, strict=True) if bit == "0" and one.fault != "down"]
+    return outage.one_is_cut_off(url, missed) if missed else None
+
+
+async def _enough_answers(clients: Mapping[str, OperatorClient], history: int) -> dict[str, Answer]:
+    """Once every aggregator that the cluster counts on has answered, the silent have only a moment.
+
+    One that is alive is waited for: it is probably waiting for the ledger, and will say what it cannot reach.
+    """
+
+    async def ask(client: OperatorClient) -> Answer:
         try:
             return await client.status(history)
         except (Unavailable, Refusal) as error:
             return error
 
-    answers = await _enough_answers({url: asyncio.create_task(ask(url)) for url in settings.aggregators})
-    statuses = [answer for answer in answers.values() if isinstance(answer, Status)]
-    refusals = {url: answer for url, answer in answers.items() if isinstance(answer, Refusal)}
-    if refusals and not statuses:
-        raise next(iter(refusals.values()))
-    problems = [f"Aggregator {answer}" for answer in answers.values() if isinstance(answer, Unavailable)]
-    problems += [
-        f"Aggregator {url} alone refused the token: {why.problem.message}" for url, why in refusals.items()
-    ]
-    ends_at = {holder: end for status in statuses for holder, end in status.certificates.items()}
-    own = {"the operator": tls.expires_at(settings.cluster_tls)}
-    return merged(statuses) if statuses else None, problems + tls.expiry_warnings(ends_at | own, time.time())
+    async def last_word(url: str) -> Answer:
+        with contextlib.suppress(TimeoutError):
+            if asked[url].done() or await asyncio.wait_for(clients[url].is_alive(), _LAST_ANSWER_S):
+                return await asked[url]
+        await asyncio.wait([asked[url]], timeout=_LAST_ANSWER_S / 5)  # It may be saying why it failed.
+        return asked[url].result() if asked[url].done() else Unavailable(f"{url} has not answered")
 
-
-async def _enough_answers(asked: Mapping[str, asyncio.Task[Answer]]) -> dict[str, Answer]:
-    """Once every aggregator that the cluster counts on has answered, the rest have only a moment."""
+    asked = {url: asyncio.create_task(ask(client)) for url, client in clients.items()}
     pending, statuses = set(asked.values()), list[Status]()
     try:
         while pending and not _have_all_spoken(statuses):
             done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
             statuses += (answer for task in done if isinstance(answer := task.result(), Status))
-        if pending:
-            await asyncio.wait(pending, timeout=_LAST_ANSWER_S)
-        return {
-            url: task.result() if task.done() else Unavailable(f"{url} has not answered")
-            for url, task in asked.items()
-        }
+        return dict(zip(asked, await asyncio.gather(*map(last_word, asked)), strict=True))
     finally:
         for task in pending:
             task.cancel()

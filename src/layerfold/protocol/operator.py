@@ -11,6 +11,9 @@ from layerfold.protocol.scores import Score as Score
 from layerfold.protocol.settings import Retention, RoundSettings
 from layerfold.protocol.shipping import Shipping
 
+REACHES_HEADER = "Layerfold-Reaches"
+"""Of an aggregator without the ledger: a 1 or a 0 for each node, in the order of their names."""
+
 
 class Evaluation(Struct, frozen=True, forbid_unknown_fields=True):
     version: int

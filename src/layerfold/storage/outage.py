@@ -87,23 +87,13 @@ def _cannot_write(nodes: Sequence[NodeHealth]) -> str | None:
     ) + (f" Or start {', '.join(gone)}." if gone else "")
 
 
-def no_ledger(nodes: Sequence[NodeHealth], by_aggregator: bool = False) -> str:
-    """For when the ledger does not answer. An aggregator cannot tell whether it alone is cut off."""
+def no_ledger(nodes: Sequence[NodeHealth]) -> str:
+    """For when the ledger does not answer."""
     if has_changed_hands(nodes):
         return (
             f"The nodes {', '.join(_with(nodes, 'stranger'))} belong to another cluster than the one that "
             "this program began with. If they have the right disks, as after a restore, restart the "
             "aggregators."
-        )
-    if by_aggregator and (down := _with(nodes, "down")):
-        silent = (
-            f"No {kind_of(*nodes)} answers it"
-            if len(down) == len(nodes)
-            else f"It cannot reach {', '.join(down)}"
-        )
-        return (
-            f"This aggregator cannot read the ledger. {silent}. "
-            "Others may be serving: `layerfold status` asks every server, and says what helps."
         )
     if why := _cannot_write(nodes):
         return why

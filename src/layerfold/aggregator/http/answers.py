@@ -14,7 +14,7 @@ from layerfold.aggregator import metrics
 from layerfold.aggregator.admission.checkin import authenticate
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.state.tracker import State
-from layerfold.errors import Unavailable
+from layerfold.errors import Unavailable, public_words
 from layerfold.protocol import tokens
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.clock import now_s
@@ -51,15 +51,15 @@ def as_refusal(error: Exception) -> Refusal:
     if isinstance(error, Refusal):
         return error
     if isinstance(error, Unavailable):
-        return Refusal(Reason.UNAVAILABLE, str(error))
+        return Refusal(Reason.UNAVAILABLE, public_words(error))
     logger.error("request_failed", exc_info=error)
     return Refusal(Reason.UNAVAILABLE, "this server failed; see its log")
 
 
-def note_refusal(aggregator: Aggregator, refusal: Refusal) -> dict[str, str]:
+def note_refusal(aggregator: Aggregator, refusal: Refusal, counts: bool = True) -> dict[str, str]:
     """Counts it, and returns the headers that go with it."""
     problem = refusal.problem
-    if refusal.reason is not Reason.NOT_RECEIVED:
+    if counts and refusal.reason is not Reason.NOT_RECEIVED:
         aggregator.refusals[problem.reason] += 1
         metrics.refusals.labels(problem.reason).inc()
     headers = {"Layerfold-Reason": problem.reason}
@@ -72,7 +72,9 @@ def note_refusal(aggregator: Aggregator, refusal: Refusal) -> dict[str, str]:
 
 def problem_answer(request: web.Request, refusal: Refusal) -> web.Response:
     response = json_answer(refusal.problem, refusal.reason.status)
-    response.headers.update(note_refusal(request.app[AGGREGATOR], refusal))
+    # Operators' own polls would show them phones that were never turned away.
+    is_own = refusal.reason is Reason.UNAVAILABLE and request.path.startswith("/v1/admin/")
+    response.headers.update(note_refusal(request.app[AGGREGATOR], refusal, counts=not is_own))
     return response
 
 

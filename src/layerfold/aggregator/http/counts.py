@@ -9,10 +9,11 @@ _PATIENCE_S = 5.0
 
 
 async def with_counts(tracker: Tracker, state: State) -> State:
-    """A server that starts beside dead bookkeepers knows of few commits until those are fenced."""
+    """A server that keeps no books and hears from no leader reads the commits itself."""
     try:
         async with asyncio.timeout(_PATIENCE_S):
-            while not state.book.is_informed:
+            while not tracker.has_counts(state):
+                tracker.keep_books(_PATIENCE_S)
                 state = await tracker.fresh_soon()
     except TimeoutError:
         raise Refusal(Reason.UNAVAILABLE, "this server has not heard the round's counts yet", 1) from None

@@ -3,21 +3,22 @@
 import asyncio
 import contextlib
 import math
+from typing import NamedTuple
 
-import msgspec
 from aiohttp import web
+from msgspec import json, structs
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from layerfold.aggregator import metrics
-from layerfold.aggregator.admission.checkin import authenticate
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.http.answers import bearer, caller, json_answer, problem_answer, whole_number
+from layerfold.aggregator.http.answers import caller, json_answer, problem_answer, whole_number
 from layerfold.aggregator.http.counts import with_counts
+from layerfold.aggregator.reports import diagnosis
 from layerfold.aggregator.reports.cluster_metrics import ClusterMetrics
 from layerfold.aggregator.reports.status import Reporter
 from layerfold.errors import Unavailable
 from layerfold.protocol import tokens
-from layerfold.protocol.operator import NodeHealth, Status
+from layerfold.protocol.operator import REACHES_HEADER, NodeHealth, Status
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.storage import outage
 from layerfold.support import tls
@@ -31,6 +32,12 @@ _AFTER_BLOBS_S = 1.5
 _METRICS_HISTORY = 20
 
 
+class _NoLedger(NamedTuple):
+    nodes: list[NodeHealth]
+    is_trusted: bool
+    """The token was checked against the ledger itself. An earlier read may hold a key that is revoked now."""
+
+
 class WatchRoutes:
     def __init__(self, aggregator: Aggregator) -> None:
         self._aggregator, self._tracker = aggregator, aggregator.tracker
@@ -41,9 +48,12 @@ class WatchRoutes:
         found = await self._survey(request, whole_number(request.query.get("history", "50"), "history"))
         if isinstance(found, Status):
             return json_answer(found)
-        refusal = Refusal(Reason.UNAVAILABLE, outage.no_ledger(found, by_aggregator=True))
+        refusal = Refusal(Reason.UNAVAILABLE, diagnosis.no_ledger(found.nodes))
         answer = problem_answer(request, refusal)
-        answer.body = msgspec.json.encode(msgspec.structs.asdict(refusal.problem) | {"storage": found})
+        in_order = sorted(found.nodes, key=lambda node: node.name)
+        answer.headers[REACHES_HEADER] = "".join("0" if node.fault == "down" else "1" for node in in_order)
+        if found.is_trusted:
+            answer.body = json.encode(structs.asdict(refusal.problem) | {"storage": found.nodes})
         return answer
 
     async def metrics(self, request: web.Request) -> web.Response:
@@ -53,7 +63,10 @@ class WatchRoutes:
             status, storage = None, []
             try:
                 found = await self._survey(request, _METRICS_HISTORY)
-                status, storage = (found, found.storage) if isinstance(found, Status) else (None, found)
+                if isinstance(found, Status):
+                    status, storage = found, found.storage
+                elif found.is_trusted:
+                    storage = found.nodes
             except (Unavailable, Refusal) as error:
                 if isinstance(error, Refusal) and error.reason != Reason.UNAVAILABLE:
                     raise
@@ -62,8 +75,7 @@ class WatchRoutes:
         text += generate_latest(metrics.registry)
         return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
-    async def _survey(self, request: web.Request, history: int) -> Status | list[NodeHealth]:
-        """Without the ledger there is only the nodes' health, for a token that the last read accepts."""
+    async def _survey(self, request: web.Request, history: int) -> Status | _NoLedger:
         if why := self._aggregator.barred:  # It fences nobody, so the members that it reads may all be dead.
             raise Unavailable(f"This aggregator cannot join: {why}.")
         state, until_s = None, now_s() + _WHOLE_S
@@ -73,16 +85,10 @@ class WatchRoutes:
             async with asyncio.timeout_at(until_s):
                 counted = await with_counts(self._tracker, state)
                 return await self._reporter.status(counted, history, until_s - _AFTER_BLOBS_S)
-        if last := self._tracker.state:
-            authenticate(last, bearer(request), *_ROLES)
         nodes = await self._health()
-        # A ledger that runs without this server may have revoked the token's key since.
-        if state or (last and not outage.ledger_runs(nodes)):
-            return nodes
-        # The token could not be checked, so this says only what holds the ledger up.
-        if outage.ledger_runs(nodes):
+        if not state and outage.ledger_runs(nodes):
             raise Unavailable(self._aggregator.trouble or "This aggregator cannot read the round.")
-        raise Unavailable(outage.no_ledger(nodes, by_aggregator=True))
+        return _NoLedger(nodes, is_trusted=state is not None)
 
     def _set_gauges(self) -> None:
         aggregator, settings = self._aggregator, self._aggregator.settings

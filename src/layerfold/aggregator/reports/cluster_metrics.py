@@ -38,9 +38,9 @@ class ClusterMetrics:
 
 
 def _servers(status: Status) -> Iterator[Metric]:
-    down = [one.name for one in status.absent] + [one.name for one in status.aggregators if one.trouble]
-    up = {one.name: True for one in status.aggregators} | dict.fromkeys(down, False)
-    yield _by("aggregator", "aggregator_up", "0 if it has gone, or is not ready.", up)
+    known = [one.name for one in status.absent] + [one.name for one in status.aggregators]
+    up = dict.fromkeys(known, False) | {one.name: True for one in status.aggregators if not one.trouble}
+    yield _by("aggregator", "aggregator_up", "1 if an aggregator of this name is ready.", up)
     starts = {node.name: node.recent_starts for node in status.storage}
     yield _by("node", "storage_recent_starts", "Starts in the last ten minutes.", starts)
     full_in_s = math.inf if status.disks_full_in_s is None else status.disks_full_in_s
@@ -68,7 +68,7 @@ def _learning(status: Status) -> Iterator[Metric]:
     trained = [summary for summary in status.history if summary.by_layer][-1:]
     by_layer = {name: n for last in trained for name, n in zip(status.layers, last.by_layer, strict=True)}
     yield _by("layer", "last_layer_phones", "Counted in the last published round.", by_layer)
-    yield _gauge("quorum", "The phones that a layer needs in the open round.", current.settings.quorum)
+    yield _gauge("quorum", "The phones that a layer needs in the open round.", current.quorum)
     figures = status.scores[-1].makers if status.scores else {}
     scored = {maker: Score(f.loss.mean, f.top1.mean, f.top3.mean) for maker, f in figures.items()}
     yield from _scores("", "the phones", scored, status.rises)

@@ -34,6 +34,21 @@ def is_cut_off(others: Sequence[AggregatorHealth], storage: Sequence[NodeHealth]
     return is_for_want_of_nodes and any(age_s is not None and abs(age_s) < _LIVE_BEAT_S for age_s in ages_s)
 
 
+def no_ledger(nodes: Sequence[NodeHealth]) -> str:
+    """It names no node, since no token can be checked. This aggregator may be the only one cut off."""
+    down, kind = sum(node.fault == "down" for node in nodes), outage.kind_of(*nodes)
+    if outage.has_changed_hands(nodes):
+        why = "Most nodes belong to another cluster now. After a restore, restart the aggregators."
+    elif down == len(nodes):
+        why = f"No {kind} answers it."
+    else:
+        why = f"It reaches {len(nodes) - down} of {len(nodes)} {kind}s."
+    return (
+        f"This aggregator cannot read the ledger. {why} "
+        "Others may be serving: `layerfold status` asks every server, and says what helps."
+    )
+
+
 def _lost_blobs(view: View, book: Book) -> list[str]:
     beats = () if view.is_ended else view.beats.values()
     return [beat.lost_blob for beat in beats if beat.lost_blob and beat.round == book.number]

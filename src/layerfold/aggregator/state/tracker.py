@@ -102,6 +102,7 @@ class Tracker:
         self._prompt_spent_s = -math.inf
         self._claims_asked: deque[str] = deque(maxlen=MAX_OPERATIONS)
         self._roster: Snapshot | None = None
+        self._digest_revision, self._digest_after_s, self._keeps_books_until_s = 0, -math.inf, -math.inf
         self._taking_in = asyncio.Lock()
         self._beside: set[asyncio.Task[None]] = set()
         self.fresh = SharedRead(self._refresh, settings.poll_s / 4)
@@ -201,7 +202,20 @@ class Tracker:
     def is_bookkeeper(self, view: View) -> bool:
         """One that has yet to join is, if there is room for it."""
         most = self._settings.bookkeepers
-        return self.my_id in view.seniors[:most] or len(view.members) < most
+        is_senior = self.my_id in view.seniors[:most] or len(view.members) < most
+        return is_senior or now_s() < self._keeps_books_until_s
+
+    def has_counts(self, state: State) -> bool:
+        """Whether they are at most a few seconds old. Digests stop with the leader, long before its fence."""
+        view, book = state
+        rest_s = view.beats.get(view.leader or "", records.Beat()).rest_s
+        usual_s = self._settings.fence_after_s / 2 + rest_s + 2 * self.spacing_s
+        is_told = book.is_informed and now_s() - self._digest_after_s <= usual_s
+        return view.is_booked or bool(book.final) or is_told
+
+    def keep_books(self, seconds: float) -> None:
+        """For an operator, while no leader tells the counts."""
+        self._keeps_books_until_s = now_s() + seconds
 
     async def _call(self, transaction: Transaction | None, whole: bool = False) -> _Reply:
         transaction, asked = transaction or transactions.nothing(), list[str | Span]([under(records.LIVE)])
@@ -256,6 +270,8 @@ class Tracker:
             book.hear(view.digest, digest.decoded(reply.snapshot, records.FINAL, digest.Final))
             view.absent = frozenset(reply.asked).difference(reply.snapshot.entries)
             view.others = self._pooling.others(view)
+            if (told_at := view.revision_of(records.DIGEST)) != self._digest_revision:
+                self._digest_revision, self._digest_after_s = told_at, self.read_at_s
             if not self.state or now_s() - self.read_at_s > _GAP_S:
                 self._revision_after_gap = view.revision
             self.state, self.read_at_s = State(view, book), now_s()

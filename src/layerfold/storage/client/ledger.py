@@ -11,7 +11,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple
 
-from layerfold.errors import Unavailable
+from layerfold.errors import Unanswered, Unavailable
 from layerfold.protocol import records
 from layerfold.storage import gateway, messages
 from layerfold.storage.client.peers import Down, Peers, Rejected
@@ -132,7 +132,7 @@ class LedgerClient:
             self._vouched.pop(url, None)
             if isinstance(error, gateway.Damaged):
                 await self._doubt(url)
-            raise Unavailable(f"the ledger did not confirm an answer ({url}: {error})") from None
+            raise Unanswered(f"the ledger did not confirm an answer ({url}: {error})") from None
         return answer
 
     async def _doubt(self, url: str) -> None:
@@ -181,7 +181,7 @@ class LedgerClient:
             await asyncio.gather(*asked, return_exceptions=True)
         self._waited(self._deadline_s)
         reasons = "; ".join(f"{url}: {why}" for url, why in failures.items())
-        raise Unavailable(f"the ledger did not answer ({reasons}). `layerfold status` says what helps")
+        raise Unanswered(f"the ledger did not answer ({reasons}). `layerfold status` says what helps")
 
     def _waited(self, seconds: float) -> None:
         self._recent_s.append(seconds)
