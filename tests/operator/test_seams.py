@@ -22,6 +22,19 @@ async def test_one_privacy_setting_can_be_changed_alone(cli, cluster):
     assert (budget["epsilon"], budget["turns"], budget["spent_at_least"]) == (8, 5, 2)
 
 
+async def test_a_new_budgets_delta_follows_from_the_fleet_and_then_stays(cli, cluster):
+    async def delta(*pairs):
+        return (await cli.json("settings", *(f"--set={pair}" for pair in pairs)))["privacy"]["delta"]
+
+    cli.use(cluster)
+    dry = await cli.json("init", "tallow", "--dry-run", "--set=privacy.epsilon=8", "--set=fleet=10000000")
+    assert dry["settings"]["privacy"]["delta"] == 1e-8
+    for more, due in (("fleet=9999999", 1e-7), ("fleet=50000000", 1e-8), ("privacy.delta=1e-6", 1e-6)):
+        assert await delta("privacy.epsilon=8", more) == due
+        assert await delta("privacy.epsilon=9", "fleet=200000000") == due
+        await cli.text("settings", "--set=privacy=off")
+
+
 async def test_a_spent_budget_starves_no_layer_and_takes_no_comparison(cli, cluster):
     cli.use(cluster)
     await cli.text("settings", "--set", "privacy.epsilon=8", "--set", "privacy.rounds=2")

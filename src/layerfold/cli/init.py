@@ -83,7 +83,7 @@ def init(
     from layerfold.trust import keys
 
     given = without_saved_off(round_settings(settings_file, pairs), pairs)
-    settings = convert(given, RoundSettings, "the round settings")
+    settings = worth.with_delta(convert(given, RoundSettings, "the round settings"), given)
     check_reachable(settings)
     question_rate(settings.learning, yes or dry_run)
     named = (_pair(each, "--maker", "NAME=PUBLIC_KEY") for each in makers or ())

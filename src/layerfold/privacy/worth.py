@@ -1,10 +1,14 @@
 """Whether a budget can teach the model anything. One that cannot is still spent, and for good."""
 
 import math
+from collections.abc import Mapping
+from typing import Any
+
+from msgspec.structs import replace
 
 from layerfold.privacy import accounting, gaussian
 from layerfold.protocol.layout import Layout
-from layerfold.protocol.privacy import Period, Spending
+from layerfold.protocol.privacy import DEFAULT_DELTA, Period, Spending
 from layerfold.protocol.settings import RoundSettings
 
 LEAST_PHONES_A_DEVIATION = 100
@@ -18,6 +22,18 @@ def least_phones(period: Period) -> int:
 def layer_quorum(phones: int, layers: int) -> int:
     """Half of a layer's part of the least round, which no luck of the draw takes a layer below."""
     return math.ceil(phones / layers / 2)
+
+
+def _delta_for(fleet: int) -> float:
+    """The default, or else the largest power of ten below one over the fleet."""
+    return min(DEFAULT_DELTA, float(f"1e-{len(str(fleet))}"))
+
+
+def with_delta(settings: RoundSettings, given: Mapping[str, Any]) -> RoundSettings:
+    """For a new budget, whose `given` values may name no delta. Later, a change would begin a period."""
+    if settings.budget is None or "delta" in given["privacy"]:
+        return settings
+    return replace(settings, privacy=replace(settings.budget, delta=_delta_for(settings.fleet)))
 
 
 def objection(settings: RoundSettings, spent: Spending | None, layout: Layout) -> str | None:
@@ -47,7 +63,7 @@ def objection(settings: RoundSettings, spent: Spending | None, layout: Layout) -
     if budget.delta * settings.fleet >= 1:
         return (
             f"A privacy.delta of {budget.delta:g} allows one of {settings.fleet:,} phones to be exposed "
-            f"outright. Lower it below {1 / settings.fleet:.1g}."
+            f"outright. Lower it to {_delta_for(settings.fleet):g}."
         )
     return None
 

@@ -83,6 +83,8 @@ class OperatorRoutes:
 
         def change(state: State) -> records.Config:
             settings = patched(state.view.config.settings, changes)
+            if not state.view.config.settings.budget:
+                settings = worth.with_delta(settings, changes)
             check_reachable(settings)
             check_update_limits(state.book.base.layout, settings.max_layers)
             config, base = state.view.config, state.book.base
