@@ -32,8 +32,8 @@ import numpy as np
 import torch
 from msgspec.structs import replace
 
-from benchmarks.text_study import corpora, paired, subjects
-from benchmarks.text_study.cohorts import Cohorts
+from benchmarks.study import corpora, paired, subjects
+from benchmarks.study.cohorts import Cohorts
 from layerfold.client import Client
 from layerfold.client.training import Trainer
 from layerfold.local import LocalCluster
@@ -59,7 +59,7 @@ class Worker:
     def __init__(self, name, text):
         subject = subjects.load(name)
         module = subject.module.to(subject.dtype)
-        self.texts = [subjects.tokens(name, source) for source in corpora.TEXTS[text]]
+        self.texts = [subjects.tokens(name, source) for source, *_ in corpora.sources(text)]
         self.trainer = Trainer(
             module, checkpoint(name).layout, lambda batch: module(batch, labels=batch).loss
         )

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -10,18 +10,15 @@ from msgspec.structs import replace
 from benchmarks.server import Server
 from layerfold.privacy import gaussian
 from layerfold.privacy.rounds import PrivateRound
-from layerfold.protocol.messages import CountedLayer, Manifest, Profile, Receipt
+from layerfold.protocol.messages import Manifest, Receipt
 from layerfold.protocol.privacy import Budget
-from layerfold.protocol.weights import Floats
-from layerfold.sim.phones.population import Phone
 from layerfold.trust.seal import SealKey
 
 
 class PrivateServer(Server):
-    def __init__(self, budget: Budget, seed: int, stands_for: float, *arguments) -> None:
-        """Each phone counts as `stands_for` phones."""
+    def __init__(self, budget: Budget, seed: int, *arguments) -> None:
         super().__init__(*arguments)
-        self._key, self._stands_for = SealKey(seed.to_bytes(32)), stands_for
+        self._key = SealKey(seed.to_bytes(32))
         self.base = Manifest(
             version=0,
             previous=None,
@@ -32,24 +29,10 @@ class PrivateServer(Server):
             round=None,
         )
         self.private = PrivateRound(budget, self.base, self.state, {})
-        self.phones: list[Phone] = []
-
-    def count(
-        self, maker: str, profile: Profile, examples: int, deltas: Mapping[int, Floats], share: float = 1
-    ) -> Receipt:
-        period = self.private.period
-        length = (period.norm << period.shift) / math.sqrt(len(deltas) * gaussian.VARIANCE)
-        for layer, delta in deltas.items():
-            if 0 < (norm := math.sqrt(delta @ delta)) < math.inf:
-                delta *= share * self._stands_for * length / norm
-                with self._locks[layer]:
-                    self.totals[layer] += delta
-        return Receipt(0, maker, "", "", 1, profile, tuple(CountedLayer(i, 0.0, 1, 0.0, 0) for i in deltas))
 
     def close(self, receipts: Sequence[Receipt], each: Callable = map) -> None:
         private, counts = self.private, Counter(one.layer for receipt in receipts for one in receipt.layers)
-        named = [Receipt(0, phone.maker, phone.name, "", 1, phone.profile, ()) for phone in self.phones]
-        spent, blobs = private.spending(named)
+        spent, blobs = private.spending([])
 
         def step(index: int):
             noise = private.noise(self._key, spent.noise_id, index) / math.sqrt(gaussian.VARIANCE)

@@ -15,7 +15,8 @@ import json
 import multiprocessing
 import os
 import sys
-from concurrent.futures import ProcessPoolExecutor
+from collections.abc import Iterator, Mapping
+from concurrent.futures import ProcessPoolExecutor, as_completed
 from fnmatch import fnmatch
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -26,12 +27,11 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 import msgspec
 import numpy as np
 
-from benchmarks.long_study import suite
-from benchmarks.text_study import corpora, subjects
-from benchmarks.text_study.lean import Lean
-from benchmarks.text_study.planted import Planted, PlantedPrivate
-from benchmarks.text_study.private import Private
-from benchmarks.text_study.rounds import Curve, Run, Training
+from benchmarks.study import corpora, subjects, suite
+from benchmarks.study.planted import Planted, PlantedPrivate
+from benchmarks.study.private import Private
+from benchmarks.study.rounds import Training
+from benchmarks.study.run import BASELINE, FEDADAM, Curve, Run
 from layerfold.support import config
 
 
@@ -41,16 +41,15 @@ class Method(NamedTuple):
     training: type[Training] = Training
 
 
-_PLAIN = {"optimiser": "adam", "weights": "examples", "clip_factor": 0, "first_clip": 1000, "reach_power": 0}
-_BASELINE = {"warm_up": 50, "fade": True, "learning": _PLAIN}
+_BUDGET = {"epsilon": 8, "cohort": 5000}
 METHODS = {
     "ours": Method({}),
-    "full_fedadam": Method(_BASELINE | {"choice": "all", "fixed_rate": 4e-3}),
-    "random": Method(_BASELINE | {"choice": "random", "recomputing": 0, "fixed_rate": 5e-4}),
-    "lean": Method({}, Lean),
-    "private": Method({}, Private),
-    "planted": Method({}, Planted),
-    "planted_private": Method({}, PlantedPrivate),
+    "full_fedadam": Method(FEDADAM | {"fixed_rate": 4e-3}),
+    "random": Method(BASELINE | {"choice": "random", "recomputing": 0, "fixed_rate": 5e-4}),
+    "lean": Method({"codes": True}),
+    "private": Method(_BUDGET, Private),
+    "planted": Method({"cohort": _BUDGET["cohort"]}, Planted),
+    "planted_private": Method(_BUDGET, PlantedPrivate),
 }
 """The baselines' rates are the best of those in benchmarks/learning.md, which were tried on the stand-in."""
 USUAL = ["ours", "full_fedadam", "random"]
@@ -59,8 +58,29 @@ QUICK_PRIVATE = {"rounds": 300, "phones": 256, "score_every": 25}
 """Privacy lives on many rounds."""
 
 
-def train(name: str, run: Run, workers: int) -> Curve:
-    return METHODS[name].training(run).train(workers, name)
+def _train(name: str, run: Run, training: type[Training]) -> tuple[str, Curve]:
+    return name, training(run).train(name)
+
+
+def train(
+    runs: Mapping[str, Run], trainings: Mapping[str, type[Training]], options: argparse.Namespace
+) -> Iterator[tuple[str, Curve]]:
+    """Each in a process of its own, the longest first."""
+    for model, text, width in {(run.model, run.text, run.width) for run in runs.values()}:
+        print("Text:", "; ".join(corpora.credits(text)))
+        subjects.prepare(model, text, width)
+    threads = max(1, options.workers // len(runs))
+    runs = {name: msgspec.structs.replace(run, threads=run.threads or threads) for name, run in runs.items()}
+    longest_first = sorted(runs, key=lambda name: -runs[name].rounds * runs[name].phones)
+    with ProcessPoolExecutor(min(len(runs), options.workers), multiprocessing.get_context("spawn")) as pool:
+        for done in as_completed(
+            [pool.submit(_train, name, runs[name], trainings[name]) for name in longest_first]
+        ):
+            name, curve = done.result()
+            if options.out:
+                with options.out.open("ab") as file:
+                    file.write(msgspec.json.encode((name, runs[name], curve)) + b"\n")
+            yield name, curve
 
 
 def bytes_until(curve: Curve, loss: float) -> float | None:
@@ -95,31 +115,23 @@ def summary(curves: dict[str, Curve]) -> dict[str, float | None]:
 def long_runs(options: argparse.Namespace) -> dict[str, float]:
     patterns, changes = options.only or suite.USUAL, config.assignments(options.set)
     runs = {
-        name: config.convert(config.merged(values, changes), suite.Run, "--set")
+        name: config.convert(config.merged(suite.NARROW | values, changes), Run, "--set")
         for name, values in suite.RUNS.items()
         if any(fnmatch(name, pattern) for pattern in patterns)
     }
     if not runs:
         raise SystemExit(f"--only matches none of {', '.join(suite.RUNS)}")
-    print("Text:", "; ".join(corpora.credits(next(iter(runs.values())).text)))
-    curves = {}
-    for name, curve in suite.train(runs, options.workers):
+    curves, trainings = {}, {name: Private if run.epsilon else Training for name, run in runs.items()}
+    for name, curve in train(runs, trainings, options):
         curves[name] = curve
         print(f"{name}: gained {curve.gain():.3f} in {curve.rounds[-1]} rounds", flush=True)
-        _keep(options.out, name, runs[name], curve)
     return suite.summary(curves)
-
-
-def _keep(path: Path | None, *entry: object) -> None:
-    if path:
-        with path.open("ab") as file:
-            file.write(msgspec.json.encode(entry) + b"\n")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--quick", action="store_true", help="100 rounds of 512 phones, not 300 of 1,024")
-    parser.add_argument("--long", action="store_true", help="the runs of long_study/suite.py")
+    parser.add_argument("--long", action="store_true", help="the runs of study/suite.py")
     parser.add_argument("--json", action="store_true", help="end with the summary as one line of JSON")
     for name in sorted(METHODS.keys() - USUAL):
         parser.add_argument(f"--{name}", action="append_const", const=name, dest="more", help="also this one")
@@ -138,22 +150,19 @@ def main() -> None:
     for name in (options.only or usual) + (options.more or []):
         values = config.merged(quick if options.quick else {}, METHODS[name].changes)
         runs[name] = config.convert(config.merged(values, config.assignments(options.set)), Run, "--set")
-    first = next(iter(runs.values()))
-    print("Text:", "; ".join(corpora.credits(first.text)))
-    subjects.prepare(first.model, first.text)
-    workers = max(1, options.workers // len(runs))
-    with ProcessPoolExecutor(min(len(runs), options.workers), multiprocessing.get_context("spawn")) as pool:
-        started = {name: pool.submit(train, name, run, workers) for name, run in runs.items()}
-        curves = {name: future.result() for name, future in started.items()}
+    trained = dict(train(runs, {name: METHODS[name].training for name in runs}, options))
+    curves = {name: trained[name] for name in runs}
     for name, curve in curves.items():
         by_maker = " ".join(f"{loss:.3f}" for loss in curve.losses[-1])
         print(f"{name}: {curve.overall[-1]:.3f} after {curve.uploaded_bytes[-1] / 1e9:.0f} GB ({by_maker})")
         for leak in curve.leaks:
             print(f"  {leak}")
-        _keep(options.out, name, runs[name], curve)
     found = summary(curves)
     if is_private:
-        found |= {"phones_drawn": first.phones, "phones_that_epsilon_assumes": first.cohort}
+        found |= {
+            "phones_drawn": runs["private"].phones,
+            "phones_that_epsilon_assumes": runs["private"].cohort,
+        }
     print(json.dumps(found, indent=None if options.json else 2))
 
 

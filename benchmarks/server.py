@@ -4,8 +4,6 @@ Only the network and the fixed-point sums are left out. The mean is taken in flo
 """
 
 import math
-import mmap
-import multiprocessing
 from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
@@ -23,13 +21,7 @@ from layerfold.protocol.weights import Floats
 
 
 class Server:
-    """Steps `weights`, one flat array for each layer, in place.
-
-    Forked processes share the totals. They may call `count`, given the round's `policy`, and the receipts
-    that it returns go to `close`.
-    """
-
-    make_policy = Policy
+    """Steps `weights`, one flat array for each layer, in place. The receipts of `count` go to `close`."""
 
     def __init__(self, layout: Layout, weights: Sequence[Floats], settings: RoundSettings) -> None:
         self.layout, self.weights, self.settings = layout, weights, settings
@@ -39,21 +31,18 @@ class Server:
         self.shipped = list(weights)
         """What a release would have."""
         self.optimiser_states = [{} for _ in weights]
-        self._steps = [0] * len(weights)
-        self._locks = [multiprocessing.Lock() for _ in weights]
-        self.totals = [np.frombuffer(mmap.mmap(-1, each.nbytes), np.float32) for each in weights]
-        self._open()
+        self.steps = [0] * len(weights)
+        self.totals = [np.zeros_like(each) for each in weights]
+        self.open()
 
-    def _open(self) -> None:
-        self.policy = self.make_policy(self.state, self.layout, self.settings)
+    def open(self) -> None:
+        self.policy = Policy(self.state, self.layout, self.settings)
         self.receipts: Sequence[Receipt] = ()
         for total in self.totals:
             total.fill(0)
 
-    def count(
-        self, maker: str, profile: Profile, examples: int, deltas: Mapping[int, Floats], share: float = 1
-    ) -> Receipt:
-        """Overwrites `deltas`. `share` is for a phone that stands for fewer than the others do."""
+    def count(self, maker: str, profile: Profile, examples: int, deltas: Mapping[int, Floats]) -> Receipt:
+        """Overwrites `deltas`."""
         counted = []
         for layer, delta in deltas.items():
             norm = math.sqrt(delta @ delta)
@@ -61,9 +50,8 @@ class Server:
                 weight, meter = self.policy.weight(maker, profile, layer, examples), self.policy.meter(layer)
                 values = [(delta.data.cast("B"), len(delta), 1.0)]
                 agreement = fixed_point.scale(layer, values, 1, 1.0, meter).counted.agreement if meter else 0
-                delta *= share * weight * min(1, self.policy.clip(layer) / (norm or 1))
-                with self._locks[layer]:
-                    self.totals[layer] += delta
+                delta *= weight * min(1, self.policy.clip(layer) / (norm or 1))
+                self.totals[layer] += delta
                 counted.append(CountedLayer(layer, norm, weight, 0.0, 0, agreement))
         return Receipt(0, maker, "", "", examples, profile, tuple(counted))
 
@@ -91,19 +79,19 @@ class Server:
                 self.weights[index],
                 means[index],
                 self.optimiser_states[index],
-                self._steps[index],
+                self.steps[index],
                 rules[index],
             )
             average = optimiser.averaged(
-                self.settings.learning, self.shipped[index], weights, self._steps[index]
+                self.settings.learning, self.shipped[index], weights, self.steps[index]
             )
             self.weights[index][:] = weights
             self.shipped[index] = self.weights[index] if average is None else average
-            self._steps[index] += 1
+            self.steps[index] += 1
             return index, pace
 
         self.state = self.policy.advance(self.receipts, dict(each(step, means)))
-        self._open()
+        self.open()
 
 
 class Plan(Struct, frozen=True, kw_only=True):

@@ -74,6 +74,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 ## Learning
 
 - [Who chooses the layers](selection-bottleneck.md)
+- [One round loop and one kernel for the studies](one-study.md)
 - [Steering coverage with prices](price-controller.md)
 - [Two kinds of drift](drift.md)
 - [A server rate that suits more than one model](server-optimiser.md)

@@ -1,235 +1,441 @@
-/* The stand-in's loss and gradients at a small width, where PyTorch spends its time between operations.
+/* Every phone's own gradient on the stand-in, of any shape, and the round's weighted sum of their uploads.
+ * Compile with -DW= (the width, a power of two from 16), -DTOKENS= (16 or 32), -DHEADS=, -DBLOCKS= and -DWORDS=.
  *
- * A vector's 16 lanes are the 16 positions of one sequence, so all but the products is plain lane-wise
- * code. Compile with -DWIDTH=, -DWORDS= (multiples of 16), -DHEADS=, -DBLOCKS= and -DSEQUENCES=.
- * Not for threads: the activations are static. */
+ * A vector holds one feature of 16 tokens, and a window has one or two such PARTS. Products take bfloat16
+ * inputs, as phones' do. A matrix's gradient stays as its two factors until the phone has chosen its layers.
+ * journal/full-size.md has the roofline. */
 #include <math.h>
 #include <stdint.h>
 #include <string.h>
 
-#define LANES 16
-#define HEAD_WIDTH (WIDTH / HEADS)
-#define EACH(i, n) for (int i = 0; i < (n); i++)
+#define FOR(i, n) for (int i = 0; i < (n); i++)
+#ifdef __AVX512BF16__
+#define EACH(i, n) _Pragma("GCC unroll 16") FOR(i, n)
+#define INLINE static inline __attribute__((always_inline))
+#else /* Narrower registers cannot hold what is unrolled, and it would take half a minute to compile. */
+#define EACH(i, n) _Pragma("GCC unroll 1") FOR(i, n)
+#define INLINE static inline
+#endif
 
-typedef float Vec __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
-typedef int32_t Ints __attribute__((vector_size(4 * LANES)));
-typedef Vec Row[SEQUENCES] __attribute__((aligned(64))); /* One feature of every token in the batch. */
+enum { PARTS = TOKENS / 16, LAYERS = BLOCKS + 1, HEAD_WIDTH = W / HEADS, WIDEST = WORDS > 4 * W ? WORDS : 4 * W };
+/* Where each tensor starts in a block, and in the head. A norm is its gains, and then its biases. */
+enum { NORM = 0, QKV = 2 * W, OUT = QKV + 3 * W * W, NORM2 = OUT + W * W, UP = NORM2 + 2 * W, DOWN = UP + 4 * W * W };
+enum { BLOCK = DOWN + 4 * W * W, TOP = BLOCKS * BLOCK, WORD = 2 * W, BIAS = WORD + WORDS * W, HEAD = BIAS + WORDS };
+/* So many phones go through a block together, or its weights would come from memory for each. */
+enum { TOGETHER = W >= 128 ? 8 : 1 };
 
-/* Layers are rows of one array, in the order of the stand-in's layout. The head's row is padded. */
-typedef struct { float gain[WIDTH], bias[WIDTH]; } Norm;
+typedef float Row __attribute__((vector_size(64), aligned(4)));
+typedef int32_t Mask __attribute__((vector_size(64)));
+typedef uint32_t Pairs __attribute__((vector_size(64))); /* Two bfloat16 in each lane. */
+static const Pairs EVEN = {0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30};
+static const Mask PLACE = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+static const uint32_t HIGH = 0xffff0000;
+
+INLINE Row either(Mask is_first, Row a, Row b) { return (Row)((is_first & (Mask)a) | (~is_first & (Mask)b)); }
+
+#ifdef __AVX512BF16__
+#include <immintrin.h>
+INLINE Row add_products(Row sum, Pairs x, uint32_t pair) {
+    return _mm512_dpbf16_ps(sum, (__m512bh)x, (__m512bh)_mm512_set1_epi32(pair));
+}
+INLINE Row larger(Row a, Row b) { return _mm512_max_ps(a, b); }
+INLINE Row smaller(Row a, Row b) { return _mm512_min_ps(a, b); }
+#else
+INLINE Row add_products(Row sum, Pairs x, uint32_t pair) {
+    union { uint32_t bits; float value; } low = {pair << 16}, high = {pair & HIGH};
+    return sum + (Row)(x << 16) * low.value + (Row)(x & HIGH) * high.value;
+}
+INLINE Row larger(Row a, Row b) { return either(a > b, a, b); }
+INLINE Row smaller(Row a, Row b) { return either(a < b, a, b); }
+#endif
+
+INLINE Row bfloat16(Row x) { return (Row)(((Pairs)x + 0x8000) & HIGH); }
+INLINE Pairs paired(Row low, Row high) { return (Pairs)bfloat16(low) >> 16 | (Pairs)bfloat16(high); }
+INLINE Row feature(const Pairs *x, int i) { return (Row)(i % 2 ? x[i / 2] & HIGH : x[i / 2] << 16); }
+INLINE void narrow(Pairs *into, const Row *x, int size) { FOR(i, size / 2) into[i] = paired(x[2 * i], x[2 * i + 1]); }
+INLINE void widen(Row *into, const Pairs *x, int size) { FOR(i, size / 2) EACH(k, 2) into[2 * i + k] = feature(x + i, k); }
+
+INLINE float across(Row x) {
+    float sum = 0;
+    FOR(j, 16) sum += x[j];
+    return sum;
+}
+
+/* Of numbers up to 0, to one part in ten thousand. */
+INLINE Row exponential(Row x) {
+    x = larger(x * 1.442695f, (Row){} - 60);
+    Mask whole = __builtin_convertvector(x - 0.5f, Mask);
+    Row f = x - __builtin_convertvector(whole, Row);
+    return (Row)((Mask)(1 + f * (.6931210f + f * (.2402235f + f * (.05592198f + f * .009666368f)))) + (whole << 23));
+}
+
+INLINE void transpose(Pairs x[16]) {
+    EACH(pass, 4) {
+        Pairs y[16];
+        EACH(k, 8) EACH(odd, 2) y[8 * odd + k] = __builtin_shuffle(x[2 * k], x[2 * k + 1], EVEN + odd);
+        EACH(k, 16) x[k] = y[k];
+    }
+}
+
+/* Lane k of the result is the sum of x[k], or its largest value. */
+INLINE Row of_each(Row x[16], int is_largest) {
+    EACH(pass, 4) EACH(k, 8 >> pass) {
+        Row a = __builtin_shuffle(x[2 * k], x[2 * k + 1], EVEN), b = __builtin_shuffle(x[2 * k], x[2 * k + 1], EVEN + 1);
+        x[k] = is_largest ? larger(a, b) : a + b;
+    }
+    return x[0];
+}
+
+/* ---- Products. An array of activations has all features of its first part, and then those of its second. */
+
+enum { PANEL = 16 / PARTS, DEPTH = TOKENS / 2 };
+
+static void pack(uint32_t *into, const uint32_t *w, int outputs, int inputs, int down, int along) {
+    for (int o = 0; o < outputs; o += PANEL)
+        for (int i = 0; i < inputs; i += 2) FOR(k, PANEL) {
+            const uint32_t *at = w + (o + k) * down + i * along;
+            *into++ = (at[0] + 0x8000) >> 16 | ((at[along] + 0x8000) & HIGH);
+        }
+}
+
+INLINE void multiply(Row *restrict y, const uint32_t *w, const Pairs *x, int outputs, int inputs, int adds) {
+    for (int o = 0; o < outputs; o += PANEL) {
+        Row sum[PARTS][PANEL];
+        EACH(v, PARTS) EACH(k, PANEL) sum[v][k] = adds ? y[v * outputs + o + k] : (Row){};
+        _Pragma("GCC unroll 2") for (int i = 0; i < inputs / 2; i++, w += PANEL) {
+            if (TOGETHER > 1) __builtin_prefetch(w + 512);
+            EACH(k, PANEL) EACH(v, PARTS) sum[v][k] = add_products(sum[v][k], x[v * inputs / 2 + i], w[k]);
+        }
+        EACH(v, PARTS) EACH(k, PANEL) y[v * outputs + o + k] = sum[v][k];
+    }
+}
+
+/* The squared norm of dy x', from the products of token with token on each side. */
+INLINE float squared_norm(const Pairs *dy, const Pairs *x, int outputs, int inputs) {
+    Row total = {};
+    FOR(v, PARTS) FOR(u, v + 1) {
+        Row grams[2][16];
+        EACH(side, 2) {
+            int size = (side ? inputs : outputs) / 2;
+            const Pairs *one = (side ? x : dy) + v * size, *other = (side ? x : dy) + u * size;
+            Row sum[16] = {};
+            FOR(i, size) EACH(j, 16) sum[j] = add_products(sum[j], one[i], ((const uint32_t *)(other + i))[j]);
+            EACH(j, 16) grams[side][j] = sum[j];
+        }
+        EACH(j, 16) total += grams[0][j] * grams[1][j] * (u == v ? 1.f : 2.f);
+    }
+    return across(total);
+}
+
+/* Pairs tokens, where `x` pairs features. Each feature's first DEPTH lanes count. */
+INLINE void by_token(Pairs *into, const Pairs *x, int size) {
+    FOR(i, size / 2) {
+        Pairs a = x[i], b = PARTS == 2 ? x[size / 2 + i] : __builtin_shuffle(a, PLACE ^ 8);
+        into[2 * i] = (a & ~HIGH) | b << 16, into[2 * i + 1] = a >> 16 | (b & HIGH);
+    }
+}
+
+/* g = scale dy x', or that is added to it. */
+INLINE void outer(float *g, const Pairs *dy, const Pairs *x, int outputs, int inputs, float scale, int adds) {
+    enum { ALONG = W >= 32 ? 2 : 1, ROWS = 16 / ALONG };
+    Pairs rows[WIDEST], columns[4 * W];
+    by_token(rows, dy, outputs), by_token(columns, x, inputs);
+    for (int i = 0; i < inputs; i += 16) transpose(columns + i);
+    for (int o = 0; o < outputs; o += ROWS)
+        for (int i = 0; i < inputs; i += 16 * ALONG) {
+            Row sum[ROWS][ALONG] = {};
+            EACH(k, ROWS) EACH(a, ALONG) __builtin_prefetch(g + (o + ROWS + k) * inputs + i + 16 * a, 1, 2);
+            _Pragma("GCC unroll 1") FOR(j, DEPTH) EACH(k, ROWS) EACH(a, ALONG)
+                sum[k][a] = add_products(sum[k][a], columns[i + 16 * a + j], ((uint32_t *)(rows + o + k))[j]);
+            EACH(k, ROWS) EACH(a, ALONG) {
+                Row *into = (Row *)(g + (o + k) * inputs + i) + a;
+                *into = adds ? *into + scale * sum[k][a] : scale * sum[k][a];
+            }
+        }
+}
+
+/* ---- One phone's way up and down. Gradients point downhill. */
+
+typedef struct { Pairs standard[PARTS][W / 2], out[PARTS * W / 2]; Row scale[PARTS]; float g[2 * W]; } Norm;
 typedef struct {
-    Norm attention_norm;
-    float attention_in[3 * WIDTH * WIDTH], attention_out[WIDTH * WIDTH];
-    Norm mlp_norm;
-    float mlp_in[4 * WIDTH * WIDTH], mlp_out[4 * WIDTH * WIDTH];
+    Norm first, second;
+    Pairs qkv[PARTS * 3 * W / 2], mixed[PARTS * W / 2], hidden[PARTS * 2 * W];
+    Row odds[HEADS][PARTS][TOKENS];
+    Pairs d_qkv[PARTS * 3 * W / 2], d_out[PARTS * W / 2], d_up[PARTS * 2 * W], d_down[PARTS * W / 2];
 } Block;
-typedef struct { Norm norm; float words[WORDS * WIDTH], bias[WORDS]; } Head;
-_Static_assert(sizeof(Head) <= sizeof(Block), "the head must fit a block's row");
-
-typedef struct { Row unit[WIDTH], inverse, out[WIDTH]; } Normed;
 typedef struct {
-    Normed attention_norm, mlp_norm;
-    Row mixed[3 * WIDTH], odds[HEADS][LANES], attended[WIDTH], hidden[4 * WIDTH];
-} Kept;
+    Row stream[PARTS * W];
+    Block blocks[BLOCKS];
+    Norm last;
+    Pairs d_words[PARTS * WORDS / 2];
+    float d_bias[WORDS];
+} Phone;
+const int64_t PHONE_BYTES = sizeof(Phone);
 
-static const Ints POSITION = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
-static const Vec ZERO = {0};
+/* `embedding` has a row for each word, and then for each place. `forth` and `back` are the matrices as `multiply`
+ * reads them, and their transposes. */
+typedef struct { const float *weights, *embedding; uint32_t *forth, *back; } Model;
 
-static inline Vec pick(Ints where, Vec yes, Vec no) { return (Vec)((where & (Ints)yes) | (~where & (Ints)no)); }
-static inline Vec larger(Vec a, Vec b) { return pick(a > b, a, b); }
-static inline float total(Vec v) { float sum = 0; EACH(t, LANES) sum += v[t]; return sum; }
-
-/* For x <= 0: a power of two times a Taylor series. */
-static inline Vec exponential(Vec x) {
-    x = larger(x, ZERO - 40.f);
-    Ints power = __builtin_convertvector(x * (float)M_LOG2E - 0.5f, Ints);
-    Vec r = x - __builtin_convertvector(power, Vec) * (float)M_LN2;
-    Vec series = 1 + r * (1 + r * (1 / 2.f + r * (1 / 6.f + r * (1 / 24.f + r * (1 / 120.f)))));
-    return series * (Vec)((power + 127) << 23);
-}
-
-/* Rows `stride` vectors apart. Four rounds of interleaving transpose 16 by 16. */
-static inline void transpose(const Vec *from, int stride, Vec to[LANES]) {
-    const Ints low = (POSITION >> 1) + (POSITION & 1) * LANES, high = low + LANES / 2;
-    Vec a[LANES], b[LANES];
-    EACH(i, LANES) a[i] = from[i * stride];
-    EACH(round, 4) {
-        EACH(i, LANES / 2) {
-            b[2 * i] = __builtin_shuffle(a[i], a[i + LANES / 2], low);
-            b[2 * i + 1] = __builtin_shuffle(a[i], a[i + LANES / 2], high);
-        }
-        EACH(i, LANES) a[i] = b[i];
-    }
-    EACH(i, LANES) to[i] = a[i];
-}
-
-static inline void softmax(Row *x, int n) {
-    EACH(s, SEQUENCES) {
-        Vec top = x[0][s], sum = ZERO;
-        EACH(i, n) top = larger(top, x[i][s]);
-        EACH(i, n) sum += x[i][s] = exponential(x[i][s] - top);
-        Vec inverse = 1 / sum;
-        EACH(i, n) x[i][s] *= inverse;
-    }
-}
-
-/* y[o] (+)= the sum of w[o * o_step + i * i_step] x[i]. */
-static inline __attribute__((always_inline)) void
-product(const float *w, int o_step, int i_step, Row *x, int inputs, Row *y, int outputs, int add) {
-    for (int o = 0; o < outputs; o += 8) {
-        Vec sums[8][SEQUENCES];
-        EACH(k, 8) EACH(s, SEQUENCES) sums[k][s] = add ? y[o + k][s] : ZERO;
-#pragma GCC unroll 1
-        EACH(i, inputs) EACH(k, 8) EACH(s, SEQUENCES) sums[k][s] += w[(o + k) * o_step + i * i_step] * x[i][s];
-        EACH(k, 8) EACH(s, SEQUENCES) y[o + k][s] = sums[k][s];
-    }
-}
-#define LINEAR(w, x, inputs, y, outputs, add) product(w, inputs, 1, x, inputs, y, outputs, add)
-
-/* dx from dy, and the weights' gradient too unless dw is null. */
-static inline __attribute__((always_inline)) void
-linear_back(const float *w, float *dw, Row *x, Row *dx, int inputs, Row *dy, int outputs) {
-    product(w, 1, inputs, dy, outputs, dx, inputs, 0);
-    for (int i = 0; dw && i < inputs; i += LANES) {
-        Vec by_token[SEQUENCES * LANES];
-        EACH(s, SEQUENCES) transpose(&x[i][s], SEQUENCES, by_token + s * LANES);
-        for (int o = 0; o < outputs; o += 8) {
-            Vec sums[8] = {0};
-#pragma GCC unroll 1
-            EACH(t, SEQUENCES * LANES) EACH(k, 8) sums[k] += ((const float *)dy[o + k])[t] * by_token[t];
-            EACH(k, 8) *(Vec *)(dw + (o + k) * inputs + i) = sums[k];
+INLINE void normalise(Norm *n, const Row *x, const float *p) {
+    for (int v = 0; v < PARTS; v++, x += W) {
+        Row mean = {}, square = {}, scale;
+        FOR(i, W) mean += x[i] * (1.f / W);
+        FOR(i, W) square += (x[i] - mean) * (x[i] - mean);
+        FOR(j, 16) scale[j] = 1 / sqrtf(square[j] / W + 1e-5f);
+        n->scale[v] = scale;
+        for (int i = 0; i < W; i += 2) {
+            Row a = (x[i] - mean) * scale, b = (x[i + 1] - mean) * scale;
+            n->standard[v][i / 2] = paired(a, b);
+            n->out[(v * W + i) / 2] = paired(a * p[i] + p[W + i], b * p[i + 1] + p[W + i + 1]);
         }
     }
 }
 
-static void normalise(const Norm *norm, Row *x, Normed *y) {
-    EACH(s, SEQUENCES) {
-        Vec mean = ZERO, variance = ZERO + 1e-5f, inverse;
-        EACH(i, WIDTH) mean += x[i][s] / WIDTH;
-        EACH(i, WIDTH) variance += (x[i][s] - mean) * (x[i][s] - mean) / WIDTH;
-        EACH(t, LANES) inverse[t] = 1 / sqrtf(variance[t]);
-        y->inverse[s] = inverse;
-        EACH(i, WIDTH) {
-            y->unit[i][s] = (x[i][s] - mean) * inverse;
-            y->out[i][s] = y->unit[i][s] * norm->gain[i] + norm->bias[i];
+INLINE void normalise_back(Row *restrict dx, const Row *dy, Norm *n, const float *p) {
+    Row standard[PARTS * W];
+    widen(standard, n->standard[0], PARTS * W);
+    FOR(v, PARTS) {
+        const Row *d = dy + v * W, *s = standard + v * W;
+        Row mean = {}, along = {};
+        FOR(i, W) mean += d[i] * p[i], along += d[i] * p[i] * s[i];
+        FOR(i, W) dx[v * W + i] += n->scale[v] * (d[i] * p[i] - mean / W - s[i] * (along / W));
+    }
+    for (int i = 0; i < W; i += 16) {
+        Row gains[16] = {}, biases[16] = {};
+        EACH(v, PARTS) EACH(k, 16) gains[k] += dy[v * W + i + k] * standard[v * W + i + k], biases[k] += dy[v * W + i + k];
+        *(Row *)(n->g + i) = of_each(gains, 0), *(Row *)(n->g + W + i) = of_each(biases, 0);
+    }
+}
+
+/* Row j is each token's product with token j's key. */
+INLINE void match(Row *scores, const Row *queries, const Row *keys) {
+    Row sum[16] = {};
+    FOR(d, HEAD_WIDTH) EACH(j, 16) sum[j] += queries[d] * ((const float *)keys)[d * 16 + j];
+    EACH(j, 16) scores[j] = sum[j];
+}
+
+INLINE void add_mix(Row *restrict out, const Row *odds, const Row *values) {
+    for (int first = 0; first < HEAD_WIDTH; first += 8) {
+        Row sum[8];
+        EACH(d, 8) sum[d] = out[first + d];
+        _Pragma("GCC unroll 1") FOR(j, 16) EACH(d, 8) sum[d] += odds[j] * ((const float *)(values + first + d))[j];
+        EACH(d, 8) out[first + d] = sum[d];
+    }
+}
+
+#define SHARPNESS (1 / sqrtf(HEAD_WIDTH))
+
+static void forward(const Model *m, int at, Block *k, Row *restrict stream) {
+    Row wide[PARTS * 4 * W], mixed[PARTS * W] = {};
+    normalise(&k->first, stream, m->weights + at + NORM);
+    multiply(wide, m->forth + (at + QKV) / 2, k->first.out, 3 * W, W, 0);
+    narrow(k->qkv, wide, PARTS * 3 * W);
+    FOR(h, HEADS) EACH(v, PARTS) {
+        Row *qkv = wide + h * HEAD_WIDTH, *odds = k->odds[h][v], sum = {};
+        FOR(u, v + 1) match(odds + 16 * u, qkv + v * 3 * W, qkv + u * 3 * W + W);
+        EACH(j, 16) odds[16 * v + j] = either(PLACE < j, (Row){} - 1e30f, odds[16 * v + j]);
+        Row most = odds[0];
+        FOR(j, 16 * v + 16) most = larger(most, odds[j]);
+        FOR(j, 16 * v + 16) sum += odds[j] = either(PLACE + 16 * v < j, (Row){}, exponential((odds[j] - most) * SHARPNESS));
+        sum = 1 / sum;
+        FOR(j, 16 * v + 16) odds[j] *= sum;
+        FOR(u, v + 1) add_mix(mixed + v * W + h * HEAD_WIDTH, odds + 16 * u, qkv + u * 3 * W + 2 * W);
+    }
+    narrow(k->mixed, mixed, PARTS * W);
+    multiply(stream, m->forth + (at + OUT) / 2, k->mixed, W, W, 1);
+    normalise(&k->second, stream, m->weights + at + NORM2);
+    multiply(wide, m->forth + (at + UP) / 2, k->second.out, 4 * W, W, 0);
+    FOR(i, PARTS * 2 * W) k->hidden[i] = paired(larger(wide[2 * i], (Row){}), larger(wide[2 * i + 1], (Row){}));
+    multiply(stream, m->forth + (at + DOWN) / 2, k->hidden, W, 4 * W, 1);
+}
+
+static void backward(const Model *m, int at, Block *k, Row *restrict stream) {
+    Row wide[PARTS * 4 * W], thin[PARTS * W], kept[PARTS * 3 * W];
+    narrow(k->d_down, stream, PARTS * W);
+    multiply(wide, m->back + (at + DOWN) / 2, k->d_down, 4 * W, W, 0);
+    FOR(i, PARTS * 2 * W) {
+        EACH(j, 2) wide[2 * i + j] = either(feature(k->hidden + i, j) > 0, wide[2 * i + j], (Row){});
+        k->d_up[i] = paired(wide[2 * i], wide[2 * i + 1]);
+    }
+    multiply(thin, m->back + (at + UP) / 2, k->d_up, W, 4 * W, 0);
+    normalise_back(stream, thin, &k->second, m->weights + at + NORM2);
+    narrow(k->d_out, stream, PARTS * W);
+    multiply(thin, m->back + (at + OUT) / 2, k->d_out, W, W, 0);
+    widen(kept, k->qkv, PARTS * 3 * W);
+    FOR(i, PARTS * 3 * W) wide[i] = (Row){};
+    FOR(h, HEADS) EACH(v, PARTS) {
+        const Row *qkv = kept + h * HEAD_WIDTH, *mixed = thin + v * W + h * HEAD_WIDTH;
+        Row *into = wide + h * HEAD_WIDTH, *odds = k->odds[h][v], scores[TOKENS], mean = {};
+        FOR(u, v + 1) match(scores + 16 * u, mixed, qkv + u * 3 * W + 2 * W);
+        FOR(j, 16 * v + 16) mean += odds[j] * scores[j];
+        FOR(j, 16 * v + 16) scores[j] = SHARPNESS * odds[j] * (scores[j] - mean);
+        FOR(u, v + 1) {
+            add_mix(into + v * 3 * W, scores + 16 * u, qkv + u * 3 * W + W);
+            transpose((Pairs *)scores + 16 * u), add_mix(into + u * 3 * W + W, scores + 16 * u, qkv + v * 3 * W);
+            transpose((Pairs *)odds + 16 * u), add_mix(into + u * 3 * W + 2 * W, odds + 16 * u, mixed);
         }
     }
+    narrow(k->d_qkv, wide, PARTS * 3 * W);
+    multiply(thin, m->back + (at + QKV) / 2, k->d_qkv, W, 3 * W, 0);
+    normalise_back(stream, thin, &k->first, m->weights + at + NORM);
 }
 
-/* Adds to dx, which is the residual stream's gradient. */
-static void normalise_back(const Norm *norm, Norm *dnorm, Normed *y, Row *dy, Row *dx) {
-    if (dnorm) EACH(i, WIDTH) {
-        Vec gain = ZERO, bias = ZERO;
-        EACH(s, SEQUENCES) gain += dy[i][s] * y->unit[i][s], bias += dy[i][s];
-        dnorm->gain[i] = total(gain), dnorm->bias[i] = total(bias);
-    }
-    EACH(s, SEQUENCES) {
-        Vec mean = ZERO, along = ZERO;
-        EACH(i, WIDTH) mean += dy[i][s] *= norm->gain[i], along += dy[i][s] * y->unit[i][s];
-        EACH(i, WIDTH) dx[i][s] += (dy[i][s] - (mean + along * y->unit[i][s]) / WIDTH) * y->inverse[s];
-    }
-}
-
-/* out[j], in lane t, is the dot product of a at position t with b at position j. */
-static inline void pair(Row *a, Row *b, Row *out) {
-    EACH(s, SEQUENCES) EACH(j, LANES) {
-        Vec sum = ZERO;
-        EACH(d, HEAD_WIDTH) sum += a[d][s] * b[d][s][j];
-        out[j][s] = sum;
-    }
-}
-
-/* out, at position t, is the sum over j of odds[j] in lane t times x at position j. Or the transpose. */
-static inline void gather(Row *odds, Row *x, Row *out, int transposed) {
-    EACH(s, SEQUENCES) {
-        Vec by[LANES], sums[HEAD_WIDTH] = {0};
-        if (transposed) transpose(&odds[0][s], SEQUENCES, by);
-        else EACH(j, LANES) by[j] = odds[j][s];
-#pragma GCC unroll 1
-        EACH(j, LANES) EACH(d, HEAD_WIDTH) sums[d] += by[j] * x[d][s][j];
-        EACH(d, HEAD_WIDTH) out[d][s] = sums[d];
-    }
-}
-
-static void block_forward(const Block *w, Kept *k, Row *stream) {
-    normalise(&w->attention_norm, stream, &k->attention_norm);
-    LINEAR(w->attention_in, k->attention_norm.out, WIDTH, k->mixed, 3 * WIDTH, 0);
-    EACH(h, HEADS) {
-        Row *query = k->mixed + h * HEAD_WIDTH, *odds = k->odds[h];
-        pair(query, query + WIDTH, odds);
-        EACH(j, LANES) EACH(s, SEQUENCES)
-            odds[j][s] = pick(POSITION >= j, odds[j][s] / sqrtf(HEAD_WIDTH), ZERO - 1e30f);
-        softmax(odds, LANES);
-        gather(odds, query + 2 * WIDTH, k->attended + h * HEAD_WIDTH, 0);
-    }
-    LINEAR(w->attention_out, k->attended, WIDTH, stream, WIDTH, 1);
-    normalise(&w->mlp_norm, stream, &k->mlp_norm);
-    LINEAR(w->mlp_in, k->mlp_norm.out, WIDTH, k->hidden, 4 * WIDTH, 0);
-    EACH(i, 4 * WIDTH) EACH(s, SEQUENCES) k->hidden[i][s] = larger(k->hidden[i][s], ZERO);
-    LINEAR(w->mlp_out, k->hidden, 4 * WIDTH, stream, WIDTH, 1);
-}
-
-static void block_back(const Block *w, Block *dw, Kept *k, Row *dstream) {
-    static Row wide[4 * WIDTH], narrow[WIDTH], dodds[LANES];
-    linear_back(w->mlp_out, dw ? dw->mlp_out : 0, k->hidden, wide, 4 * WIDTH, dstream, WIDTH);
-    EACH(i, 4 * WIDTH) EACH(s, SEQUENCES) wide[i][s] = pick(k->hidden[i][s] > 0, wide[i][s], ZERO);
-    linear_back(w->mlp_in, dw ? dw->mlp_in : 0, k->mlp_norm.out, narrow, WIDTH, wide, 4 * WIDTH);
-    normalise_back(&w->mlp_norm, dw ? &dw->mlp_norm : 0, &k->mlp_norm, narrow, dstream);
-    linear_back(w->attention_out, dw ? dw->attention_out : 0, k->attended, narrow, WIDTH, dstream, WIDTH);
-    EACH(h, HEADS) {
-        Row *query = k->mixed + h * HEAD_WIDTH, *dquery = wide + h * HEAD_WIDTH;
-        Row *odds = k->odds[h], *dattended = narrow + h * HEAD_WIDTH;
-        gather(odds, dattended, dquery + 2 * WIDTH, 1);
-        pair(dattended, query + 2 * WIDTH, dodds);
-        EACH(s, SEQUENCES) {
-            Vec mean = ZERO;
-            EACH(j, LANES) mean += odds[j][s] * dodds[j][s];
-            EACH(j, LANES) dodds[j][s] = odds[j][s] * (dodds[j][s] - mean) / sqrtf(HEAD_WIDTH);
-        }
-        gather(dodds, query + WIDTH, dquery, 0);
-        gather(dodds, query, dquery + WIDTH, 1);
-    }
-    linear_back(w->attention_in, dw ? dw->attention_in : 0, k->attention_norm.out, narrow, WIDTH, wide, 3 * WIDTH);
-    normalise_back(&w->attention_norm, dw ? &dw->attention_norm : 0, &k->attention_norm, narrow, dstream);
-}
-
-/* The mean loss of one batch. Writes the gradient of each layer whose bit is set in `layers`. */
-float batch_loss(const Block *weights, const float embedding[WORDS][WIDTH], const float positions[LANES][WIDTH],
-                 const int64_t tokens[SEQUENCES][LANES + 1], uint64_t layers, Block *gradients) {
-    static Kept kept[BLOCKS];
-    static Normed last;
-    static Row stream[WIDTH], narrow[WIDTH], odds[WORDS];
-    const Head *head = (const Head *)(weights + BLOCKS);
-    int lowest = layers ? __builtin_ctzll(layers) : BLOCKS;
-    EACH(s, SEQUENCES) EACH(t, LANES) EACH(i, WIDTH) stream[i][s][t] = embedding[tokens[s][t]][i] + positions[t][i];
-    EACH(b, BLOCKS) block_forward(weights + b, kept + (b < lowest ? 0 : b), stream);
-    normalise(&head->norm, stream, &last);
-    EACH(o, WORDS) EACH(s, SEQUENCES) odds[o][s] = ZERO + head->bias[o];
-    LINEAR(head->words, last.out, WIDTH, odds, WORDS, 1);
-    softmax(odds, WORDS);
+/* Returns the window's mean loss. If the phone trains, its stream becomes the way downhill. */
+static float head(const Model *m, Phone *p, const int32_t *next, int trains) {
+    Row logits[PARTS * WORDS], thin[PARTS * W];
     float loss = 0;
-    EACH(s, SEQUENCES) EACH(t, LANES) {
-        loss -= logf(odds[tokens[s][t + 1]][s][t]) / (SEQUENCES * LANES);
-        odds[tokens[s][t + 1]][s][t] -= 1;
+    normalise(&p->last, p->stream, m->weights + TOP + NORM);
+    multiply(logits, m->forth + (TOP + WORD) / 2, p->last.out, WORDS, W, 0);
+    for (Row *x = logits; x < logits + PARTS * WORDS; x += WORDS, next += 16) {
+        Row most = (Row){} - 1e30f, sum = {};
+        FOR(i, WORDS) most = larger(most, x[i] += m->weights[TOP + BIAS + i]);
+        FOR(j, 16) loss += most[j] - x[next[j]][j];
+        FOR(i, WORDS) sum += x[i] = exponential(x[i] - most);
+        FOR(j, 16) loss += logf(sum[j]), x[next[j]][j] -= sum[j];
+        sum = -1.f / TOKENS / sum;
+        FOR(i, WORDS) x[i] *= sum;
     }
-    if (!layers) return loss;
-
-    Head *dhead = layers >> BLOCKS & 1 ? (Head *)(gradients + BLOCKS) : 0;
-    EACH(o, WORDS) {
-        Vec sum = ZERO;
-        EACH(s, SEQUENCES) sum += odds[o][s] /= SEQUENCES * LANES;
-        if (dhead) dhead->bias[o] = total(sum);
+    if (trains) {
+        for (int i = 0; i < WORDS; i += 16) {
+            Row biases[16] = {};
+            EACH(v, PARTS) EACH(k, 16) biases[k] += logits[v * WORDS + i + k];
+            *(Row *)(p->d_bias + i) = of_each(biases, 0);
+        }
+        narrow(p->d_words, logits, PARTS * WORDS);
+        multiply(thin, m->back + (TOP + WORD) / 2, p->d_words, W, WORDS, 0);
+        memset(p->stream, 0, sizeof p->stream);
+        normalise_back(p->stream, thin, &p->last, m->weights + TOP + NORM);
     }
-    linear_back(head->words, dhead ? dhead->words : 0, last.out, narrow, WIDTH, odds, WORDS);
-    memset(stream, 0, sizeof stream);
-    normalise_back(&head->norm, dhead ? &dhead->norm : 0, &last, narrow, stream);
-    for (int b = BLOCKS - 1; b >= lowest; b--)
-        block_back(weights + b, layers >> b & 1 ? gradients + b : 0, kept + b, stream);
-    return loss;
+    return loss / TOKENS;
 }
 
-/* One SGD step on the layers whose bits are set. */
-void descend(Block *weights, const Block *gradients, uint64_t layers, float rate) {
-    EACH(b, BLOCKS + 1) if (layers >> b & 1)
-        EACH(i, (int)(sizeof(Block) / sizeof(float))) ((float *)(weights + b))[i] -= rate * ((const float *)(gradients + b))[i];
+/* Names each tensor of a phone's gradient on a layer: MATRIX(at, outputs, inputs, dy, x) or VECTOR(at, size, g). */
+#define TENSORS(p, layer) \
+    if ((layer) < BLOCKS) { \
+        const Block *k = (p)->blocks + (layer); \
+        VECTOR(NORM, W, k->first.g); VECTOR(NORM + W, W, k->first.g + W); \
+        VECTOR(NORM2, W, k->second.g); VECTOR(NORM2 + W, W, k->second.g + W); \
+        MATRIX(QKV, 3 * W, W, k->d_qkv, k->first.out); MATRIX(OUT, W, W, k->d_out, k->mixed); \
+        MATRIX(UP, 4 * W, W, k->d_up, k->second.out); MATRIX(DOWN, W, 4 * W, k->d_down, k->hidden); \
+    } else { \
+        VECTOR(NORM, W, (p)->last.g); VECTOR(NORM + W, W, (p)->last.g + W); VECTOR(BIAS, WORDS, (p)->d_bias); \
+        MATRIX(WORD, WORDS, W, (p)->d_words, (p)->last.out); \
+    }
+
+INLINE float dot(const float *a, const float *b, int size) {
+    float sum = 0;
+    FOR(i, size) sum += a[i] * b[i];
+    return sum;
+}
+
+static float norm_of(const Phone *p, int layer) {
+    float square = 0;
+#define VECTOR(at, size, g) square += dot(g, g, size)
+#define MATRIX(at, outputs, inputs, dy, x) square += squared_norm(dy, x, outputs, inputs)
+    TENSORS(p, layer)
+#undef VECTOR
+#undef MATRIX
+    return sqrtf(fabsf(square));
+}
+
+void load(const Model *m, int layer) {
+#define VECTOR(at, size, g)
+#define MATRIX(at, outputs, inputs, dy, x) do { \
+        const uint32_t *w = (const uint32_t *)m->weights + layer * BLOCK + at; \
+        pack(m->forth + (layer * BLOCK + at) / 2, w, outputs, inputs, inputs, 1); \
+        pack(m->back + (layer * BLOCK + at) / 2, w, inputs, outputs, 1, inputs); \
+    } while (0)
+    TENSORS((Phone *)m, layer)
+#undef VECTOR
+#undef MATRIX
+}
+
+/* Takes each phone up, and down as far as its `lowest` layer. `norms` is by phone and layer, or NULL. */
+void pass(const Model *m, Phone *phones, int count, const int32_t *tokens, const int32_t *lowest, float *losses, float *norms) {
+#define PHONES for (int n = first; n < count && n < first + TOGETHER; n++)
+    for (int first = 0; first < count; first += TOGETHER) {
+        PHONES FOR(j, TOKENS) FOR(i, W)
+            phones[n].stream[j / 16 * W + i][j % 16] = m->embedding[tokens[n * (TOKENS + 1) + j] * W + i] + m->embedding[(WORDS + j) * W + i];
+        FOR(b, BLOCKS) PHONES forward(m, b * BLOCK, b < lowest[n] ? phones[n].blocks : phones[n].blocks + b, phones[n].stream);
+        for (int layer = BLOCKS; layer >= 0; layer--) PHONES {
+            if (layer == BLOCKS) losses[n] = head(m, phones + n, tokens + n * (TOKENS + 1) + 1, lowest[n] < LAYERS);
+            else if (layer >= lowest[n]) backward(m, layer * BLOCK, phones[n].blocks + layer, phones[n].stream);
+            if (norms && layer >= lowest[n]) norms[n * LAYERS + layer] = norm_of(phones + n, layer);
+        }
+    }
+}
+
+/* ---- Uploads. */
+
+INLINE void write_delta(float *g, const Phone *p, int layer, float scale, int adds) {
+#define VECTOR(at, size, from) FOR(i, size) g[at + i] = (adds ? g[at + i] : 0) + scale * (from)[i]
+#define MATRIX(at, outputs, inputs, dy, x) outer(g + at, dy, x, outputs, inputs, scale, adds)
+    TENSORS(p, layer)
+#undef VECTOR
+#undef MATRIX
+}
+
+/* Adds the plain sum of the phones' whole gradients, and if asked, of those of the embedding. */
+void add_all(const Phone *phones, int count, const int32_t *tokens, float *total, float *embedding_total) {
+    FOR(layer, LAYERS) FOR(n, count) write_delta(total + layer * BLOCK, phones + n, layer, 1, 1);
+    if (embedding_total) FOR(n, count) FOR(j, TOKENS) FOR(i, W) {
+        float downhill = phones[n].stream[j / 16 * W + i][j % 16];
+        embedding_total[tokens[n * (TOKENS + 1) + j] * W + i] += downhill, embedding_total[(WORDS + j) * W + i] += downhill;
+    }
+}
+
+/* What `codes.decode_int4` makes of `codes.encode_factored`, or bfloat16 where that is not worth it. */
+INLINE void through_codes(Row *g, int rows, int columns) {
+    const int size = rows * columns / 16, along = columns / 16;
+    if (rows == 1 || size < 1024 / 16) {
+        FOR(i, size) g[i] = bfloat16(g[i]);
+        return;
+    }
+    Row factors[4 * W / 16] = {}, inverses[4 * W / 16];
+    FOR(row, rows) FOR(i, along) factors[i] += g[row * along + i] * g[row * along + i];
+    FOR(i, along) {
+        FOR(j, 16) factors[i][j] = rows < 64 ? 1 : sqrtf(factors[i][j] / rows);
+        factors[i] = bfloat16(factors[i]), inverses[i] = 1 / either(factors[i] > 0, factors[i], (Row){} + 1);
+    }
+    for (int first = 0; first < size; first += 32) { /* Sixteen groups of 32 values. */
+        Row x[32], highs[16], lows[16];
+        EACH(k, 16) {
+            EACH(j, 2) x[2 * k + j] = g[first + 2 * k + j] * inverses[(unsigned)(first + 2 * k + j) % along];
+            highs[k] = larger(x[2 * k], x[2 * k + 1]), lows[k] = -smaller(x[2 * k], x[2 * k + 1]);
+        }
+        Row above = of_each(highs, 1), below = of_each(lows, 1);
+        Row scale = larger(larger(above, below) / 8, smaller(above, below) / 7.5f);
+        scale = (Row)(((Pairs)scale + 0xffff) & HIGH & 0x7fffffff);
+        scale = either(above > below, -scale, scale);
+        float scales[16], steps[16];
+        *(Row *)scales = scale, *(Row *)steps = 1 / either(scale != 0, scale, (Row){} + 1);
+        _Pragma("GCC unroll 2") FOR(k, 32) {
+            Mask code = __builtin_convertvector(smaller(x[k] * steps[k / 2] + 8.5f, (Row){} + 15), Mask) - 8;
+            g[first + k] = __builtin_convertvector(code, Row) * scales[k / 2] * factors[(unsigned)(first + k) % along];
+        }
+    }
+}
+
+/* `engine.Terms` says what these are. `sampled` lists the vectors of `probes` that are not zero, and `firsts` where
+ * each layer's begin in it. */
+typedef struct { const float *clips, *probes, *push; const int32_t *sampled, *firsts; } Terms;
+
+/* All but `total`, `pushes` and the scratch `g` are by phone and layer. A scale of 0 is a layer that was not chosen. */
+void upload(const Phone *phones, int count, const Terms *t, int is_coded, const float *scales, const float *weights,
+            const float *pushes, float *restrict g, float *restrict total, float *norms, float *agreements) {
+    FOR(layer, LAYERS) FOR(n, count) {
+        const int size = layer < BLOCKS ? BLOCK : HEAD, start = layer * BLOCK, cell = n * LAYERS + layer;
+        if (!scales[cell]) continue;
+        write_delta(g, phones + n, layer, scales[cell], 0);
+        if (pushes[n]) FOR(i, size) g[i] += pushes[n] * scales[cell] * t->push[start + i];
+#define VECTOR(at, size, from) through_codes((Row *)(g + at), 1, size)
+#define MATRIX(at, outputs, inputs, dy, x) through_codes((Row *)(g + at), outputs, inputs)
+        if (is_coded) { TENSORS(phones, layer) }
+        Row agreement = {};
+        for (int i = t->firsts[layer]; i < t->firsts[layer + 1]; i++)
+            agreement += ((const Row *)t->probes)[t->sampled[i]] * ((Row *)g)[t->sampled[i] - start / 16];
+        agreements[cell] = across(agreement), norms[cell] = sqrtf(dot(g, g, size));
+        float share = weights[cell] * fminf(1, t->clips[layer] / (norms[cell] + 1e-30f));
+        FOR(i, size) total[start + i] += share * g[i];
+    }
 }

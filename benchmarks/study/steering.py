@@ -1,6 +1,12 @@
-"""Coverage against its target at 5,000 phones a round. Nothing is trained: gradient norms are drawn."""
+"""Coverage against its target at 5,000 phones a round. Nothing is trained: gradient norms are drawn.
 
+python -m benchmarks.study.steering   # prints the table of benchmarks/learning.md, and draws its plot
+"""
+
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
+from itertools import repeat
 
 import numpy as np
 from msgspec import Struct
@@ -20,6 +26,7 @@ SETTINGS = RoundSettings()
 SKEW = -1.3 * np.array(battery_costs(BLOCKS))
 """Left alone, 77% of phones train the top block, and under 1% the bottom."""
 TOLERANCE = 0.25
+SEEDS = (101, 102, 103)
 
 
 @dataclass(frozen=True)
@@ -79,3 +86,30 @@ def trace(phases: tuple[Phase, ...], seed: int, rounds: int = ROUNDS) -> Trace:
         traced.targets.append([round(target) for target in policy.targets(receipts)])
         state = policy.advance(receipts, {})
     return traced
+
+
+def table(traces: Mapping[str, Sequence[Trace]]) -> None:
+    print("\n| Steering | Phase | Rounds below Q | First round within 25% | From round 6: out, of, worst |")
+    for name, each in traces.items():
+        errors = np.reshape([trace.errors() for trace in each], (len(each), -1, ROUNDS))
+        starved = np.reshape([trace.starved() for trace in each], errors.shape)
+        for phase in range(errors.shape[1]):
+            within, late = errors[:, phase] <= TOLERANCE, errors[:, phase, 5:]
+            first = [int(row.argmax()) + 1 if row.any() else "never" for row in within]
+            below = (np.flatnonzero(starved[:, phase].any(axis=0)) + 1).tolist()
+            out = f"{(late > TOLERANCE).sum()}, {late.size}, {late.max():.0%}"
+            print(f"| {name} | {phase + 1} | {below} | {first} | {out} |")
+
+
+def main() -> None:
+    from benchmarks.study import plots  # Tests need no matplotlib.
+
+    with ProcessPoolExecutor() as pool:
+        started = {name: pool.map(trace, repeat(phases), SEEDS) for name, phases in SCENARIOS.items()}
+        traces = {name: list(each) for name, each in started.items()}
+    table(traces)
+    plots.coverage(traces, TOLERANCE)
+
+
+if __name__ == "__main__":
+    main()

@@ -10,11 +10,11 @@ import sys
 import ml_dtypes
 import numpy as np
 import torch
-from msgspec.structs import replace
-
 from benchmarks.text_study.lean import Lean
 from benchmarks.text_study.paired import share_samples
 from benchmarks.text_study.rounds import Run, Training
+from msgspec.structs import replace
+
 from layerfold.protocol import codes
 from layerfold.protocol.weights import decode_layer, encode_layer, split
 from layerfold.support import config

@@ -9,9 +9,9 @@ import sys
 
 import ml_dtypes
 import numpy as np
-
 from benchmarks.text_study.lean import Lean
 from benchmarks.text_study.rounds import Run, Training
+
 from layerfold.protocol import codes
 from layerfold.protocol.weights import split
 from layerfold.support import config

@@ -5,11 +5,10 @@ import timeit
 
 import numpy as np
 import torch
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
-from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
-
 from benchmarks.text_study import corpora, subjects
 from benchmarks.text_study.gradients import Gradients
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 VALUES, BLOCK, LAYER, PHONES = 1_875_000, 1 << 16, 20, 2496
 torch.set_num_threads(1)

@@ -9,9 +9,9 @@ import sys
 
 import numpy as np
 import torch
-
 from benchmarks.text_study import corpora, subjects
 from benchmarks.text_study.gradients import Gradients
+
 from layerfold.learning.optimiser import _orthogonalise
 from layerfold.protocol import codes
 from layerfold.protocol.weights import split

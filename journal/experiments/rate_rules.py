@@ -11,6 +11,7 @@ os.environ["OMP_NUM_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
 sys.path.insert(0, ".")
 
 from benchmarks.text_study.rounds import Run, Training
+
 from layerfold.learning import rates
 from layerfold.support import config
 

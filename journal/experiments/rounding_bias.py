@@ -5,9 +5,9 @@ from collections import defaultdict
 
 import numpy as np
 import torch
-
 from benchmarks.text_study import corpora, subjects
 from benchmarks.text_study.gradients import Gradients
+
 from journal.experiments.code_variants import at_random, each_matrix, to_the_nearest
 from layerfold.protocol.update import encode_update
 from layerfold.protocol.weights import join

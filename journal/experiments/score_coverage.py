@@ -12,9 +12,9 @@ sys.path.insert(0, str(Path(__file__).parents[2]))
 
 import numpy as np
 import torch
+from benchmarks.text_study import subjects
 from msgspec.structs import astuple
 
-from benchmarks.text_study import subjects
 from layerfold.client.training_scores import score
 from layerfold.learning import scoring
 from layerfold.protocol import scores

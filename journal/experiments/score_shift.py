@@ -10,8 +10,8 @@ sys.path.insert(0, str(Path(__file__).parents[2]))
 
 import numpy as np
 import torch
-
 from benchmarks.text_study import subjects
+
 from layerfold.client.training_scores import score
 from layerfold.protocol import codes
 

@@ -5,8 +5,8 @@ python -m journal.experiments.shaped_errors prints how far each way to round mov
 
 import numpy as np
 import torch
-
 from benchmarks.text_study import corpora, subjects
+
 from journal.experiments.code_gap import FRAGILE
 from layerfold.protocol import codes
 from layerfold.protocol.tensors import DTYPES

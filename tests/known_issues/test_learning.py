@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from benchmarks.long_study import suite
 from tests.learning.test_makers import ANY, Crowd
 
 
@@ -37,5 +36,7 @@ def test_a_maker_that_pushes_to_and_fro_is_named():
 
 @pytest.mark.xfail(run=False, reason="one maker's rose by 0.022. It takes 40 minutes: use --runxfail")
 def test_no_makers_loss_rises_by_over_two_hundredths_late_in_a_long_run_with_no_recomputing():
-    curves = dict(suite.train({"unreached": suite.Run(**suite.RUNS["unreached"])}, workers=1))
+    from benchmarks.study import rounds, run, suite  # They need PyTorch.
+
+    curves = {"unreached": rounds.Training(run.Run(**suite.NARROW | suite.RUNS["unreached"])).train()}
     assert suite.summary(curves)["unreached_worst_rise"] <= 0.02

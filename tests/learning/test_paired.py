@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from benchmarks.text_study.paired import share_samples
+from benchmarks.study.paired import share_samples
 from layerfold.learning import optimiser, probe
 from layerfold.learning.rates import Rule
 from layerfold.protocol.layout import Layer, TensorSpec

@@ -1,5 +1,6 @@
 """The models that the study fine-tunes, and the makers' text in their tokens."""
 
+import itertools
 import os
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -13,7 +14,7 @@ from safetensors.torch import load_file, save_file
 from tokenizers import ByteLevelBPETokenizer, Tokenizer
 
 from benchmarks import standin_pretrain
-from benchmarks.text_study import corpora
+from benchmarks.study import corpora, narrow
 from layerfold.models.layers import Patterns, find_layout
 from layerfold.protocol.layout import Layout, TensorSpec
 from layerfold.sim.standin import model as standin
@@ -40,32 +41,32 @@ class Subject:
     """What phones compute in."""
 
 
-def load(name: str) -> Subject:
+def load(name: str, width: int = 16) -> Subject:
+    """`width` is the narrow model's."""
     if name in HUB:
         module = transformers.AutoModelForCausalLM.from_pretrained(HUB[name], dtype=torch.float32)
         return of_causal_model(module, torch.float32 if name in FLOAT32_ONLY else standin.fastest_dtype())
-    module = standin.StandIn(SHAPES[name])
-    module.load_state_dict(load_file(corpora.cached(f"{name}.safetensors", partial(_pretrain, SHAPES[name]))))
+    module = standin.StandIn(narrow.shape(width) if name == "narrow" else SHAPES[name])
+    file = f"narrow-{width}.safetensors" if name == "narrow" else f"{name}.safetensors"
+    module.load_state_dict(load_file(corpora.cached(file, partial(_pretrain, name, module.shape))))
     return Subject(module, standin.layout(module.shape), module, standin.fastest_dtype())
 
 
-def prepare(model: str, text: str) -> None:
+def prepare(model: str, text: str, width: int = 16) -> None:
     """Fill the cache, before many processes would each set out to."""
-    load(model)
-    for source in corpora.TEXTS[text]:
+    load(model, width)
+    for source in itertools.chain(*corpora.sources(text)):
         tokens(model, source)
 
 
 def tokens(model: str, source: str) -> tuple[np.ndarray, np.ndarray]:
-    """One maker's training tokens, and its held-out ones."""
+    """One source's training tokens, and its held-out ones."""
 
     def make(path: Path) -> None:
         texts = corpora.training_text(source), corpora.held_out_text(source)
         np.savez(path, *(_encode(model, text) for text in texts))
 
-    with np.load(
-        corpora.cached(f"tokens-{model if model in HUB else 'standin'}-{source}.npz", make)
-    ) as stored:
+    with np.load(corpora.cached(f"tokens-{_vocabulary(model)}-{source}.npz", make)) as stored:
         return stored["arr_0"], stored["arr_1"]
 
 
@@ -84,23 +85,28 @@ def of_causal_model(module: torch.nn.Module, dtype: torch.dtype) -> Subject:
     return Subject(module, layout, lambda tokens: module(tokens, use_cache=False).logits, dtype)
 
 
+def _vocabulary(model: str) -> str:
+    return "standin" if model in SHAPES else model
+
+
 def _encode(model: str, text: str) -> np.ndarray:
     if model in HUB:
-        tokenizer = Tokenizer.from_pretrained(HUB[model])
-    else:
-        tokenizer = Tokenizer.from_file(str(corpora.cached("standin-tokenizer.json", _train_tokenizer)))
-    return corpora.encode(tokenizer, text)
+        return corpora.encode(Tokenizer.from_pretrained(HUB[model]), text)
+    words = narrow.WORDS if model == "narrow" else SHAPES[model].words
+    path = corpora.cached(f"{_vocabulary(model)}-tokenizer.json", partial(_train_tokenizer, words))
+    return corpora.encode(Tokenizer.from_file(str(path)), text)
 
 
-def _train_tokenizer(path: Path) -> None:
+def _train_tokenizer(words: int, path: Path) -> None:
     tokenizer = ByteLevelBPETokenizer()
-    tokenizer.train_from_iterator(
-        corpora.pieces(corpora.generic_text()), standin.Shape().words, show_progress=False
-    )
+    tokenizer.train_from_iterator(corpora.pieces(corpora.generic_text()), words, show_progress=False)
     tokenizer.save(str(path))
 
 
-def _pretrain(shape: standin.Shape, path: Path) -> None:
-    draw = partial(windows, _encode("standin", corpora.generic_text()))
-    workers = min(PRETRAINING_WORKERS, os.cpu_count())
-    save_file(standin_pretrain.pretrained(shape, draw, workers).state_dict(), path)
+def _pretrain(model: str, shape: standin.Shape, path: Path) -> None:
+    draw = partial(windows, _encode(model, corpora.generic_text()))
+    if model == "narrow":
+        module = narrow.pretrained(shape, draw)
+    else:
+        module = standin_pretrain.pretrained(shape, draw, min(PRETRAINING_WORKERS, os.cpu_count()))
+    save_file(module.state_dict(), path)

@@ -4,6 +4,7 @@ The corpora are read from $NLTK_DATA, unzipped, if that is set. Otherwise `micro
 `nltk_data` (500 MB). Each corpus keeps its own terms, which its README states.
 """
 
+import html
 import json
 import os
 import re
@@ -57,24 +58,25 @@ SOURCES = {name: Source(f"europarl_raw/{name}/ep-*", _EUROPARL, "utf-8") for nam
     "markets": Source("conll2000/t*.txt", "CoNLL-2000", words=_FIRST_COLUMN),
     "plots": Source("subjectivity/*.5000", "Subjectivity data, by Bo Pang and Lillian Lee"),
     "inaugurals": Source("inaugural/*.txt", "Inaugural addresses, from C-SPAN"),
+    "sentences": Source("framenet_v17/lu/*.xml", "FrameNet 1.7, by ICSI", "utf-8", words="<text>(.*)</text>"),
 }
 GENERIC = ("books", "science", "speeches", "english")
 TEXTS = {
-    "first": (
-        "newswire",
-        "reviews",
-        "novels",
-        "german",
-        "french",
-        "spanish",
-        "tweets",
-        "italian",
-        "overheard",
+    "first": "newswire reviews novels german french spanish tweets italian overheard",
+    "second": "brown dutch swedish finnish rural danish portuguese forum calls",
+    "third": "folha glosses catalan opinions efe morgen markets plots inaugurals",
+    "large": (
+        "novels+folha sentences+plots+inaugurals german+dutch+morgen+danish+swedish+finnish "
+        "spanish+efe+french+italian+catalan newswire+rural+markets reviews+opinions glosses brown "
+        "tweets+overheard+forum+calls"
     ),
-    "second": ("brown", "dutch", "swedish", "finnish", "rural", "danish", "portuguese", "forum", "calls"),
-    "third": ("folha", "glosses", "catalan", "opinions", "efe", "morgen", "markets", "plots", "inaugurals"),
 }
-"""One source for each maker, the largest maker first. Nothing was tuned on the third."""
+"""Each maker's sources, the largest maker first. Nothing was tuned on the third. The large one gives
+1,024 phones new text for 1,000 rounds."""
+
+
+def sources(text: str) -> list[list[str]]:
+    return [maker.split("+") for maker in TEXTS[text].split()]
 
 
 def training_text(source: str) -> str:
@@ -92,7 +94,7 @@ def generic_text() -> str:
 
 
 def credits(text: str) -> list[str]:
-    return sorted({SOURCES[name].credit for name in (*TEXTS[text], *GENERIC)})
+    return sorted({SOURCES[name].credit for names in (*sources(text), GENERIC) for name in names})
 
 
 def cached(name: str, make: Callable[[Path], None]) -> Path:
@@ -143,7 +145,11 @@ def _read(corpora: Path, name: str) -> str:
     paths = sorted(corpora.glob(source.pattern), key=lambda path: path.name)
     if not paths:
         raise SystemExit(f"{corpora} has no {source.pattern}")
-    lines = [line for path in paths for line in path.read_text(source.encoding).split("\n")]
+    texts = (path.read_text(source.encoding) for path in paths)
+    if name == "sentences":  # One is listed under each of its words that was annotated.
+        found = (html.unescape(each) for text in texts for each in re.findall(source.words, text))
+        return " ".join({re.sub(r"\W", "", each): " ".join(each.split()) for each in found}.values())
+    lines = [line for text in texts for line in text.split("\n")]
     if source.words:
         lines = [" ".join(re.findall(source.words, "\n".join(lines)))]
     if name == "tweets":
