@@ -88,12 +88,28 @@ formed one waits for an operator.
 The usual way back for an empty member is to remove it and add a learner. That shrinks the quorum meanwhile: if two of
 five did it together, a write would need only two disks. So an empty member normally keeps its identity. The leader
 remembers how much log it had and would crash it ("tocommit out of range"), so the node first moves the leadership,
-which costs one short pause. It joins as a learner, one node at a time, in two cases only: a member that might be a
+which costs one short pause. It joins as a learner, one node at a time, in two cases only: it has no log and a member that might be a
 candidate has not seen the barrier, or the list of nodes has ever changed, since replaying the log would pass through
 lists in which today's minority is a quorum.
 
 A retired node leaves etcd before it leaves our list. The other order was written first, and could leave a ledger that
 never starts: the rule starts a bare majority of the list, which is too few of an etcd that is one larger.
+
+## A fence in place of a new identity
+
+From five nodes up, a silent member may be a candidate that holds forgotten votes. A node that returned beside one used to join anew, as a learner with an empty folder,
+which [cannot be done beside a frozen member](bugs/sound-node-waited-for-a-frozen-one.md). Now a node with a whole log appends one hard state to it: the barrier's term,
+plus 1,024 times the barrier's index. It then votes only in elections that began after its barrier. Take the voter with the latest fence in any such election: the
+majority that holds its barrier shares a member with the election's, and that one has not forgotten, or its own fence would be later. The price is one election.
+
+| Also considered | Why not |
+|---|---|
+| The barrier's term, with the vote spent | The ninth row above: a candidate of a higher term. |
+| A fixed jump | A node that forgets its jump makes the same one again, below a candidate who heard the first. |
+| Proof that the disk is current, left at a clean stop | A crash leaves none. |
+| Removing the frozen member | With the returning node's removal, two disks of five would be a quorum. |
+
+A rescue must pass every fence that its log has missed, so it jumps 2⁵² terms and no longer 2²⁴.
 
 ## What only real etcd showed
 

@@ -7,9 +7,7 @@ import pytest
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.records import StorageMap
 from layerfold.storage import membership, roles
-from tests.storage.rig import Rig, until
 from tests.storage.test_changes import named, risks, walk
-from tests.storage.test_damage import stop_with_a_damaged_tree
 from tests.storage.test_full_cluster import heir, only_node_with_little_room
 from tests.storage.test_pacing import after
 
@@ -32,11 +30,3 @@ def test_a_hundred_writers_on_a_full_link_leave_room_for_the_ledger():
 async def test_the_only_node_is_replaced_under_its_name_with_little_room(tmp_path, monkeypatch):
     async with only_node_with_little_room(tmp_path, monkeypatch) as rig:
         await membership.replace(rig.cluster, "s0", "s0", (await heir(rig)).url, 60)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="the tree is walked only while etcd is stopped")
-async def test_a_damaged_tree_that_was_needed_after_a_full_stop_is_replaced_afterwards(tmp_path):
-    async with Rig(tmp_path, 3) as rig:
-        await stop_with_a_damaged_tree(rig, *reversed(rig.nodes))
-        await rig.start(*rig.nodes)
-        await until(lambda: "ledger_set_aside" in rig.nodes[-1].log.read_text(), 15)

@@ -16,7 +16,7 @@ import tomli_w
 from layerfold.errors import Unavailable
 from layerfold.local.ports import Ports
 from layerfold.protocol import names, records
-from layerfold.storage import connect, salvage
+from layerfold.storage import connect, gateway, salvage
 from layerfold.storage.interfaces import Transaction
 
 
@@ -43,10 +43,11 @@ class Node:
         self.log = rig.directory / f"{name}.log"
         self.process = None
 
-    def start(self):
+    def start(self, listed=None):
         settings = {"name": self.name, "data_dir": str(self.data), **self.rig.settings}
-        settings["nodes"] = {node.name: node.url for node in self.rig.nodes if not node.is_ledger_node}
-        settings["ledger_nodes"] = {node.name: node.url for node in self.rig.nodes if node.is_ledger_node}
+        listed = listed or self.rig.nodes
+        settings["nodes"] = {node.name: node.url for node in listed if not node.is_ledger_node}
+        settings["ledger_nodes"] = {node.name: node.url for node in listed if node.is_ledger_node}
         if self.rig.identity:
             settings["cluster_tls"] = msgspec.to_builtins(self.rig.identity)
         config = self.rig.directory / f"{self.name}.toml"
@@ -166,6 +167,12 @@ class Rig:
     async def get(self, key):
         entry = (await until(lambda: self.ledger.read(key))).entries.get(key)
         return entry and entry.value
+
+    async def put_unchecked(self, ledger_url, puts):
+        """Through one member, asking no node."""
+        request = gateway.write_request(Transaction("test", {}, puts))
+        async with connect([self.nodes[0].url]) as bare:
+            await until(lambda: bare.peers.call(ledger_url + gateway.TXN, request, dict, 5))
 
     async def set(self, puts, deletes=()):
         await until(lambda: self.ledger.write(Transaction("test", {}, puts, deletes)))

@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import os
 import re
+import signal
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
@@ -246,21 +248,27 @@ async def test_old_records_can_be_read_while_a_second_node_has_never_joined(tmp_
         assert (await LedgerClient(rig.peers, only=first.url).read("x")).entries["x"].value == KEPT
 
 
-async def stop_with_a_damaged_tree(rig, rotten, *others):
-    """Every live record reads well for now. Once its pages are merged or split, some may not."""
-    path = rotten.data / "etcd/member/snap/db"
+async def leave_deleted_records(rig, rotten):
     for number in range(6):
         await rig.set({f"old/{number}": b"1"})
     await rig.set({"x": KEPT}, [f"old/{number}" for number in range(6)])
-    await until(lambda: KEPT in path.read_bytes())
+    await until(lambda: KEPT in (rotten.data / "etcd/member/snap/db").read_bytes())
+
+
+def damage_the_tree(rotten):
+    """Every live record reads well for now. Once its pages are merged or split, some may not."""
+    with (path := rotten.data / "etcd/member/snap/db").open("r+b") as file:
+        # A record's key in the tree is its revision, an underscore and eight more bytes.
+        for found in re.finditer(rb"(.)_\0{8}\x0a\x05old/[1-5]\x10", file.read(), re.S):
+            os.pwrite(file.fileno(), bytes([found[1][0] & 0xFE]), found.start())
+    assert database.is_damaged(path)
+
+
+async def stop_with_a_damaged_tree(rig, rotten, *others):
+    await leave_deleted_records(rig, rotten)
     for node in (*others, rotten):
         node.kill()
-    data = bytearray(path.read_bytes())
-    # A record's key in the tree is its revision, an underscore and eight more bytes.
-    for found in re.finditer(rb"_\0{8}\x0a\x05old/[1-5]\x10", bytes(data)):
-        data[found.start() - 1] &= 0xFE
-    path.write_bytes(data)
-    assert database.is_damaged(path)
+    damage_the_tree(rotten)
 
 
 async def test_a_member_with_a_damaged_tree_is_replaced_though_etcd_can_still_run_on_it(tmp_path):
@@ -270,3 +278,67 @@ async def test_a_member_with_a_damaged_tree_is_replaced_though_etcd_can_still_ru
         assert "ledger_set_aside" in rotten.log.read_text()
         own = LedgerClient(rig.peers, only=rotten.url)
         assert (await until(lambda: own.read("x"))).entries["x"].value == KEPT
+
+
+async def until_every_tree_is_sound(rig, *replaced):
+    await until(lambda: all("ledger_set_aside" in node.log.read_text() for node in replaced), 45)
+    await rig.ready()
+    assert not any(database.is_damaged(node.data / "etcd/member/snap/db") for node in rig.nodes)
+    assert await rig.get("x") == KEPT
+
+
+async def test_a_damaged_tree_that_a_full_stop_needs_is_replaced_before_it_is_ready(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        await stop_with_a_damaged_tree(rig, *reversed(rig.nodes))
+        await rig.start(*rig.nodes)
+        assert "ledger_set_aside" in rig.nodes[-1].log.read_text()
+        await until_every_tree_is_sound(rig)
+
+
+async def test_a_tree_that_is_damaged_while_its_member_runs_is_replaced(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        await leave_deleted_records(rig, rotten := await rig.etcd_leader())
+        rotten.signal(signal.SIGSTOP)
+        damage_the_tree(rotten)
+        rotten.signal(signal.SIGCONT)
+        await until_every_tree_is_sound(rig, rotten)
+
+
+async def test_a_damaged_tree_is_not_sent_to_a_node_that_is_far_behind(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        await leave_deleted_records(rig, rotten := await miss_a_snapshot(rig, away := rig.nodes[2]))
+        damage_the_tree(rotten)
+        away.start()
+        await until_every_tree_is_sound(rig, rotten)
+        assert "ledger_set_aside" not in away.log.read_text()
+
+
+async def test_the_only_copy_is_served_from_a_damaged_tree_and_is_not_ready(tmp_path):
+    async with Rig(tmp_path, 1) as rig:
+        await leave_deleted_records(rig, rotten := rig.nodes[0])
+        damage_the_tree(rotten)
+        await rotten.says("take a backup")
+        assert await rig.get("x") == KEPT
+        assert not await rotten.is_ready()
+
+
+async def test_a_tree_that_is_being_written_never_seems_damaged(tmp_path):
+    async with Rig(tmp_path, 1) as rig:
+        admin, pread = EtcdAdmin(rig.peers, (await rig.nodes[0].info()).ledger_url), os.pread
+        path, loop, reads = rig.nodes[0].data / "etcd/member/snap/db", asyncio.get_running_loop(), []
+
+        async def rewrite():
+            for _ in range(4):  # Each compaction is a commit, and frees pages for the next.
+                await rig.set({f"k/{n}": os.urandom(400) for n in range(60)})
+                compact = {"revision": str((await admin.status()).header.revision), "physical": True}
+                await rig.peers.call(admin.url + "/v3/kv/compaction", compact, dict, 30)
+
+        def overtaken(*arguments):
+            reads.append(arguments)
+            if len(reads) == 3:  # It has read the root's number.
+                asyncio.run_coroutine_threadsafe(rewrite(), loop).result()
+            return pread(*arguments)
+
+        await rewrite()
+        with patch("os.pread", overtaken):
+            assert not await asyncio.to_thread(database.is_damaged, path)

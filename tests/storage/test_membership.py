@@ -8,7 +8,6 @@ from unittest.mock import Mock
 
 import psutil
 import pytest
-from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import records
@@ -230,19 +229,6 @@ async def test_a_reinstalled_host_replaces_its_old_node_under_a_new_name(tmp_pat
         await membership.replace(rig.cluster, "s2", "s3", node.url, 60)
         assert (await rig.storage()).nodes == {one.name: one.url for one in rig.nodes}
         await rig.check_outlasts_any_minority(history.sums)
-
-
-async def test_no_node_leaves_while_none_that_stays_could_check_the_versions(tmp_path, monkeypatch):
-    async with Rig(tmp_path, 3) as rig:
-        before, info = await rig.storage(), rig.peers.info
-
-        async def as_an_older_release(*arguments, **options):
-            return replace(await info(*arguments, **options), url="")
-
-        monkeypatch.setattr(rig.peers, "info", as_an_older_release)
-        with pytest.raises(LayerfoldError, match="upgrade them first"):
-            await membership.retire(rig.cluster, "s2", 60)
-        assert await rig.storage() == before
 
 
 async def test_one_node_grows_to_three_that_all_list_each_other(tmp_path, monkeypatch):

@@ -77,7 +77,7 @@ async def test_a_node_holds_no_place_while_it_looks_for_a_quorum_among_half_of_f
     }
     state = Mock(map=StorageMap(dict.fromkeys("abcd", "")), lost=frozenset())
     state.settings.name, state.data.memory = "a", Memory(name="a", ledger="etcd", formed=True)
-    phases = []
+    state.settings.map, phases = state.map, []
 
     async def never_answers(*_):
         phases.append(state.report.phase)
@@ -379,6 +379,12 @@ async def test_the_cause_of_a_long_crash_dump_is_kept():
         assert child.blame(await process.exited, process.last_words) == "folder"
 
 
+def must_join_anew(monkeypatch):
+    """As beside a silent host, with a log that is not whole."""
+    monkeypatch.setattr(joining.Joining, "_keeps_identity", AsyncMock(return_value=False))
+    monkeypatch.setattr(folder, "can_stand_alone", lambda _: False)
+
+
 async def test_a_learner_that_is_shown_an_old_list_of_members_still_gets_its_vote(tmp_path, monkeypatch):
     members, old_lists = EtcdAdmin.members, []
 
@@ -390,7 +396,7 @@ async def test_a_learner_that_is_shown_an_old_list_of_members_still_gets_its_vot
         return old_lists[0]
 
     async with Rig(tmp_path, 3) as rig:
-        monkeypatch.setattr(joining.Joining, "_keeps_identity", AsyncMock(return_value=False))
+        must_join_anew(monkeypatch)
         monkeypatch.setattr(EtcdAdmin, "members", once_from_a_hung_member)
         async with one_node_in_this_process(rig, rig.nodes[0]):
             await until(lambda: old_lists)
@@ -418,7 +424,7 @@ async def test_two_disks_lost_while_a_third_node_joins_anew_lose_no_round(tmp_pa
         restarted, lost = rig.nodes[0], rig.nodes[1:3]
         await rig.set({records.MEMBER + "aa": b"1"})
         with monkeypatch.context() as slow:
-            slow.setattr(joining.Joining, "_keeps_identity", AsyncMock(return_value=False))  # a silent host
+            must_join_anew(slow)
             slow.setattr(EtcdAdmin, step, held := AsyncMock(side_effect=Unavailable("held")))
             async with one_node_in_this_process(rig, restarted):
                 await until(

@@ -278,19 +278,6 @@ def test_a_slow_read_does_not_shrink_the_code(run):
     run(main, 5)
 
 
-@pytest.mark.parametrize(("older", "k"), [(1, 2), (2, 1), (5, 1)])
-def test_a_node_of_an_older_release_gets_no_piece(run, older, k):
-    async def main(cluster):
-        for one in cluster.peers[:older]:
-            one.is_older = True
-        name, data, _ = await cluster.put()
-        cluster.check_outlasts_any_minority(name, data)
-        assert cluster.k_of(name) == k
-        assert all(node.files.keys() <= {name} for node in cluster.nodes[:older])
-
-    run(main, 5)
-
-
 def test_the_writes_of_a_process_share_a_few_connections(run):
     async def main(cluster):
         await asyncio.gather(*(cluster.put() for _ in range(12)))

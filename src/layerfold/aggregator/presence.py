@@ -148,10 +148,6 @@ class Presence:
         await self._tracker.fresh()
 
     async def _upgrade(self, view: View) -> None:
-        nodes = await self._tracker.blobs.health()
-        if old := [node.name for node in nodes if 0 < node.ledger_format < records.LEDGER_FORMAT]:
-            self.barred = f"upgrade the storage nodes first: an older release runs on {', '.join(old)}"
-            raise Unavailable(self.barred)
         if not await self._tracker.ledger.write(transactions.upgrade(view, view.round)):
             raise Unavailable("the ledger changed while its format was being raised")
         logs.event(logger, "upgraded", ledger_format=records.LEDGER_FORMAT, round=view.round.number)

@@ -24,14 +24,14 @@ from layerfold.protocol.messages import Manifest, Receipt, Unhonoured, VersionRe
 from layerfold.protocol.privacy import BudgetSettings, Loss, Settlement
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.weights import decode_manifest, first_version, sign_manifest, signing_key
-from layerfold.storage import Cluster, membership, paging, salvage, transactions
+from layerfold.storage import Cluster, listing, membership, paging, salvage, transactions
 from layerfold.storage.garbage import number_in
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 from layerfold.trust.keys import trusted
 
 _ATTEMPTS = 10
 _PATIENCE_S = 120.0
-_KEYS = records.ROUND, records.CONFIG, records.SECRETS, records.STORAGE, records.RELEASE, records.RESCUE
+_KEYS = records.ROUND, records.CONFIG, records.SECRETS, records.RELEASE, *listing.KEYS
 
 
 async def declare_lost(cluster: Cluster, lost: Collection[str], operator_key: Ed25519PrivateKey) -> bool:
@@ -63,8 +63,8 @@ async def _take_newest_nodes(cluster: Cluster, seen: Snapshot, rescue: records.R
     """The disk that is left may have missed changes of the nodes, which others remember."""
     storage, (_, found) = seen.required(records.STORAGE, records.StorageMap), await membership.survey(cluster)
     lists = {info.newness: info.map for info in found.values()}
-    lists[rescue.number, seen.revision_of(records.STORAGE)] = storage
-    (number, _), newest = max(lists.items())
+    lists[listing.Listing.read(seen).newness] = storage
+    (number, *_), newest = max(lists.items())
     puts = {records.RESCUE: json.encode(replace(rescue, has_nodes=True, number=number + 1))}
     if newest != storage:
         puts |= transactions.reshape(0, newest, {}).puts

@@ -46,8 +46,6 @@ class NodeHealth(Struct, frozen=True):
     ready: bool
     detail: str
     """Why it is not ready, or what it is doing."""
-    ledger_format: int = 0
-    """The newest that it reads. 0 if it did not answer."""
     free_bytes: int | None = None
     """What is left, beyond the reserve for etcd."""
     certificate_expires_at: float | None = None

@@ -19,7 +19,6 @@ from functools import partial
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import records
 from layerfold.storage import Cluster, messages, roles, transactions
-from layerfold.storage.client.peers import Rejected
 from layerfold.storage.last_copies import LastCopies
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.settings import checked_name, checked_url
@@ -71,16 +70,14 @@ async def replace(cluster: Cluster, old: str, name: str, url: str, patience_s: f
     if listed and info.is_ledger_machine != (storage.holds(listed) == "ledger"):
         raise LayerfoldError(f"one of {old} and {name} is a ledger node, and the other a storage node")
     works = listed is not None and await _works(cluster, listed) and not await _is_frozen(cluster, listed)
-    if works and listed == name:
-        await _require_this_release(cluster)
-        # It has to start again under another name, which a bad disk may not let it.
-        if (own := await cluster.peers.info(storage.everyone[name])).fault == "disk":
-            works = messages.FULL in own.detail and not (own.is_out_of_reserve and name in storage.voters)
-            if not works and [name] in (list(storage.nodes), list(storage.voters)):
-                raise LayerfoldError(
-                    f"{name} can neither leave first, being the only node of its kind, nor safely restart "
-                    f"({own.detail}): mend that, or give the new node another name"
-                )
+    # It has to start again under another name, which a bad disk may not let it.
+    if works and listed == name and (own := await cluster.peers.info(storage.everyone[name])).fault == "disk":
+        works = messages.FULL in own.detail and not (own.is_out_of_reserve and name in storage.voters)
+        if not works and [name] in (list(storage.nodes), list(storage.voters)):
+            raise LayerfoldError(
+                f"{name} can neither leave first, being the only node of its kind, nor safely restart "
+                f"({own.detail}): mend that, or give the new node another name"
+            )
     edit = partial(
         roles.replaced, old=old, name=name, url=url, is_ledger_machine=info.is_ledger_machine, old_works=works
     )
@@ -95,7 +92,9 @@ async def move_ledger(cluster: Cluster, machines: Nodes, patience_s: float = PAT
         if not info.is_ledger_machine or name in cluster.peers.nodes:
             raise LayerfoldError(f"{name} is a storage node: list it under ledger_nodes, with a new name")
     if not cluster.peers.map.ledger_nodes:
-        await _require_this_release(cluster, silent_too=True)
+        _, found = await survey(cluster)
+        if silent := sorted(cluster.peers.nodes.keys() - found.keys()):
+            raise LayerfoldError(f"every node must be running, and {', '.join(silent)} is not")
     roles.check_move(cluster.peers.map, urls)
     await _Change(cluster, partial(roles.toward, machines=urls), urls).make(patience_s)
 
@@ -124,7 +123,7 @@ async def declare_lost(cluster: Cluster, names: Collection[str]) -> None:
     while waiting := [info for name, info in found.items() if name in voters and not info.running]:
         for info in waiting:
             # By its own settings, an emptied node may be unable to tell the one disk left from a stranger's.
-            if info.name in names and info.url and cluster.peers.cluster and not info.formed:
+            if info.name in names and cluster.peers.cluster and not info.formed:
                 await cluster.peers.call(nodes[info.name] + messages.INVITE, cluster.peers.cluster, bool, 5.0)
             word = messages.Word(info.life, frozenset(names))
             await cluster.peers.call(nodes[info.name] + messages.LOST, word, bool, 5.0)
@@ -159,7 +158,7 @@ async def _checked_newcomer(cluster: Cluster, name: str, url: str) -> tuple[str,
         raise LayerfoldError(f"start `layerfold storage` at {url} first ({error})") from None
     if info.name != checked_name(name):
         raise LayerfoldError(f"the node at {url} is called {info.name!r}, not {name!r}")
-    if not info.is_at(url):
+    if info.url != url:
         raise LayerfoldError(f"{name} has the URL {info.url} in its own settings, and joins under no other")
     if any(node.ledger == "sqlite" for node in (info, *members)):
         raise LayerfoldError("an SQLite ledger has one node: back it up, and restore it into an etcd cluster")
@@ -187,8 +186,7 @@ async def _introduce(cluster: Cluster, name: str, url: str) -> None:
     while not (info := await cluster.peers.info(url, 10.0, strangers=True)).epoch:
         if time.monotonic() > deadline:
             raise LayerfoldError(f"{name} has not found this cluster, so it was not added: {info.detail}")
-        if info.url:  # An older release has to find it alone.
-            await cluster.peers.call(url + messages.INVITE, cluster.peers.cluster, bool, 5.0)
+        await cluster.peers.call(url + messages.INVITE, cluster.peers.cluster, bool, 5.0)
         await asyncio.sleep(PAUSE_S)
 
 
@@ -210,14 +208,9 @@ async def _works(cluster: Cluster, name: str) -> bool:
 
 
 async def _frozen(cluster: Cluster, guide: messages.NodeInfo) -> list[str]:
-    """The etcd members that this voter finds frozen. An older release cannot say."""
-    try:
-        url = cluster.peers.map.voters[guide.name] + messages.FROZEN
-        return await cluster.peers.call(url, None, list[str], STARTING_S)
-    except Rejected as error:
-        if error.status != 404:
-            raise
-        return []
+    """The etcd members that this voter finds frozen."""
+    url = cluster.peers.map.voters[guide.name] + messages.FROZEN
+    return await cluster.peers.call(url, None, list[str], STARTING_S)
 
 
 async def _is_frozen(cluster: Cluster, name: str) -> bool:
@@ -226,17 +219,6 @@ async def _is_frozen(cluster: Cluster, name: str) -> bool:
             with contextlib.suppress(Unavailable):
                 return name in await _frozen(cluster, info)
     return False
-
-
-async def _require_this_release(cluster: Cluster, silent_too: bool = False) -> None:
-    nodes, found = await survey(cluster)
-    if unfit := [name for name in nodes if (not found[name].url if name in found else silent_too)]:
-        raise LayerfoldError(f"every node must be running this release, and {', '.join(unfit)} is not")
-
-
-def _checkers(nodes: Nodes, found: Mapping[str, messages.NodeInfo]) -> list[str]:
-    """The URLs of those that can say which of their files are sound. Releases up to 0.3.0 cannot."""
-    return [url for name, url in nodes.items() if name in found and found[name].url]
 
 
 @dataclass
@@ -292,8 +274,6 @@ class _Change:
             for name in retired.keys() & set(self.leavers):
                 await self._require_not_needed(name, retired[name], found)
             return True
-        if set(old.nodes.values()) - set(new.nodes.values()) and not _checkers(new.nodes, found):
-            raise LayerfoldError("the nodes that stay run an older release: upgrade them first")
         for name, url in self.newcomers.items() & new.everyone.items() - old.everyone.items():
             try:
                 await _introduce(self.cluster, name, url)
@@ -366,4 +346,5 @@ class _Change:
         peers = self.cluster.peers
         if name not in self._ledger_machines and url not in peers.all_urls:  # or its host was reinstalled
             answers = await peers.survey({name: url})
-            await self._last_copies.require_none(_checkers(peers.nodes, found), url if answers else None)
+            running = [at for other, at in peers.nodes.items() if other in found]
+            await self._last_copies.require_none(running, url if answers else None)

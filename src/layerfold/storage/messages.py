@@ -7,12 +7,14 @@ from msgspec import Struct
 
 from layerfold.protocol.operator import Fault
 from layerfold.protocol.records import StorageMap
+from layerfold.storage.listing import Listing, Newness
 
 NODE = "/v1/node"  # GET: NodeInfo
 LOST = "/v1/lost"  # POST a Word
 INVITE = "/v1/invite"  # POST a cluster's id: a node that has never been in one may believe that one
 RESTART = "/v1/restart"  # POST a `life`: stop the etcd member of that life, and start it by the rule
 DOUBT = "/v1/doubt"  # POST: its copy of the ledger seems damaged, so compare it now
+WALK = "/v1/walk"  # GET: whether its database is sound, by a walk through its tree now
 LIFE_OF = "/v1/life-of"  # POST a node's name: the `life` that answers at that node's URL, or ""
 FROZEN = "/v1/frozen"  # GET: the names of the etcd members that accept its calls and answer none
 BLOBS = "/v1/blobs"  # POST: store the blobs that BATCH_HEADER lists. GET BLOBS/NAME: see WANT_HEADER.
@@ -35,14 +37,12 @@ DELETE_HEADER = "Layerfold-Delete"
 """NAME,NAME,... with a write: blobs to delete after it, which saves each commit a request a node."""
 WANT_HEADER = "Layerfold-Want"
 """With "any", a node sends the blob or else all its pieces of it. With "pieces" it answers HAS_WHOLE for a
-blob that it has whole. Older releases send no such header, and get only whole blobs."""
+blob that it has whole."""
 CAUGHT_UP_HEADER = "Layerfold-Caught-Up"
 """Present if the sender has refilled."""
 FULL = "the disk is full"
 MENDING = "mending"
 OTHER_HASH = "have another hash"
-PIECES_FORMAT = 3
-"""Nodes that read this ledger format know pieces."""
 HAS_WHOLE = 409
 MAX_BATCH_BLOBS = 32
 SMALL_BYTES = 64 << 10
@@ -105,8 +105,8 @@ class Word(Struct, frozen=True):
 
 class NodeInfo(Struct, frozen=True, kw_only=True):
     name: str
-    url: str = ""
-    """Its own, by its settings. Releases up to 0.3.0 do not say."""
+    url: str
+    """Its own, by its settings."""
     ready: bool
     detail: str
     ledger: Literal["etcd", "sqlite"]
@@ -124,6 +124,7 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     """The storage epoch at which it last read `nodes`. 0 if they come from its settings."""
     rescued: int = 0
     """The number of the ledger's last rescue, at that time."""
+    reshaped: int = 0
     synced_epoch: int
     """It does its part, by the rule, for every blob that the ledger named when this epoch began."""
     stranded_blobs: int = 0
@@ -136,8 +137,6 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     formed: bool
     report: Report | None
     """None until it has read its disk."""
-    ledger_format: int = 1
-    """The newest that it reads."""
     free_bytes: int | None = None
     """What is left, beyond the reserve for etcd."""
     is_out_of_reserve: bool = False
@@ -154,12 +153,13 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
         return StorageMap(self.nodes, self.ledger_nodes)
 
     @property
-    def newness(self) -> tuple[int, int]:
+    def newness(self) -> Newness:
         """Of `map`."""
-        return self.rescued, self.epoch
+        return Newness(self.rescued, self.reshaped, self.epoch)
 
-    def is_at(self, url: str) -> bool:
-        return self.url in (url, "")
+    @property
+    def listing(self) -> Listing:
+        return Listing(self.map, self.newness)
 
     @property
     def is_sound(self) -> bool:

@@ -108,7 +108,7 @@ def check_move(storage: StorageMap, machines: Mapping[str, str]) -> None:
         raise LayerfoldError(f"the ledger needs three machines or more, and {LEDGER_MACHINES} are usual")
     choices = range(max(least, joined), max(count, LEDGER_MACHINES) + 1)
     safe = [other for other in choices if _is_safe_move(nodes, voting, joined, other)]
-    if count in safe or (joined and not safe):  # An older release may have begun any move. It must end.
+    if count in safe or (joined and not safe):  # The ledger may hold a move that 0.3.0 began. It must end.
         return
     if safe:
         best = min(safe, key=lambda other: abs(other - count))

@@ -28,7 +28,7 @@ async def health(peers: Peers) -> list[NodeHealth]:
     # Settings may list a node that was retired, and lack one that was added.
     urls = list(storage.everyone.values() or answers)
     misdirected = [
-        url for url, (info, _) in answers.items() if isinstance(info, NodeInfo) and not info.is_at(url)
+        url for url, (info, _) in answers.items() if isinstance(info, NodeInfo) and info.url != url
     ]
     answers |= await ask_each([url for url in urls if url not in answers or url in misdirected])
     elsewhere = {name: url for info in infos for name, url in {**info.elsewhere, info.name: info.url}.items()}
@@ -52,7 +52,6 @@ def _described(
         url,
         info.ready,
         info.detail,
-        info.ledger_format,
         info.free_bytes,
         info.certificate_expires_at,
         info.fault,

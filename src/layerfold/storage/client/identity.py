@@ -7,9 +7,7 @@ from layerfold.storage.roles import leaving
 
 
 def is_stranger(info: NodeInfo, cluster: str) -> bool:
-    if info.formed:
-        return info.cluster not in (cluster, "")
-    return info.ledger == "sqlite"  # Of release 0.1.0, which gave those no id.
+    return info.formed and info.cluster not in (cluster, "")
 
 
 def _is_heir(new: NodeInfo | None, old: NodeInfo) -> bool:

@@ -71,8 +71,6 @@ class Peer:
         self.writes: set[asyncio.Task[None]] = set()
         self.doomed: deque[str] = deque(maxlen=MAX_DOOMED)
         """Blobs that it has yet to be told to delete."""
-        self.is_older = False
-        """It runs a release that knows no pieces."""
         self.is_silent = False
         """It did not answer when it was last sounded."""
         self.lagged_writes = 0

@@ -14,7 +14,7 @@ from aiohttp.connector import Connection
 
 from layerfold.errors import LayerfoldError, Unavailable, describe
 from layerfold.protocol.records import StorageMap
-from layerfold.storage import messages
+from layerfold.storage import listing, messages
 from layerfold.storage.client.identity import chosen_cluster, is_stranger
 from layerfold.storage.client.peer import Peer
 from layerfold.storage.client.transfer import Link
@@ -98,6 +98,8 @@ class Peers:
         self.deleting: asyncio.Task[None] | None = None
         self._own_cluster, self._chosen_cluster = own_cluster, ""
         self._last_cluster = ""
+        self._newest: dict[str, messages.NodeInfo] = {}
+        """For each cluster, the answer with the newest lists."""
         self._owners = {url: url for url in self._seeds}
         """Each known port, as a URL -> the node that answers for it."""
         self._listed: set[str] = set()
@@ -190,10 +192,11 @@ class Peers:
         if self.cluster and is_stranger(info, self.cluster):
             if not strangers:
                 raise Stranger(messages.STRANGER)
-        elif url in self._listed and not info.is_at(url):
+        elif url in self._listed and info.url != url:
             if not strangers:
                 raise Stranger(messages.misdirected(info))
         else:
+            info = info if self._own_cluster else self._unless_outgrown(info)
             self._owners |= {url: url, info.ledger_url: url, info.peer_url: url}
             (self.not_serving.discard if info.serving else self.not_serving.add)(info.ledger_url)
         return info
@@ -202,9 +205,13 @@ class Peers:
         self, nodes: Mapping[str, str], timeout_s: float = INFO_S, strangers: bool = False
     ) -> dict[str, messages.NodeInfo]:
         """The nodes that answer, and to the right name."""
-        asked = (_or_none(self.info, url, timeout_s, strangers) for url in nodes.values())
-        answers = zip(nodes, await asyncio.gather(*asked), strict=True)
+        answers = zip(nodes, await self.ask(nodes.values(), timeout_s, strangers), strict=True)
         return {name: info for name, info in answers if info and info.name == name}
+
+    async def ask(
+        self, urls: Iterable[str], timeout_s: float = INFO_S, strangers: bool = False
+    ) -> list[messages.NodeInfo | None]:
+        return await asyncio.gather(*(_or_none(self.info, url, timeout_s, strangers) for url in urls))
 
     def sound(self) -> None:
         """Find out in the background how far each node is, unless that was done lately."""
@@ -236,19 +243,27 @@ class Peers:
         began_s = time.monotonic()
         info = await self.call(url + messages.NODE, None, messages.NodeInfo, timeout_s, self._caller)
         self.at(url).answered_in(time.monotonic() - began_s)
-        self.at(url).is_older = info.ledger_format < messages.PIECES_FORMAT
+        if info.formed and info.newness >= self._newest.get(info.cluster, info).newness:
+            self._newest[info.cluster] = info
+        return info
+
+    def _unless_outgrown(self, info: messages.NodeInfo) -> messages.NodeInfo:
+        """A node on an old disk may serve a ledger of its own, until it hears from the others."""
+        newest = self._newest.get(info.cluster, info)
+        if info.serving and info.follows <= newest.follows and newest.listing.outgrows(info.listing):
+            return msgspec.structs.replace(info, serving=False, ready=False, detail=listing.OUTGROWN)
         return info
 
     async def _vouch(self, port_url: str) -> bool:
         """Call once connected. Return whether the connection needs no second look.
 
-        etcd, and nodes of release 0.1.0, ignore the cluster's id in a request. But an address cannot change
-        hands under an open connection, so it is enough that the node is ours after connecting.
+        etcd ignores the cluster's id in a request. But an address cannot change hands under an open
+        connection, so it is enough that the node is ours after connecting.
         """
         if port_url not in self._owners:
             return False  # A node's own etcd member, or one that a member named.
         info = await self.info(self._owners[port_url], VOUCH_S)
-        return info.cluster == self.cluster and (info.formed or info.ledger == "sqlite")
+        return info.cluster == self.cluster and info.formed
 
     async def _choose_cluster(self) -> None:
         async def ask(url: str) -> None:

@@ -72,7 +72,7 @@ async def spread(batch: Batch, peers: Sequence[Peer], is_large: bool, paces: Pac
         for peer in peers:  # The fault was ours, or is over, or stops any write. Whole copies would not help.
             peer.forgive()
     while True:
-        usable = sum(peer.is_trusted and not peer.is_older for peer in peers)
+        usable = sum(peer.is_trusted for peer in peers)
         k = min(most_k, rule.choose_k(usable, len(peers)))
         if await _Spread(batch, peers, k, paces).run():
             return
@@ -95,7 +95,7 @@ class _Spread:
         self._made = 0
         self._writes: list[_Write] = []
         """Those under way."""
-        self._failures = {peer: "it runs an older release" for peer in peers if peer.is_older and k > 1}
+        self._failures: dict[Peer, str] = {}
         self._took_s: list[float] = []
         """For one piece, by each write that has finished."""
         self._sound_rank = 1

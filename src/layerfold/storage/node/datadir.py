@@ -12,6 +12,8 @@ from msgspec import Struct
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.names import digest
+from layerfold.protocol.records import StorageMap
+from layerfold.storage.listing import Listing, Newness
 from layerfold.storage.messages import Position
 from layerfold.storage.node.disk import MOVED
 from layerfold.storage.settings import StorageSettings
@@ -33,6 +35,10 @@ class Memory(Struct, frozen=True, kw_only=True):
     ledger_nodes: dict[str, str] = {}
     epoch: int = 0
     rescued: int = 0
+    reshaped: int | None = None
+    """Releases up to 0.4.0 did not note it. No change had come since `epoch`, which does as well."""
+    known_urls: frozenset[str] = frozenset()
+    """All that its ledger has listed, and those in its settings when it first read that."""
     learner: bool = False
     """Its etcd member may have no vote."""
     in_rescue: bool = False
@@ -43,6 +49,11 @@ class Memory(Struct, frozen=True, kw_only=True):
     """The rescues that its ledger has marked."""
     database_id: int = 0
     """Of etcd's database, when that was last known to be no mere copy of another member's."""
+
+    @property
+    def listing(self) -> Listing:
+        newness = Newness(self.rescued, self.epoch if self.reshaped is None else self.reshaped, self.epoch)
+        return Listing(StorageMap(self.nodes, self.ledger_nodes), newness)
 
 
 class _Envelope(Struct):

@@ -4,11 +4,9 @@ import asyncio
 import contextlib
 import time
 
-import msgspec
-
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import records
-from layerfold.storage import transactions
+from layerfold.storage import listing, transactions
 from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.client.monotonic import MonotonicLedger
 from layerfold.storage.client.peers import Peers
@@ -20,7 +18,7 @@ LEDGER_DEADLINE_S = 2.5
 """Longer than an election. After this the node says that it has no majority."""
 FOLLOW_S = 3.0
 RETRY_S = 0.2
-_FOLLOWED = records.STORAGE, records.ROUND, records.RESCUE
+_FOLLOWED = *listing.KEYS, records.ROUND
 
 
 class Enrolment:
@@ -61,22 +59,22 @@ class Enrolment:
             state.takes_writes = await self.ledger.write(bump) is not None
 
     def follow(self, snapshot: Snapshot) -> None:
-        rescue = snapshot.decoded(records.RESCUE, records.Rescue)
-        if records.ROUND in snapshot.entries and rescue and not rescue.has_nodes:
+        state, read, memory = self._state, listing.Listing.read(snapshot), self._state.data.memory
+        if not listing.may_be_old(snapshot):
+            if state.listing.outgrows(read):
+                raise Unavailable(listing.OUTGROWN)
+        elif records.ROUND in snapshot.entries:
             raise Unavailable(records.UNFINISHED_RESCUE)  # This node's list may be newer than the ledger's.
-        storage = msgspec.json.decode(snapshot.entries[records.STORAGE].value, type=records.StorageMap)
-        state, epoch, rescued = (
-            self._state,
-            snapshot.revision_of(records.STORAGE),
-            rescue.number if rescue else 0,
-        )
-        self._peers.use(storage)
-        # Whatever this node has heard: that may be of a history that a rescue left behind.
-        state.map, state.epoch, state.rescued = storage, epoch, rescued
+        self._peers.use(read.map)
+        state.listing = read  # Whatever else it has heard may be of a history that a rescue left behind.
         if not self._is_guest:  # The start-up rule takes a voter's epoch to say how far its own log has come.
+            known_urls = memory.known_urls or frozenset(state.settings.map.everyone.values())
             with contextlib.suppress(OSError):  # A full disk needs its sweep most.
                 state.data.remember(
-                    nodes=storage.nodes, ledger_nodes=storage.ledger_nodes, epoch=epoch, rescued=rescued
+                    nodes=read.map.nodes,
+                    ledger_nodes=read.map.ledger_nodes,
+                    known_urls=known_urls.union(read.map.everyone.values()),
+                    **read.newness._asdict(),
                 )
         state.require_membership()
 

@@ -111,6 +111,8 @@ class _Handler:
             self._reply_json(state.info())
         elif self.path == messages.FROZEN:
             self._reply_json(state.frozen_members())
+        elif self.path == messages.WALK:
+            self._reply_json(state.has_sound_tree())
         elif self.path == messages.PUBLISHED:
             self._reply_json(state.disk.published())
         elif self.path == messages.MANIFESTS:
@@ -177,7 +179,7 @@ class _Handler:
 
     def _send_blob(self, state: NodeState, blob: str) -> None:
         disk, want = state.disk, self.headers.get(messages.WANT_HEADER)
-        if not (sizes := disk.sizes([blob])) and want:
+        if not (sizes := disk.sizes([blob])):
             in_pieces = disk.sizes(filter(pieces.parse, disk.stored([blob])))
             sizes = disk.sizes([blob]) or in_pieces  # The blob may have just replaced its pieces.
         if not sizes:

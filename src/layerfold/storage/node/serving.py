@@ -14,6 +14,7 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol.records import StorageMap
 from layerfold.storage import roles
 from layerfold.storage.client.peers import Peers
+from layerfold.storage.listing import Listing
 from layerfold.storage.node import frozen, scrub, server
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.disk import Disk
@@ -40,7 +41,7 @@ async def serve(settings: StorageSettings) -> None:
         child.require_safe_etcd(settings)
     listed = None
     while True:
-        listed = (await _serve_once(settings, listed)).map
+        listed = (await _serve_once(settings, listed)).listing
 
 
 def _as_listed(settings: StorageSettings, listed: StorageMap) -> StorageSettings:
@@ -69,11 +70,11 @@ def _frozen_members(loop: asyncio.AbstractEventLoop, peers: Peers, settings: Sto
         raise Unavailable("it could not look at the other members in time") from None
 
 
-async def _serve_once(settings: StorageSettings, listed: StorageMap | None) -> NodeState:
+async def _serve_once(settings: StorageSettings, listed: Listing | None) -> NodeState:
     """`listed` is what this process knew before it started again."""
     async with contextlib.AsyncExitStack() as stack:
         data = await stack.enter_async_context(DataDir(settings))
-        settings = _as_listed(settings, listed or StorageMap(data.memory.nodes, data.memory.ledger_nodes))
+        name, settings = settings.name, _as_listed(settings, (listed or data.memory.listing).map)
         disk, embedded = stack.enter_context(contextlib.closing(Disk(data.blobs))), None
         try:
             disk.prepare()
@@ -83,6 +84,8 @@ async def _serve_once(settings: StorageSettings, listed: StorageMap | None) -> N
         except (OSError, sqlite3.Error) as error:
             raise LayerfoldError(f"cannot use data_dir {data.path}: {error}") from None
         state = NodeState(settings, data, disk)
+        if listed and settings.name != name:  # It may only have heard of its new name.
+            state.learn_nodes(listed)
         peers = Peers(
             state.map.everyone.values(),
             settings.cluster_tls,

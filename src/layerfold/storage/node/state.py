@@ -17,8 +17,10 @@ from layerfold.protocol import names, records
 from layerfold.protocol.operator import Fault
 from layerfold.storage import messages
 from layerfold.storage.coding import pieces
+from layerfold.storage.listing import Listing
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.disk import RESERVE_BYTES, Disk
+from layerfold.storage.node.etcd import database, folder
 from layerfold.storage.settings import StorageSettings, checked_url
 from layerfold.support import logs, tls
 
@@ -80,6 +82,7 @@ class NodeState:
         self.frozen_members: Callable[[], list[str]] = list
         """For HTTP threads. It calls every etcd member."""
         self.etcd_version = ""
+        self.tree = database.Watch()
         self.serving = False
         """Clients may use its own share of the ledger."""
         self.is_attached = False
@@ -99,9 +102,9 @@ class NodeState:
         self.doubts_folders = False
         """All that the ledger needs is to be looked for on the disk."""
         self.probe_began_s: float | None = None
-        remembered = records.StorageMap(data.memory.nodes, data.memory.ledger_nodes)
-        self.map = remembered if remembered.nodes and settings.ledger == "etcd" else settings.map
-        self.rescued, self.epoch = data.memory.rescued, data.memory.epoch
+        self.listing = data.memory.listing
+        if not (self.map.nodes and settings.ledger == "etcd"):
+            self.listing = self.listing._replace(map=settings.map)
         self._lock = threading.Lock()
         self._touched: set[int] = set()
         self._written: deque[str] = deque(maxlen=REMEMBERED_WRITES)
@@ -112,6 +115,14 @@ class NodeState:
         self.metrics.ready.set_function(lambda: self.info().ready)
         self.metrics.free_bytes.set_function(disk.free_bytes)
         self.metrics.certificate_expiry.set_function(lambda: tls.expires_at(settings.cluster_tls) or math.inf)
+
+    @property
+    def map(self) -> records.StorageMap:
+        return self.listing.map
+
+    @property
+    def epoch(self) -> int:
+        return self.listing.newness.epoch
 
     @property
     def nodes(self) -> dict[str, str]:
@@ -147,9 +158,9 @@ class NodeState:
     def amend_report(self, **changes: bool) -> None:
         self.report = self.report and replace(self.report, **changes)
 
-    def learn_nodes(self, storage: records.StorageMap, newness: tuple[int, int]) -> None:
-        if newness > (self.rescued, self.epoch):
-            self.map, (self.rescued, self.epoch) = storage, newness
+    def learn_nodes(self, heard: Listing) -> None:
+        if heard.newness > self.listing.newness:
+            self.listing = heard
 
     def require_membership(self) -> None:
         if not self.is_member:
@@ -158,11 +169,18 @@ class NodeState:
             name, url = self.settings.name, self.settings.url
             raise Unavailable(f"not in the cluster: it joins after `layerfold nodes add {name} {url}`")
 
-    def become_guest(self) -> None:
-        """For a node that has passed the barrier and has no vote. A blob's majority counts it already."""
+    def become_guest(self, is_learner: bool) -> None:
+        """For a node that has passed the barrier and cannot vote. A blob's majority counts it already."""
         if self.holds_blobs and not self.data.memory.in_rescue:
-            self.data.remember(formed=True, learner=True)  # From now on it believes no other cluster.
+            # From now on it believes no other cluster.
+            self.data.remember(formed=True, learner=is_learner or self.data.memory.learner)
             self.is_guest = True
+
+    def has_sound_tree(self) -> bool:
+        with contextlib.suppress(OSError):
+            if self.tree.look(folder.database_of(self.data)):
+                self.is_doubted = True
+        return not self.tree.is_damaged
 
     def invited_to(self, cluster: str) -> None:
         """The operator's word, which counts where the addresses in its settings cannot decide."""
@@ -286,7 +304,7 @@ class NodeState:
         return "empty" if is_empty else None
 
     def info(self) -> messages.NodeInfo:
-        settings, memory = self.settings, self.data.memory
+        settings, memory, (listed, newness) = self.settings, self.data.memory, self.listing
         mending = f"{messages.MENDING} {self.mending_blobs} blobs" if self.mending_blobs else ""
         others = (words for part, words in self._obstacles.items() if part != "blobs")
         # A disk that takes nothing is why a refill does not end.
@@ -300,12 +318,13 @@ class NodeState:
             ledger_url=settings.etcd_client_url if settings.ledger == "etcd" else settings.url,
             serving=self.serving,
             peer_url=settings.etcd_peer_url,
-            nodes=self.map.nodes,
-            ledger_nodes=self.map.ledger_nodes,
+            nodes=listed.nodes,
+            ledger_nodes=listed.ledger_nodes,
             elsewhere={name: url for name, url in self.unlisted_callers.items() if name in self.map.everyone},
             is_ledger_machine=settings.name in settings.ledger_nodes,
-            epoch=self.epoch,
-            rescued=self.rescued,
+            epoch=newness.epoch,
+            rescued=newness.rescued,
+            reshaped=newness.reshaped,
             synced_epoch=self.synced_epoch,
             stranded_blobs=self.stranded_blobs,
             life=self.life,
@@ -314,7 +333,6 @@ class NodeState:
             formed=memory.formed,
             report=self.report,
             certificate_expires_at=tls.expires_at(settings.cluster_tls),
-            ledger_format=records.LEDGER_FORMAT,
             free_bytes=self._room_bytes(),
             is_out_of_reserve=not self._room_bytes(RESERVE_BYTES // 2),
             fault=self._fault(),

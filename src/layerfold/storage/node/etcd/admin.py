@@ -9,10 +9,11 @@ from msgspec.structs import replace
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
-from layerfold.storage import gateway, transactions
+from layerfold.storage import gateway, listing, transactions
 from layerfold.storage.client.ledger import FAIL_WITHOUT_LEADER, NEVER_WRITTEN
 from layerfold.storage.client.peers import Down, Peers, Rejected
 from layerfold.storage.interfaces import Snapshot, Span, under
+from layerfold.storage.messages import Position
 from layerfold.storage.settings import address
 
 T = TypeVar("T")
@@ -62,6 +63,8 @@ class _Header(Struct):
 class Status(Struct):
     header: _Header
     leader: int = 0
+    committed: int = field(name="raftIndex", default=0)
+    term: int = field(name="raftTerm", default=0)
     size_bytes: int = field(name="dbSize", default=0)
     used_bytes: int = field(name="dbSizeInUse", default=0)
     errors: list[str] = []
@@ -95,9 +98,9 @@ class EtcdAdmin:
     async def barrier(self) -> Snapshot:
         """Commit an entry, and return the list of nodes as it was then or later."""
         await self._call("/v3/kv/deleterange", gateway.Range(NEVER_WRITTEN), dict)
-        # In this order, a change between the two reads seems to have been missed, which is safe.
-        storage, reshaped = await self._read(records.STORAGE), await self._read(records.RESHAPED)
-        return storage._replace(entries=storage.entries | reshaped.entries)
+        # In this order, a change between the reads seems to have been missed, which is safe.
+        first, *rest = [await self._read(key) for key in listing.KEYS]
+        return first._replace(entries={key: e for one in (first, *rest) for key, e in one.entries.items()})
 
     async def ping(self, timeout_s: float = TIMEOUT_S) -> None:
         """Succeeds only if this member has applied all that was committed."""
@@ -146,6 +149,12 @@ class EtcdAdmin:
 
     async def status(self) -> Status:
         return await self._call("/v3/maintenance/status", {}, Status)
+
+    async def last_commit(self) -> Position:
+        status = await self.status()
+        if not status.leader:  # Its term may be one that no majority has reached.
+            raise Unavailable("the ledger has no leader")
+        return Position(status.term, status.committed)
 
     async def shrink(self, revision: int) -> None:
         """Drop the history before `revision`, and rewrite this member's file. It is silent meanwhile."""

@@ -58,21 +58,25 @@ def set_aside(data: DataDir) -> None:
         _delete(data.etcd)
 
 
+def database_of(data: DataDir) -> Path:
+    return data.etcd / "member/snap/db"
+
+
 def database_id(data: DataDir) -> int:
     """Changes when etcd takes another member's database for its own, and when it is rewritten. 0 if none."""
     try:
-        return (data.etcd / "member/snap/db").stat().st_ino
+        return database_of(data).stat().st_ino
     except (FileNotFoundError, NotADirectoryError):
         return 0
 
 
 def has_damaged_database(data: DataDir) -> bool:
-    return database.is_damaged(data.etcd / "member/snap/db")
+    return database.is_damaged(database_of(data))
 
 
 def can_stand_alone(data: DataDir) -> bool:
     """Whether the database is sound, and the log holds all that it has applied. Either may be copied."""
-    applied, position = database.applied_entry(data.etcd / "member/snap/db"), wal.whole_position(data.etcd)
+    applied, position = database.applied_entry(database_of(data)), wal.whole_position(data.etcd)
     return applied is not None and position is not None and applied <= position.entry
 
 

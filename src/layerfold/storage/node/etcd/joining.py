@@ -1,6 +1,7 @@
 """Carries out the start-up rule: one wait, from a stopped etcd member to the arguments that start it."""
 
 import asyncio
+import contextlib
 import itertools
 import logging
 import random
@@ -9,13 +10,11 @@ import time
 from collections.abc import Mapping
 from typing import NamedTuple
 
-import msgspec
-
 from layerfold.errors import Unavailable
 from layerfold.protocol import names, records
-from layerfold.storage import messages, roles
+from layerfold.storage import listing, messages, roles
 from layerfold.storage.client.identity import chosen_cluster, is_stranger
-from layerfold.storage.client.peers import Down, Peers, Rejected
+from layerfold.storage.client.peers import Down, Peers
 from layerfold.storage.messages import NodeInfo, Position, Report, majority
 from layerfold.storage.node.etcd import folder, history, startup, wal
 from layerfold.storage.node.etcd.admin import (
@@ -33,6 +32,7 @@ log = logging.getLogger(__name__)
 STRAGGLERS_S = 3.0
 """How long to wait for every member to see the barrier, before paying for a new identity."""
 TURN_S = 10.0
+WALK_S = 20.0
 GLANCE_S = 1.0
 """For a quorum that is unlikely."""
 
@@ -59,15 +59,10 @@ async def survey(state: NodeState, peers: Peers) -> Survey:
     # Until it has seen the ledger's lists, it cannot know where the ledger is.
     asked = {**(own.voters if memory.formed and state.epoch else own.everyone), **state.map.voters}
     asked.pop(state.settings.name, None)
-    answers = await peers.survey(asked, strangers=True)
+    answers, _ = await asyncio.gather(_ask(peers, asked), hear_the_unlisted(state, peers))
     if asked and not answers and state.map.ledger_nodes:  # All may have been replaced while it was down.
         asked |= {name: url for name, url in state.map.nodes.items() if name != state.settings.name}
-        answers = await peers.survey(asked, strangers=True)
-    if memory.formed and not any(info.serving for info in answers.values()):
-        # Nodes that were added while it was down may be the only ones that know of themselves.
-        for info in (await peers.survey(state.unlisted_callers, strangers=True)).values():
-            if info.formed and info.cluster == memory.cluster:
-                state.learn_nodes(info.map, info.newness)
+        answers = await _ask(peers, asked)
     by_url = {url: answers.get(name) for name, url in asked.items()}
     # A new node has an id once `nodes add` has invited it.
     is_known = memory.formed or any(i.formed and i.cluster == memory.cluster for i in answers.values())
@@ -78,9 +73,22 @@ async def survey(state: NodeState, peers: Peers) -> Survey:
     if answers and not found:
         raise Unavailable(f"{state.data.path} belongs to another cluster than the other nodes' disks")
     for info in found.values():
-        state.learn_nodes(info.map, info.newness)
+        state.learn_nodes(info.listing)
     state.require_membership()
-    return {name: info for name, info in found.items() if state.map.voters.get(name) == asked[name]}
+    return {info.name: info for name, info in found.items() if state.map.voters.get(info.name) == asked[name]}
+
+
+async def _ask(peers: Peers, nodes: Mapping[str, str]) -> dict[str, NodeInfo]:
+    """By the names asked for. One that is being replaced under its name may be the first to know that."""
+    answers = zip(nodes, await peers.ask(nodes.values(), strangers=True), strict=True)
+    return {name: info for name, info in answers if info and info.name in (name, roles.leaving(name))}
+
+
+async def hear_the_unlisted(state: NodeState, peers: Peers) -> None:
+    """A node that was added or renamed may be the only one that knows of it."""
+    for info in (await peers.survey(state.unlisted_callers, strangers=True)).values():
+        if state.data.memory.formed and info.formed and info.cluster == state.data.memory.cluster:
+            state.learn_nodes(info.listing)
 
 
 def _histories(others: Survey) -> dict[str, history.History]:
@@ -101,12 +109,9 @@ async def who_answers(state: NodeState, peers: Peers, others: Survey) -> str:
     name, voters = state.settings.name, state.map.voters
     knowing = [info for info in others.values() if info.map.everyone.get(name) == state.settings.url]
     for info in sorted(knowing, key=lambda info: (not info.serving, random.random())):
-        try:
+        with contextlib.suppress(Unavailable):
             if life := await peers.call(voters[info.name] + messages.LIFE_OF, name, str, TIMEOUT_S):
                 return life
-        except Unavailable as error:
-            if isinstance(error, Rejected) and "no such route" in str(error):
-                return state.life  # It is upgraded after this node.
     return ""
 
 
@@ -219,12 +224,16 @@ class Joining:
             self._say("waiting")
             return None
         self._first_barrier_s = self._first_barrier_s or time.monotonic()
-        if entry := snapshot.entries.get(records.STORAGE):
-            storage = msgspec.json.decode(entry.value, type=records.StorageMap)
-            state.learn_nodes(storage, (state.rescued, entry.revision))
+        if records.STORAGE in snapshot.entries:
+            read = listing.Listing.read(snapshot)
+            if state.listing.outgrows(read) and not listing.may_be_old(snapshot):
+                raise Unavailable(f"waiting for {guide.name}: {listing.OUTGROWN}")
+            rescued = state.listing.newness.rescued
+            state.learn_nodes(read._replace(newness=read.newness._replace(rescued=rescued)))
             self._require_vote()
 
         members = await admin.members()
+        await self._require_sound_leader(admin, members, others)
         me, memory = own_member(members, self._peer_url), self._data.memory
         reshaped = snapshot.revision_of(records.RESHAPED)
         belongs = memory.cluster in (guide.cluster, "") and memory.epoch >= reshaped
@@ -240,8 +249,16 @@ class Joining:
             self._data.remember(in_rescue=True, rescued_from=began_from, formed=True)
         # An empty log would replay old lists of members, in which a minority of today's may be a quorum.
         has_changed = reshaped or guide.follows or memory.in_rescue
-        if not me or (has_changed and not position) or not await self._keeps_identity(members):
+        if not me or (has_changed and not position):
             return await self._join_anew(admin, members, is_rescue)
+        if not await self._keeps_identity(members):
+            if (
+                not position
+                or me.is_learner
+                or not await asyncio.to_thread(folder.can_stand_alone, self._data)
+            ):
+                return await self._join_anew(admin, members, is_rescue)
+            await asyncio.to_thread(wal.fence, self._data.etcd, await admin.last_commit())
         if not position:
             others = await self._take_turn(members)
             await self._set_folder_aside()
@@ -250,6 +267,23 @@ class Joining:
                 await admin.move_leader(members, sound, [n for n, info in others.items() if info.running])
         self._data.remember(learner=me.is_learner)
         return self._launch(members)
+
+    async def _require_sound_leader(
+        self, admin: EtcdAdmin, members: list[EtcdMember], others: Survey
+    ) -> None:
+        """A member that is far behind is sent the leader's database. A damaged one hands the lead on."""
+        leader = (await admin.status()).leader
+        leading = [url for one in members if one.id == leader for url in one.peer_urls]
+        heirs = [i for i in others.values() if i.serving and not i.damaged and i.peer_url not in leading]
+        for info in others.values():
+            if heirs and info.peer_url in leading:
+                is_sound = True
+                with contextlib.suppress(Unavailable):
+                    is_sound = await self._peers.call(info.url + messages.WALK, None, bool, WALK_S)
+                if info.damaged or not is_sound:
+                    raise Unavailable(
+                        f"waiting for {info.name}, whose ledger is damaged, to hand on the lead"
+                    )
 
     async def _require_own_url(self, others: Survey) -> None:
         state = self._state
@@ -284,7 +318,12 @@ class Joining:
             if not (any(info.starting for info in others.values()) or (patient and any(joining))):
                 break
             await asyncio.sleep(0.1)
-        await self._require_none_frozen(members)
+        try:
+            await self._require_none_frozen(members)
+        except _Frozen:
+            me = own_member(members, self._peer_url)
+            self._state.become_guest(is_learner=not me or me.is_learner)
+            raise
         return others
 
     async def _require_none_frozen(self, members: list[EtcdMember]) -> None:
@@ -315,12 +354,7 @@ class Joining:
 
     async def _join_anew(self, admin: EtcdAdmin, members: list[EtcdMember], is_rescue: bool) -> Launch:
         """As a learner. One node at a time, or the voters left would be a minority of the nodes."""
-        try:
-            others = await self._take_turn(members)
-        except _Frozen:
-            if not (me := own_member(members, self._peer_url)) or me.is_learner:
-                self._state.become_guest()
-            raise
+        others = await self._take_turn(members)
         await admin.ping()
         members = await admin.members()
         me, alive = own_member(members, self._peer_url), {i.peer_url for i in others.values() if i.running}
@@ -343,6 +377,7 @@ class Joining:
             raise Unavailable(
                 f"cannot read the ledger, and the others have no majority: {self._log.unreadable}"
             )
+        await self._require_later_nodes()
         if self._has_no_vote and any(info.running for info in others.values()):
             await self._members(others)  # One that has just started lists too few.
         if await self._decide(others) == "found":
@@ -353,8 +388,9 @@ class Joining:
         if await self._decide(others) == "rescue":
             if not await asyncio.to_thread(folder.can_stand_alone, self._data):
                 raise DamagedFolder("its log or its database is damaged")
-            self._data.remember(in_rescue=True, rescued_from=self._report("starting").position)
-            await asyncio.to_thread(wal.commit_all, self._data.etcd)
+            began_from = self._report("starting").position
+            self._data.remember(in_rescue=True, rescued_from=began_from)
+            await asyncio.to_thread(wal.commit_all, self._data.etcd, began_from or Position(0, 0))
             return Launch({self._name: self._peer_url}, begins_rescue=True)
         state, current = self._state, generation(self._state, others)
         running = {name: info.launched_in for name, info in others.items() if info.running}
@@ -381,6 +417,24 @@ class Joining:
         await self._set_folder_aside()
         self._data.remember(learner=False, follows=max((others[name].follows for name in running), key=len))
         return self._launch(members)
+
+    async def _require_later_nodes(self) -> None:
+        """If its settings list many nodes that its disk never knew, that may be from before they came."""
+        state, memory, own = self._state, self._data.memory, self._state.settings.map.voters
+        known = memory.known_urls.union(state.map.everyone.values())
+        later = {name: url for name, url in own.items() if url not in known}
+        if len(own) - len(later) >= majority(len(own)) or not self._log.position:
+            return
+        listed, answers = state.listing, await _ask(self._peers, later)
+        for info in answers.values():
+            if info.formed and info.cluster == memory.cluster:
+                state.learn_nodes(info.listing)
+        silent = sorted(later.keys() - answers.keys())
+        if len(own) - len(silent) < majority(len(own)) or listed != state.listing:
+            raise Unavailable(
+                f"waiting for {', '.join(silent or later)}, which its disk has never known, in case that is "
+                "an old one: start them, or take them out of its settings"
+            )
 
     async def _members(self, others: Survey) -> list[EtcdMember]:
         url = min(info.peer_url for info in others.values() if info.running) + "/members"

@@ -15,10 +15,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.storage import roles
+from layerfold.protocol import records
+from layerfold.storage import listing, roles
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.messages import majority
-from layerfold.storage.node.etcd import certificates, child, folder, space, startup
+from layerfold.storage.node.etcd import certificates, child, database, folder, space, startup
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, is_frozen
 from layerfold.storage.node.etcd.inspection import Inspection
 from layerfold.storage.node.etcd.joining import (
@@ -28,6 +29,7 @@ from layerfold.storage.node.etcd.joining import (
     Log,
     Survey,
     generation,
+    hear_the_unlisted,
     own_member,
     survey,
     twin_words,
@@ -53,6 +55,7 @@ GLANCE_EVERY_S = 10.0
 RECOMPARE_S = 3.0
 """The least time between comparisons of the whole ledger that end badly or that others ask for."""
 CATCHING_UP = "catching up with the ledger"
+LAST_COPY = "its copy of the ledger is damaged, and no node has a sound one: take a backup, and restore it"
 FULL_RESCUE = "the ledger is full, so the rescue waits: if this lasts, raise etcd_quota_mb on every node"
 
 
@@ -85,6 +88,8 @@ class Member:
         self._bad_starts: Counter[child.Blame] = Counter()
         """Since it last served."""
         self._replaces = False
+        self._is_outgrown = False
+        """Its folder has a ledger that the cluster left behind, so it counts as empty."""
         self._last_failure = ""
         self._has_joined = self._was_judged = False
         """Of the running member."""
@@ -164,8 +169,12 @@ class Member:
             )
             # Without the others, a log is given up only when it has failed twice, and then only for a while.
             is_broken = faults >= FAULTS_OF_A_BROKEN_FOLDER and time.monotonic() - began_s < RETRY_BROKEN_S
+            found_now = found._replace(is_trusted=is_trusted, is_broken=is_broken or self._is_outgrown)
             try:
-                return await joining.attempt(found._replace(is_trusted=is_trusted, is_broken=is_broken))
+                launch = await joining.attempt(found_now)
+                if joining.is_outdated:
+                    self._state.tree, self._is_outgrown = database.Watch(), False
+                return launch
             except Unavailable as error:
                 self._state.say("member", f"{error}{self._last_failure}")
             except DamagedFolder as error:
@@ -182,7 +191,11 @@ class Member:
         except OSError as error:
             return Log(None, unreadable=str(error))
         # etcd may run on a damaged tree for a while, and fail only when this copy is needed.
-        return Log(position, is_trusted=not (position and await self._has_damaged_database()))
+        self._is_outgrown &= bool(position)
+        self._state.tree = database.Watch(
+            bool(position) and (self._state.tree.is_damaged or await self._has_damaged_database())
+        )
+        return Log(position, is_trusted=not self._state.tree.is_damaged)
 
     async def _has_damaged_database(self) -> bool:
         with contextlib.suppress(OSError):  # A disk that cannot be read is down, and not empty.
@@ -264,7 +277,14 @@ class Member:
             # A retired voter runs on until etcd drops it, since that may need its vote.
             if not state.is_voter and not state.serving:
                 return _Stop("this node was retired")
+            await hear_the_unlisted(state, self._peers)
+            with contextlib.suppress(Unavailable):
+                if self._has_joined and await self._was_left_behind():
+                    self._is_outgrown = True
+                    return _Stop(listing.OUTGROWN, replaces=True)
             with contextlib.suppress(Unavailable, OSError):
+                if state.serving and state.tree.is_due:
+                    await asyncio.to_thread(state.has_sound_tree)
                 is_wanted = not state.serving or state.is_doubted or self._inspection.has_new_database
                 rest_s = RECOMPARE_S if is_wanted else self._settings.scrub_interval_s
                 if time.monotonic() - compared_at > rest_s:
@@ -292,6 +312,15 @@ class Member:
             )
         return _Stop("the ledger lost its majority, and every member starts again")
 
+    async def _was_left_behind(self) -> bool:
+        """Whether its ledger is of old disks that make a quorum among themselves."""
+        heard, memory = self._state.listing, self._data.memory
+        if memory.in_rescue or not heard.outgrows(memory.listing):
+            return False
+        snapshot = await self._own.barrier()
+        has_lists = records.STORAGE in snapshot.entries and not listing.may_be_old(snapshot)
+        return has_lists and heard.outgrows(listing.Listing.read(snapshot))
+
     async def _join(self, others: Survey, patience: _Patience) -> _Stop | None:
         """Raise `Unavailable` until the member has a vote and can read the ledger."""
         state, voters = self._state, self._state.map.voters
@@ -314,7 +343,7 @@ class Member:
             return _Stop("its etcd member did not join the others", replaces=True)
         if self._data.memory.learner and voting:
             if not state.is_guest and await is_frozen(self._peers, self._settings.etcd_peer_url):
-                state.become_guest()  # It waits for a member that froze just as it started.
+                state.become_guest(is_learner=True)  # It waits for a member that froze just as it started.
             guide = max(voting, key=lambda info: (info.serving, random.random()))
             admin = EtcdAdmin(self._peers, guide.ledger_url)
             me = own_member(await admin.members(), self._settings.etcd_peer_url)
@@ -365,6 +394,7 @@ class Member:
         """Serve if this member's copy is sound. If not it votes on, since its log has checksums."""
         state, was_doubted, self._state.is_doubted = self._state, self._state.is_doubted, False
         try:
+            await asyncio.to_thread(state.has_sound_tree)
             verdict, differing = await self._inspection.of_everything(others)
             if verdict == "unconfirmed":
                 raise Unavailable("no other member confirms this one's ledger")
@@ -372,7 +402,11 @@ class Member:
             state.is_doubted |= was_doubted
             raise
         self._was_judged = True
-        state.amend_report(damaged=verdict == "damaged")
+        # Where no node has a better copy, its records are served for as long as they can be read.
+        is_best = sum(info.damaged for info in others.values()) + 1 == len(state.map.voters)
+        if self._state.tree.is_damaged and not (is_best and verdict == "sound"):
+            verdict = "damaged"
+        state.amend_report(damaged=verdict == "damaged" or self._state.tree.is_damaged)
         if verdict == "sound":
             await self._serve(others)
             return None
@@ -388,10 +422,12 @@ class Member:
     async def _steps_back(self) -> bool:
         """Hand on the lead, which spreads damage. Return whether the others can spare this member."""
         others, status = await survey(self._state, self._peers), await self._own.status()
-        heirs = [one for one in await self._own.members() if one.name in others and others[one.name].serving]
+        sound = [name for name, info in others.items() if info.serving and not info.damaged]
+        heirs = [one for one in await self._own.members() if one.name in sound]
         if heirs and status.leader == status.header.member_id:
             await self._own.hand_lead_to(random.choice(heirs))
-        voting = [info for info in others.values() if info.running and not info.learner]
+        # One that has yet to be judged may be about to fail on this member's database.
+        voting = [info for info in others.values() if info.running and (info.serving or info.damaged)]
         is_first = not any(info.damaged and info.name < self._settings.name for info in voting)
         return bool(heirs) and is_first and len(voting) >= majority(len(self._state.map.voters))
 
@@ -468,7 +504,7 @@ class Member:
         self._state.amend_report(formed=True, learner=False, in_rescue=False)
         self._bad_starts, self._replaces, self._last_failure = Counter(), False, ""
         self._state.serving, self._state.is_guest = True, False
-        self._state.say("member", "")
+        self._state.say("member", LAST_COPY if self._state.tree.is_damaged else "")
         await asyncio.to_thread(shutil.rmtree, self._data.etcd_set_aside, ignore_errors=True)
 
     async def _remove_retired(self) -> None:

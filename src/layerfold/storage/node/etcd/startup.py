@@ -15,8 +15,9 @@ only if it is told so again. Of two nodes that race for the last place, one then
 A learner has no vote, so it takes no place. A node that cannot read its log gives no report: it is down.
 
 From five nodes up, a candidate can keep old votes and later win with this node's. So by the first way, every
-running member must have seen the barrier, or else this node catches up as a learner before it votes. By the
-second, members that ran on while another stopped must stop too.
+running member must have seen the barrier, or else this node moves to a term beyond every such candidate's.
+With no log to note that in, it catches up as a learner before it votes. By the second way, members that ran
+on while another stopped must stop too.
 
 With fewer than half of the logs there is only a rescue, on an operator's word. The best log starts as the
 only voter of its etcd, and the ledger marks that it may have gone back. The other nodes give up their logs

@@ -10,7 +10,8 @@ from layerfold.storage.messages import Position
 
 _ENTRY, _STATE, _SNAPSHOT = 2, 3, 5
 _SECTOR_BYTES = 512
-_TERMS_AHEAD = 1 << 24
+_FENCE_TERMS, _ATTEMPT_TERMS, _RESCUE_TERMS = 1 << 10, 1 << 24, 1 << 52
+"""A rescue must pass every fence that its log has missed."""
 
 
 def last_position(folder: Path) -> Position | None:
@@ -30,21 +31,43 @@ def whole_position(folder: Path) -> Position | None:
     return next(filter(None, map(_end_of, ends)), None)
 
 
-def commit_all(folder: Path) -> None:
+def commit_all(folder: Path, began_from: Position) -> None:
     """Note in the log that all of it is committed, and move to a term that no other member has reached.
 
-    After a crash the log's own note lags, even behind what the database has applied.
+    After a crash the log's own note lags, even behind what the database has applied. If a rescue was
+    cut short, `began_from` is where the log ended before that.
     """
     term, index = whole_position(folder) or Position(0, 0)
+    _move_on(folder, max(term + _ATTEMPT_TERMS, began_from.term + _RESCUE_TERMS), index)
+
+
+def fence(folder: Path, barrier: Position) -> None:
+    """Move to a term beyond every election that had begun when this entry was committed.
+
+    An election raises the term by one, and needs a majority's pre-vote. A later entry gives a later fence.
+    """
+    _move_on(folder, barrier.term + barrier.entry * _FENCE_TERMS)
+
+
+def _move_on(folder: Path, term: int, committed: int = 0) -> None:
+    """Append Raft's hard state, with no vote."""
     with max((folder / "member/wal").glob("*.wal")).open("r+b", buffering=0) as file:
-        size_bytes, checksum = _whole_part(file.read())
+        size_bytes, checksum = _whole_part(log := file.read())
+        noted = _last_state(memoryview(log)[:size_bytes])
+        term, committed = max(term, noted.get(1, 0) + 1), committed or noted.get(3, 0)
         file.truncate(size_bytes)
-        state = b"\x08%b\x18%b" % (_as_varint(term + _TERMS_AHEAD), _as_varint(index))
+        state = b"\x08%b\x18%b" % (_as_varint(term), _as_varint(committed))
         record = b"\x08%c\x10%b\x1a%c%b" % (_STATE, _as_varint(_crc32c(state, checksum)), len(state), state)
         padding = -len(record) % 8
         header = len(record).to_bytes(7, "little") + bytes([padding and 0x80 | padding])
         os.pwrite(file.fileno(), header + record + bytes(padding), size_bytes)
         os.fsync(file.fileno())
+
+
+def _last_state(log: memoryview) -> dict[int, int]:
+    """Each of the log's files begins with one."""
+    states = [payload for numbers, payload in map(_fields, _records(log)) if numbers.get(1) == _STATE]
+    return _fields(states[-1])[0] if states else {}
 
 
 def _whole_part(log: bytes) -> tuple[int, int]:

@@ -1,0 +1,139 @@
+"""Nodes whose lists of each other are of different ages, and nodes that start beside a frozen one."""
+
+import asyncio
+import signal
+
+import psutil
+import pytest
+from msgspec.json import encode
+
+from layerfold.protocol import records
+from layerfold.protocol.records import StorageMap
+from layerfold.storage import connect, membership, roles
+from layerfold.storage.listing import Listing, Newness
+from layerfold.storage.node.datadir import Memory, read_memory
+from tests.storage.rig import Node, Rig, until
+
+
+async def test_a_renamed_node_tells_the_one_that_lost_its_quorum_before_it_read_the_list(tmp_path):
+    async with Rig(tmp_path, 2) as rig:
+        unaware, renamed = rig.nodes
+        listed = StorageMap(roles.with_leaving((await rig.storage()).nodes, renamed.name))
+        supervisor = psutil.Process(unaware.process.pid)
+        supervisor.suspend()  # Its etcd runs on.
+        ledger_url = (await renamed.info()).ledger_url
+        await rig.put_unchecked(ledger_url, {records.STORAGE: encode(listed), records.RESHAPED: b"{}"})
+        await renamed.says("no ledger majority")
+        supervisor.resume()
+        await until(renamed.is_ready, 45)
+        await rig.set({"x": b"1"})
+
+
+async def grow(rig, count):
+    for number in range(len(rig.nodes), count):
+        rig.nodes.append(new := Node(rig, f"s{number}"))
+        new.start()
+        await new.says("not in the cluster")
+        await membership.add(rig.cluster, new.name, new.url)
+    await until(lambda: all(len(read_memory(node.data).nodes) == count for node in rig.nodes))
+
+
+async def value_for_a_new_client(rig):
+    async def read():
+        async with connect([node.url for node in rig.nodes]) as cluster:
+            return await cluster.ledger.read("x")
+
+    return (await until(read)).entries["x"].value
+
+
+async def stop_with_old_disks(rig, count):
+    """The nodes that it has now get the disks that they have now, once it has grown."""
+    await rig.set({"x": b"old"})
+    put_back = [node.copy_disk() for node in rig.nodes]
+    await grow(rig, count)
+    await rig.set({"x": b"new"})
+    for node in rig.nodes:
+        node.kill()
+    for each in put_back:
+        each()
+
+
+@pytest.mark.parametrize(("before", "after"), [(1, 3), (2, 5)])
+async def test_disks_from_a_smaller_cluster_wait_for_the_nodes_in_their_settings(tmp_path, before, after):
+    async with Rig(tmp_path, before) as rig:
+        await stop_with_old_disks(rig, after)
+        for node in rig.nodes[:before]:
+            node.start()
+        for node in rig.nodes[:before]:
+            await node.says("which its disk has never known")
+        await rig.start(*rig.nodes[before:])
+        await rig.ready()
+        assert await value_for_a_new_client(rig) == b"new"
+
+
+async def test_an_old_disk_with_old_settings_gives_way_however_long_it_ran_alone(tmp_path):
+    async with Rig(tmp_path, 1) as rig:
+        await stop_with_old_disks(rig, 3)
+        first, *sound = rig.nodes
+        for _ in range(2):  # Its term and its epoch pass the others'.
+            first.kill()
+            first.start(listed=[first])
+            await first.says("from before the cluster grew")  # to a client that has heard the others
+            for _ in range(30):
+                await rig.put_unchecked((await first.info()).ledger_url, {"x": b"alone"})
+        for node in sound:
+            node.start()
+        await asyncio.gather(*(until(node.info) for node in sound))
+        assert await value_for_a_new_client(rig) == b"new"
+        await rig.ready()
+        assert await value_for_a_new_client(rig) == b"new"
+
+
+async def test_settings_that_list_retired_nodes_hold_up_no_start(tmp_path):
+    async with Rig(tmp_path, 1) as rig:
+        await grow(rig, 2)
+        kept, retired = rig.nodes
+        await membership.retire(rig.cluster, retired.name)
+        await until(lambda: len(read_memory(kept.data).nodes) == 1)
+        for node in rig.nodes:
+            node.kill()
+        await rig.start(kept)
+
+
+def listing(names, *newness):
+    return Listing(StorageMap({name: name for name in names}), Newness(*newness))
+
+
+def test_a_list_is_outgrown_once_its_voters_are_no_majority():
+    assert listing("abc", 0, 9, 9).outgrows(listing("a", 0, 0, 99))
+    assert listing("abcde", 0, 9, 9).outgrows(listing("ab", 0, 5, 5))
+    assert not listing("abc", 0, 9, 9).outgrows(listing("ab", 0, 5, 5))
+    assert not listing("abc", 0, 9, 9).outgrows(listing("a", 1, 5, 5)), "a rescue has come since"
+
+
+def test_lists_that_earlier_releases_noted_are_ordered_by_their_epochs():
+    noted = Memory(name="a", ledger="etcd", nodes={"a": "a"}, epoch=7).listing
+    assert Newness(0, 3, 5) < noted.newness < Newness(0, 8, 8)
+
+
+async def test_nodes_come_back_beside_a_frozen_one_and_keep_their_ledgers(tmp_path):
+    async with Rig(tmp_path, 5) as rig:
+        frozen, sound, old, emptied, _ = rig.nodes
+        put_back = old.copy_disk()
+        await rig.set({"x": b"1"})
+        frozen.signal(signal.SIGSTOP)
+        for node, stop in ((sound, sound.kill), (old, put_back)):
+            stop()
+            await rig.start(node)
+            assert await rig.get("x") == b"1"
+        assert "ledger_set_aside" not in sound.log.read_text()
+
+        emptied.wipe()
+        emptied.start()
+
+        async def stores_blobs():
+            return (await emptied.info()).synced_epoch
+
+        await until(stores_blobs)
+        frozen.signal(signal.SIGCONT)
+        await rig.ready()
