@@ -28,7 +28,7 @@ ONE = {"a": "http://127.0.0.1:7400"}
     [
         ({"name": "b"}, "must include this node"),
         ({"nodes": {"a": "127.0.0.1:7400"}}, "looks like https://HOST:PORT"),
-        ({"nodes": ONE | {"b,c": "http://127.0.0.1:1"}}, "only letters"),
+        ({"nodes": ONE | {"b,c": "http://127.0.0.1:1"}}, "begins with a letter or a digit"),
         ({"nodes": ONE | {"b": ONE["a"] + "/"}}, "the same URL"),
         ({"nodes": ONE | {"b": "http://127.0.0.1:1"}, "ledger": "sqlite"}, "not replicated"),
         ({"listen": "0.0.0.0:7400"}, "not loopback"),
