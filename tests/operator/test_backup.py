@@ -186,3 +186,15 @@ async def test_a_lost_rounds_ticket_is_not_called_bad_when_its_key_was_lost_too(
     for ticket, reason in ((lost, "no_longer_known"), (kept + "0", "bad_ticket"), ("x.y", "bad_ticket")):
         _, problem = await call(f"{restored.urls[0]}/v1/updates/{receipt.digest}", "GET", ticket)
         assert problem["reason"] == reason
+
+
+async def test_a_restore_keeps_the_list_of_reverts(cli, start_cluster):
+    cli.use(old := await start_cluster())
+    for _ in range(2):
+        await cli.text("revert", 0, "--yes")
+    await cli.text("backup", "safe")
+    before = (await old.status()).reverts
+    cli.use(cluster := await start_cluster(checkpoint=None))
+    await cli.text("restore", "safe")
+    await cluster.ready()
+    assert (await cluster.status()).reverts == before and len(before) == 2

@@ -16,7 +16,7 @@ from layerfold.aggregator.reports import evaluations
 from layerfold.aggregator.reports.cluster_metrics import ClusterMetrics
 from layerfold.aggregator.reports.status import Reporter
 from layerfold.errors import Unavailable
-from layerfold.operator import survey
+from layerfold.operator import score_report, survey
 from layerfold.protocol import records, tokens
 from layerfold.protocol.operator import Evaluation, NodeHealth, Score
 from layerfold.protocol.privacy import UNCHOSEN, BudgetSettings
@@ -240,7 +240,9 @@ async def test_no_change_is_given_across_a_change_of_the_window(world):
     settings = world.config.settings
     world.configure(settings=replace(settings, recipe=replace(settings.recipe, window=16)))
     assert (await play(world, server, acme=4)).baseline.scores
-    assert (await play(world, server, acme=5)).baseline.scores is None
+    status = await play(world, server, acme=5)
+    assert status.baseline.scores is None and [each.basis[-3:] for each in status.scores] == ["128", " 16"]
+    assert "\n".join(score_report.curve_lines(status.scores, settings)).count(" 128)") == 1
 
 
 @simulated
@@ -372,6 +374,11 @@ async def test_layers_that_privacy_never_trains_stay_out_once_the_budget_is_spen
     await world.published(1)
     status = await status_of(server)
     assert "budget is spent" in status.waiting_for and status.round.first_layer == 2
+    world.configure(
+        settings=replace(world.config.settings, privacy=BudgetSettings(epsilon=16, rounds=1, layers=1))
+    )
+    await world.published(2)
+    assert [each.first_layer for each in (await status_of(server)).history] == [0, 2, 2]
 
 
 @simulated

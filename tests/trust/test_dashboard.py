@@ -150,6 +150,8 @@ async def test_the_page_asks_for_a_token_and_keeps_text_as_text(start_cluster, p
 
     await enter("hünter2")
     await expect(page.get_by_role("alert")).to_contain_text("not a token")
+    await enter(cluster.operator_token[:-5])
+    await expect(page.get_by_role("alert")).to_contain_text("cut short")
     await enter(tokens.sign(cluster.maker_keys["maker-0"], "maker", maker="maker-0"))
     await expect(page.get_by_role("alert")).to_contain_text("refused the token")
     await expect(page.locator("main")).to_be_hidden()
@@ -255,3 +257,83 @@ async def test_the_pages_advice_to_revert_ends_with_the_revert(start_cluster, ti
     await expect(page.locator("#round-number")).to_have_text("Round 6")
     assert "revert" not in await page.locator("#warnings").inner_text()
     await expect(page.locator("#phones-makers .pill.bad")).to_have_count(0)
+
+
+MISFITS = """() => {
+  const found = [], walker = document.createTreeWalker(document.querySelector("main"), NodeFilter.SHOW_TEXT);
+  for (let node; (node = walker.nextNode()); ) {
+    if (node.data.startsWith("http")) continue;
+    const card = node.parentElement.closest(".card")?.getBoundingClientRect();
+    for (const { index, 0: word } of node.data.matchAll(/\\w+/g)) {
+      const range = new Range();
+      range.setStart(node, index), range.setEnd(node, index + word.length);
+      const boxes = [...range.getClientRects()];
+      if (boxes.length > 1 || boxes.some((box) => card && box.right > card.right)) found.push(word);
+    }
+  }
+  return found;
+}"""
+
+
+async def test_the_page_marks_gaps_and_windows_gives_reasons_and_fits_long_numbers(
+    start_cluster, tiny_settings, page
+):
+    cluster, jump = await start_cluster(replace(tiny_settings, goal=4), makers=("a", "b")), 1799161200000
+    await play(cluster, a=None, b=None)
+    await page.goto(f"{cluster.urls[0]}/#token={cluster.operator_token}")
+    await expect(page.locator("#loss")).to_contain_text("No recent round had scores from 2 phones")
+    await play(cluster, a=3.9, b=3.9)
+    for window, losses in (
+        (32, {"a": 3.9, "b": 3.9}),
+        (128, {"a": 4.9, "b": 4.9}),
+        (128, {"a": 3.8, "b": None}),
+    ):
+        await cluster.operator.change_settings({"recipe": {"window": window}})
+        await play(cluster, **losses)
+    await cluster.operator.release(1)
+    await expect(page.locator("#phones-makers")).to_contain_text("Since 1")
+    await expect(page.locator("#phones-makers td:nth-child(3)")).to_have_text(["−0.100", "–", "–"])
+    await expect(page.locator("#phones line.mark")).to_have_count(2)
+    assert await page.locator("#phones polyline").evaluate_all(
+        "all => all.map(one => one.points.length)"
+    ) == [2, 2]
+
+    async def with_a_past(route):
+        status = await (await route.fetch()).json()
+        last, release = status["history"][-1], status["shipping"]["history"][0]
+        status["history"] = [last | {"version": jump + n} for n in (32, 33, 48, 49)]
+        status["scores"] = [status["scores"][0] | {"version": jump + 32}]
+        status["rises"] = [{"maker": "a"}]
+        status["shipping"] |= {
+            "target": {"version": jump + 32},
+            "history": [release | {"version": jump + 32}],
+        }
+        status["reverts"] = [{"version": jump + 33, "reverted_to": jump, "at": 1}]
+        pair = {"candidate": {"version": jump + 49}, "against": {"version": jump}}
+        status["comparison"] = {"comparison": pair, "verdict": "unclear", "makers": {}}
+        await route.fulfill(json=status)
+
+    await page.route("**/v1/admin/status*", with_a_past)
+    await expect(page.locator("#comparison")).to_contain_text("too few phones compared them")
+    await expect(page.locator("#phones-baseline")).to_contain_text("Two makers have no median")
+    cells = await page.locator('#coverage [data-layer="0"]').evaluate_all(
+        "all => all.map(one => one.x.baseVal.value)"
+    )
+    assert np.diff(cells[:4]) / (cells[1] - cells[0]) == pytest.approx([1, 2, 1], abs=0.01)
+    await expect(page.locator("#coverage")).to_contain_text("…0048")
+    for width in (1280, 390, 320):
+        await page.set_viewport_size({"width": width, "height": 700})
+        await page.reload()
+        await expect(page.locator("#comparison")).to_contain_text("too few")
+        assert await page.evaluate(MISFITS) == [], width
+        assert await page.evaluate("document.documentElement.scrollWidth") == width
+
+
+async def test_a_page_that_was_opened_before_init_counts_no_refusals(
+    start_cluster, tiny_checkpoint, tiny_settings, page
+):
+    cluster = await start_cluster(checkpoint=None)
+    await page.goto(f"{cluster.urls[0]}/#token={cluster.operator_token}")
+    await expect(page.get_by_role("alert")).to_contain_text("layerfold init")
+    await cluster.init(tiny_checkpoint, tiny_settings)
+    await expect(page.locator("#refusals")).to_have_text("None")

@@ -60,7 +60,11 @@ def status_lines(status: Status) -> list[str]:
     for title, counts in (("By maker", current.by_maker), ("Refusals", status.refusals)):
         listed = ", ".join(f"{name} {count:,}" for name, count in sorted(counts.items()))
         lines.append(f"{title}: {listed or 'none'}")
-    medians = {each.version: f"{each.median.loss:.4f}" for each in status.scores if each.median}
+    medians = {
+        each.version: f"{each.median.loss:.4f}{score_report.basis_note(each, status.scores)}"
+        for each in status.scores
+        if each.median
+    }
     history = [
         [
             str(old.version),

@@ -117,6 +117,7 @@ async def finish(
         operators=trusted(operator_key),
         release_floor=number,
         kept_through=number,
+        revert=config.revert and config.revert.up_to(max(found.entries)),
     )
     more = {
         records.RESCUE: json.encode(rescue),

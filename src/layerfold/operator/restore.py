@@ -131,7 +131,7 @@ async def restore(
             settings=restored_settings(backup),
             paused=True,
             loss=replace(loss, manifest=ref.manifest),
-            revert=None,
+            revert=index.config.revert and index.config.revert.up_to(latest.version),
             operators=trusted(operator_key),
             release_floor=number,
         ),

@@ -19,6 +19,11 @@ def cells(figures: Figures, sign: str = "") -> list[object]:
     return [f"{figures.phones:,}", loss_text(figures.loss, sign), *shares]
 
 
+def basis_note(one: VersionScores, curves: Sequence[VersionScores]) -> str:
+    """Its precision and window, if they are not those of the newest."""
+    return f" (at {one.basis})" if one.basis != curves[-1].basis else ""
+
+
 def curve_lines(
     curves: Sequence[VersionScores], settings: RoundSettings, maker: str | None = None
 ) -> list[str]:
@@ -32,11 +37,15 @@ def curve_lines(
         )
         return [f"No recent round had scores from {least} of {maker or 'any one maker'}."]
     if maker:
-        rows = [[str(each.version), *cells(each.makers[maker])] for each in curves if maker in each.makers]
+        rows = [
+            [f"{each.version}{basis_note(each, curves)}", *cells(each.makers[maker])]
+            for each in curves
+            if maker in each.makers
+        ]
         return table(["Version", *COLUMNS], rows)
     rows = [
         [
-            str(each.version),
+            f"{each.version}{basis_note(each, curves)}",
             f"{each.median.loss:.4f}" if each.median else "",
             *(loss_text(each.makers[name].loss) if name in each.makers else "" for name in makers),
         ]

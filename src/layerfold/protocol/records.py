@@ -153,6 +153,12 @@ class Revert(Struct, frozen=True):
     last: tuple[Reverted, ...] = ()
     """The last few, ending with this one, for operators to see."""
 
+    def up_to(self, version: int) -> "Revert":
+        """For a cluster that goes on from `version` under a new number, so that a later one never happens."""
+        return Revert(
+            self.id, self.round, self.target, tuple(one for one in self.last if one.version <= version)
+        )
+
 
 class Config(Struct, frozen=True, kw_only=True):
     """What operators change."""

@@ -94,6 +94,8 @@ class VersionScores(Struct, frozen=True):
     makers: dict[str, Figures]
     median: Score | None
     """Of the makers' means. Two makers have none, since either could take it anywhere."""
+    basis: str = ""
+    """Only a status has this: its round's `RoundScores.basis`. Losses on two cannot be compared."""
 
     def __post_init__(self) -> None:
         if len(self.makers) == 2:  # Here, because releases up to 0.3.0 stored one.

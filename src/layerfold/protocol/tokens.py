@@ -99,7 +99,9 @@ def verify(
         _check_times(claims, time.time())
         if claims.get("cluster", cluster) != cluster:
             raise jwt.InvalidAudienceError(f'its "cluster" is not this one, which is {cluster}')
-    except (jwt.PyJWTError, UnicodeError) as error:
+    except (jwt.DecodeError, UnicodeError):
+        raise Refusal(Reason.BAD_TOKEN, "the token is not valid: it was cut short or altered") from None
+    except jwt.PyJWTError as error:
         raise Refusal(Reason.BAD_TOKEN, f"the token is not valid: {error}") from None
     subject = claims.get("sub", "")
     if role == "phone" and not PHONE_NAME.fullmatch(subject):

@@ -68,7 +68,11 @@ class ScoreReports:
 
         def restated(some: Iterable[RoundScores]) -> list[VersionScores]:
             makers = newest.base.makers if newest.base else {}
-            return [scoring.on_same_makers(each.base, makers) for each in some if each.base]
+            return [
+                replace(scoring.on_same_makers(each.base, makers), basis=each.basis)
+                for each in some
+                if each.base
+            ]
 
         base = restated(each for each in first if each.basis == newest.basis)
         return restated(rounds), Baseline(version, base[0] if base else None, found.decoded(key, Evaluation))

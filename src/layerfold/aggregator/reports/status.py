@@ -25,7 +25,7 @@ from layerfold.aggregator.reports.score_reports import ScoreReports
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.tracker import State
 from layerfold.aggregator.state.view import View
-from layerfold.errors import Unavailable
+from layerfold.errors import Missing, Unavailable
 from layerfold.privacy import accounting, worth
 from layerfold.privacy.record import unprotected
 from layerfold.protocol import records
@@ -245,4 +245,7 @@ class Reporter:
             manifest = decode_manifest(data := await self._tracker.blobs.get(name))
         sizes = forecast.new_bytes(manifest), forecast.record_bytes(manifest, len(data))
         first_layer = _first_layer(manifest) if manifest.is_private else 0
+        if manifest.is_private and manifest.round and not manifest.round.phones and manifest.previous:
+            with contextlib.suppress(Missing):  # A round with no budget left has no period of its own.
+                first_layer = first_layer or (await self._origin(manifest.previous)).first_layer
         return _Origin(manifest.round, manifest.reverted_to, *sizes, first_layer)

@@ -19,28 +19,37 @@ export function positions(history) {
   return new Map(history.map(({ version }, i) => [version, (position += i && step(history[i - 1].version, version))]));
 }
 
+// `shown`, which is part of `history`, with one empty place wherever retention has deleted versions.
+export function withGaps(shown, history = shown) {
+  const deleted = new Map([...positions(history)].map(([version, position], i) => [version, position - i]));
+  const follows = (one, i) => !i || deleted.get(one.version) === deleted.get(shown[i - 1].version);
+  return shown.flatMap((one, i) => (follows(one, i) ? [one] : [{ version: one.version - 1, by_layer: [], isGap: true }, one]));
+}
+
 export function figure(value, decimals) {
   const size = Math.abs(value);
   if (size >= 1e4 || (decimals === undefined && size && size < 1e-3)) return value.toExponential(1).replace(/\.0|\+/g, "");
   return decimals === undefined ? `${+value.toPrecision(6)}` : value.toFixed(decimals);
 }
 
-// `history` is evenly spaced, whatever its numbers. A dashed line marks each restore and revert.
+// `history` is evenly spaced, whatever its numbers. A dashed line marks each restore, revert and `mark`.
 export function versionAxis(history, x, top, bottom, right) {
   const labelPx = CHARACTER_PX * Math.max(0, ...history.map(({ version }) => brief(version).length)) + 16;
   const every = [1, 2, 5, 10, 25, 50].find((step) => x(step) - x(0) > labelPx) ?? 100;
   let [labelsEnd, marksEnd] = [0, 0];
-  return history.flatMap(({ version, reverted_to }, i) => {
+  return history.flatMap(({ version, reverted_to, mark, isGap }, i) => {
     const parts = [];
-    if (version % every === 0 && x(i) - labelPx / 2 >= labelsEnd && x(i) + labelPx / 2 - 8 <= right) {
+    const isNamed = !isGap && (version % every === 0 || history[i - 1]?.isGap);
+    if (isNamed && x(i) - labelPx / 2 >= labelsEnd && x(i) + labelPx / 2 - 8 <= right) {
       parts.push(text(x(i), bottom + 14, "middle", brief(version)));
       labelsEnd = x(i) + labelPx / 2;
     }
     const jumps = i > 0 && isJump(history[i - 1].version, version);
-    if (jumps || reverted_to != null) {
+    const event = jumps ? "restore" : reverted_to != null ? "revert" : mark;
+    if (event) {
       const at = (x(i) + x(i - 1)) / 2;
       parts.push(svg("line", { class: "mark", x1: at, x2: at, y1: top, y2: bottom }));
-      if (at > marksEnd) parts.push(text(Math.min(at, right - 24), top - 3, "middle", jumps ? "restore" : "revert"));
+      if (at > marksEnd) parts.push(text(Math.min(at, right - 24), top - 3, "middle", event));
       if (at > marksEnd) marksEnd = at + 48;
     }
     return parts;
@@ -73,8 +82,9 @@ export function scale(values) {
   };
 }
 
-// Each of `series` is {name, colour, points: [{version, value, low, high}]}. The last two make an error bar.
-export function lines(label, series, history, width, height) {
+// Each of `series` is {name, colour, points: [{version, basis, value, low, high}]}. The last two make an error bar.
+export function lines(label, series, listed, width, height) {
+  const history = withGaps(listed);
   const points = series.flatMap((line) => line.points);
   const ends = points.flatMap(({ value, low, high }) => [value, low > 0 ? low : value, high ?? value]);
   const { ticks, share } = scale(ends);
@@ -84,11 +94,11 @@ export function lines(label, series, history, width, height) {
   const places = new Map(history.map(({ version }, i) => [version, slot(i)]));
   const y = (value) => bottom - 8 - Math.max(0, share(value)) * (bottom - 14 - top);
 
-  // A line joins only versions that follow each other, so that one with no value leaves a gap.
-  const order = positions(history);
+  // A line joins only versions that follow each other on one basis, so that one with no value leaves a gap.
+  const order = positions(listed);
   const runsOf = (points) =>
     points.reduce((runs, point, i) => {
-      if (i && order.get(point.version) === order.get(points[i - 1].version) + 1) runs.at(-1).push(point);
+      if (i && order.get(point.version) === order.get(points[i - 1].version) + 1 && point.basis === points[i - 1].basis) runs.at(-1).push(point);
       else runs.push([point]);
       return runs;
     }, []);

@@ -1,6 +1,6 @@
 // The heat map. The arrow keys, a finger or the mouse choose a cell, which is then read out below it.
 
-import { CHARACTER_PX, text, versionAxis } from "./axes.js";
+import { CHARACTER_PX, text, versionAxis, withGaps } from "./axes.js";
 import { byId, count, fill, html, svg, widthOf } from "./dom.js";
 
 const LEVELS = [1, 2, 4, 8, 16]; // Multiples of Q at which the colour deepens.
@@ -43,7 +43,8 @@ export function drawCoverage({ layers, round, history }) {
   const room = width - left - openWidth - 8;
   const trained = history.filter((version) => version.by_layer.length);
   const past = trained.slice(-Math.max(1, Math.floor(MOST_CELLS / layers.length)));
-  const cell = room / Math.max(past.length, 8);
+  const places = withGaps(past, history);
+  const cell = room / Math.max(places.length, 8);
   const row = Math.max(4, Math.min(30, 460 / layers.length));
   const top = 14;
   const bottom = top + row * layers.length;
@@ -71,8 +72,8 @@ export function drawCoverage({ layers, round, history }) {
     "svg",
     { width, height: bottom + 20, "aria-hidden": true },
     labels.flatMap((label, i) => (i % labelEvery ? [] : text(left - 8, y(i) + row / 2 + 3, "end", label))),
-    past.flatMap((v, i) => column(v.version, v, v.quorum, left + i * cell, cell, false)),
-    versionAxis(past, (i) => left + (i + 0.5) * cell - 0.75, top, bottom, openX + 8),
+    places.flatMap((v, i) => column(v.version, v, v.quorum, left + i * cell, cell, false)),
+    versionAxis(places, (i) => left + (i + 0.5) * cell - 0.75, top, bottom, openX + 8),
     column(round.number, round, round.quorum, openX, openWidth, true),
     row >= LINE_PX ? round.by_layer.map(openCount).slice(round.first_layer) : [],
     text(openX + openWidth / 2, bottom + 14, "middle", "now"),

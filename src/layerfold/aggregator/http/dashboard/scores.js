@@ -8,6 +8,7 @@ const OLD_AFTER_VERSIONS = 3;
 
 const percent = (share) => `${(100 * share).toFixed(1)}%`;
 const empty = (...words) => html("p", { class: "empty" }, words);
+const whole = (words) => html("span", { class: "whole" }, words);
 const own = (makers, name) => (Object.hasOwn(makers, name) ? makers[name] : undefined);
 
 export function drawScores(status) {
@@ -35,7 +36,7 @@ function drawCard({ history, round, shipping }, id, rises, names, versions, base
   const order = positions(history);
   const ages = new Map([...order].map(([version, position]) => [version, order.get(history.at(-1).version) - position]));
   const line = (name, colour, counted, pointIn) => {
-    const points = versions.map((each) => ({ version: each.version, ...pointIn(each) }));
+    const points = versions.map((each) => ({ version: each.version, basis: each.basis, ...pointIn(each) }));
     return { name, colour, counted, from: base ? pointIn(base) : undefined, points: points.filter((p) => Number.isFinite(p.value) && ages.has(p.version)) };
   };
   const series = names.map((name, i) =>
@@ -48,7 +49,7 @@ function drawCard({ history, round, shipping }, id, rises, names, versions, base
     const rising = rises.some((rise) => rise.maker === (colour === "overall" ? "all makers" : name));
     const label = [html("i", { class: `swatch ${colour}` }), name, rising ? [" ", pill("bad", "rising")] : []].flat();
     if (!last) return row(label, "–", "–", "–", "–", "–", count(counted));
-    const change = last.value - from?.value;
+    const change = last.basis === base?.basis ? last.value - from?.value : NaN;
     const signed = Number.isFinite(change) ? `${change < 0 ? "−" : "+"}${figure(Math.abs(change), 3)}` : "–";
     const made = row(
       label,
@@ -56,7 +57,7 @@ function drawCard({ history, round, shipping }, id, rises, names, versions, base
       html("span", { class: change > 0 ? "worse" : "" }, signed),
       percent(last.top1),
       percent(last.top3),
-      isOld(last) ? pill("warn", `${brief(last.version)}, old`) : brief(last.version),
+      isOld(last) ? pill("warn", [whole(`${brief(last.version)},`), " old"]) : brief(last.version),
       count(counted),
     );
     made.classList.toggle("stale", isOld(last));
@@ -65,16 +66,29 @@ function drawCard({ history, round, shipping }, id, rises, names, versions, base
   const newest = series.at(-1).points.at(-1);
   const age = newest && isOld(newest) && `The newest scores are of version ${newest.version}, ${ages.get(newest.version)} versions ago.`;
   fill(`${id}-age`, age || "");
+  const changed = new Set(versions.filter((each, i) => i && each.basis !== versions[i - 1].basis).map((each) => each.version));
+  const marked = history.map((each) => ({ ...each, mark: changed.has(each.version) && "recipe" }));
   fill(
     id,
     series.some((each) => each.points.length)
-      ? lines("Loss for each maker and version", series, history, widthOf(id), 250)
-      : empty("No scores yet for these versions. Phones send them with their updates, or run ", html("code", {}, "layerfold evaluate"), "."),
+      ? lines("Loss for each maker and version", series, marked, widthOf(id), 250)
+      : empty(whyNone(history, round), " For your own text, run ", html("code", {}, "layerfold evaluate"), "."),
   );
   const [number, role] = shipping.target ? [shipping.target.version, "the release"] : [0, "the first"];
   const lack = base ? "" : ", which has no such score";
-  fill(`${id}-baseline`, versions.length ? `Changes are from version ${number}, ${role}${lack}.` : "");
-  fill(`${id}-makers`, heading("Maker", "Loss", `Since ${brief(number)}`, "Top 1", "Top 3", "Version", "Counted now"), series.map(makerRow));
+  const notes = [
+    `Changes are from version ${number}, ${role}${lack}.`,
+    changed.size ? " Losses across a change of the recipe's window or precision cannot be compared." : "",
+    versions.at(-1)?.median === null ? " Two makers have no median, since either could take it anywhere." : "",
+  ];
+  fill(`${id}-baseline`, versions.length ? notes : []);
+  fill(`${id}-makers`, heading("Maker", "Loss", ["Since ", whole(brief(number))], "Top 1", "Top 3", "Version", "Counted now"), series.map(makerRow));
+}
+
+function whyNone(history, { settings: { privacy, quorum } }) {
+  if (!history.some((each) => each.phones)) return "No scores yet. Phones send them with their updates.";
+  const least = privacy === "off" ? `${count(Math.max(quorum, 2))} phones` : "enough phones, given the privacy noise,";
+  return `No recent round had scores from ${least} of any one maker.`;
 }
 
 function drawRate(history) {

@@ -18,15 +18,16 @@ export function drawShipping({ shipping, history, comparison, reverts, paused })
   fill("comparison", comparison ? compared(comparison, paused) : []);
 
   const changes = shipping.history.map(({ at, action, version }) => [at, action, version === null ? "nothing shipped" : `version ${version}`]);
-  // A restore forgets the list of reverts, and keeps the versions that tell of them.
+  // An older release's restore forgot the list of reverts, and kept the versions that tell of them.
   const known = [...reverts, ...history.filter((each) => each.reverted_to !== null).map((each) => ({ ...each, at: each.published_at }))];
   const undone = new Map(known.map(({ version, reverted_to, at }) => [version, [at, "revert", `version ${version} has the weights of ${reverted_to}`]]));
   const newest = [...changes, ...undone.values()].sort((a, b) => b[0] - a[0]).slice(0, MOST_ROWS);
   fill("changes", newest.map(([at, action, what]) => row(html("b", {}, action), what, date(at))));
 }
 
-function compared({ comparison: { candidate, against }, verdict, unreadable }, paused) {
+function compared({ comparison: { candidate, against }, verdict, makers, unreadable }, paused) {
   const without = unreadable ? pill("warn", "the result cannot be read") : pill("", paused ? "waits for the rounds to resume" : "phones are scoring");
-  const result = verdict ? pill(VERDICTS[verdict], verdict) : without;
+  const isEmpty = verdict && !Object.keys(makers).length;
+  const result = isEmpty ? pill("warn", "too few phones compared them") : verdict ? pill(VERDICTS[verdict], verdict) : without;
   return [`Version ${candidate.version} against ${against.version}: `, result];
 }
