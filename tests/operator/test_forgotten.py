@@ -39,6 +39,9 @@ class Disks(dict):
         self.is_backward = not self.is_backward
         return Ordered(sorted((name for name in self if "-manifest." in name), reverse=self.is_backward))
 
+    async def receipts(self, version):
+        return {name for name in self if name.startswith(f"v{version}-receipts.")}
+
     async def whole(self, blobs):
         return self.keys() & blobs
 

@@ -413,3 +413,33 @@ async def test_no_version_is_given_up_while_a_silent_node_may_hold_it(disks, los
     else:
         with pytest.raises(Unavailable, match="it may hold versions"):
             await asking
+
+
+async def test_a_second_rescue_from_an_older_ledger_keeps_the_first_ones_list(
+    cli, start_cluster, train_round
+):
+    cli.use(cluster := await start_cluster())
+    (node,) = cluster.storage
+    await train_round(cluster)
+    await node.kill()
+    older = {path: path.read_bytes() for path in node.data_dir.glob("ledger.sqlite*")}
+    await node.start()
+    await cluster.ready()
+    await upload(cluster, "unlucky", 0)
+    await stage_rescue(cli, cluster)
+    first = (await manifest_of(cluster)).version
+    await cli.text("resume", "--last-version", 1, "--without-privacy")
+    told = await get(cluster, f"/v1/receipts/{first}/unhonoured")
+    assert [one["phone"] for one in told[1]] == ["unlucky"]
+    await until(lambda: any(node.data_dir.glob(f"blobs/v{first}/*-published.*")))
+
+    await asyncio.gather(cluster.aggregators[0].kill(), node.kill())
+    for path in node.data_dir.glob("ledger.sqlite*"):
+        path.unlink()
+    for path, data in older.items():
+        path.write_bytes(data)
+    await node.start()
+    await node.ready()
+    await stage_rescue(cli, cluster)
+    await cli.text("resume", "--last-version", first, "--without-privacy")
+    assert await get(cluster, f"/v1/receipts/{first}/unhonoured") == told

@@ -46,6 +46,9 @@ class Holdings:
     async def manifests(self):
         return self._named("manifest")
 
+    async def receipts(self, version):
+        return {name for name in self._named("receipts") if name.startswith(f"v{version}-")}
+
     async def whole(self, blobs):
         return {name for name in blobs if self._storage.find(name) is not None}
 

@@ -1,6 +1,7 @@
 """The commands that use a private key. A maker runs them without the operator's settings."""
 
 import functools
+import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, Literal
@@ -22,7 +23,7 @@ ClusterOption = Annotated[
     str | None,
     typer.Option(metavar="ID", help="The cluster's id to sign. Needed if the root key has served another."),
 ]
-_INFO_TIMEOUT_S = 3.0
+_INFO_WAIT_S = 4.0
 
 
 def register(app: typer.Typer) -> None:
@@ -231,7 +232,7 @@ def _cluster_for(is_a_makers: bool, given: str | None, config: Path | None) -> s
     try:
         settings = load(config)
         client = OperatorClient(
-            settings.aggregators, "", settings.ssl_context(), patience_s=0, timeout_s=_INFO_TIMEOUT_S
+            settings.aggregators, "", settings.ssl_context(), patience_s=_INFO_WAIT_S, timeout_s=_INFO_WAIT_S
         )
         return asyncio.run(client.cluster_id())
     except LayerfoldError as error:
@@ -239,5 +240,6 @@ def _cluster_for(is_a_makers: bool, given: str | None, config: Path | None) -> s
             raise LayerfoldError(
                 f"pass --cluster with the id that the operator gave you, which /v1/info also has ({error})"
             ) from None
-        _tell(f"The token is good on any cluster that trusts this key, since none gave its id: {error}")
+        if sys.stderr.isatty():  # A script may take all that is printed for the token.
+            _tell(f"The token is good on any cluster that trusts this key, since none gave its id: {error}")
         return ""

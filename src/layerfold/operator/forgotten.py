@@ -16,6 +16,7 @@ from layerfold.errors import LayerfoldError
 from layerfold.privacy.record import dearest
 from layerfold.protocol import records, scored
 from layerfold.protocol.messages import Manifest, VersionRef
+from layerfold.protocol.names import version_file
 from layerfold.protocol.scores import RoundScores
 from layerfold.protocol.weights import decode_manifest, first_version, signing_key
 from layerfold.storage import garbage, salvage
@@ -28,6 +29,9 @@ _VERSIONS_A_QUESTION = 100
 class Holdings(salvage.Source, Protocol):
     async def manifests(self) -> set[str]:
         """Published or not, and even if only a piece is left."""
+
+    async def receipts(self, version: int) -> set[str]:
+        """The same for one version's lists of receipts."""
 
     async def whole(self, blobs: Collection[str]) -> set[str]:
         """Those with a copy, or enough pieces."""
@@ -74,7 +78,8 @@ async def versions(
 
     old = [e for e in listed.values() if e.ref.version <= last.version and e.ref.manifest in manifests]
     old = [replace(entry, has_weights=True) for entry in old]  # What the disks hold decides.
-    kept = await _as_kept(source, [*old, *map(entry_for, marked + unmarked)], manifests)
+    new = [await _with_unhonoured(source, entry_for(name), manifests[name]) for name in marked + unmarked]
+    kept = await _as_kept(source, [*old, *new], manifests)
     if not (base := next((entry for entry in reversed(kept) if entry.has_weights), None)):
         raise LayerfoldError("the storage nodes hold no whole version, so restore a backup. Nothing changed")
     if has_rival:  # Either may be the one that phones have.
@@ -93,6 +98,17 @@ async def versions(
 
 async def _read(source: Holdings, name: str) -> tuple[str, bytes]:
     return name, bytes(await source.get(name))
+
+
+async def _with_unhonoured(
+    source: Holdings, entry: records.VersionEntry, manifest: Manifest
+) -> records.VersionEntry:
+    """Only the ledger named the list of what an earlier rescue dropped. No other list has that number."""
+    if manifest.round or manifest.reverted_to is not None:
+        return entry
+    if not (whole := await source.whole(await source.receipts(manifest.version))):
+        return entry
+    return replace(entry, unhonoured=version_file(manifest.version, "receipts", await source.get(min(whole))))
 
 
 def _after(version: int, names: Collection[str]) -> list[str]:

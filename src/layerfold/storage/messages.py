@@ -25,6 +25,7 @@ DELETE = "/v1/delete"  # POST a list of blob names
 CHECK = "/v1/check"  # POST a list of blob names: hash what it has of them, and set aside what is damaged
 PUBLISHED = "/v1/published"  # GET: the names of the node's "published" blobs
 MANIFESTS = "/v1/manifests"  # GET: the names of its manifests, or of their pieces
+RECEIPTS = "/v1/receipts/"  # GET, and a version: the same for that version's lists of receipts
 
 CLUSTER_HEADER = "Layerfold-Cluster"
 """The id of the caller's cluster, if it knows it."""

@@ -75,6 +75,11 @@ class Witnesses(Servers):
     async def manifests(self) -> set[str]:
         return {pieces.blob_of(name) for listed in self._manifests.values() for name in listed}
 
+    async def receipts(self, version: int) -> set[str]:
+        urls = (f"{url}{messages.RECEIPTS}{version}" for url in self._manifests)
+        listed = [await self._peers.call(url, None, list[str], LIST_TIMEOUT_S) for url in urls]
+        return {pieces.blob_of(name) for names in listed for name in names}
+
     async def whole(self, blobs: Collection[str]) -> set[str]:
         asked, held = sorted(blobs), defaultdict[str, set[str]](set)
         for start in range(0, len(asked), _NAMES_A_QUESTION):

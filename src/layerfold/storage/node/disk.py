@@ -245,8 +245,8 @@ class Disk:
         folders = os.listdir(self.root)
         return sorted(int(name[1:]) for name in folders if name[0] == "v" and name[1:].isdecimal())
 
-    def published(self, kind: str = "published") -> list[str]:
-        return [path.name for path in self.root.glob(f"v*/v*-{kind}.*")]
+    def published(self, kind: str = "published", version: int | None = None) -> list[str]:
+        return [path.name for path in self.root.glob(f"v{'*' if version is None else version}/v*-{kind}.*")]
 
     def prune(self, version: int) -> None:
         """Remove the version's folder if it is empty."""

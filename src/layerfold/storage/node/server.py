@@ -1,6 +1,7 @@
 """A storage node's HTTP routes, with a thread and a blocking socket for each connection."""
 
 import contextlib
+import re
 import socket
 import sqlite3
 import ssl
@@ -117,6 +118,8 @@ class _Handler:
             self._reply_json(state.disk.published())
         elif self.path == messages.MANIFESTS:
             self._reply_json(state.disk.published("manifest"))
+        elif found := re.fullmatch(messages.RECEIPTS + "([0-9]{1,18})", self.path):
+            self._reply_json(state.disk.published("receipts", int(found[1])))
         elif self.path == "/healthz":
             self._reply(200, b"ok\n")
         elif self.path == "/readyz":
