@@ -42,8 +42,8 @@ async def test_one_stale_read_deletes_nothing(stale, tmp_path, monkeypatch):
         return past if past and len(chances) == 2 else snapshot
 
     monkeypatch.setattr(LedgerClient, "read", read)
-    for wait in ("POLL_S", "IDLE_POLL_S", "SWEEP_S", "REREAD_S"):
-        monkeypatch.setattr(f"layerfold.storage.node.keeper.{wait}", 0.05)
+    for wait in ("keeper.POLL_S", "keeper.IDLE_POLL_S", "shelf.SWEEP_S", "shelf.REREAD_S"):
+        monkeypatch.setattr(f"layerfold.storage.node.{wait}", 0.05)
     nodes = {"storage-0": f"http://127.0.0.1:{ports.reserve()}"}
     settings = StorageSettings(name="storage-0", data_dir=str(data), nodes=nodes, ledger="sqlite")
     serving = asyncio.create_task(process.serve(settings))

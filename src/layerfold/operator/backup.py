@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import functools
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec import json
@@ -10,10 +12,10 @@ from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.operator import catalogue
-from layerfold.operator.backup_folder import Folder, Index, Summary, read_index, summary
+from layerfold.operator.backup_folder import Folder, Index, Listing, Part, Summary, read_index, summary
 from layerfold.protocol import names, records, scored, weights
 from layerfold.protocol.operator import Evaluation, LastBackup
-from layerfold.storage import garbage, paging, transactions
+from layerfold.storage import garbage, paging, scopes, transactions
 from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support import files
 from layerfold.support.tasks import each
@@ -42,6 +44,12 @@ class Backup:
         except OSError as error:
             raise LayerfoldError(f"cannot read {self.folder.files}: {error.strerror}") from None
 
+    @functools.cached_property
+    def models(self) -> dict[str, "Backup"]:
+        """Those beside the first, by name."""
+        parts = self.index.models.items()
+        return {name: Backup(self.folder.of_model(part.scope).path / part.index) for name, part in parts}
+
     def of_this_cluster(self) -> list[Index]:
         """All in the folder, oldest first."""
         key, listed = self.index.secrets.first_key, self.listing.indexes.values()
@@ -63,28 +71,67 @@ class Backup:
         """Read every file and check it against its hash."""
         read = self.folder.read
         sizes = await each(self.index.files, lambda name: asyncio.to_thread(lambda: len(read(name))))
-        return summary(self.path, self.index, sum(sizes))
+        others = [await model.verify() for model in self.models.values()]
+        return _with_others(summary(self.path, self.index, sum(sizes)), others)
+
+
+def _with_others(first: Summary, others: Sequence[Summary]) -> Summary:
+    every = first, *others
+    return replace(
+        first, files=sum(one.files for one in every), size_bytes=sum(one.size_bytes for one in every)
+    )
 
 
 async def back_up(ledger: Ledger, blobs: Blobs, path: Path, newest: int | None = None) -> Summary:
     """`newest` limits how many versions keep their weights. Those that no retention takes always do."""
+    began_at = time.time()
     try:
         with (folder := Folder(path)).writing():
-            return await _back_up(ledger, blobs, folder, newest)
+            seen, listing = await ledger.read(records.MODELS, records.SECRETS), folder.listing()
+            if secrets := seen.decoded(records.SECRETS, records.Secrets):
+                _require_own(folder, listing, secrets)
+            parts, others = dict[str, Part](), list[Summary]()
+            for name, scope in scopes.models(seen).scopes.items():
+                if done := await _back_up_another(ledger, blobs, folder, newest, scope):
+                    parts[name], others = Part(scope, Path(done.index).name), [*others, done]
+            first = await _back_up(ledger, blobs, folder, listing, newest, parts)
+            with contextlib.suppress(Unavailable):  # The backup is whole without this note.
+                await ledger.write(transactions.backed_up(LastBackup(began_at, first.version)))
+            return _with_others(first, others)
     except OSError as error:
         raise LayerfoldError(f"cannot write the backup in {path}: {error}") from None
 
 
-async def _back_up(ledger: Ledger, blobs: Blobs, folder: Folder, newest: int | None) -> Summary:
-    copier, listing = _Copier(blobs, folder), folder.listing()
+def _require_own(folder: Folder, listing: Listing, secrets: records.Secrets) -> None:
     others = listing.indexes.values()
-    index = await _read_ledger(ledger, newest)
-    if others and all(other.secrets.first_key != index.secrets.first_key for other in others):
+    if others and all(other.secrets.first_key != secrets.first_key for other in others):
         raise LayerfoldError(f"{folder.path} holds the backups of another cluster")
-    sequence = 1 + max((other.sequence for other in others), default=0)
+
+
+async def _back_up_another(
+    ledger: Ledger, blobs: Blobs, folder: Folder, newest: int | None, scope: str
+) -> Summary | None:
+    """None for a model that is still being added, or has been deleted meanwhile."""
+    own_ledger, own_blobs = scopes.of(ledger, blobs, scope)
+    if not (await own_ledger.read(records.ROUND)).entries:
+        return None
+    try:
+        with (own_folder := folder.of_model(scope)).writing():
+            return await _back_up(own_ledger, own_blobs, own_folder, own_folder.listing(), newest, {})
+    except LayerfoldError:
+        if scope in scopes.models(await ledger.read(records.MODELS)).deleted:
+            return None
+        raise
+
+
+async def _back_up(
+    ledger: Ledger, blobs: Blobs, folder: Folder, listing: Listing, newest: int | None, parts: dict[str, Part]
+) -> Summary:
+    copier, index = _Copier(blobs, folder), await _read_ledger(ledger, newest)
+    sequence = 1 + max((other.sequence for other in listing.indexes.values()), default=0)
     for _ in range(_ATTEMPTS):
         try:
-            done = await copier.copy(replace(index, sequence=sequence))
+            done = await copier.copy(replace(index, sequence=sequence, models=parts))
         except Missing:
             # Retention may have overtaken us. If nothing was dropped meanwhile, the file is lost.
             earlier, index = index, await _read_ledger(ledger, newest)
@@ -92,8 +139,6 @@ async def _back_up(ledger: Ledger, blobs: Blobs, folder: Folder, newest: int | N
                 raise
         else:
             await asyncio.to_thread(folder.expire_receipts, index, listing.published_at)
-            with contextlib.suppress(Unavailable):  # The backup is whole without this note.
-                await ledger.write(transactions.backed_up(LastBackup(index.taken_at, done.version)))
             return done
     raise Missing("retention keeps deleting versions before they are copied: keep more, or pause")
 

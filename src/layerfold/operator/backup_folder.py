@@ -17,10 +17,10 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import msgspec
-from msgspec import Struct, json
+from msgspec import Meta, Struct, json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
@@ -33,6 +33,13 @@ from layerfold.storage.garbage import number_in
 from layerfold.support import files
 
 BACKUP_FORMAT = 1
+
+
+class Part(Struct, frozen=True):
+    """The backup of a model beside the first. It is a whole one, in a folder of its own."""
+
+    scope: Annotated[str, Meta(pattern="^[0-9a-f]{16}$")]
+    index: Annotated[str, Meta(pattern="^backup-[0-9A-Za-z.]+$")]
 
 
 class Index(Struct, frozen=True, kw_only=True):
@@ -52,6 +59,8 @@ class Index(Struct, frozen=True, kw_only=True):
     files: list[str] = []
     open_settings: RoundSettings | None = None
     """Those of the round that was open. None before release 0.3.0."""
+    models: dict[str, Part] = {}
+    """By name."""
 
 
 class Summary(Struct, frozen=True):
@@ -83,6 +92,9 @@ class Listing(NamedTuple):
 class Folder:
     def __init__(self, path: Path) -> None:
         self.path, self.files = path, path / "files"
+
+    def of_model(self, scope: str) -> "Folder":
+        return Folder(self.path / "models" / scope)
 
     def listing(self) -> Listing:
         found, damaged, dates = {}, {}, dict[int, float]()

@@ -26,6 +26,10 @@ from layerfold.support.tasks import each
 _VERSIONS_A_QUESTION = 100
 
 
+class NothingWhole(LayerfoldError):
+    """The ledger and the disks together have no version of the model to go on from."""
+
+
 class Holdings(salvage.Source, Protocol):
     async def manifests(self) -> set[str]:
         """Published or not, and even if only a piece is left."""
@@ -81,7 +85,7 @@ async def versions(
     new = [await _with_unhonoured(source, entry_for(name), manifests[name]) for name in marked + unmarked]
     kept = await _as_kept(source, [*old, *new], manifests)
     if not (base := next((entry for entry in reversed(kept) if entry.has_weights), None)):
-        raise LayerfoldError("the storage nodes hold no whole version, so restore a backup. Nothing changed")
+        raise NothingWhole("the storage nodes hold no whole version, so restore a backup. Nothing changed")
     if has_rival:  # Either may be the one that phones have.
         kept[-1] = replace(kept[-1], has_weights=False, has_state=False)
     # A manifest with no round and no marker is of an earlier try at this rescue.

@@ -7,7 +7,7 @@ transaction here has landed. So this can be killed at any point, and run again.
 import asyncio
 import contextlib
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import json
@@ -24,7 +24,7 @@ from layerfold.protocol.messages import Manifest, Receipt, Unhonoured, VersionRe
 from layerfold.protocol.privacy import BudgetSettings, Loss, Settlement
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.weights import decode_manifest, first_version, sign_manifest, signing_key
-from layerfold.storage import Cluster, listing, membership, paging, salvage, transactions
+from layerfold.storage import Cluster, listing, membership, paging, salvage, scopes, transactions
 from layerfold.storage.garbage import number_in
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 from layerfold.trust.keys import trusted
@@ -48,8 +48,9 @@ async def declare_lost(cluster: Cluster, lost: Collection[str], operator_key: Ed
                 config = seen.decoded(records.CONFIG, records.Config)
                 return lost_rounds.holds_the_round(config.loss if config else None)
             cluster.blobs.use(seen.required(records.STORAGE, records.StorageMap))
-            source = await salvage.Witnesses.of(cluster, lost)
-            await finish(cluster.ledger, cluster.blobs, source, seen, operator_key)
+            if not await _finish_another(cluster, lost, operator_key):
+                source = await salvage.Witnesses.of(cluster, lost)
+                await finish(cluster.ledger, cluster.blobs, source, seen, operator_key)
         except Unavailable as error:
             if time.monotonic() > deadline_s:
                 raise Unavailable(f"{error}. See `layerfold nodes list`, and run this again") from None
@@ -71,18 +72,49 @@ async def _take_newest_nodes(cluster: Cluster, seen: Snapshot, rescue: records.R
     await cluster.ledger.write(transactions.recall(seen, puts))
 
 
+async def _finish_another(cluster: Cluster, lost: Collection[str], operator_key: Ed25519PrivateKey) -> bool:
+    """Try the next model that is waiting, if any. The first goes last, and with it the rescue ends."""
+    listed = scopes.models(every := await cluster.ledger.read(records.MODELS, records.RESCUE))
+    rescue = every.required(records.RESCUE, records.Rescue)
+    for name, scope in () if rescue.is_finished else listed.scopes.items():
+        ledger, blobs = scopes.of(cluster.ledger, cluster.blobs, scope)
+        seen = await ledger.read(*_KEYS, records.RESCUED)
+        if seen.revision_of(records.RESCUE) != every.revision_of(records.RESCUE):
+            return True
+        if seen.decoded(records.RESCUED, str) == rescue.id:
+            continue
+        source, mark = await salvage.Witnesses.of(cluster, lost, scope), json.encode(rescue.id)
+        try:
+            await finish(ledger, blobs, source, seen, operator_key, {records.RESCUED: mark})
+        except forgotten.NothingWhole:  # It may have been deleted since, and must not hold up the others.
+            others = {other: its for other, its in listed.scopes.items() if other != name}
+            shorter = replace(listed, scopes=others, lost=listed.lost | {scope: name})
+            await cluster.ledger.write(transactions.models(every, shorter))
+        return True
+    return False
+
+
 async def finish(
-    ledger: Ledger, blobs: Blobs, source: forgotten.Holdings, seen: Snapshot, operator_key: Ed25519PrivateKey
+    ledger: Ledger,
+    blobs: Blobs,
+    source: forgotten.Holdings,
+    seen: Snapshot,
+    operator_key: Ed25519PrivateKey,
+    mark: Mapping[str, bytes] | None = None,
 ) -> None:
-    """List what is left, and go on from the newest whole version under a new number, unless `seen` is old."""
+    """List what is left, and go on from the newest whole version under a new number, unless `seen` is old.
+
+    The last transaction writes `mark`, or else ends the rescue.
+    """
     rescue = replace(seen.required(records.RESCUE, records.Rescue), has_nodes=True, is_finished=True)
+    mark = mark or {records.RESCUE: json.encode(rescue)}
     if records.ROUND not in seen.entries:
         if markers := await source.markers():
-            raise LayerfoldError(
+            raise forgotten.NothingWhole(
                 f"the disks hold version {max(map(number_in, markers))}, but the ledger that is left has no "
                 "model: save it with `layerfold export --without-ledger`, empty every node, and restore"
             )
-        await ledger.write(transactions.recall(seen, {records.RESCUE: json.encode(rescue)}))
+        await ledger.write(transactions.recall(seen, mark))
         return
     opened, listed = current_round(seen), await paging.version_entries(ledger)
     config = seen.required(records.CONFIG, records.Config)
@@ -120,7 +152,7 @@ async def finish(
         revert=config.revert and config.revert.up_to(max(found.entries)),
     )
     more = {
-        records.RESCUE: json.encode(rescue),
+        **mark,
         records.RELEASE: json.encode(shipping(seen).withdrawn(number, time.time())),
         records.SECRETS: json.encode(secrets),
     }

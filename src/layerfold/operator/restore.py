@@ -10,6 +10,7 @@ from msgspec import json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
+from layerfold.operator import models
 from layerfold.operator.backup import Backup
 from layerfold.operator.backup_folder import Index
 from layerfold.operator.first_round import FirstRound, refuse_if_it_has_a_model
@@ -21,7 +22,7 @@ from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.protocol.privacy import Loss
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.shipping import Shipping
-from layerfold.storage import paging, transactions
+from layerfold.storage import paging, scopes, transactions
 from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support.tasks import each
 from layerfold.trust.keys import trusted
@@ -105,10 +106,40 @@ async def restore(
     The cluster starts paused, and ships nothing, because the backup cannot know which keys and releases have
     been withdrawn since, nor what privacy was promised and spent.
     """
-    index = backup.index
     refuse_if_it_has_a_model(await ledger.read(records.ROUND, records.RESCUE))
-    require_own_keys(trusted(operator_key), index.config.makers, index.secrets.keyring)
+    for each_one in (backup, *backup.models.values()):
+        require_own_keys(trusted(operator_key), each_one.index.config.makers, each_one.index.secrets.keyring)
+        fresh_number(each_one, time.time(), above)
     await backup.verify()
+    # The first model goes last, so a cluster that has it has them all.
+    for name, model in backup.models.items():
+        own = scopes.of(ledger, blobs, await models.add(ledger, name, backup.index.models[name].scope))
+        if not await _is_restored(own[0], name, model):
+            ref = await _restore_one(*own, model, operator_key, above, patience_s)
+            with contextlib.suppress(OSError):  # A backup may be read-only.
+                model.folder.note("restored", ref.version)
+    return await _restore_one(ledger, blobs, backup, operator_key, above, patience_s)
+
+
+async def _is_restored(ledger: Ledger, name: str, model: Backup) -> bool:
+    """By an earlier try of this restore."""
+    latest = model.index.versions[-1].ref
+    seen = await ledger.read(records.ROUND, key := records.version_key(latest.version))
+    entry = seen.decoded(key, records.VersionEntry)
+    if records.ROUND in seen.entries and not (entry and entry.ref.manifest == latest.manifest):
+        raise LayerfoldError(f"this cluster already has a model {name}, which is not that of this backup")
+    return records.ROUND in seen.entries
+
+
+async def _restore_one(
+    ledger: Ledger,
+    blobs: Blobs,
+    backup: Backup,
+    operator_key: Ed25519PrivateKey,
+    above: int | None,
+    patience_s: float,
+) -> VersionRef:
+    index = backup.index
     number, latest = fresh_number(backup, time.time(), above), index.versions[-1].ref
     known, loss = _lost_rounds(backup)
     manifest = renumbered(latest, backup.folder.manifest(index), known, number)

@@ -6,6 +6,7 @@ it is never compared between phones, so one that crafts a collision misleads onl
 """
 
 import re
+from collections.abc import Iterable
 from typing import Literal, NamedTuple, cast, get_args
 
 from blake3 import blake3
@@ -26,6 +27,10 @@ CDN_SUFFIX = ".bin"
 REPLAY_SEQUENCE = 10**18 - 1
 """Replayed sums are named as this commit of the replayer, so no node sweeps them while it may list them."""
 
+FIRST_SCOPE = ""
+"""Each model has a scope, which keeps its keys and blobs apart. The first model's have no mark."""
+
+_SCOPED = re.compile(r"([^._]*)_([0-9a-f]{16})(\..*)")
 _VERSION_FILE = re.compile(r"v([0-9]{1,18})-([a-z]{1,16})\.[0-9a-f]{64}")
 _SUM = re.compile(
     r"(?:sum|log)-([0-9]{1,18})-([0-9a-f]{1,32})-([0-9]{1,18})-(?:[0-9]{1,5}-)?[0-9]{1,9}\.[0-9a-f]{32}"
@@ -101,3 +106,23 @@ def parse(name: str) -> VersionFileName | SumName | None:
     if found := _SUM.fullmatch(name):
         return SumName(int(found[1]), found[2], int(found[3]))
     return None
+
+
+def scoped(name: str, scope: str) -> str:
+    """As storage nodes know that model's blob. Manifests, the ledger and phones use `name`."""
+    return name.replace(".", f"_{scope}.", 1) if scope else name
+
+
+def unscoped(stored: str) -> tuple[str, str]:
+    """The name and the scope, of a blob or of one of its pieces."""
+    found = _SCOPED.fullmatch(stored)
+    return (found[1] + found[3], found[2]) if found else (stored, FIRST_SCOPE)
+
+
+def within(scope: str, stored: Iterable[str]) -> set[str]:
+    """Those that are that model's, by its own names."""
+    return {name for name, its_scope in map(unscoped, stored) if its_scope == scope}
+
+
+def parse_stored(stored: str) -> VersionFileName | SumName | None:
+    return parse(unscoped(stored)[0])

@@ -1,4 +1,8 @@
-"""What the ledger holds: every key, and the JSON record under it."""
+"""What the ledger holds: every key, and the record under it, which is JSON unless it says otherwise.
+
+The keys in `SHARED` are the cluster's. Each model has its own of all the others: the first model's are as
+they stand here, and another's begin with `prefix_of(scope)`. `storage/scopes.py` hides the difference.
+"""
 
 from collections.abc import Iterable, Sequence
 from typing import Literal
@@ -8,6 +12,7 @@ from msgspec.structs import replace
 
 from layerfold.protocol import formats
 from layerfold.protocol.messages import FileRef, LayerFiles, Receipt, SignedKeyring, VersionRef
+from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.protocol.operator import Reverted
 from layerfold.protocol.pace import Pace
 from layerfold.protocol.privacy import Loss, Runs
@@ -66,7 +71,18 @@ WATCH = "note/watch"  # operator.EvaluationWatch
 RESTORE = "restore"  # a mark that is present while a restore fills the ledger, which takes many transactions
 RESCUES = "rescues/"  # + a rescue's id: empty. It keeps a late node from marking that one again.
 EARLY_MAKERS = "makers"  # as Config.makers: those admitted before the first round, which takes them over
+RESCUED = "rescued"  # the id of the last rescue that has finished with this model. Not in the first scope.
 RESHAPED = "storage/reshaped"  # name -> URL of the last node to leave. Each change of the nodes writes it.
+MODELS = "models"  # Models
+
+SHARED = STORAGE, RESHAPED, RESCUE, MODELS, BACKUP, RESCUES, STARTS
+"""Those that end in a slash stand for every key that begins so."""
+MOST_MODELS = 60
+"""One call to the ledger can then name two keys of each."""
+
+
+def prefix_of(scope: str) -> str:
+    return f"model/{scope}/" if scope else ""
 
 
 def commit_key(round_number: int, incarnation: str, sequence: int) -> str:
@@ -122,6 +138,21 @@ class Round(Struct, frozen=True, kw_only=True):
 def decode_round(data: bytes) -> Round:
     """Read this before any other key: its format is that of the whole ledger."""
     return formats.decode(data, Round, LEDGER_FORMAT, "the ledger")
+
+
+class Models(Struct, frozen=True, omit_defaults=True):
+    """Those beside the first. A scope is drawn at random, so a name that is used again gets another."""
+
+    scopes: dict[str, str] = {}
+    """By name. One is listed before its first file is written."""
+    deleted: tuple[str, ...] = ()
+    """Nodes sweep all of these scopes. One that is merely unknown may be newer than a rescued ledger."""
+    lost: dict[str, str] = {}
+    """Scope -> name, of those of which a rescue found no whole version. What is left of them stays."""
+
+    @property
+    def every_scope(self) -> list[str]:
+        return [FIRST_SCOPE, *self.scopes.values()]
 
 
 class Rescue(Struct, frozen=True):

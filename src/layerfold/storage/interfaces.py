@@ -99,13 +99,13 @@ class Blobs(Protocol):
         The caller may reuse its buffers as soon as this returns.
         """
 
-    async def short_of_copies(self, names: Collection[str], storage: StorageMap) -> list[str]:
+    async def short_of_copies(self, names: Collection[str], storage: StorageMap, /) -> list[str]:
         """Those that are not durable now. A node counts only what it wrote or checked since it started."""
 
     async def get(self, name: str) -> Bytes:
         """Return the bytes, checked against the name, from whichever nodes have them. May raise `Missing`."""
 
-    async def delete(self, names: Collection[str]) -> None:
+    async def delete(self, names: Collection[str], /) -> None:
         """Delete from the nodes that answer. Never fails: the others sweep for themselves."""
 
     async def health(self) -> list[NodeHealth]: ...

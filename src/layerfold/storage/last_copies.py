@@ -9,12 +9,13 @@ from collections.abc import Mapping, Sequence
 from functools import partial
 
 from layerfold.errors import Lost, Unavailable
-from layerfold.protocol import records
+from layerfold.protocol import names, records
 from layerfold.protocol.weights import decode_manifest
-from layerfold.storage import Cluster, garbage, messages, paging
+from layerfold.storage import Cluster, garbage, messages, paging, scopes
 from layerfold.storage.client.blobs import NAMES_PER_REQUEST
 from layerfold.storage.coding import pieces
 from layerfold.storage.coding.held_pieces import Census
+from layerfold.storage.interfaces import Ledger
 from layerfold.support.tasks import each
 
 TURN_S = 5.0
@@ -22,15 +23,18 @@ FILES_A_CALL = 16
 HASHING_S = 120.0
 _ADVICE = "Keep its disk, and run this again with a longer --wait"
 
+Version = tuple[str, int]
+"""A model's scope, and a number."""
+
 
 class LastCopies:
     """Every node keeps every version whole, so one sound copy is enough and the nodes share the hashing."""
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
-        self._newest: int | None = None
-        """Later versions were never written to the node that left."""
-        self._needs: dict[int, tuple[records.VersionEntry, set[str]]] = {}
+        self._newest: dict[str, int] | None = None
+        """By scope. Later versions were never written to the node that left."""
+        self._needs: dict[Version, tuple[records.VersionEntry, set[str]]] = {}
         self._cleared: set[str] = set()
         self._hashed: dict[str, set[str]] = defaultdict(set)
 
@@ -40,9 +44,9 @@ class LastCopies:
         A node mends what this makes it find, and reads from the one that left if it must.
         """
         until_s = time.monotonic() + TURN_S
-        entries = await paging.version_entries(self._cluster.ledger)
-        self._newest = newest = max(entries, default=-1) if self._newest is None else self._newest
-        older = {version: entry for version, entry in entries.items() if version <= newest}
+        entries = await self._entries()
+        self._newest = newest = dict(sorted(entries)) if self._newest is None else self._newest
+        older = {key: entry for key, entry in entries.items() if key[1] <= newest.get(key[0], -1)}
         files = await self._files(older, until_s) - self._cleared
         queue = random.sample(list(files), len(files))
 
@@ -64,10 +68,12 @@ class LastCopies:
 
         What no listed node can give is lost already, and holds up nothing.
         """
-        ledger, peers = self._cluster.ledger, self._cluster.peers
-        files = await self._files(await paging.version_entries(ledger), time.monotonic() + TURN_S)
-        blobs = [name for name in files if "-published." not in name]  # A node makes those from the ledger.
-        blobs += garbage.live_sums(await ledger.read(*garbage.SUM_KEYS))
+        peers = self._cluster.peers
+        files = await self._files(await self._entries(), time.monotonic() + TURN_S)
+        blobs = [name for name in files if "-published" not in name]  # A node makes those from the ledger.
+        for scope, ledger in (await self._ledgers()).items():
+            live = garbage.live_sums(await ledger.read(*garbage.SUM_KEYS))
+            blobs += (names.scoped(name, scope) for name in live)
         urls = [nodes[name] for name in await peers.survey(nodes)]
 
         async def count(url: str, some: list[str], census: Census[str]) -> None:
@@ -100,20 +106,33 @@ class LastCopies:
             census.add(url, await peers.call(url + messages.STORED, blobs, list[str], HASHING_S))
         return list(filter(census.is_readable, blobs))
 
-    async def _files(self, entries: Mapping[int, records.VersionEntry], until_s: float) -> set[str]:
+    async def _ledgers(self) -> dict[str, Ledger]:
+        listed = scopes.models(await (ledger := self._cluster.ledger).read(records.MODELS))
+        return {scope: scopes.ledger_of(ledger, scope) for scope in listed.every_scope}
+
+    async def _entries(self) -> dict[Version, records.VersionEntry]:
+        return {
+            (scope, version): entry
+            for scope, ledger in (await self._ledgers()).items()
+            for version, entry in (await paging.version_entries(ledger)).items()
+        }
+
+    async def _files(self, entries: Mapping[Version, records.VersionEntry], until_s: float) -> set[str]:
         files = set[str]()
-        for version, entry in entries.items():
-            if version not in self._needs or self._needs[version][0] != entry:  # Retention changes entries.
+        for key, entry in entries.items():
+            if key not in self._needs or self._needs[key][0] != entry:  # Retention changes entries.
+                (scope, version), stored = key, names.scoped(entry.ref.manifest, key[0])
                 try:
-                    manifest = decode_manifest(bytes(await self._cluster.blobs.get(entry.ref.manifest)))
+                    manifest = decode_manifest(bytes(await self._cluster.blobs.get(stored)))
                 except Lost:
-                    files.add(entry.ref.manifest)
-                    self._cleared.discard(entry.ref.manifest)
+                    files.add(stored)
+                    self._cleared.discard(stored)
                     continue
-                self._needs[version] = entry, set(garbage.version_files(entry, manifest))
+                needed = {names.scoped(name, scope) for name in garbage.version_files(entry, manifest)}
+                self._needs[key] = entry, needed
                 if time.monotonic() > until_s:
                     raise Unavailable(f"the manifests have been read up to version {version}. {_ADVICE}")
-            files |= self._needs[version][1]
+            files |= self._needs[key][1]
         return files
 
     async def _sound_on(self, url: str, files: list[str]) -> set[str]:

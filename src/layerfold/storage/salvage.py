@@ -10,9 +10,10 @@ from typing import Protocol
 import msgspec
 
 from layerfold.errors import LayerfoldError, Missing, Unavailable
+from layerfold.protocol import names
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.names import Bytes
-from layerfold.storage import Cluster, messages
+from layerfold.storage import Cluster, messages, scopes
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.coding import pieces
 from layerfold.storage.garbage import number_in
@@ -44,57 +45,58 @@ async def _listings(peers: Peers, path: str) -> dict[str, set[str] | Unavailable
 
 
 class Servers:
-    def __init__(self, cluster: Cluster) -> None:
-        self._peers = cluster.peers
-        self.get = cluster.blobs.get
+    def __init__(self, cluster: Cluster, scope: str = names.FIRST_SCOPE) -> None:
+        self._peers, self._scope = cluster.peers, scope
+        self.get = scopes.of(cluster.ledger, cluster.blobs, scope)[1].get
 
     async def markers(self) -> set[str]:
         answers = list((await _listings(self._peers, messages.PUBLISHED)).values())
         if not (listed := [answer for answer in answers if isinstance(answer, set)]):
             raise Unavailable(f"no storage node answered ({answers[0]})")
-        return set().union(*listed)
+        return names.within(self._scope, set().union(*listed))
 
 
 class Witnesses(Servers):
     """Enough storage nodes that what none of them has is gone. Each must answer every question."""
 
-    def __init__(self, cluster: Cluster, manifests: dict[str, set[str]]) -> None:
-        super().__init__(cluster)
+    def __init__(self, cluster: Cluster, manifests: dict[str, set[str]], scope: str) -> None:
+        super().__init__(cluster, scope)
         self._manifests = manifests
 
     @classmethod
-    async def of(cls, cluster: Cluster, lost: Collection[str]) -> "Witnesses":
+    async def of(cls, cluster: Cluster, lost: Collection[str], scope: str = names.FIRST_SCOPE) -> "Witnesses":
         """All nodes but the `lost`, or else a majority that is not empty."""
         nodes, answers = cluster.peers.nodes, await _listings(cluster.peers, messages.MANIFESTS)
         listed = {url: answer for url, answer in answers.items() if isinstance(answer, set)}
         silent = [name for name, url in nodes.items() if url not in listed and name not in lost]
         if silent and sum(map(bool, listed.values())) < messages.majority(len(nodes)):
             raise Unavailable(f"start {', '.join(silent)}, empty if the disk is gone: it may hold versions")
-        return cls(cluster, listed)
+        return cls(cluster, listed, scope)
 
     async def manifests(self) -> set[str]:
-        return {pieces.blob_of(name) for listed in self._manifests.values() for name in listed}
+        return names.within(self._scope, map(pieces.blob_of, set().union(*self._manifests.values())))
 
     async def receipts(self, version: int) -> set[str]:
         urls = (f"{url}{messages.RECEIPTS}{version}" for url in self._manifests)
         listed = [await self._peers.call(url, None, list[str], LIST_TIMEOUT_S) for url in urls]
-        return {pieces.blob_of(name) for names in listed for name in names}
+        return names.within(self._scope, (pieces.blob_of(name) for some in listed for name in some))
 
     async def whole(self, blobs: Collection[str]) -> set[str]:
-        asked, held = sorted(blobs), defaultdict[str, set[str]](set)
+        asked = sorted(names.scoped(blob, self._scope) for blob in blobs)
+        held = defaultdict[str, set[str]](set)
         for start in range(0, len(asked), _NAMES_A_QUESTION):
             some = asked[start : start + _NAMES_A_QUESTION]
             for url in self._manifests:
                 for name in await self._peers.call(url + messages.STORED, some, list[str], LIST_TIMEOUT_S):
                     held[pieces.blob_of(name)].add(name)
-        return {blob for blob, stored in held.items() if not pieces.lacking(stored)}
+        return names.within(self._scope, (blob for blob in held if not pieces.lacking(held[blob])))
 
 
 class Directories:
     """Only reads, so the nodes may be running or the disks read-only."""
 
-    def __init__(self, paths: Iterable[Path]) -> None:
-        self._disks, clusters = [], set()
+    def __init__(self, paths: Iterable[Path], scope: str = names.FIRST_SCOPE) -> None:
+        self._disks, self._scope, clusters = [], scope, set()
         for path in map(Path, paths):
             if not (path / BLOB_FOLDER).is_dir():
                 raise LayerfoldError(
@@ -107,10 +109,10 @@ class Directories:
             raise LayerfoldError("these data directories belong to different clusters")
 
     async def markers(self) -> set[str]:
-        return {name for disk in self._disks for name in disk.published()}
+        return names.within(self._scope, (name for disk in self._disks for name in disk.published()))
 
     async def get(self, name: str) -> Bytes:
-        if (data := await asyncio.to_thread(self._join, name)) is None:
+        if (data := await asyncio.to_thread(self._join, names.scoped(name, self._scope))) is None:
             raise Missing(
                 f"these data directories have neither a sound copy of {name} nor enough of its pieces"
             )

@@ -25,9 +25,10 @@
 | prune | config; release; each entry | versions' entries, or deletes them |
 | keys | round; secrets | secrets |
 | restore | no round; the restore's mark | the mark, and then old versions' records |
-| rescue | no such rescue | the mark that the ledger may have gone back; fences every member |
+| rescue | no such rescue | the mark that the ledger may have gone back; fences every model's members |
 | recall | round; the rescue's mark | versions' entries, as the storage nodes have them |
 | jump | round; config; storage; the mark | a version under a new number, and its round; deletes the work |
+| models | the list of models; the rescue's mark | that list; deletes the records of one that is deleted |
 | admit | no round; the early makers | the early makers |
 | init | no round; storage; the restore's mark; the early makers | the first records; deletes those two |
 | epoch, nodes | storage | the list of storage nodes; notes the node's start |
@@ -331,10 +332,12 @@ def restore(mark_revision: int, old_records: Mapping[str, bytes]) -> Transaction
     return Transaction("restore", {records.ROUND: 0, records.RESTORE: mark_revision}, old_records)
 
 
-def rescue(rescue_id: str, number: int = 0) -> Transaction:
+def rescue(rescue_id: str, number: int = 0, scopes: Iterable[str] = ()) -> Transaction:
+    """`scopes` are those of the models beside the first."""
     once = records.RESCUES + rescue_id
     puts = {once: b"", records.RESCUE: encode(records.Rescue(rescue_id, number=number))} | _NEW_ROSTER
-    return Transaction("rescue", {once: 0}, puts, [under(records.MEMBER), under(records.BEAT)])
+    members = (under(records.prefix_of(scope) + records.MEMBER) for scope in scopes)
+    return Transaction("rescue", {once: 0}, puts, [under(records.MEMBER), under(records.BEAT), *members])
 
 
 def recall(seen: Seen, puts: Mapping[str, bytes], gone: int | None = None) -> Transaction:
@@ -358,6 +361,12 @@ def jump(
     puts |= {records.CONFIG: encode(config), records.PRUNED: b"", **more} | _NEW_ROSTER
     deletes = map(under, (records.WORK, records.SEQUENCE, records.MEMBER, records.BEAT))
     return Transaction("jump", guards, puts, [*deletes, *gone], records.version_key(entry.ref.version))
+
+
+def models(seen: Seen, listed: records.Models, deleted_scope: str = "") -> Transaction:
+    deletes = [under(records.prefix_of(deleted_scope))] if deleted_scope else []
+    guards = unchanged(seen, records.MODELS, records.RESCUE)
+    return Transaction("models", guards, {records.MODELS: encode(listed)}, deletes)
 
 
 def admit_early(seen: Seen, makers: Mapping[str, Mapping[str, str]]) -> Transaction:

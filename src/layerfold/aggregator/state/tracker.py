@@ -43,6 +43,8 @@ _COMMITS_A_READ = 32
 _READS_A_STEP = 8
 """A bookkeeper that is further behind goes on serving from the digest while it catches up."""
 _MOST_WATCHED = 8
+_MOST_ASKED = MAX_OPERATIONS - 2
+"""Outside the first scope, each of the two shared keys among the live ones takes an operation."""
 _ATTEMPTS = 5
 _PACED_S = 60.0
 _GAP_S = 10.0
@@ -230,7 +232,7 @@ class Tracker:
             self._claims_asked.clear()
             if view.round.phase != "open" and not (view.is_booked or book.final):
                 asked.append(records.FINAL)
-            asked += extras[: MAX_OPERATIONS - len(asked) - len(transaction.puts) - len(transaction.deletes)]
+            asked += extras[: _MOST_ASKED - len(asked) - len(transaction.puts) - len(transaction.deletes)]
         return await self._read(asked, transaction)
 
     async def _read(self, asked: Sequence[str | Span], after: Transaction) -> _Reply:
@@ -249,7 +251,7 @@ class Tracker:
             if self.state and self.state.view.revision > reply.snapshot.revision:
                 return self.state
             if (view := self._view_of(reply)) is None and self._is_roster_old(reply.snapshot):
-                asked = [*reply.asked[: MAX_OPERATIONS - 3], under(records.MEMBER), under(records.SEQUENCE)]
+                asked = [*reply.asked[: _MOST_ASKED - 3], under(records.MEMBER), under(records.SEQUENCE)]
                 reply = await self._read(asked, transactions.nothing())
                 self._keep_roster(View(reply.snapshot), reply.snapshot)
                 view = self._view_of(reply)

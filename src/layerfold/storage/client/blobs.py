@@ -72,7 +72,7 @@ class BlobClient:
         self, name: str, likely_at: str | None = None, retired: Collection[str] = ()
     ) -> names.Bytes:
         """`likely_at` is the URL of a node that may well have it whole. The `retired` are asked too."""
-        if names.parse(name) is None:
+        if names.parse_stored(name) is None:
             raise Missing(f"not a blob's name: {name[:200]!r}")
         self._peers.sound()
         # Until the list has been read, the URLs may be only some of the nodes.

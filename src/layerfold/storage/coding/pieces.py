@@ -44,7 +44,7 @@ def blob_of(stored: str) -> str:
 def parse_blob(stored: str) -> names.VersionFileName | names.SumName | None:
     """None unless it is the name of a blob or of a blob's piece."""
     piece = parse(stored)
-    return names.parse(piece.blob if piece else stored)
+    return names.parse_stored(piece.blob if piece else stored)
 
 
 def cut(blob: str, data: names.Bytes, k: int, numbers: Sequence[int]) -> list[tuple[str, memoryview]]:

@@ -6,6 +6,7 @@ import fcntl
 import io
 import mmap
 import os
+import re
 import secrets
 import shutil
 import threading
@@ -32,6 +33,7 @@ MOVED = "data_dir is no longer the folder that this node started on"
 IDLE_BUFFERS = 8
 MAX_SPARES = 32
 SPARE_S = 5.0
+_FOLDER = re.compile(r"v([0-9]+)(?:_([0-9a-f]+))?")
 _DIRECT = getattr(os, "O_DIRECT", 0)
 _DAMAGE = (errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
 """ext4 and XFS report a bad checksum as EBADMSG, and a bad structure as EUCLEAN."""
@@ -50,8 +52,22 @@ class _Spare(NamedTuple):
     since_s: float
 
 
+class Folder(NamedTuple):
+    """Where the files lie that carry one version's number."""
+
+    version: int
+    scope: str = names.FIRST_SCOPE
+
+
+def folder_of(stored: str) -> Folder | None:
+    """None unless it is a version's file, or a piece of one."""
+    parsed = pieces.parse_blob(stored)
+    is_of_version = isinstance(parsed, names.VersionFileName)
+    return Folder(parsed[0], names.unscoped(stored)[1]) if parsed and is_of_version else None
+
+
 class Disk:
-    """Sums lie in `sums/` and the files of version N in `vN/`, so either can be listed cheaply.
+    """Sums lie in `sums/`, and version N's files in `vN/` or `vN_SCOPE/`, so each can be listed cheaply.
 
     A piece lies where its blob would. Paths are plain strings: `pathlib` is slow, and interns every name.
     """
@@ -237,21 +253,23 @@ class Disk:
         for spare in dropped:
             _remove(spare.path)
 
-    def names(self, version: int | None) -> set[str]:
-        """The files that carry this version's number, or with None the sums."""
-        return {name for name in _listing(self._folder(version)) if pieces.parse_blob(name)}
+    def names(self, folder: Folder | None) -> set[str]:
+        """With None, every model's sums."""
+        return {name for name in _listing(self._folder(folder)) if pieces.parse_blob(name)}
 
-    def versions(self) -> list[int]:
-        folders = os.listdir(self.root)
-        return sorted(int(name[1:]) for name in folders if name[0] == "v" and name[1:].isdecimal())
+    def folders(self) -> list[Folder]:
+        found = map(_FOLDER.fullmatch, os.listdir(self.root))
+        return sorted(Folder(int(one[1]), one[2] or names.FIRST_SCOPE) for one in found if one)
 
     def published(self, kind: str = "published", version: int | None = None) -> list[str]:
-        return [path.name for path in self.root.glob(f"v{'*' if version is None else version}/v*-{kind}.*")]
+        """Of every model."""
+        folders = ["v*"] if version is None else [f"v{version}", f"v{version}_*"]
+        return [path.name for folder in folders for path in self.root.glob(f"{folder}/v*-{kind}[._]*")]
 
-    def prune(self, version: int) -> None:
-        """Remove the version's folder if it is empty."""
+    def prune(self, folder: Folder) -> None:
+        """Remove it if it is empty."""
         with contextlib.suppress(OSError):
-            os.rmdir(self._folder(version))
+            os.rmdir(self._folder(folder))
 
     def free_bytes(self) -> int:
         return shutil.disk_usage(self.root).free
@@ -302,14 +320,15 @@ class Disk:
         finally:
             self._buffers.append(buffer)
 
-    def _folder(self, version: int | None) -> str:
-        return self._sums if version is None else f"{self.root}/v{version}"
+    def _folder(self, folder: Folder | None) -> str:
+        if folder is None:
+            return self._sums
+        return f"{self.root}/v{folder.version}" + (f"_{folder.scope}" if folder.scope else "")
 
     def _folder_of(self, name: str) -> str:
-        parsed = pieces.parse_blob(name)
-        if parsed is None:
+        if pieces.parse_blob(name) is None:
             raise BadBlob(f"not a blob's name: {name[:200]!r}")
-        return self._folder(parsed.version if isinstance(parsed, names.VersionFileName) else None)
+        return self._folder(folder_of(name))
 
     def _path(self, name: str) -> str:
         return f"{self._folder_of(name)}/{name}"

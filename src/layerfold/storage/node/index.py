@@ -1,4 +1,4 @@
-"""A node's index of the files that the kept versions need."""
+"""A node's index of the files that one model's kept versions need."""
 
 import sqlite3
 from collections.abc import Mapping
@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from layerfold.protocol import records
+from layerfold.protocol import names, records
 from layerfold.protocol.messages import Manifest
 from layerfold.storage.garbage import number_in, version_files
 
@@ -19,8 +19,9 @@ class Catalogue:
     retention spares that one until the revert is published, and entries are read in rising order.
     """
 
-    def __init__(self, scratch: Path) -> None:
-        self.latest = -1
+    def __init__(self, scratch: Path, scope: str = names.FIRST_SCOPE) -> None:
+        """It gives every name as the nodes know it."""
+        self._scope, self.latest = scope, -1
         self.unread: set[int] = set()
         """Versions whose manifest must be given to `read`."""
         self.changed: set[int] = set()
@@ -59,11 +60,13 @@ class Catalogue:
     def unread_manifests(self) -> list[str]:
         """Their names, newest first."""
         entries = map(self.entry, sorted(self.unread, reverse=True))
-        return [entry.ref.manifest for entry in entries if entry]
+        return [names.scoped(entry.ref.manifest, self._scope) for entry in entries if entry]
 
     def read(self, version: int, manifest: Manifest) -> None:
         if entry := self.entry(version):
-            self._set_files(version, set(version_files(entry, manifest)))
+            self._set_files(
+                version, {names.scoped(name, self._scope) for name in version_files(entry, manifest)}
+            )
             self.unread.discard(version)
 
     def files_of(self, version: int) -> set[str]:

@@ -1,27 +1,20 @@
 """Makes a node's disk match the ledger: it fetches what is needed, and sweeps what never will be."""
 
 import asyncio
-import random
 import sqlite3
 import time
-from collections.abc import Collection
 
 import msgspec
 
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.protocol import records
-from layerfold.protocol.names import Bytes
-from layerfold.protocol.weights import decode_manifest
-from layerfold.storage import garbage, paging, roles
+from layerfold.protocol import names, records
+from layerfold.storage import garbage, roles, scopes
 from layerfold.storage.client.blobs import BlobClient
 from layerfold.storage.client.peers import Peers
-from layerfold.storage.coding import pieces
 from layerfold.storage.interfaces import Snapshot
-from layerfold.storage.node.disk import BadBlob
+from layerfold.storage.node.disk import Folder
 from layerfold.storage.node.enrolment import Enrolment
-from layerfold.storage.node.index import Catalogue
-from layerfold.storage.node.refill import Refill
-from layerfold.storage.node.renewal import Renewal
+from layerfold.storage.node.shelf import NEWS, SWEEP_S, Shelf, sweep
 from layerfold.storage.node.state import NodeState
 
 POLL_S = 1.0
@@ -31,15 +24,6 @@ QUIET_SHARE, QUIETEST_POLL_S = 0.2, 8.0
 """Reads are this share of the time since the last news apart. A new version's files bring one sooner."""
 BUSY_S = 8.0
 """After one change another is likely: a close follows its beginning."""
-SWEEP_S = 30.0
-"""Writers delete what they replace, and a publication ends the rest, so this is for what a crash leaves."""
-SWEPT_KEYS_PER_S = 2000
-"""All nodes' sweeps together read about this many at most. With many aggregators they are put off."""
-NEWS = (records.STORAGE, records.RESHAPED, records.ROUND, records.PRUNED, records.RESCUE)
-CENSUS_S = 2.0
-REREAD_S = 600.0
-REREAD_S_PER_VERSION = 0.02
-"""Retention shows only in a read of every entry. The more there are, the longer it is put off."""
 
 
 async def keep(state: NodeState, peers: Peers) -> None:
@@ -54,30 +38,26 @@ async def keep(state: NodeState, peers: Peers) -> None:
             await asyncio.sleep(IDLE_POLL_S)
 
 
+class _WentBack(Exception):
+    """The ledger has been rescued since this keeper first read it."""
+
+
 class Keeper:
     def __init__(self, state: NodeState, peers: Peers, enrolment: Enrolment) -> None:
         self._state, self._disk = state, state.disk
         self._enrolment, self._ledger = enrolment, enrolment.ledger
         self._blobs = BlobClient(peers, without=state.settings.url)
-        self._refill = Refill(state, self._blobs)
-        self._catalogue = Catalogue(state.data.path / "catalogue.sqlite")
-        state.doubts_folders = True
-        self._reread_at = 0.0
-        self._round_revision, self._pruned_revision = 0, -1
-        self._news, self._busy_until, self._sweep_at = 0, 0.0, 0.0
-        self._read_at = 0.0
-        self._sums_at, self._sums_seen = 0.0, (0, -1)
-        self._wanted: set[str] = set()
-        """Version files that are needed and not here."""
-        self._renewal = Renewal(state.settings.name)
+        self._shelves: dict[str, Shelf] = {}
+        self._models, self._models_revision = records.Models(), -1
+        self._latest: dict[str, int] = {}
+        self._news, self._busy_until, self._read_at, self._litter_at = 0, 0.0, 0.0, 0.0
         self._rescue_revisions: set[int] = set()
-        self._epoch, self._reshaped = 0, -1
-        self._latest_at_epoch = state.whole_through = -1
+        state.doubts_folders, state.whole_through = True, {}
 
     async def run(self) -> None:
-        """Return if the ledger goes back, since the catalogue would then be ahead of it."""
+        """Return if the ledger goes back, since the catalogues would then be ahead of it."""
         state = self._state
-        while self._enrolment.is_current and len(self._rescue_revisions) <= 1:
+        while self._enrolment.is_current:
             pause_s = 0.1
             try:
                 if state.has_ledger and not state.takes_writes:
@@ -87,6 +67,8 @@ class Keeper:
                     is_idle = state.is_settled and time.monotonic() > self._busy_until
                     pause_s = pause_s if has_more else IDLE_POLL_S if is_idle else POLL_S
                 state.say("ledger", "")
+            except _WentBack:
+                return
             except Unavailable as error:
                 state.say("ledger", await self._enrolment.explain(error))
             except (LayerfoldError, msgspec.DecodeError) as error:
@@ -100,183 +82,113 @@ class Keeper:
     async def _is_due(self) -> bool:
         """A turn may list the disk and read many records, so it waits until something has changed."""
         now = time.monotonic()
-        is_due = now >= self._sweep_at or not self._state.is_settled
+        due_at = min((shelf.due_at for shelf in self._shelves.values()), default=0.0)
+        is_due = now >= due_at or not self._state.is_settled
         if not is_due and now - self._read_at < min(QUIETEST_POLL_S, QUIET_SHARE * (now - self._busy_until)):
             return False
         self._read_at = now
-        return is_due or max(map((await self._ledger.read(*NEWS)).revision_of, NEWS)) != self._news
+        return is_due or _newest(await self._read_news()) != self._news
 
-    async def _turn(self) -> bool:
-        """Return whether there is more to do at once."""
-        self._sweep_at = 0.0  # Until a turn has ended well, and left nothing to do.
-        catalogue = self._catalogue
-        if self._state.doubts_folders:
-            self._state.doubts_folders, self._sums_at = False, 0.0
-            catalogue.changed |= await asyncio.to_thread(
-                lambda: catalogue.numbers() | set(self._disk.versions())
-            )
-        snapshot, sums = await self._ledger.read(*NEWS), None
-        if self._are_sums_due(snapshot):
-            self._sums_at = 0.0
-            sums = await asyncio.to_thread(self._disk.names, None)
-            snapshot = await self._ledger.read(*NEWS, *garbage.SUM_KEYS)
-        if (news := max(map(snapshot.revision_of, NEWS))) != self._news:
-            self._news, self._busy_until = news, time.monotonic() + BUSY_S
-        self._enrolment.follow(snapshot)
+    async def _read_news(self) -> Snapshot:
+        """Of every model in one call, so that an idle one costs next to nothing."""
+        keys = {scopes.key_in(scope, key) for scope in self._models.every_scope for key in NEWS}
+        return await self._ledger.read(*sorted(keys), records.MODELS)
+
+    def _follow(self, snapshot: Snapshot) -> None:
+        """Before anything is fetched or swept on its word."""
         self._rescue_revisions.add(snapshot.revision_of(records.RESCUE))
+        if len(self._rescue_revisions) > 1:
+            raise _WentBack
+        self._enrolment.follow(snapshot)
         rescue = snapshot.decoded(records.RESCUE, records.Rescue)
         if records.ROUND in snapshot.entries and records.is_being_rescued(rescue):
             raise Unavailable(records.UNFINISHED_RESCUE)  # It needs files that the ledger does not list yet.
-        if len(self._rescue_revisions) > 1:
-            return True
-        self._refill.retired = list(roles.last_retired(snapshot).values())
-        if records.ROUND in snapshot.entries:
-            await self._read_entries(
-                snapshot.revision_of(records.ROUND), snapshot.revision_of(records.PRUNED)
-            )
 
-        progress = set[str]() if sums is None else await self._match_sums(sums, snapshot)
-        if records.ROUND in snapshot.entries:
-            progress |= await self._match_versions()
-        self._report()
-        if has_work := self._renewal.owed or self._wanted or catalogue.unread:
+    async def _turn(self) -> bool:
+        """Return whether there is more to do at once."""
+        self._follow(news := await self._read_news())
+        if news.revision_of(records.MODELS) != self._models_revision:
+            self._list(news)
+            if self._models.scopes:
+                return True  # Their news was not asked for.
+        if _newest(news) != self._news:
+            self._news, self._busy_until = _newest(news), time.monotonic() + BUSY_S
+        await self._hand_out_doubts()
+        has_more, is_fresh, failures = False, True, list[Exception]()
+        for scope, shelf in self._shelves.items():
+            if shelf.is_due(snapshot := scopes.narrowed(news, scope)):
+                try:
+                    has_more |= await self._give_turn(shelf, snapshot, is_fresh)
+                except (LayerfoldError, msgspec.DecodeError) as error:
+                    if isinstance(error, Unavailable):
+                        raise
+                    failures.append(error)  # The other models are still repaired.
+                is_fresh = False
+        if failures:
+            raise failures[0]
+        if any(shelf.has_work for shelf in self._shelves.values()):
             self._busy_until = time.monotonic() + BUSY_S
-        elif self._pruned_revision == snapshot.revision_of(records.PRUNED) or catalogue.latest < 0:
-            self._sweep_at = time.monotonic() + SWEEP_S
-        return bool(progress and has_work)
+        self._report(news.revision_of(records.STORAGE))
+        return has_more
 
-    def _are_sums_due(self, snapshot: Snapshot) -> bool:
-        """Every share's record is a large read, and all nodes would make it in the middle of a close."""
-        has_changed = self._sums_seen != (snapshot.revision_of(records.STORAGE), garbage.published(snapshot))
-        has_work = bool(self._renewal.owed or self._disk.set_aside)
-        return has_changed or has_work or time.monotonic() >= self._sums_at
+    def _list(self, news: Snapshot) -> None:
+        self._models, self._models_revision = scopes.models(news), news.revision_of(records.MODELS)
+        self._shelves = {
+            scope: self._shelves.get(scope) or Shelf(scope, self._state, self._ledger, self._blobs)
+            for scope in self._models.every_scope
+        }
+        self._state.doubts_folders = True
 
-    async def _match_sums(self, sums: set[str], snapshot: Snapshot) -> set[str]:
-        if dead := garbage.garbage_sums(set(map(pieces.blob_of, sums)), snapshot):
-            # A stale read could lack an incarnation that has just joined, so a second one must agree.
-            dead = garbage.garbage_sums(dead, await self._ledger.read(*garbage.SUM_KEYS))
-            await asyncio.to_thread(self._sweep, _files_of(set(dead), sums))
-        live = garbage.live_sums(snapshot)
-        if (reshaped := snapshot.revision_of(records.RESHAPED)) != self._reshaped:  # and at its start
-            await asyncio.to_thread(self._check_newest, _files_of(live, sums))
-            self._reshaped = reshaped
-        if (epoch := snapshot.revision_of(records.STORAGE)) != self._epoch:
-            self._epoch, self._latest_at_epoch = epoch, self._catalogue.latest
-        stored = await self._renew(live, await asyncio.to_thread(self._state.vanished, live, sums), snapshot)
-        self._sums_seen = epoch, garbage.published(snapshot)
-        cost_s = len(snapshot.entries) * len(self._state.nodes) / SWEPT_KEYS_PER_S
-        self._sums_at = time.monotonic() + max(SWEEP_S, cost_s * random.uniform(0.5, 1.5))
-        return stored
+    async def _give_turn(self, shelf: Shelf, snapshot: Snapshot, is_fresh: bool) -> bool:
+        shelf.due_at, sums = 0.0, None
+        if shelf.are_sums_due(snapshot):
+            sums = await asyncio.to_thread(self._disk.names, None)
+        if sums is not None or not is_fresh:
+            snapshot = await shelf.ledger.read(*NEWS, *(() if sums is None else garbage.SUM_KEYS))
+        self._follow(snapshot)
+        shelf.refill.retired = list(roles.last_retired(snapshot).values())
+        return await shelf.turn(snapshot, sums)
 
-    async def _renew(self, live: set[str], vanished: set[str], snapshot: Snapshot) -> set[str]:
-        state, renewal = self._state, self._renewal
-        damaged = vanished.union(map(pieces.blob_of, set(self._disk.set_aside)))
-        renewal.follow(live, snapshot.revision_of(records.RESHAPED), damaged, time.monotonic())
-        if renewal.doubted:
-            renewal.count(await self._blobs.census(renewal.doubted, state.map, CENSUS_S), time.monotonic())
-        writers = snapshot.decoded_under(records.MEMBER, msgspec.Raw)
-        wanted = renewal.to_copy(writers, bool(state.synced_epoch), time.monotonic())
-        renewal.copied(stored := await self._refill.copy(wanted, {}, hurries=False))
-        return stored
+    async def _hand_out_doubts(self) -> None:
+        """To the shelves that they concern. Whatever belongs to a deleted model goes."""
+        state, folders = self._state, list[Folder]()
+        if state.doubts_folders:
+            state.doubts_folders, self._litter_at = False, 0.0
+            folders = await asyncio.to_thread(self._disk.folders)
+            for shelf in self._shelves.values():
+                await asyncio.to_thread(shelf.doubt, folders)
+        touched = state.take_touched()
+        for number, scope in touched:
+            if scope in self._shelves:
+                self._shelves[scope].touch(number)
+        litter = [folder for folder in (*folders, *touched) if folder.scope in self._models.deleted]
+        if litter or (self._models.deleted and time.monotonic() >= self._litter_at):
+            await asyncio.to_thread(self._sweep_deleted, litter)
+            self._litter_at = time.monotonic() + SWEEP_S
 
-    async def _read_entries(self, round_revision: int, pruned_revision: int) -> None:
-        catalogue = self._catalogue
-        is_pruned = pruned_revision != self._pruned_revision
-        complete = time.monotonic() >= self._reread_at + (0.0 if is_pruned else REREAD_S)
-        if not complete and round_revision == self._round_revision:
-            return
-        first, count = 0 if complete else catalogue.latest + 1, 0
-        async for page in paging.pages(self._ledger, first=first):
-            entries = {version: records.decode_entry(entry.value) for version, entry in page.items()}
-            catalogue.update(entries, first, last := max(entries, default=first - 1))
-            first, count = last + 1, count + len(entries)
-        catalogue.update({}, first, catalogue.latest)
-        self._round_revision = round_revision
-        if complete:
-            self._pruned_revision = pruned_revision
-            self._reread_at = time.monotonic() + count * REREAD_S_PER_VERSION
+    def _sweep_deleted(self, folders: list[Folder]) -> None:
+        sums = self._disk.names(None)
+        sweep(self._state, [name for name in sums if names.unscoped(name)[1] in self._models.deleted])
+        for folder in folders:
+            sweep(self._state, self._disk.names(folder))
+            self._disk.prune(folder)
 
-    async def _match_versions(self) -> set[str]:
-        catalogue, stored = self._catalogue, set[str]()
-        catalogue.changed |= self._state.take_touched()
-        if catalogue.unread and (absent := await asyncio.to_thread(self._read_manifests)):
-            # They are read as they come. A full disk cannot keep one, and is swept only once all are read.
-            stored = await self._refill.copy(absent, {}, hurries=True, look=self._read_fetched)
-        if catalogue.changed:
-            await asyncio.to_thread(self._compare_folders)
-        if self._wanted:
-            newest_first = sorted(self._wanted, key=garbage.number_in, reverse=True)
-            marked = (catalogue.entry(garbage.number_in(n)) for n in self._wanted if "-published." in n)
-            markers = dict(garbage.marker(entry.ref) for entry in marked if entry)
-            stored |= await self._refill.copy(newest_first, markers, hurries=not self._state.synced_epoch)
-            self._wanted -= stored
-        return stored
-
-    def _read_fetched(self, name: str, data: Bytes) -> None:
-        self._catalogue.read(garbage.number_in(name), decode_manifest(bytes(data)))
-
-    def _read_manifests(self) -> list[str]:
-        """Return the names of those that are not on this disk, newest first."""
-        absent = []
-        for name in self._catalogue.unread_manifests():
-            try:
-                self._read_fetched(name, self._disk.load(name))
-            except (OSError, BadBlob):
-                absent.append(name)
-        return absent
-
-    def _compare_folders(self) -> None:
-        catalogue = self._catalogue
-        numbers = {number for number in catalogue.changed if number <= catalogue.latest}
-        self._wanted = {name for name in self._wanted if garbage.number_in(name) not in numbers}
-        for number in numbers:
-            needed, held = catalogue.needed(number), self._disk.names(number)
-            self._wanted |= needed - (held - self._disk.set_aside)
-            self._drop_pieces_of_whole(held)
-            needless = {name for name in held if pieces.blob_of(name) not in needed}
-            if catalogue.can_sweep(number):
-                self._sweep(needless)
-                if not needed:
-                    self._disk.prune(number)
-            if catalogue.can_sweep(number) or not needless:
-                catalogue.changed.discard(number)
-
-    def _drop_pieces_of_whole(self, held: set[str]) -> None:
-        """A straggler or a crash leaves these."""
-        for name in held:
-            if (blob := pieces.blob_of(name)) != name and blob in held:
-                self._state.check(blob)
-                if blob not in self._disk.set_aside:
-                    self._disk.delete_files([name])
-
-    def _check_newest(self, sums: set[str]) -> None:
-        """These may have no piece to spare, so damage cannot wait for the scrub."""
-        self._read_manifests()
-        for name in (*sums, *self._catalogue.files_of(self._catalogue.latest)):
-            self._state.check(name)
-        self._state.vouch_for(sums)
-
-    def _sweep(self, dead: Collection[str]) -> None:
-        self._disk.delete_files(dead)
-        self._state.metrics.swept_blobs.inc(len(dead))
-
-    def _report(self) -> None:
-        state, catalogue = self._state, self._catalogue
-        files = self._wanted.union(catalogue.unread_manifests())
-        sums = self._renewal.owed
-        self._refill.keep_only(files | sums)
-        state.forget_writes_before(catalogue.latest)
-        owed = sums | {name for name in files if garbage.number_in(name) <= self._latest_at_epoch}
-        state.metrics.missing_blobs.set(len(files) + len(sums))
-        state.lost_blobs, state.stranded_blobs = len(self._refill.lost), len(self._refill.stranded)
-        if not files - self._refill.lost:
-            state.whole_through = catalogue.latest
-        had = self._renewal.damaged | {n for n in files if garbage.number_in(n) <= state.whole_through}
-        state.mending_blobs = len(had - self._refill.lost)
-        if not owed - self._refill.lost:
-            state.synced_epoch = self._epoch
-        state.say("blobs", "" if state.synced_epoch else f"refilling: {len(owed)} blobs to copy")
+    def _report(self, listed_at_epoch: int) -> None:
+        """A model that was added after `listed_at_epoch` has no shelf yet."""
+        state, shelves = self._state, self._shelves.values()
+        latest = {scope: shelf.catalogue.latest for scope, shelf in self._shelves.items()}
+        if latest != self._latest:
+            state.forget_writes_before(latest)
+            self._latest = latest
+        state.metrics.missing_blobs.set(sum(shelf.missing for shelf in shelves))
+        state.lost_blobs = sum(len(shelf.refill.lost) for shelf in shelves)
+        state.stranded_blobs = sum(len(shelf.refill.stranded) for shelf in shelves)
+        state.mending_blobs = sum(shelf.mending for shelf in shelves)
+        if synced_epoch := min(listed_at_epoch, *(shelf.synced_epoch for shelf in shelves)):
+            state.synced_epoch = synced_epoch
+        owed = sum(shelf.owed for shelf in shelves)
+        state.say("blobs", "" if state.synced_epoch else f"refilling: {owed} blobs to copy")
 
 
-def _files_of(blobs: set[str], files: set[str]) -> set[str]:
-    return {name for name in files if pieces.blob_of(name) in blobs}
+def _newest(news: Snapshot) -> int:
+    return max((entry.revision for entry in news.entries.values()), default=0)

@@ -34,7 +34,7 @@ def in_turns(wanted: Iterable[str], nodes: Sequence[str], me: str) -> dict[str, 
     """
 
     def place(name: str) -> tuple[int, int, str]:
-        if isinstance(parsed := names.parse(name), names.VersionFileName) and me in nodes:
+        if isinstance(parsed := names.parse_stored(name), names.VersionFileName) and me in nodes:
             return -parsed.version, (int(name[-8:], 16) - nodes.index(me)) % len(nodes), name
         return 0, 0, ""
 

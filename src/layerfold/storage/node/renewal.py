@@ -43,7 +43,7 @@ class Renewal:
         """
 
         def rank(blob: str) -> tuple[bool, int]:
-            commit = names.parse(blob)
+            commit = names.parse_stored(blob)
             assert isinstance(commit, names.SumName)
             return commit.incarnation in writers, -commit.sequence
 

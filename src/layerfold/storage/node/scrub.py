@@ -16,8 +16,8 @@ async def scrub(state: NodeState) -> None:
     while True:
         began = time.monotonic()
         state.doubts_folders = True  # What has vanished is in no listing, so the ledger must say.
-        for number in (None, *reversed(await asyncio.to_thread(disk.versions))):
-            for name in await asyncio.to_thread(disk.names, number):
+        for folder in (None, *reversed(await asyncio.to_thread(disk.folders))):
+            for name in await asyncio.to_thread(disk.names, folder):
                 await asyncio.to_thread(state.check, name)
                 size = sum((await asyncio.to_thread(disk.sizes, [name])).values())
                 state.metrics.scrubbed_bytes.inc(size)

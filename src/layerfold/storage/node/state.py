@@ -7,7 +7,7 @@ import secrets
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
@@ -19,7 +19,7 @@ from layerfold.storage import messages
 from layerfold.storage.coding import pieces
 from layerfold.storage.listing import Listing
 from layerfold.storage.node.datadir import DataDir
-from layerfold.storage.node.disk import RESERVE_BYTES, Disk
+from layerfold.storage.node.disk import RESERVE_BYTES, Disk, Folder, folder_of
 from layerfold.storage.node.etcd import database, folder
 from layerfold.storage.settings import StorageSettings, checked_url
 from layerfold.support import logs, tls
@@ -33,10 +33,10 @@ HUNG_S = 20.0
 REMEMBERED_WRITES = 50_000
 
 
-def _number_of(file: str) -> int:
-    """Of its version, or of the round that makes that version."""
+def _is_older(file: str, latest: Mapping[str, int]) -> bool:
+    """Whether its version, or the round that makes that version, is below the latest of its model."""
     parsed = pieces.parse_blob(file)
-    return parsed[0] if parsed else 0
+    return parsed is None or parsed[0] < latest.get(names.unscoped(file)[1], 0)
 
 
 class Metrics:
@@ -97,8 +97,8 @@ class NodeState:
         self.lost_blobs = self.stranded_blobs = 0
         self.mending_blobs = 0
         """Those that it has had, and has found damaged or gone."""
-        self.whole_through = -1
-        """It has had every kept version up to this one."""
+        self.whole_through: dict[str, int] = {}
+        """By scope: it has had every kept version up to this one."""
         self.doubts_folders = False
         """All that the ledger needs is to be looked for on the disk."""
         self.probe_began_s: float | None = None
@@ -106,7 +106,7 @@ class NodeState:
         if not (self.map.nodes and settings.ledger == "etcd"):
             self.listing = self.listing._replace(map=settings.map)
         self._lock = threading.Lock()
-        self._touched: set[int] = set()
+        self._touched: set[Folder] = set()
         self._written: deque[str] = deque(maxlen=REMEMBERED_WRITES)
         self._obstacles = {"member": "starting", "space": "", "ledger": "", "blobs": "starting", "loops": ""}
         self._disk_failure = ("", 0.0)
@@ -216,22 +216,22 @@ class NodeState:
         self._disk_failure = ("", 0.0)
         self.vouch_for(files)
         for name in files:
-            if isinstance(parsed := pieces.parse_blob(name), names.VersionFileName):
-                self.touch(parsed.version)
+            self._touch(name)
 
     def vouch_for(self, files: Iterable[str]) -> None:
         with self._lock:
             self._written.extend(files)
 
-    def forget_writes_before(self, number: int) -> None:
+    def forget_writes_before(self, latest: Mapping[str, int]) -> None:
         """Only an open round's files are asked about. One that is not vouched for is written again."""
         with self._lock:
-            while self._written and _number_of(self._written[0]) < number:
-                self._written.popleft()
+            kept = [file for file in self._written if not _is_older(file, latest)]
+            self._written.clear()
+            self._written.extend(kept)
 
     def vouched_for(self, blobs: Iterable[str]) -> list[str]:
         """What was on the disk before this process started may be damaged, until it has been checked."""
-        files = self.disk.stored(list(filter(names.parse, blobs))) if self.takes_writes else []
+        files = self.disk.stored(list(filter(names.parse_stored, blobs))) if self.takes_writes else []
         with self._lock:
             return list(set(files).intersection(self._written) - self.disk.set_aside)
 
@@ -250,24 +250,23 @@ class NodeState:
 
     def missed(self, blob: str) -> None:
         """A reader has asked for a blob that is not here."""
-        parsed = names.parse(blob)
-        if isinstance(parsed, names.VersionFileName) and parsed.version <= self.whole_through:
-            self.touch(parsed.version)
+        if (place := folder_of(blob)) and place.version <= self.whole_through.get(place.scope, -1):
+            self._touch(blob)
 
-    def touch(self, number: int) -> None:
-        """Have the files with this version number compared with the ledger again."""
-        with self._lock:
-            self._touched.add(number)
+    def _touch(self, file: str) -> None:
+        """If it is a version's, have its folder compared with the ledger again."""
+        if place := folder_of(file):
+            with self._lock:
+                self._touched.add(place)
 
-    def take_touched(self) -> set[int]:
+    def take_touched(self) -> set[Folder]:
         with self._lock:
             taken, self._touched = self._touched, set()
         return taken
 
     def check(self, name: str) -> None:
         if self.disk.set_aside_if_damaged(name):
-            if isinstance(parsed := pieces.parse_blob(name), names.VersionFileName):
-                self.touch(parsed.version)
+            self._touch(name)
             self.metrics.damaged_blobs.inc()
             logs.event(log, "blob_damaged", node=self.settings.name, blob=name)
 

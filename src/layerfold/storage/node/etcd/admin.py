@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
-from layerfold.storage import gateway, listing, transactions
+from layerfold.storage import gateway, listing, scopes, transactions
 from layerfold.storage.client.ledger import FAIL_WITHOUT_LEADER, NEVER_WRITTEN
 from layerfold.storage.client.peers import Down, Peers, Rejected
 from layerfold.storage.interfaces import Snapshot, Span, under
@@ -90,7 +90,8 @@ class EtcdAdmin:
 
     async def mark_rescue(self, rescue_id: str) -> None:
         last = (await self._read(records.RESCUE)).decoded(records.RESCUE, records.Rescue)
-        mark = transactions.rescue(rescue_id, last.number if last else 0)
+        others = scopes.models(await self._read(records.MODELS)).scopes.values()
+        mark = transactions.rescue(rescue_id, last.number if last else 0, others)
         await self._call(gateway.TXN, gateway.write_request(mark), gateway.Reply)
 
     # A member whose file is over its quota refuses every transaction, so the other calls use none.

@@ -1,0 +1,98 @@
+"""Gives one model the ledger and the blobs as if it were the cluster's only one."""
+
+import dataclasses
+from collections.abc import Collection, Iterator, Mapping
+
+from layerfold.protocol import names, records
+from layerfold.protocol.operator import NodeHealth
+from layerfold.storage.interfaces import Blobs, Ledger, Snapshot, Span, Transaction, under
+
+_SHARED = [under(key) if key.endswith("/") else Span(key, key + "\0") for key in records.SHARED]
+
+
+def models(seen: Snapshot) -> records.Models:
+    return seen.decoded(records.MODELS, records.Models) or records.Models()
+
+
+def _is_shared(key: str) -> bool:
+    return any(start <= key < end for start, end, _ in _SHARED)
+
+
+def key_in(scope: str, key: str) -> str:
+    return key if _is_shared(key) else records.prefix_of(scope) + key
+
+
+def narrowed(seen: Snapshot, scope: str) -> Snapshot:
+    """The model's own records by its own keys, and the cluster's."""
+    prefix = records.prefix_of(scope)
+    own = ((key, one) for key, one in seen.entries.items() if key.startswith(prefix) or _is_shared(key))
+    return seen._replace(entries={key.removeprefix(prefix): one for key, one in own})
+
+
+def of(ledger: Ledger, blobs: Blobs, scope: str) -> tuple[Ledger, Blobs]:
+    return ledger_of(ledger, scope), _ScopedBlobs(blobs, scope) if scope else blobs
+
+
+def ledger_of(ledger: Ledger, scope: str) -> Ledger:
+    return _ScopedLedger(ledger, scope) if scope else ledger
+
+
+class _ScopedLedger:
+    """A span that is read also finds the shared keys in it, for an operation each. A delete spares them."""
+
+    def __init__(self, ledger: Ledger, scope: str) -> None:
+        self._ledger, self._scope, self._prefix = ledger, scope, records.prefix_of(scope)
+
+    async def read(self, *keys: str | Span, after: Transaction | None = None) -> Snapshot:
+        asked = [*map(self._own, keys), *(shared for key in keys for shared in _shared_in(key))]
+        return narrowed(await self._ledger.read(*asked, after=after and self._scoped(after)), self._scope)
+
+    async def write(self, transaction: Transaction) -> int | None:
+        return await self._ledger.write(self._scoped(transaction))
+
+    def _own(self, key: str | Span) -> str | Span:
+        if isinstance(key, str):
+            return key_in(self._scope, key)
+        return Span(self._prefix + key.start, self._prefix + key.end, key.limit)
+
+    def _scoped(self, transaction: Transaction) -> Transaction:
+        return dataclasses.replace(
+            transaction,
+            guards={key_in(self._scope, key): revision for key, revision in transaction.guards.items()},
+            puts={key_in(self._scope, key): value for key, value in transaction.puts.items()},
+            deletes=list(map(self._own, transaction.deletes)),
+            witness=transaction.witness and key_in(self._scope, transaction.witness),
+        )
+
+
+def _shared_in(key: str | Span) -> Iterator[Span]:
+    if isinstance(key, Span):
+        overlaps = (Span(max(key.start, one.start), min(key.end, one.end), key.limit) for one in _SHARED)
+        yield from (span for span in overlaps if span.start < span.end)
+
+
+class _ScopedBlobs:
+    def __init__(self, blobs: Blobs, scope: str) -> None:
+        self._blobs, self._scope = blobs, scope
+
+    def use(self, storage: records.StorageMap) -> None:
+        self._blobs.use(storage)
+
+    async def put(self, blobs: Mapping[str, names.Bytes], storage: records.StorageMap) -> None:
+        await self._blobs.put(dict(zip(self._stored(blobs), blobs.values(), strict=True)), storage)
+
+    async def short_of_copies(self, own: Collection[str], storage: records.StorageMap) -> list[str]:
+        short = await self._blobs.short_of_copies(self._stored(own), storage)
+        return sorted(names.within(self._scope, short))
+
+    async def get(self, name: str) -> names.Bytes:
+        return await self._blobs.get(names.scoped(name, self._scope))
+
+    async def delete(self, own: Collection[str]) -> None:
+        await self._blobs.delete(self._stored(own))
+
+    async def health(self) -> list[NodeHealth]:
+        return await self._blobs.health()
+
+    def _stored(self, own: Collection[str]) -> list[str]:
+        return [names.scoped(name, self._scope) for name in own]
