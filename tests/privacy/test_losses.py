@@ -13,6 +13,7 @@ from layerfold.privacy.lost_rounds import Word, settle
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.privacy import BudgetSettings, Loss, Settlement, Spending, shown
+from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.tickets import Ticket
 from layerfold.protocol.update import UpdateFormat, encode_update
 from layerfold.trust.seal import SealKey
@@ -24,7 +25,7 @@ OTHER = BudgetSettings(epsilon=10, rounds=5, turns=1)
 
 def run(budgets, base=BASE, loss=None):
     for budget in budgets:
-        own = budget and PrivateRound(budget, base, initial_state(LAYOUT), {}).spending([])[0]
+        own = budget and PrivateRound(budget, base, initial_state(LAYOUT), {}).spending(Table.of([]))[0]
         base = replace(base, version=base.version + 1, privacy=record.after_round(base, own, loss))
     return base
 

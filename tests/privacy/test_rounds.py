@@ -14,6 +14,7 @@ from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.messages import Manifest, Profile, Receipt
 from layerfold.protocol.privacy import Budget, BudgetSettings
+from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.tickets import Ticket
 from layerfold.protocol.update import UpdateFormat
@@ -77,7 +78,7 @@ def test_a_round_that_is_filled_again_with_other_updates_gets_other_noise():
 
     def noise(*updates):
         receipts = [Receipt(1, "acme", "p", each, 1, Profile(1), (), blinded=each) for each in updates]
-        return private.noise(key, private.noise_id(receipts), 0)
+        return private.noise(key, private.noise_id(Table.of(receipts)), 0)
 
     assert (noise("a", "b") == noise("b", "a")).all()
     for other in (noise("a"), noise("a", "c"), noise("a", "b", "c")):

@@ -8,8 +8,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from layerfold.protocol import records
-from layerfold.protocol.messages import Receipt, Unhonoured
+from layerfold.protocol import receipt_table, records
+from layerfold.protocol.messages import Unhonoured
 from layerfold.protocol.scores import RoundScores
 from layerfold.protocol.weights import decode_layer
 from layerfold.sim.chaos.checker.privacy import Privacy
@@ -53,7 +53,7 @@ class History:
         self.landed[transaction.label] += 1
         for key, value in transaction.puts.items():
             if key.startswith(records.COMMIT):
-                self._on_commit(key, msgspec.json.decode(value, type=list[Receipt]))
+                self._on_commit(key, receipt_table.decode(value))
         if records.ROUND in transaction.puts:
             self._on_round(self.round, self._ledger.get(records.ROUND, records.Round))
         self._config = self._ledger.get(records.CONFIG, records.Config)
@@ -86,9 +86,7 @@ class History:
         assert manifest.round.quorum == old.settings.quorum or (
             may_be_raised and manifest.round.quorum > old.settings.quorum
         )
-        shards = (
-            msgspec.json.decode(self._file(f.name), type=list[Receipt]) for f in manifest.round.receipts
-        )
+        shards = (receipt_table.decode(self._file(f.name)) for f in manifest.round.receipts)
         stored = [receipt for shard in shards for receipt in shard]
         receipts = self._unblinded(old.number, stored) if old.settings.budget else stored
         honoured = receipts

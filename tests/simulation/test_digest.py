@@ -1,6 +1,7 @@
 """An aggregator that is no bookkeeper reads a few keys, and still gives every answer that one would."""
 
 import asyncio
+import itertools
 from collections import Counter
 
 import pytest
@@ -111,7 +112,7 @@ async def test_it_follows_a_claim_of_an_older_release_through_every_commit(world
     _, first, second = await world.start(servers=3, goal=1000, aggregator=ONE)
     for number in range(7):
         receipt = await counted(first, update := world.update(f"p{number}"))
-    world.ledger.set(world.history.round.claims + "acme/p6", first.core.me.id)
+    world.ledger.set(world.history.round.claim_key("acme/p6"), first.core.me.id)
     assert await second.look_up(update) == receipt
 
 
@@ -219,11 +220,18 @@ async def test_one_that_dies_in_a_long_round_is_fenced_within_five_seconds(world
 
 @simulated
 async def test_old_claims_go_a_few_at_a_time_and_the_open_rounds_stay(world, monkeypatch):
-    monkeypatch.setattr(claims, "_CLAIMS_A_SWEEP", 2)
-    [server] = await world.start(servers=1, goal=5)
-    await asyncio.gather(*(counted(server, world.update(phone)) for phone in "abcde"))
+    monkeypatch.setattr(claims, "_CLAIMS_A_SWEEP", 40)
+    [server] = await world.start(servers=1, goal=300)
+    await asyncio.gather(*(counted(server, world.update(f"p{number}")) for number in range(300)))
+    left = [300]
+
+    def count(transaction):
+        if transaction.label == "sweep":
+            left.append(len(world.ledger.read(under(records.claims_of(1))).entries))
+
+    world.ledger.watchers.append(count)
     await world.published(1)
     await counted(server, world.update("a"))
     await asyncio.sleep(10)
-    assert list(world.ledger.read(under(records.CLAIMS)).entries) == [world.history.round.claims + "acme/a"]
-    assert world.history.landed["sweep"] == 3
+    assert [*world.ledger.read(under(records.CLAIMS)).entries] == [world.history.round.claim_key("acme/a")]
+    assert left[-1] == 0 and max(before - after for before, after in itertools.pairwise(left)) <= 40

@@ -54,7 +54,7 @@ async def test_a_stale_read_takes_no_claim_from_a_holder_that_has_just_joined(wo
     update, commit = world.update("a"), second.link.trap("commit")
     sending = asyncio.ensure_future(second.upload(update))
     await commit.sprung.wait()
-    looked = first.link.trap("read", "after", lambda keys: keys[0] == world.history.round.claims + "acme/a")
+    looked = first.link.trap("read", "after", lambda keys: keys[0] == world.history.round.claim_key("acme/a"))
     resending = asyncio.ensure_future(first.upload(update))
     await looked.sprung.wait()
     answer_once_from(past, first, lambda key: True)

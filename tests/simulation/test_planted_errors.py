@@ -17,7 +17,7 @@ from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.peers.exchange import Exchange
 from layerfold.aggregator.presence import Presence
 from layerfold.aggregator.reports import server_warnings, status
-from layerfold.aggregator.state import book
+from layerfold.aggregator.state import commits
 from layerfold.errors import LayerfoldError
 from layerfold.learning import optimiser
 from layerfold.learning.policy import Policy
@@ -208,7 +208,7 @@ async def test_an_error_in_the_counting_ends_the_incarnation_and_loses_nothing(w
 def test_an_aggregator_that_recorded_half_a_commit_stops():
     async def main(world):
         [server] = await world.start(servers=1)
-        with planted(book, "phone_key", MemoryError), contextlib.suppress(TimeoutError):
+        with planted(commits.Receipts, "add", MemoryError), contextlib.suppress(TimeoutError):
             await server.deliver(world.update("a"), within_s=30)
 
     with pytest.raises(LayerfoldError, match="spoiled"):

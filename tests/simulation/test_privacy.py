@@ -6,6 +6,7 @@ import re
 from collections import Counter
 from unittest import mock
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -23,6 +24,7 @@ from layerfold.protocol import names, records, tickets
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.privacy import UNCHOSEN, BudgetSettings
 from layerfold.protocol.reasons import Refusal
+from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.scores import BASE, Estimate, Figures, RoundScores, Score
 from layerfold.protocol.update import encode_update
 from layerfold.protocol.weights import sign_manifest
@@ -74,6 +76,11 @@ def in_the_clear(values, log_chance):
     seen = []
 
     def mask(data):
+        if bytes(data[1:8]) == b"\xa6format":  # receipts, whose hashes and ciphertext are not in hex
+            fields = msgspec.msgpack.decode(data)
+            data = repr(
+                fields | {"digests": [*map(len, fields["digests"])], "scores": len(fields.get("scores", b""))}
+            ).encode()
         return re.sub(rb"[0-9A-Za-z+/]{32,}", lambda found: b"<%d>" % len(found[0]), bytes(data))
 
     async def main(world):
@@ -228,7 +235,7 @@ def what_the_seal_key_gave(seed):
             "blinded": receipt.blinded[16:64],
             "proof": tickets.verify_any(server.core.notary.issue(view, update.ticket), view.secrets).proof,
             "noise": (await world.published(1)).privacy.noise_id,
-            "noise of an empty round": book.private.noise_id([]),
+            "noise of an empty round": book.private.noise_id(Table.of([])),
             "scores": book.private.noised_sums(worlds.SEAL_KEY, np.zeros(5, np.int64), 99, "m")[0].tolist(),
         }
 
@@ -246,7 +253,7 @@ def test_two_restores_to_one_number_share_no_noise():
         view, book = server.core.tracker.state
         bases = [renumbered(view.round.base, book.base, book.base, 1000) for _ in range(2)]
         rounds = [PrivateRound(BUDGET, base, initial_state(world.layout), {}) for base in bases]
-        assert len({private.noise_id([]) for private in rounds}) == 2
+        assert len({private.noise_id(Table.of([])) for private in rounds}) == 2
 
     simulate(main)
 

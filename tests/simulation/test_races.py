@@ -221,7 +221,7 @@ async def test_a_claim_does_not_pass_on_if_its_holder_committed_just_before_the_
     watched(holder.upload(update))
     await commit.sprung.wait()
     holder.crash()
-    reading = other.link.trap("read", matches=lambda keys: keys[0] == world.history.round.claims + "acme/a")
+    reading = other.link.trap("read", matches=lambda keys: keys[0] == world.history.round.claim_key("acme/a"))
     retry = watched(other.upload(update))
     await reading.sprung.wait()
     assert await commit.release() is not None
@@ -256,7 +256,7 @@ async def test_an_unreachable_blob_of_receipts_means_try_again(world):
     assert await server.look_up(update) == receipt
 
 
-@pytest.mark.parametrize(("phones", "layers"), [(3200, 1), (45, 200)])
+@pytest.mark.parametrize(("phones", "layers"), [(6400, 1), (270, 200)])
 def test_a_batch_stays_within_the_ledgers_limits(phones, layers):
     async def main(world):
         """The ledger asserts its own limits."""

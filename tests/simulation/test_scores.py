@@ -7,15 +7,15 @@ import msgspec
 import numpy as np
 import pytest
 
+from layerfold.aggregator.counting import sealed_scores
 from layerfold.aggregator.reports.score_reports import ScoreReports
-from layerfold.protocol import names, records, scores
-from layerfold.protocol.messages import Receipt
+from layerfold.protocol import names, receipt_table, records, scores
 from layerfold.protocol.privacy import BudgetSettings, Loss
 from layerfold.protocol.scores import BASE, RoundScores, Score
 from layerfold.protocol.settings import Retention
 from layerfold.protocol.tickets import Ticket
 from layerfold.protocol.update import encode_update
-from tests.simulation.world import KEY_ID, PROFILE, Update, counted, simulate, simulated
+from tests.simulation.world import KEY_ID, PROFILE, SEAL_KEY, Update, counted, simulate, simulated
 
 
 def scored(world, phone, loss, maker="acme"):
@@ -33,7 +33,7 @@ def watch_commits(world):
     def watch(transaction):
         for key, value in transaction.puts.items():
             if key.startswith(records.COMMIT):
-                stored.extend(each.scores for each in msgspec.json.decode(value, type=list[Receipt]))
+                stored.append(value)
 
     world.ledger.watchers.append(watch)
     return stored
@@ -59,9 +59,10 @@ async def test_a_score_counts_once_through_retries_and_a_crash_and_lies_stay_wit
 
     makers = msgspec.json.decode(world.storage.find(manifest.round.scores.name), type=RoundScores).base.makers
     assert {m: (f.phones, f.loss.mean) for m, f in makers.items()} == {"acme": (3, 4), "liar": (3, 30)}
-    assert sum(map(bool, stored)) == 8
+    reports = sealed_scores.opened(map(receipt_table.decode, stored), SEAL_KEY.for_round(1))
+    assert sum(map(len, reports.values())) == 8
     assert not any(scores.pack({BASE: Score(2, 0.25, 0.5)}) in sealed for sealed in stored)
-    assert not any(b"scores" in bytes(world.storage.find(shard.name)) for shard in manifest.round.receipts)
+    assert not any(receipt_table.decode(world.storage.find(f.name)).scores for f in manifest.round.receipts)
 
 
 @simulated
@@ -100,7 +101,10 @@ def test_private_scores_have_noise_and_one_length(share):
         await asyncio.gather(*(server.upload(update) for update in updates))
         await world.until(lambda: server.core.tracker.state.book.number == 2)
         curves = await ScoreReports(server.core.tracker).curves([1])
-        assert len(stored) == 60 and len(set(map(len, stored))) == 1 and len(curves) == bool(share)
+        reports = sealed_scores.opened(map(receipt_table.decode, stored), SEAL_KEY.for_round(1)).get(
+            "acme", []
+        )
+        assert len(reports) == 60 * bool(share) and len(set(map(len, reports))) == len(curves) == bool(share)
         for loss in (each.makers["acme"].loss for each in curves):
             assert 0 < abs(loss.mean - 4) < 2 * loss.margin < 3
 

@@ -172,7 +172,7 @@ async def test_a_loop_that_fails_is_shown_and_started_again(tmp_path, monkeypatc
 
     async with lone_node(tmp_path) as node:
         with monkeypatch.context() as short:
-            short.setattr(Disk, "versions", fail)
+            short.setattr(Disk, "folders", fail)
             await node.says("Too many open files")
             assert not await node.is_ready()
         await until(node.is_ready)

@@ -238,6 +238,8 @@ class Aggregator:
                     spacing_s = max(spacing_s, self.settings.poll_s)
                 self.tracker.spacing_s = spacing_s
                 spacing_s = min(spacing_s, self._presence.next_look_s)
+                if self.tracker.is_catching_up(state.view):
+                    spacing_s = 0.0
             except Unavailable as error:
                 self._report(error)
                 spacing_s = self.settings.poll_s

@@ -7,11 +7,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from layerfold.protocol.messages import Receipt
+from layerfold.protocol.receipt_table import Table
 
 DEVICE_CLASSES = 8
 
 Integers = NDArray[np.int64]
 Reals = NDArray[np.float64]
+Receipts = Table | Sequence[Receipt]
 
 
 @dataclass(frozen=True)
@@ -33,28 +35,26 @@ class Cohort:
     agreement: Integers
 
     @classmethod
-    def of(cls, receipts: Sequence[Receipt], layer_count: int) -> "Cohort":
-        makers = sorted({receipt.maker for receipt in receipts})
-        index = {maker: number for number, maker in enumerate(makers)}
-        counted = [layer for receipt in receipts for layer in receipt.layers]
-        slots = np.array([len(receipt.layers) for receipt in receipts], np.int64)
-        phone = np.repeat(np.arange(len(receipts)), slots)
-        layer = np.array([each.layer for each in counted], np.int64)
-        reach = np.array([min(receipt.profile.reach, layer_count - 1) for receipt in receipts], np.int64)
+    def of(cls, receipts: Receipts, layer_count: int) -> "Cohort":
+        table = receipts if isinstance(receipts, Table) else Table.of(receipts)
+        (makers, maker), rows, cells = table.makers, table.rows, table.cells
+        slots, layer = rows["layers"].astype(np.int64), cells["layer"].astype(np.int64)
+        phone = np.repeat(np.arange(len(table)), slots)
+        reach = np.minimum(rows["reach"].astype(np.int64), layer_count - 1)
         np.minimum.at(reach, phone, layer)  # A phone that trained a layer can reach it.
         return cls(
             makers=makers,
             layer_count=layer_count,
-            maker=np.array([index[receipt.maker] for receipt in receipts], np.int64),
-            device_class=np.array([receipt.profile.device_class for receipt in receipts], np.int64),
+            maker=maker,
+            device_class=rows["device_class"].astype(np.int64),
             reach=reach,
             slots=slots,
-            examples=np.array([receipt.examples for receipt in receipts], np.int64),
+            examples=rows["examples"].astype(np.int64),
             phone=phone,
             layer=layer,
-            weight=np.array([each.weight for each in counted], np.int64),
-            norm=np.array([each.norm for each in counted], np.float64),
-            agreement=np.array([each.agreement for each in counted], np.int64),
+            weight=cells["weight"].astype(np.int64),
+            norm=cells["norm"].astype(np.float64),
+            agreement=cells["agreement"].astype(np.int64),
         )
 
     def by_maker_and_layer(self, values: Integers | int = 1) -> Reals:

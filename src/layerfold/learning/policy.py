@@ -7,14 +7,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from layerfold.learning import rates, steering, votes, weighting
-from layerfold.learning.cohort import Cohort, Reals
+from layerfold.learning.cohort import Cohort, Reals, Receipts
 from layerfold.learning.leans import Pushes
 from layerfold.learning.optimiser import method
 from layerfold.learning.probe import Meter
 from layerfold.learning.state import LearningState
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.learning_settings import MAX_CLIP, MAX_WEIGHT, MIN_CLIP
-from layerfold.protocol.messages import Profile, Receipt
+from layerfold.protocol.messages import Profile
 from layerfold.protocol.pace import Pace
 from layerfold.protocol.settings import RoundSettings
 
@@ -131,7 +131,7 @@ class Policy:
         found = votes.concerns(state.makers, self._sound_norms, state.median_examples)
         return [each for each in found if state.rounds - state.makers[each.maker].last_round < NAMED_ROUNDS]
 
-    def rules(self, receipts: Sequence[Receipt]) -> list[rates.Rule]:
+    def rules(self, receipts: Receipts) -> list[rates.Rule]:
         """How `optimiser.step` is to set each layer's rate."""
         cohort = Cohort.of(receipts, len(self._layers))
         weights = cohort.by_maker_and_layer(cohort.weight)
@@ -220,12 +220,12 @@ class Policy:
         unused = steering.passed_over(np.reshape(prices, targets.shape), cohort.by_maker_and_layer(), targets)
         return self._targets(cohort, unused) if unused else targets, unused
 
-    def targets(self, receipts: Sequence[Receipt]) -> list[float]:
+    def targets(self, receipts: Receipts) -> list[float]:
         """How many of these phones the prices aim to have on each layer."""
         by_maker, _ = self._aims(Cohort.of(receipts, len(self._layers)))
         return [float(count) for count in by_maker.sum(axis=0)]
 
-    def advance(self, receipts: Sequence[Receipt], paces: Mapping[int, Pace | None]) -> LearningState:
+    def advance(self, receipts: Receipts, paces: Mapping[int, Pace | None]) -> LearningState:
         """The state to publish with the version that these receipts made. `paces` come from its steps."""
         state = self._state
         cohort = Cohort.of(receipts, len(self._layers))

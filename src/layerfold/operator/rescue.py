@@ -18,9 +18,9 @@ from layerfold.operator import forgotten
 from layerfold.operator.catalogue import current_round, shipping
 from layerfold.operator.restore import renumbered
 from layerfold.privacy import lost_rounds, worth
-from layerfold.protocol import names, numbering, records, scored, tokens
+from layerfold.protocol import names, numbering, receipt_table, records, scored, tokens
 from layerfold.protocol.maker_keys import require_own_keys
-from layerfold.protocol.messages import Manifest, Receipt, Unhonoured, VersionRef
+from layerfold.protocol.messages import Manifest, Unhonoured, VersionRef
 from layerfold.protocol.privacy import BudgetSettings, Loss, Settlement
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.weights import decode_manifest, first_version, sign_manifest, signing_key
@@ -214,7 +214,7 @@ async def _with_dropped(
     dropped = [
         Unhonoured(receipt.maker, receipt.phone, receipt.digest, [one.layer for one in receipt.layers])
         for commit in await paging.values_under(ledger, records.COMMIT)
-        for receipt in json.decode(commit, type=list[Receipt])
+        for receipt in receipt_table.decode(commit)
     ]
     if not dropped:
         return entry

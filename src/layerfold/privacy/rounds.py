@@ -5,7 +5,7 @@ move. And a round's noise meets only one total: that of all its receipts.
 """
 
 import math
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Mapping
 
 import numpy as np
 from msgspec.structs import replace
@@ -24,6 +24,7 @@ from layerfold.protocol.messages import CountedLayer, Manifest, Profile, Receipt
 from layerfold.protocol.pace import Pace
 from layerfold.protocol.privacy import Budget, Spending
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.tickets import Ticket, phone_key
 from layerfold.protocol.update import Update, Values
 from layerfold.protocol.weights import Floats
@@ -91,10 +92,10 @@ class PrivateRound:
         receipt = Receipt(self._number, ticket.maker, ticket.phone, digest, 1, ticket.profile, shown)
         return replace(receipt, blinded=self._salt), scaled
 
-    def noise_id(self, receipts: Iterable[Receipt]) -> str:
+    def noise_id(self, receipts: Table) -> str:
         """Should a ledger ever go back and fill this round with other updates, they get other noise."""
         history = (self._base.previous or "") + self._base.salt
-        lines = [history, str(self._number), *sorted(each.blinded for each in receipts)]
+        lines = [history, str(self._number), *sorted(receipts.digests)]
         return names.digest("\n".join(lines).encode())
 
     def noise(self, key: SealKey, noise_id: str, layer: int) -> NDArray[np.int64]:
@@ -157,14 +158,12 @@ class PrivateRound:
             else replace(same, period=self.period)
         )
 
-    def spending(self, receipts: Sequence[Receipt], noise_key: str = "") -> tuple[Spending, dict[str, bytes]]:
+    def spending(self, receipts: Table, noise_key: str = "") -> tuple[Spending, dict[str, bytes]]:
         """For the round's manifest, with the new files that it names."""
         before, period = self.unspent(), self.period
         if period is None:
             return before, {}
-        turns, blobs = self.turns.after(
-            [phone_key(each.maker, each.phone) for each in receipts], self._number
-        )
+        turns, blobs = self.turns.after(receipts.phones, self._number)
         rho = accounting.spent_rho(period, self.place + 1)
         spending = accounting.spending(rho, self.budget.delta, before.private_since)
         spending = replace(spending, noise_id=self.noise_id(receipts), noise_key=noise_key)

@@ -1,6 +1,7 @@
 """Every stored record that stands alone begins with the number of its format."""
 
-from typing import TypeVar
+from collections.abc import Callable
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -14,12 +15,15 @@ class _Format(msgspec.Struct):
     format: int
 
 
-def decode(data: Bytes, kind: type[T], known: int, what: str) -> T:
+def decode(
+    data: Bytes, kind: type[T], known: int, what: str, read: Callable[..., Any] = msgspec.json.decode
+) -> T:
     """Look at the record's format before its other fields, which another format may have changed.
 
     `known` is the newest format, and `kind` reads the earlier ones too.
     """
-    found = msgspec.json.decode(data, type=_Format).format
+    found = read(data, type=_Format).format
     if not 1 <= found <= known:
         raise LayerfoldError(f"{what} has format {found}, and this release reads only format {known}")
-    return msgspec.json.decode(data, type=kind)
+    record: T = read(data, type=kind)
+    return record

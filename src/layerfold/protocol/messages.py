@@ -97,8 +97,6 @@ class CountedLayer(Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 class Receipt(Struct, frozen=True, omit_defaults=True, gc=False):
-    """A bookkeeper holds a round's worth, which the collector of cycles would walk with the loop stopped."""
-
     round: int
     maker: str
     phone: str
@@ -111,7 +109,7 @@ class Receipt(Struct, frozen=True, omit_defaults=True, gc=False):
     blinded: str = ""
     """In a private round this is stored and signed in place of the digest."""
     scores: bytes = b""
-    """The phone's packed report. Only a commit has it, sealed."""
+    """The phone's packed report, on its way to a commit. No answer has it."""
 
 
 class FileRef(Struct, frozen=True):

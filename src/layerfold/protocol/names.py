@@ -108,6 +108,13 @@ def parse(name: str) -> VersionFileName | SumName | None:
     return None
 
 
+def sequence_of(name: str) -> int:
+    """Of the commit that stored this sum or log."""
+    commit = parse_stored(name)
+    assert isinstance(commit, SumName)
+    return commit.sequence
+
+
 def scoped(name: str, scope: str) -> str:
     """As storage nodes know that model's blob. Manifests, the ledger and phones use `name`."""
     return name.replace(".", f"_{scope}.", 1) if scope else name

@@ -3,7 +3,6 @@
 Ed25519 gives the same signature every time, so signatures are made for each answer and never stored.
 """
 
-from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
 import msgspec
@@ -32,10 +31,16 @@ class Proof(msgspec.Struct, frozen=True, kw_only=True):
 
 def statement(receipt: Receipt) -> str:
     """The signed text. It has no norm, weight or float, so an answer may leave those out."""
-    layers = ",".join(str(layer) for layer in sorted(part.layer for part in receipt.layers))
-    digest = receipt.blinded or receipt.digest
-    fields = receipt.round, receipt.maker, receipt.phone, digest, receipt.examples, layers
-    return "layerfold receipt 1 " + " ".join(map(str, fields))
+    layers, digest = layers_text(part.layer for part in receipt.layers), receipt.blinded or receipt.digest
+    return statement_of(receipt.round, receipt.maker, receipt.phone, digest, receipt.examples, layers)
+
+
+def layers_text(layers: Iterable[int]) -> str:
+    return ",".join(map(str, sorted(layers)))
+
+
+def statement_of(number: int, maker: str, phone: str, digest: str, examples: int, layers: str) -> str:
+    return f"layerfold receipt 1 {number} {maker} {phone} {digest} {examples} {layers}"
 
 
 def sign(receipt: Receipt, key: Ed25519PrivateKey) -> Receipt:
@@ -46,12 +51,9 @@ def list_hash(statements: Iterable[str]) -> str:
     return names.digest("\n".join(sorted(statements)).encode())
 
 
-def list_hashes(receipts: Iterable[Receipt]) -> tuple[str, ...]:
+def list_hashes(by_maker: Iterable[Iterable[str]]) -> tuple[str, ...]:
     """One for each maker. They are sorted, so that the manifest does not say which makers took part."""
-    by_maker: defaultdict[str, list[str]] = defaultdict(list)
-    for receipt in receipts:
-        by_maker[receipt.maker].append(statement(receipt))
-    return tuple(sorted(map(list_hash, by_maker.values())))
+    return tuple(sorted(map(list_hash, by_maker)))
 
 
 class Findings(msgspec.Struct, frozen=True, kw_only=True):

@@ -4,6 +4,7 @@ The keys in `SHARED` are the cluster's. Each model has its own of all the others
 they stand here, and another's begin with `prefix_of(scope)`. `storage/scopes.py` hides the difference.
 """
 
+import zlib
 from collections.abc import Iterable, Sequence
 from typing import Literal
 
@@ -19,7 +20,7 @@ from layerfold.protocol.privacy import Loss, Runs
 from layerfold.protocol.scores import Comparison
 from layerfold.protocol.settings import Retention, RoundSettings
 
-LEDGER_FORMAT = 4
+LEDGER_FORMAT = 5
 
 # Small keys that a bookkeeper polls with one read. Other aggregators skip most of those of each incarnation.
 LIVE = "live/"
@@ -42,9 +43,9 @@ SEQUENCE = "live/sequence/"  # + incarnation: the number of its last commit in t
 
 # The open round's work. Publishing deletes all of it, and SEQUENCE too.
 WORK = "work/"
-CLAIM = "work/claim/"  # + maker/phone: as CLAIMS, or only the incarnation, in a round that was upgraded
+CLAIM = "work/claim/"  # only in a round that format 2 opened. + maker/phone: as CLAIMS, or the incarnation
 SEATS = "work/seats/"  # + maker/incarnation: how many of the maker's phones it asks to count
-COMMIT = "work/commit/"  # + round/incarnation/sequence: list[messages.Receipt]
+COMMIT = "work/commit/"  # + round/incarnation/sequence: receipt_table.Table, in columns
 COUNTED = "work/counted/"  # + incarnation: list[Count], what its receipts add up to in each layer
 SUMS = "work/sums/"  # + incarnation/slot: list[Share]. Format 2 had + incarnation: list[Part]
 LOG = "work/log/"  # + incarnation/sequence: the names of a commit's log. Format 2 had + incarnation
@@ -54,7 +55,9 @@ FINAL = "work/final"  # digest.Final, once the round is sealed
 REDUCED = "work/reduced/"  # + layer: Reduced
 
 # The leader deletes those of earlier rounds, a few at a time.
-CLAIMS = "claim/"  # + round/maker/phone: [the incarnation that holds it, its first commit that may list it]
+CLAIMS = "claim/"  # + round/bucket/maker/phone: [the incarnation, its first commit that may list the phone]
+BUCKETS = 256
+"""etcd walks all of a span to give its first page. Buckets cut a round's claims into even, known parts."""
 
 VERSION = "version/"  # VersionEntry
 COMMANDS = "commands/changes"  # list[commands.Done], the last few
@@ -74,6 +77,7 @@ EARLY_MAKERS = "makers"  # as Config.makers: those admitted before the first rou
 RESCUED = "rescued"  # the id of the last rescue that has finished with this model. Not in the first scope.
 RESHAPED = "storage/reshaped"  # name -> URL of the last node to leave. Each change of the nodes writes it.
 MODELS = "models"  # Models
+SCOPES = "model/"  # + scope/key: the keys of the models beside the first
 
 SHARED = STORAGE, RESHAPED, RESCUE, MODELS, BACKUP, RESCUES, STARTS
 """Those that end in a slash stand for every key that begins so."""
@@ -82,11 +86,15 @@ MOST_MODELS = 60
 
 
 def prefix_of(scope: str) -> str:
-    return f"model/{scope}/" if scope else ""
+    return f"{SCOPES}{scope}/" if scope else ""
 
 
 def commit_key(round_number: int, incarnation: str, sequence: int) -> str:
     return f"{COMMIT}{round_number}/{incarnation}/{sequence}"
+
+
+def claims_of(round_number: int) -> str:
+    return f"{CLAIMS}{round_number:018d}/"
 
 
 def log_key(incarnation: str, sequence: int) -> str:
@@ -119,20 +127,23 @@ class Round(Struct, frozen=True, kw_only=True):
     is_dropped: bool = False
     """Set by the seal. It does so with any number, because it is being reverted."""
     is_upgraded: bool = False
-    """A release from before format 3 opened it."""
+    """Only formats 3 and 4 wrote this, for `opened_in=2`."""
+    opened_in: int = 0
+    """The format that it was opened in, if it has been upgraded since. Its claims keep that one's keys."""
 
     @property
     def number(self) -> int:
         return self.base.version + 1
 
     @property
-    def has_old_claims(self) -> bool:
-        return self.is_upgraded or self.format < 3
+    def first_format(self) -> int:
+        return 2 if self.is_upgraded else self.opened_in or self.format
 
-    @property
-    def claims(self) -> str:
-        """The start of its claims' keys."""
-        return CLAIM if self.has_old_claims else f"{CLAIMS}{self.number:018d}/"
+    def claim_key(self, phone: str) -> str:
+        if self.first_format < 3:
+            return CLAIM + phone
+        bucket = f"{zlib.crc32(phone.encode()) % BUCKETS:02x}/" if self.first_format >= 5 else ""
+        return claims_of(self.number) + bucket + phone
 
 
 def decode_round(data: bytes) -> Round:

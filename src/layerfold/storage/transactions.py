@@ -49,8 +49,8 @@ from msgspec.structs import replace
 
 from layerfold.protocol import names, records
 from layerfold.protocol.commands import REMEMBERED, Done
-from layerfold.protocol.messages import Receipt
 from layerfold.protocol.operator import Absence, Evaluation, EvaluationWatch, LastBackup
+from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.shipping import Shipping
 from layerfold.storage.interfaces import Snapshot, Span, Transaction, under
 
@@ -90,9 +90,7 @@ def together(first: Transaction, rider: Transaction) -> Transaction:
 def upgrade(seen: Seen, opened: records.Round) -> Transaction:
     """An older aggregator exits when it reads the new format. What it committed stays."""
     puts = {
-        records.ROUND: encode(
-            replace(opened, format=records.LEDGER_FORMAT, is_upgraded=opened.has_old_claims)
-        ),
+        records.ROUND: encode(replace(opened, format=records.LEDGER_FORMAT, opened_in=opened.first_format))
     }
     deletes = [under(records.MEMBER), under(records.BEAT), under(records.REDUCED)]
     return Transaction("upgrade", unchanged(seen, records.ROUND), puts | _NEW_ROSTER, deletes, records.ROUND)
@@ -171,9 +169,9 @@ def claim(seen: Seen, me: Guards, holder: tuple[str, int], replaces: Mapping[str
     return Transaction("claim", guards, dict.fromkeys(replaces, encode(holder)))
 
 
-def sweep(through: str) -> Transaction:
-    """`through` is a claim of a published round, in which no claim can land any more."""
-    return Transaction("sweep", {}, {}, [Span(records.CLAIMS, through + "\0")])
+def sweep(end: str) -> Transaction:
+    """The claims before `end` are of published rounds, in which no claim can land any more."""
+    return Transaction("sweep", {}, {}, [Span(records.CLAIMS, end)])
 
 
 class Holds(NamedTuple):
@@ -203,13 +201,13 @@ def commit(
     me: Guards,
     name: names.SumName,
     sequence_revision: int,
-    receipts: Sequence[Receipt],
+    receipts: Table,
     stored: Holds,
     log: str | None,
 ) -> Transaction:
     sequence_key = records.SEQUENCE + name.incarnation
     guards = me | unchanged(seen, records.ROUND, records.STORAGE) | {sequence_key: sequence_revision}
-    puts = stored.puts | {records.commit_key(*name): encode(receipts), sequence_key: encode(name.sequence)}
+    puts = stored.puts | {records.commit_key(*name): receipts.encode(), sequence_key: encode(name.sequence)}
     if log:
         puts[records.log_key(name.incarnation, name.sequence)] = encode([log])
     return Transaction("commit", guards, puts, [stored.old_logs])

@@ -16,7 +16,7 @@ from layerfold.storage import transactions
 
 def _work_out(book: Book, is_ended: bool) -> digest.Final:
     """A pace is large, and every aggregator has it from the base version, so it is left out."""
-    receipts = list(book.receipts.values())
+    receipts = book.receipts.whole()
     if book.private:
         return digest.Final(book.number, book.counts, [], book.private.noise_id(receipts))
 

@@ -5,11 +5,11 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from layerfold.aggregator.counting import backlog
-from layerfold.aggregator.counting.layer_sums import by_layer
 from layerfold.aggregator.state.book import Book
 from layerfold.errors import Unavailable
-from layerfold.protocol import names, records
-from layerfold.protocol.messages import Receipt
+from layerfold.migrations import old_holdings
+from layerfold.protocol import names, receipt_table, records
+from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.records import Count, Share
 from layerfold.storage.interfaces import Ledger, Snapshot, under
 
@@ -32,16 +32,10 @@ class Holding(NamedTuple):
         return backlog.is_owed(self.share(layer).through, log_sequence)
 
 
-def _sequence_of(name: str) -> int:
-    commit = names.parse(name)
-    assert isinstance(commit, names.SumName)
-    return commit.sequence
-
-
 def stored_sums(share: Share) -> list[tuple[list[records.Part], range]]:
     """What its owner stored and what a replay added, each with the commits that it stands for."""
-    own = [part for part in share.parts if _sequence_of(part.name) != names.REPLAY_SEQUENCE]
-    first_replayed = 1 + max((_sequence_of(part.name) for part in own), default=0)
+    own = [part for part in share.parts if names.sequence_of(part.name) != names.REPLAY_SEQUENCE]
+    first_replayed = 1 + max((names.sequence_of(part.name) for part in own), default=0)
     added = [part for part in share.parts if part not in own]
     return [(own, range(first_replayed)), (added, range(first_replayed, share.through + 1))]
 
@@ -58,7 +52,8 @@ async def read(ledger: Ledger, book: Book, owner: str) -> Holding:
     seen = await _read(ledger, book, *keys)
     revisions = {key: entry.revision for key, entry in seen.entries.items() if key.startswith(records.LOG)}
     if (counted := seen.decoded(records.COUNTED + owner, list[Count])) is None:
-        return await _from_format_2(ledger, book, owner, seen, revisions)
+        committed = await commits(ledger, book, owner)
+        return Holding(owner, *old_holdings.read(seen, owner, committed, len(book.base.layers)), revisions)
     slots = seen.decoded_under(f"{records.SUMS}{owner}/", list[Share]).values()
     logs = {int(key): one for key, one in seen.decoded_under(f"{records.LOG}{owner}/", list[str]).items()}
     return Holding(owner, counted, {share.layer: share for slot in slots for share in slot}, logs, revisions)
@@ -74,10 +69,11 @@ async def counted_by_owner(ledger: Ledger, book: Book) -> dict[str, list[Count]]
     }
 
 
-async def commits(ledger: Ledger, book: Book, owner: str) -> dict[int, list[Receipt]]:
+async def commits(ledger: Ledger, book: Book, owner: str) -> dict[int, Table]:
     prefix = records.commit_key(book.number, owner, 0).removesuffix("0")
-    listed = (await _read(ledger, book, prefix)).decoded_under(prefix, list[Receipt])
-    return {int(sequence): receipts for sequence, receipts in listed.items()}
+    entries = (await _read(ledger, book, prefix)).entries
+    keys = (key for key in entries if key.startswith(prefix))
+    return {int(key.removeprefix(prefix)): receipt_table.decode(entries[key].value) for key in keys}
 
 
 async def counts_by_commit(ledger: Ledger, book: Book, owner: str) -> dict[int, dict[int, Count]]:
@@ -94,25 +90,3 @@ async def with_logs(ledger: Ledger, owners: Collection[str]) -> list[str]:
     for start in range(0, len(spans), _KEYS_A_READ):
         keys.update((await ledger.read(*spans[start:][:_KEYS_A_READ])).entries)
     return sorted(key.removeprefix(records.LOG).partition("/")[0] for key in keys)
-
-
-async def _from_format_2(
-    ledger: Ledger, book: Book, owner: str, seen: Snapshot, revisions: dict[str, int]
-) -> Holding:
-    """For the round that was open at an upgrade. Formats 1 and 2 kept a blob's commit only in its name."""
-
-    committed = await commits(ledger, book, owner)
-    nothing, shares, logs = [Count()] * len(book.base.layers), {}, dict[int, list[str]]()
-
-    def counted(through: int) -> list[Count]:
-        listed = (receipts for sequence, receipts in committed.items() if sequence <= through)
-        return records.with_receipts(nothing, (receipt for receipts in listed for receipt in receipts))
-
-    lost = seen.decoded(records.LOST + owner, list[int]) or []
-    for layer, parts in by_layer(seen.decoded(records.SUMS + owner, list[records.Part]) or []).items():
-        through = max(_sequence_of(part.name) for part in parts)
-        if layer not in lost:
-            shares[layer] = Share(owner, layer, through, counted(through)[layer], tuple(parts))
-    for name in seen.decoded(records.LOG + owner, list[str]) or []:
-        logs.setdefault(_sequence_of(name), []).append(name)
-    return Holding(owner, counted(names.REPLAY_SEQUENCE), shares, logs, revisions)

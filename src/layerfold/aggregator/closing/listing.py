@@ -40,16 +40,12 @@ class Listing(NamedTuple):
 
 def make(view: View, book: Book, key: SealKey, before: RoundScores, blobs: Blobs) -> Listing:
     assert view.is_booked and view.round.phase == "sealed"
-    encoded = archive.encode_shards(book.receipts)
+    encoded = archive.encode_shards(table := book.receipts.whole())
     shards = tuple(names.version_file(book.number, "receipts", shard) for shard in encoded)
 
     def advance() -> LearningState:
         book.require_learning()
-        return (
-            book.private.advance({})
-            if book.private
-            else book.policy.advance(list(book.receipts.values()), {})
-        )
+        return book.private.advance({}) if book.private else book.policy.advance(table, {})
 
     def score() -> list[RoundScores | None]:
         return [summarise.summarise(view, book, key, before)]
@@ -58,7 +54,7 @@ def make(view: View, book: Book, key: SealKey, before: RoundScores, blobs: Blobs
     return Listing(
         shards,
         DurableBlobs(blobs, {file.name: data for file, data in zip(shards, encoded, strict=True)}),
-        list_hashes(book.receipts.values()),
+        list_hashes(table.statements()),
         scored[0] if scored else None,
         unless_passed("advancing the learning state", view.is_ended, advance, None),
         lacks_scores=scored is None,

@@ -47,8 +47,9 @@ def _given_up(book: Book, results: Mapping[int, records.Reduced]) -> list[tuple[
 
     found = (
         (receipt, layers)
-        for owner in {owner for result in results.values() for owner in result.lost}
-        for commit, receipt in book.committed_by.get(owner, ())
+        for owner, commit, table in book.receipts.commits
+        if any(owner in result.lost for result in results.values())
+        for receipt in table
         if (layers := [one for one in receipt.layers if is_lost(owner, commit, results[one.layer])])
     )
     return sorted(found, key=lambda one: phone_key(one[0].maker, one[0].phone))
@@ -100,7 +101,7 @@ def version_files(
     elif book.private and book.is_withheld:
         spent = book.private.unspent()
     elif book.private:
-        spent, turns = book.private.spending(list(book.receipts.values()), view.seal or "")
+        spent, turns = book.private.spending(book.receipts.whole(), view.seal or "")
         blobs |= turns
     learning = book.learning
     if listing.learning:

@@ -1,19 +1,19 @@
 """Sums up the phones' scores when their round is published.
 
-A report is sealed inside its update's entry in a commit, so it counts exactly when the update does.
+A report is sealed inside its update's commit, so it counts exactly when the update does.
 Publishing deletes the commits, and only figures over Q phones remain.
 """
 
 import contextlib
-from collections import defaultdict
 from functools import partial
 
 import msgspec
 
 from layerfold.aggregator.closing import revert
+from layerfold.aggregator.counting import sealed_scores
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.view import View
-from layerfold.errors import Lost, Missing
+from layerfold.errors import Missing
 from layerfold.learning import scoring, trends
 from layerfold.privacy import choice
 from layerfold.privacy import noised_scores as private_scores
@@ -33,11 +33,8 @@ async def stored(blobs: Blobs, record: RoundRecord | None) -> RoundScores:
 
 
 def _reports(book: Book, key: SealKey) -> dict[str, list[Report]]:
-    seal, by_maker = key.for_round(book.number), defaultdict(list)
-    for phone in sorted(book.sealed_scores):
-        with contextlib.suppress(Lost):
-            by_maker[book.receipts[phone].maker].append(scores.unpack(seal.open(book.sealed_scores[phone])))
-    return by_maker
+    packed = sealed_scores.opened((one.table for one in book.receipts.commits), key.for_round(book.number))
+    return {maker: list(map(scores.unpack, reports)) for maker, reports in packed.items()}
 
 
 def summarise(view: View, book: Book, key: SealKey, before: RoundScores) -> RoundScores | None:
@@ -60,7 +57,7 @@ def summarise(view: View, book: Book, key: SealKey, before: RoundScores) -> Roun
         if book.private:
             # If the round ran before with other phones, equal figures would show that those had no scores.
             is_again = view.config.loss and not choice.is_about_choice(view.config.loss)
-            again = book.private.noise_id(book.receipts.values()) if is_again else ""
+            again = book.private.noise_id(book.receipts.whole()) if is_again else ""
             noised = partial(book.private.noised_sums, key, label=maker + again)
             within = private_scores.base_range(centres.get(maker))
             found = private_scores.figures(reports, comparison, within, quorum, noised)

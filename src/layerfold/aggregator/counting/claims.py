@@ -5,15 +5,13 @@ import contextlib
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from layerfold.aggregator.counting.finder import Finder
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
-from layerfold.storage import transactions
+from layerfold.storage import paging, transactions
 from layerfold.storage.interfaces import Ledger, Span
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import Gathering, spawn
@@ -94,7 +92,7 @@ class Claims:
     async def _write(self, state: State, replaces: Mapping[str, int]) -> bool:
         """`replaces` gives the revision of each phone's claim. After False it may still land."""
         (view, book), me = state, self._me
-        keys = {view.round.claims + phone: revision for phone, revision in replaces.items()}
+        keys = {view.round.claim_key(phone): revision for phone, revision in replaces.items()}
         transaction = transactions.claim(view, me.guard, (me.id, book.sequences[me.id] + 1), keys)
         with contextlib.suppress(Unavailable):
             return self._is_open(view) and bool(await self._tracker.write(transaction))
@@ -103,10 +101,13 @@ class Claims:
 
 async def sweep(ledger: Ledger, opened: records.Round, rest_s: float) -> None:
     """Delete the claims of earlier rounds. All at once, 200,000 would hold the ledger up for two seconds."""
-    # Never format 2's place for them, as most of the ledger's other keys sort between that and `CLAIMS`.
-    current = replace(opened, format=records.LEDGER_FORMAT, is_upgraded=False).claims
-    while old := (await ledger.read(Span(records.CLAIMS, current, _CLAIMS_A_SWEEP))).entries:
-        await ledger.write(transactions.sweep(max(old)))
+    rest = [Span(records.CLAIMS, records.claims_of(opened.number), _CLAIMS_A_SWEEP)]
+    while old := sorted((await ledger.read(rest[-1])).entries):
+        await ledger.write(transactions.sweep(old[-1] + "\0"))
         if len(old) < _CLAIMS_A_SWEEP:
             return
+        rest = paging.rest_of(rest[-1], old[0], old[-1])
+        for bucket in rest[:-1]:  # Each has about as many as that page, so it need not be read.
+            await asyncio.sleep(rest_s)
+            await ledger.write(transactions.sweep(bucket.end))
         await asyncio.sleep(rest_s)

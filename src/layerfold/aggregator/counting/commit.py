@@ -10,7 +10,7 @@ from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Unavailable
 from layerfold.protocol import names, records
-from layerfold.protocol.messages import Receipt
+from layerfold.protocol.receipt_table import Table
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Transaction
 
@@ -34,7 +34,7 @@ class Committer:
 
     async def commit(
         self,
-        receipts: Sequence[Receipt],
+        receipts: Table,
         sums: Mapping[PartKey, SealedPart],
         folded: Sequence[records.Count],
         log_name: str | None,

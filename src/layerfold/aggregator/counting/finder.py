@@ -4,12 +4,10 @@ import functools
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-from msgspec.structs import replace
-
 from layerfold.aggregator.state.tracker import State, Tracker
-from layerfold.protocol import records
+from layerfold.protocol import receipt_table, records
 from layerfold.protocol.messages import Receipt
-from layerfold.protocol.tickets import phone_key
+from layerfold.protocol.receipt_table import Table
 from layerfold.storage.interfaces import Snapshot
 from layerfold.support.sharing import SharedRead
 from layerfold.support.tasks import each
@@ -65,11 +63,12 @@ class Finder:
         return seen
 
     async def _search(self, state: State, phones: Sequence[str]) -> dict[str, Fate]:
-        book, prefix = state.book, state.view.round.claims
-        claims = await self._read(state, [prefix + phone for phone in phones])
-        fates = {phone: Fate(claim_revision=claims.revision_of(prefix + phone)) for phone in phones}
+        book, keys = state.book, {phone: state.view.round.claim_key(phone) for phone in phones}
+        claims = await self._read(state, list(keys.values()))
+        fates = {phone: Fate(claim_revision=claims.revision_of(key)) for phone, key in keys.items()}
         places: dict[str, tuple[str, int]] = {}
-        for phone, claim in claims.decoded_under(prefix, _CLAIM).items():
+        for phone in (phone for phone in phones if keys[phone] in claims.entries):
+            claim = claims.required(keys[phone], _CLAIM)
             holder, first = (claim, 1) if isinstance(claim, str) else claim
             if receipt := book.receipts.get(phone):
                 fates[phone] = Fate(receipt)
@@ -77,11 +76,11 @@ class Finder:
                 places[phone] = holder, max(first, book.sequences[holder] + 1)
         while places:
             some = sorted(set(places.values()))[:_HOLDERS_A_READ]
-            seen, receipts = await self._commits(state, some)
+            seen, tables = await self._commits(state, some)
             for phone, (holder, first) in [item for item in places.items() if item[1] in some]:
                 del places[phone]
-                if phone in receipts:
-                    fates[phone] = Fate(replace(receipts[phone], scores=b""))
+                if phone in tables:
+                    fates[phone] = Fate(tables[phone].find(phone))
                 elif (seen.decoded(records.SEQUENCE + holder, int) or 0) >= first + _COMMITS_A_HOLDER:
                     places[phone] = holder, first + _COMMITS_A_HOLDER
                 elif records.MEMBER + holder in seen.entries:
@@ -90,7 +89,7 @@ class Finder:
 
     async def _commits(
         self, state: State, places: Sequence[tuple[str, int]]
-    ) -> tuple[Snapshot, dict[str, Receipt]]:
+    ) -> tuple[Snapshot, dict[str, Table]]:
         """At one point, so a holder that is fenced in this snapshot has no commit beyond its sequence."""
         commits = {
             records.commit_key(state.book.number, holder, first + later)
@@ -99,5 +98,5 @@ class Finder:
         }
         holders = {prefix + holder for holder, _ in places for prefix in (records.MEMBER, records.SEQUENCE)}
         seen = await self._read(state, sorted(holders | commits))
-        listed = seen.decoded_under(records.COMMIT, list[Receipt]).values()
-        return seen, {phone_key(one.maker, one.phone): one for commit in listed for one in commit}
+        listed = (receipt_table.decode(seen.entries[key].value) for key in commits & seen.entries.keys())
+        return seen, {phone: table for table in listed for phone in table.phones}

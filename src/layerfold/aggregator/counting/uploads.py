@@ -12,8 +12,6 @@ from collections.abc import Callable, Coroutine, Iterator
 from contextlib import AbstractAsyncContextManager, AbstractContextManager
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from layerfold.aggregator import metrics
 from layerfold.aggregator.counting.arrived import Arrived
 from layerfold.aggregator.counting.finder import Finder
@@ -32,7 +30,7 @@ from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.tickets import Ticket, phone_key
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import spawn, wait_for_event
-from layerfold.trust.seal import SealKey, sealed_bytes
+from layerfold.trust.seal import SealKey
 
 RECEIPT_WAIT_S = 30.0
 """From a body's last byte."""
@@ -79,14 +77,6 @@ def _check(book: Book, ticket: Ticket, digest: str, body: names.Bytes) -> tuple[
     if not names.matches(digest, body):
         raise Refusal(Reason.DIGEST_MISMATCH, "the body's hash is not the digest in the address")
     return book.check(ticket, digest, body)
-
-
-def _with_scores_sealed(receipt: Receipt, key: SealKey) -> Receipt:
-    if not receipt.scores:
-        return receipt
-    sealed = bytearray(sealed_bytes(len(receipt.scores)))
-    key.for_round(receipt.round).close(receipt.scores, memoryview(sealed))
-    return replace(receipt, scores=bytes(sealed))
 
 
 class Uploads:
@@ -238,7 +228,7 @@ class Uploads:
     async def is_counted(self, state: State, phone: str) -> bool:
         """In the round of `state`, when that was read or a little later."""
         view, book = state
-        if phone in book.receipts or view.is_booked or view.round.claims + phone in view.absent:
+        if phone in book.receipts or view.is_booked or view.round.claim_key(phone) in view.absent:
             return phone in book.receipts
         fate = await self._finder.find(state, phone)
         return bool(fate and fate.receipt)
@@ -315,7 +305,6 @@ class Uploads:
         if book.number != ticket.round:
             return
         receipt, layers = await asyncio.to_thread(_check, book, ticket, digest, body)
-        receipt = _with_scores_sealed(receipt, self._key)
         if book.private:
             receipt = blinding.to_store(receipt, self._key)
         state = await self._tracker.recent()

@@ -6,13 +6,15 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 import msgspec
+import numpy as np
+from blake3 import blake3
 
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Unavailable
-from layerfold.protocol import names, records
+from layerfold.protocol import receipt_table, records
 from layerfold.protocol.messages import FileRef, Receipt, RoundRecord, Unhonoured
 from layerfold.protocol.reasons import Reason, Refusal
-from layerfold.protocol.tickets import phone_key
+from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage.garbage import number_in
 from layerfold.storage.interfaces import Blobs, Ledger, Span
@@ -21,25 +23,27 @@ from layerfold.support.tasks import each
 
 T = TypeVar("T")
 
-RECEIPTS_A_SHARD = 500
-_CACHED_SHARDS, _CACHED_BYTES = 128, 128 << 20
+RECEIPTS_A_SHARD = 2000
+_CACHED_SHARDS, _CACHED_BYTES = 128, 64 << 20
 """As stored. With receipts of hundreds of layers, one shard has tens of megabytes."""
 
 
+def _hash(phone: str) -> bytes:
+    return blake3(phone.encode()).digest(4)
+
+
 def shard_of(phone: str, shards: int) -> int:
-    return int(names.digest(phone.encode())[:8], 16) % shards
+    return int.from_bytes(_hash(phone)) % shards
 
 
-def encode_shards(receipts: dict[str, Receipt]) -> list[bytes]:
+def encode_shards(table: Table) -> list[bytes]:
     """One late phone's question then costs a small read, however large its round was."""
-    shards: list[list[Receipt]] = [[] for _ in range(math.ceil(len(receipts) / RECEIPTS_A_SHARD) or 1)]
-    for phone in sorted(receipts):
-        shards[shard_of(phone, len(shards))].append(receipts[phone])
-    return [msgspec.json.encode(shard) for shard in shards]
-
-
-def _decode(shard: names.Bytes) -> list[Receipt]:
-    return msgspec.json.decode(shard, type=list[Receipt])
+    count = math.ceil(len(table) / RECEIPTS_A_SHARD) or 1
+    places = np.frombuffer(b"".join(map(_hash, table.phones)), ">u4") % count
+    order = np.argsort(places, kind="stable")
+    shards = np.split(order, np.searchsorted(places[order], range(1, count)))
+    by_name = (sorted(rows.tolist(), key=table.phones.__getitem__) for rows in shards)
+    return [table.taken(np.array(rows, np.int64)).encode() for rows in by_name]
 
 
 class Archive:
@@ -94,10 +98,10 @@ class Archive:
         """None is certain: the round was published without this phone."""
         shards = await self._shards_of((round_number, view.revision_of(records.PRUNED)))
         name = shards[shard_of(phone, len(shards))].name
-        return (await self._read(round_number, self._shard(name))).get(phone)
+        return (await self._read(round_number, self._shard(name))).find(phone)
 
     async def receipts_of(self, round_number: int, maker: str) -> list[Receipt]:
-        found = await self._scan(round_number, lambda shard: [one for one in shard if one.maker == maker])
+        found = await self._scan(round_number, lambda shard: list(shard.of_maker(maker)))
         return [receipt for own in found for receipt in own]
 
     async def receipts_bytes(self, round_number: int) -> int:
@@ -112,18 +116,20 @@ class Archive:
     async def _tally(self, round_number: int) -> Counter[tuple[str, int | None]]:
         counts = Counter[tuple[str, int | None]]()
 
-        def add(shard: list[Receipt]) -> None:
-            counts.update((one.maker, None) for one in shard)
-            counts.update((one.maker, part.layer) for one in shard for part in one.layers)
+        def add(shard: Table) -> None:
+            makers = [phone.partition("/")[0] for phone in shard.phones]
+            counts.update((maker, None) for maker in makers)
+            of_cells = np.repeat(np.array(makers, object), shard.rows["layers"]).tolist()
+            counts.update(zip(of_cells, shard.cells["layer"].tolist(), strict=True))
 
         await self._scan(round_number, add)
         return counts
 
-    async def _scan(self, round_number: int, keep: Callable[[list[Receipt]], T]) -> list[T]:
+    async def _scan(self, round_number: int, keep: Callable[[Table], T]) -> list[T]:
         """A few shards at a time, and past the cache, which a large round would only empty."""
 
         async def scan(shard: FileRef) -> T:
-            return keep(_decode(await self._blobs.get(shard.name)))
+            return keep(receipt_table.decode(await self._blobs.get(shard.name)))
 
         return await self._read(round_number, each(await self._load_shard_list(round_number), scan))
 
@@ -151,7 +157,7 @@ class Archive:
                 return record
         raise Refusal(Reason.NO_LONGER_KNOWN, f"the receipts of round {round_number} are no longer kept")
 
-    async def _load_shard(self, name: str) -> dict[str, Receipt]:
-        receipts = _decode(data := await self._blobs.get(name))
+    async def _load_shard(self, name: str) -> Table:
+        table = receipt_table.decode(data := await self._blobs.get(name))
         self._shard.size = max(1, min(_CACHED_SHARDS, _CACHED_BYTES // len(data)))
-        return {phone_key(receipt.maker, receipt.phone): receipt for receipt in receipts}
+        return table

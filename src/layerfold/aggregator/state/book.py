@@ -2,11 +2,11 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable
 
 from msgspec.structs import replace
 
 from layerfold.aggregator.state import maker_caps
+from layerfold.aggregator.state.commits import Commit, Receipts
 from layerfold.aggregator.state.digest import Counts, Digest, Final, Seated
 from layerfold.aggregator.state.round_clock import RoundClock
 from layerfold.aggregator.state.view import View
@@ -17,8 +17,9 @@ from layerfold.privacy import worth
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol import names, scores
 from layerfold.protocol.messages import Manifest, Receipt
+from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.records import Round
-from layerfold.protocol.tickets import Ticket, phone_key
+from layerfold.protocol.tickets import Ticket
 from layerfold.protocol.update import UpdateFormat
 
 
@@ -47,11 +48,8 @@ class Book:
         """When the round became due, by its clock."""
         self._expected_makers, self._first_update_s = opened.maker_count, math.inf
 
-        self.receipts: dict[str, Receipt] = {}
+        self.receipts = Receipts(self.number)
         """Only a bookkeeper has those that others committed."""
-        self.sealed_scores: dict[str, bytes] = {}
-        self.committed_by: dict[str, list[tuple[int, Receipt]]] = defaultdict(list)
-        """Incarnation -> its receipts, each with its commit."""
         self._by_holder: dict[str, dict[str, int]] = defaultdict(Counter)
         """Maker -> incarnation -> phones."""
         self.sequences: Counter[str] = Counter()
@@ -118,25 +116,22 @@ class Book:
         """`view` must be booked."""
         return Seated(self.number, view.revision, frozenset(view.members), self._by_holder)
 
-    def record(self, incarnation: str, sequence: int, receipts: Iterable[Receipt]) -> None:
+    def record(self, incarnation: str, sequence: int, table: Table) -> None:
         """Take a commit that is known to have landed. Seeing it twice changes nothing."""
         if sequence != self.sequences[incarnation] + 1:
             return
         self.sequences[incarnation], counts = sequence, self._listed
         was_in_doubt, self.is_in_doubt = self.is_in_doubt, True
-        for receipt in receipts:
-            phone = phone_key(receipt.maker, receipt.phone)
-            if receipt.scores:
-                self.sealed_scores[phone], receipt = receipt.scores, replace(receipt, scores=b"")
-            self.receipts[phone] = receipt
-            self.committed_by[incarnation].append((sequence, receipt))
-            counts.phones += 1
-            counts.by_maker[receipt.maker] += 1
-            counts.by_reach[min(receipt.profile.reach, len(counts.by_layer))] += 1
-            self._by_holder[receipt.maker][incarnation] += 1
-            for counted in receipt.layers:
-                counts.by_layer[counted.layer] += 1
-                counts.weights[counted.layer] += counted.weight
+        self.receipts.add(Commit(incarnation, sequence, table))
+        counts.phones += len(table)
+        for maker, phones in Counter(phone.partition("/")[0] for phone in table.phones).items():
+            counts.by_maker[maker] += phones
+            self._by_holder[maker][incarnation] += phones
+        for reach, phones in Counter(table.rows["reach"].tolist()).items():
+            counts.by_reach[min(reach, len(counts.by_layer))] += phones
+        for layer, weight in zip(table.cells["layer"].tolist(), table.cells["weight"].tolist(), strict=True):
+            counts.by_layer[layer] += 1
+            counts.weights[layer] += weight
         self.is_in_doubt = was_in_doubt
 
     def require_learning(self) -> None:

@@ -23,8 +23,8 @@ from layerfold.aggregator.state.view import SHARED_KEYS, View, keys_of
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.learning.state import LearningState, decode_state, initial_state
 from layerfold.privacy.rounds import PrivateRound
-from layerfold.protocol import records
-from layerfold.protocol.messages import Manifest, Receipt
+from layerfold.protocol import receipt_table, records
+from layerfold.protocol.messages import Manifest
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import commit_key
 from layerfold.protocol.weights import decode_manifest
@@ -120,7 +120,7 @@ class Tracker:
         If there is room, the read also looks for the phone's claim, for `View.absent`.
         """
         if phone and self.state and not self.state.view.is_booked:
-            self._claims_asked.append(self.state.view.round.claims + phone)
+            self._claims_asked.append(self.state.view.round.claim_key(phone))
         if self.state and is_paced(self.state.book) and self.spacing_s > self._settings.poll_s:
             return self._own(await self.fresh(self.spacing_s, _PATIENT_CROWD))
         return await self.fresh_soon()
@@ -218,6 +218,9 @@ class Tracker:
     def keep_books(self, seconds: float) -> None:
         """For an operator, while no leader tells the counts."""
         self._keeps_books_until_s = now_s() + seconds
+
+    def is_catching_up(self, view: View) -> bool:
+        return self.is_bookkeeper(view) and not view.is_booked
 
     async def _call(self, transaction: Transaction | None, whole: bool = False) -> _Reply:
         transaction, asked = transaction or transactions.nothing(), list[str | Span]([under(records.LIVE)])
@@ -354,7 +357,7 @@ class Tracker:
         for number, (key, commit) in enumerate(step.items(), 1):
             if key not in entries:
                 return False
-            book.record(*commit, msgspec.json.decode(entries[key].value, type=list[Receipt]))
+            book.record(*commit, receipt_table.decode(entries[key].value))
             if number % _COMMITS_A_READ == 0:
                 await asyncio.sleep(0)
         view.is_booked = len(step) == len(unread)

@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import random
+from collections import deque
 from collections.abc import Sequence
 from typing import NamedTuple
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
-from layerfold.storage import messages
+from layerfold.protocol.names import FIRST_SCOPE
+from layerfold.storage import messages, paging
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.interfaces import Span, under
 from layerfold.storage.messages import NodeInfo
@@ -20,9 +22,6 @@ from layerfold.storage.node.state import NodeState
 
 COPIED = -1
 """As `Memory.database_id`. A later database could have an earlier one's inode."""
-_COMMITS = under(records.COMMIT, 64)
-"""The only large records."""
-_PARTS = Span("\0", _COMMITS.start, 1000), _COMMITS, Span(_COMMITS.end, "\U0010ffff", 1000)
 
 
 class Finding(NamedTuple):
@@ -116,15 +115,12 @@ async def copies(own: EtcdAdmin, witnesses: Sequence[EtcdAdmin]) -> tuple[Copy, 
             del theirs[witness]
 
     await own.ping()
-    for span in _PARTS:
-        while True:
-            revision, found = await own.page(span)
-            mine.append(Copy.of(revision, found))
-            await asyncio.gather(*(read(witness, span, revision) for witness in list(theirs)))
-            if len(found) < span.limit:
-                break
-            # A damaged key may be out of order.
-            span = span._replace(
-                start=max(span.start, *(one.key.decode(errors="replace") for one in found)) + "\0"
-            )
+    left = deque(paging.parts_of(FIRST_SCOPE))
+    while left:
+        revision, found = await own.page(span := left.popleft())
+        mine.append(Copy.of(revision, found))
+        await asyncio.gather(*(read(witness, span, revision) for witness in list(theirs)))
+        if len(found) >= span.limit:
+            keys = [one.key.decode(errors="replace") for one in found]
+            left.extendleft(reversed(paging.rest_of(span, min(keys), max(keys))))
     return Copy.joined(mine), [Copy.joined(theirs[one]) if one in theirs else None for one in witnesses]

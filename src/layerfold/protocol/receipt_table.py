@@ -1,0 +1,164 @@
+"""Receipts in columns: as a commit lists them, as a version keeps them, and as a bookkeeper holds them.
+
+A round's rules need every receipt's numbers, and an answer needs one receipt. Neither needs an object for
+each, which took four times the bytes and most of a large close (`journal/receipts-in-columns.md`).
+"""
+
+import functools
+import itertools
+import struct
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+from msgspec.structs import astuple
+from numpy.typing import NDArray
+
+from layerfold.protocol import formats
+from layerfold.protocol import receipts as signed
+from layerfold.protocol.messages import CountedLayer, Profile, Receipt
+from layerfold.protocol.names import Bytes
+from layerfold.protocol.tickets import phone_key
+
+FORMAT = 2
+"""Format 1 was a JSON list of receipts."""
+
+_OF_A_PHONE = dict(examples="I", budget="H", reach="H", device_class="B", is_blinded="?", layers="H")
+_OF_A_LAYER = dict(layer="H", norm="d", weight="I", multiplier="f", shift="B", agreement="h")
+"""In the order of `CountedLayer`."""
+_ROW, _CELL = (struct.Struct("<" + "".join(fields.values())) for fields in (_OF_A_PHONE, _OF_A_LAYER))
+_ROWS, _CELLS = (np.dtype([(name, "<" + c) for name, c in of.items()]) for of in (_OF_A_PHONE, _OF_A_LAYER))
+
+
+class _Stored(msgspec.Struct, omit_defaults=True):
+    format: int
+    round: int
+    phones: list[str]
+    digests: list[bytes]
+    rows: bytes
+    cells: bytes
+    scores: bytes = b""
+
+
+@dataclass(frozen=True, eq=False)
+class Table:
+    """Of one round. Iterating makes each `Receipt`, which is slow for many."""
+
+    round: int
+    phones: list[str]
+    """As `phone_key` gives them."""
+    digests: list[str]
+    rows: NDArray[np.void]
+    """One for each phone."""
+    cells: NDArray[np.void]
+    """One for each layer of each phone, in the order of the phones."""
+    scores: bytes = b""
+    """Only in a commit: each maker's reports, sealed together."""
+    single_scores: Sequence[tuple[str, bytes]] = ()
+    """Format 1 sealed each report alone. With its maker."""
+
+    @classmethod
+    def of(cls, receipts: Sequence[Receipt], scores: bytes = b"") -> "Table":
+        rows = (
+            _ROW.pack(one.examples, *astuple(one.profile), bool(one.blinded), len(one.layers))
+            for one in receipts
+        )
+        cells = (_CELL.pack(*astuple(layer)) for one in receipts for layer in one.layers)
+        return cls(
+            receipts[0].round if receipts else 0,
+            [phone_key(one.maker, one.phone) for one in receipts],
+            [one.blinded or one.digest for one in receipts],
+            np.frombuffer(b"".join(rows), _ROWS),
+            np.frombuffer(b"".join(cells), _CELLS),
+            scores,
+        )
+
+    @classmethod
+    def joined(cls, number: int, tables: Sequence["Table"]) -> "Table":
+        return cls(
+            number,
+            list(itertools.chain.from_iterable(table.phones for table in tables)),
+            list(itertools.chain.from_iterable(table.digests for table in tables)),
+            np.frombuffer(b"".join([table.rows.tobytes() for table in tables]), _ROWS),
+            np.frombuffer(b"".join([table.cells.tobytes() for table in tables]), _CELLS),
+        )
+
+    def __len__(self) -> int:
+        return len(self.phones)
+
+    def __iter__(self) -> Iterator[Receipt]:
+        return map(self.receipt, range(len(self)))
+
+    @functools.cached_property
+    def _ends(self) -> NDArray[np.int64]:
+        """Of each phone's cells."""
+        return self.rows["layers"].cumsum(dtype=np.int64)
+
+    @functools.cached_property
+    def makers(self) -> tuple[list[str], NDArray[np.int64]]:
+        """Their sorted names, and each phone's place among those."""
+        each = [phone.partition("/")[0] for phone in self.phones]
+        places = {maker: place for place, maker in enumerate(sorted(set(each)))}
+        return list(places), np.fromiter(map(places.__getitem__, each), np.int64, len(each))
+
+    def receipt(self, row: int) -> Receipt:
+        examples, budget, reach, device_class, is_blinded, count = self.rows.item(row)
+        maker, _, phone = self.phones[row].partition("/")
+        digest, end = self.digests[row], self._ends.item(row)
+        layers = tuple(itertools.starmap(CountedLayer, self.cells[end - count : end].tolist()))
+        profile, blinded = Profile(budget, reach, device_class), digest if is_blinded else ""
+        return Receipt(self.round, maker, phone, digest, examples, profile, layers, blinded=blinded)
+
+    def find(self, phone: str) -> Receipt | None:
+        return self.receipt(self.phones.index(phone)) if phone in self.phones else None
+
+    def taken(self, rows: NDArray[np.int64]) -> "Table":
+        """Those rows, in that order, without the scores."""
+        counts, listed = self.rows["layers"][rows].astype(np.int64), rows.tolist()
+        cells = np.arange(counts.sum()) + np.repeat(self._ends[rows] - counts.cumsum(), counts)
+        phones, digests = (list(map(column.__getitem__, listed)) for column in (self.phones, self.digests))
+        return Table(self.round, phones, digests, self.rows.take(rows), self.cells.take(cells))
+
+    def of_maker(self, maker: str) -> "Table":
+        names, places = self.makers
+        return self.taken(np.flatnonzero(places == (names.index(maker) if maker in names else -1)))
+
+    def statements(self) -> Iterable[list[str]]:
+        """Each maker's."""
+        layers, ends = self.cells["layer"].astype("<u2").tobytes(), (2 * self._ends).tolist()
+        text_of = functools.cache(lambda some: signed.layers_text(np.frombuffer(some, "<u2").tolist()))
+        texts = (text_of(layers[start:end]) for start, end in zip([0, *ends], ends, strict=False))
+        by_maker, examples = defaultdict[str, list[str]](list), self.rows["examples"].tolist()
+        for key, digest, count, text in zip(self.phones, self.digests, examples, texts, strict=True):
+            maker, _, phone = key.partition("/")
+            by_maker[maker].append(signed.statement_of(self.round, maker, phone, digest, count, text))
+        return by_maker.values()
+
+    def encode(self) -> bytes:
+        digests, numbers = list(map(bytes.fromhex, self.digests)), (self.rows.tobytes(), self.cells.tobytes())
+        return msgspec.msgpack.encode(
+            _Stored(FORMAT, self.round, self.phones, digests, *numbers, self.scores)
+        )
+
+
+def most_bytes(receipt: Receipt) -> int:
+    """What it adds to a commit."""
+    texts = 2 * len(receipt.maker) + len(receipt.phone) + len(receipt.digest) // 2 + len(receipt.scores)
+    return 16 + texts + _ROW.size + _CELL.size * len(receipt.layers)
+
+
+def decode(data: Bytes) -> Table:
+    if data[:1] == b"[":
+        return _from_format_1(msgspec.json.decode(data, type=list[Receipt]))
+    stored = formats.decode(data, _Stored, FORMAT, "a list of receipts", msgspec.msgpack.decode)
+    rows, cells = np.frombuffer(stored.rows, _ROWS), np.frombuffer(stored.cells, _CELLS)
+    return Table(
+        stored.round, stored.phones, [one.hex() for one in stored.digests], rows, cells, stored.scores
+    )
+
+
+def _from_format_1(receipts: list[Receipt]) -> Table:
+    table, scores = Table.of(receipts), [(one.maker, one.scores) for one in receipts if one.scores]
+    return Table(table.round, table.phones, table.digests, table.rows, table.cells, single_scores=scores)
