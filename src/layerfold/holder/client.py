@@ -1,0 +1,403 @@
+"""How aggregators call the holders. Some may be silent, and some may lie."""
+
+import asyncio
+import contextlib
+import io
+import logging
+from collections import Counter, deque
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
+from typing import NamedTuple, TypeVar
+
+import aiohttp
+import msgspec
+from msgspec import Struct
+from yarl import URL
+
+from layerfold.errors import LayerfoldError, Unavailable, describe
+from layerfold.holder import messages
+from layerfold.masks import committee, sharing
+from layerfold.masks.envelope import MARK_BYTES, Head
+from layerfold.masks.opening import Shares, Shut
+from layerfold.masks.plan import Plan, Roll
+from layerfold.masks.terms import Round
+from layerfold.protocol.names import Bytes
+from layerfold.protocol.reasons import Problem, Reason, Refusal
+from layerfold.support import logs, tls
+
+logger = logging.getLogger(__name__)
+T = TypeVar("T")
+
+Fetch = Callable[[Sequence[bytes]], Awaitable[Iterable[Bytes]]]
+"""Reads the stored envelopes that have these marks. It is given at most 256 at a time."""
+
+_CALL_S, _GREETING_S, _RETRY_S = 30.0, 2.0, 0.25
+_GRACE_S, _PATIENCE_S = 0.25, 2.0
+"""How long the rest are waited for once enough holders have answered: as a rule, and for a shut bucket."""
+_SPARES_AFTER_S, _OLD_OFFER_S = 5.0, 60
+_LINGER_S, _MOST_ATTEMPTS = 5.0, 5
+_MOST_WAITING_BYTES, _MOST_BATCH_BYTES = 32 << 20, 4 << 20
+_REASONS = {reason.value: reason for reason in Reason}
+
+
+class Seat(Struct, frozen=True, forbid_unknown_fields=True):
+    url: str
+    keys: tuple[committee.Hex32, ...]
+
+
+class SecondPlan(LayerfoldError):
+    """Holders have voted for another plan, so this one can never pass. Only new terms can go on."""
+
+
+class _Answer(NamedTuple):
+    has_key: bool
+    shares: Sequence[bytes | None]
+
+
+class _Link:
+    """To one holder."""
+
+    def __init__(self, name: str, url: str, session: aiohttp.ClientSession) -> None:
+        self.name, self._url, self._session = name, url.rstrip("/"), session
+        self.trouble: str | None = None
+        self._waiting: deque[tuple[Round, bytes]] = deque()
+        self._waiting_bytes = 0
+        self.is_due = asyncio.Event()
+
+    def note(self, trouble: str | None) -> None:
+        if trouble and not self.trouble:
+            logs.event(logger, "holder_failed", logging.WARNING, holder=self.name, why=trouble)
+        self.trouble = trouble
+
+    async def call(self, path: str, request: messages.Request | None, kind: type[T]) -> T:
+        method, body = ("POST", msgspec.msgpack.encode(request)) if request else ("GET", None)
+        try:
+            async with self._session.request(
+                method, f"{self._url}/v1/{path}", data=body and io.BytesIO(body), allow_redirects=False
+            ) as response:
+                if response.content_length is None or response.content_length > messages.MOST_BYTES:
+                    raise aiohttp.ClientPayloadError("the answer has no length, or is too long")
+                answer = await response.read()
+            if response.status == 200:
+                found = msgspec.msgpack.decode(answer, type=kind)
+                self.note(None)
+                return found
+            problem = msgspec.json.decode(answer, type=Problem)
+        except (aiohttp.ClientError, OSError, ValueError, RecursionError, msgspec.DecodeError) as error:
+            problem = Problem("unavailable", describe(error) or type(error).__name__, False, None)
+        refusal = Refusal(_REASONS.get(problem.reason, Reason.UNAVAILABLE), problem.message[:300])
+        if refusal.reason is not Reason.NOT_FOUND:
+            self.note(str(refusal))
+        raise refusal
+
+    async def ask(self, round: Round, path: str, request: messages.Request, kind: type[T]) -> T:
+        """Until it answers, or refuses for good. The caller bounds the time."""
+        while True:
+            try:
+                return await self.call(path, request, kind)
+            except Refusal as refusal:
+                if refusal.reason is Reason.NOT_FOUND and not request.terms:
+                    request = msgspec.structs.replace(request, terms=round.data)
+                elif refusal.reason.final:
+                    raise
+                else:
+                    await asyncio.sleep(_RETRY_S)
+
+    async def hear(self, round: Round, parts: list[bytes]) -> set[int]:
+        """Returns the places of those that it refused."""
+        request = messages.Hear(terms_digest=round.digest, parts=parts)
+        refused = (await self.ask(round, "hear", request, messages.Heard)).refused
+        if refused:
+            why = next(iter(refused.values()))[:300]
+            logs.event(
+                logger, "envelopes_refused", logging.WARNING, holder=self.name, count=len(refused), why=why
+            )
+        return set(refused)
+
+    def tell(self, round: Round, part: bytes) -> None:
+        if self._waiting_bytes < _MOST_WAITING_BYTES:
+            self._waiting.append((round, part))
+            self._waiting_bytes += len(part)
+        if len(self._waiting) >= messages.MOST_PARTS:
+            self.is_due.set()
+
+    def forget(self, round: Round) -> None:
+        self._waiting = deque(each for each in self._waiting if each[0].digest != round.digest)
+        self._waiting_bytes = sum(len(part) for _, part in self._waiting)
+
+    async def keep_telling(self) -> None:
+        """In batches, since a request costs as much as a few envelopes. What fails is sent in the close."""
+        while True:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_LINGER_S):
+                    await self.is_due.wait()
+            self.is_due.clear()
+            rounds: dict[Round, list[bytes]] = {}
+            for round, part in self._waiting:
+                rounds.setdefault(round, []).append(part)
+            self._waiting, self._waiting_bytes = deque(), 0
+            for round, parts in rounds.items():
+                with contextlib.suppress(Refusal, TimeoutError):
+                    for batch in _batches(parts):
+                        async with asyncio.timeout(_LINGER_S):
+                            await self.hear(round, batch)
+
+    async def shares(self, round: Round, request: messages.Release, fetch: Fetch) -> _Answer:
+        """Sends it the envelopes that it lacks. It has answered once it lacks only those that it refuses."""
+        position, hopeless = round.positions[self.name], set[bytes]()
+        for attempt in range(_MOST_ATTEMPTS):
+            answer = await self.ask(round, "release", request, messages.Released)
+            asked = (mark for at in request.wanted for mark in _marks(request.rolls[at].marks))
+            lacking = (
+                sorted(set(_marks(answer.unheard)).intersection(asked) - hopeless) if answer.unheard else []
+            )
+            if not lacking:
+                return _Answer(answer.has_key, answer.shares)
+            if not attempt:  # Other aggregators' last batches may be on their way.
+                await asyncio.sleep(_RETRY_S)
+                continue
+            for at in range(0, len(lacking), messages.MOST_PARTS):
+                wanted = lacking[at : at + messages.MOST_PARTS]
+                heads = [(Head(round, each), each) for each in await fetch(wanted)]
+                parts = {head.part(each, position): head.mark for head, each in heads}
+                hopeless |= set(wanted) - set(parts.values())
+                for batch in _batches(parts):
+                    refused = await self.hear(round, batch)
+                    hopeless |= {parts[part] for place, part in enumerate(batch) if place in refused}
+        self.note("it keeps losing the envelopes that it is sent")
+        raise Refusal(Reason.UNAVAILABLE, "it keeps losing the envelopes that it is sent")
+
+
+def _marks(joined: bytes) -> list[bytes]:
+    return [joined[at : at + MARK_BYTES] for at in range(0, len(joined), MARK_BYTES)]
+
+
+def _batches(parts: Iterable[bytes]) -> list[list[bytes]]:
+    batches, size_bytes = list[list[bytes]](), 0
+    for part in parts:
+        if not batches or len(batches[-1]) == messages.MOST_PARTS or size_bytes > _MOST_BATCH_BYTES:
+            batches.append([])
+            size_bytes = 0
+        batches[-1].append(part)
+        size_bytes += len(part)
+    return batches
+
+
+async def _gather(
+    calls: Mapping[str, Awaitable[T]], within_s: float, more_s: Callable[[dict[str, T]], float]
+) -> tuple[dict[str, T], dict[str, Refusal]]:
+    """Answers and refusals by holder. `more_s` says how long the rest are worth, given the answers so far."""
+    tasks = {asyncio.ensure_future(call): name for name, call in calls.items()}
+    loop, answers, refusals = asyncio.get_running_loop(), dict[str, T](), dict[str, Refusal]()
+    pending, until_s = set(tasks), loop.time() + within_s
+    try:
+        while pending and (left_s := until_s - loop.time()) > 0:
+            done, pending = await asyncio.wait(pending, timeout=left_s, return_when=asyncio.FIRST_COMPLETED)
+            for task in done:
+                try:
+                    answers[tasks[task]] = task.result()
+                except Refusal as refusal:
+                    refusals[tasks[task]] = refusal
+            until_s = min(until_s, loop.time() + more_s(answers))
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+    return answers, refusals
+
+
+class Holders:
+    def __init__(self, seats: Mapping[str, Seat], session: aiohttp.ClientSession) -> None:
+        self._links = {name: _Link(name, seat.url, session) for name, seat in seats.items()}
+        self.pins = {name: seat.keys for name, seat in seats.items()}
+
+    @property
+    def troubles(self) -> dict[str, str]:
+        """For `status`: what went wrong in the last call to each holder."""
+        return {name: link.trouble for name, link in self._links.items() if link.trouble}
+
+    def _seated(self, round: Round) -> dict[str, _Link]:
+        return {name: link for name, link in self._links.items() if name in round.positions}
+
+    def _waiting_for(self, names: Iterable[str]) -> str:
+        return "; ".join(f"{name}: {self.troubles.get(name, 'no answer')}" for name in sorted(names))
+
+    async def greetings(self, cluster: str) -> dict[str, messages.Greeting]:
+        """Of the holders that answer soon, with a sound offer, and serve this cluster."""
+        calls = {name: link.call("offer", None, messages.Greeting) for name, link in self._links.items()}
+        found, _ = await _gather(calls, _GREETING_S, lambda _: _GREETING_S)
+        for name, greeting in list(found.items()):
+            if greeting.offer.holder != name or not greeting.offer.is_sound(self.pins):
+                self._links[name].note("its offer is not signed by a key that is listed for it")
+            elif cluster not in greeting.clusters:
+                self._links[name].note(f"its `clusters` do not have {cluster}")
+            else:
+                continue
+            del found[name]
+        return found
+
+    def tell(self, round: Round, envelope: Bytes) -> None:
+        """Once it is committed. It waits for nothing, and spares the close the work."""
+        head = Head(round, envelope)
+        for name in first_asked(round) & self._links.keys():
+            self._links[name].tell(round, head.part(envelope, round.positions[name]))
+
+    def flush(self) -> None:
+        """When the round begins to close, and after each later commit."""
+        for link in self._links.values():
+            link.is_due.set()
+
+    async def certify(self, round: Round, plan: bytes, within_s: float = 10.0) -> list[committee.Vote]:
+        """The votes that let the plan be opened. Safe to repeat, from any aggregator."""
+        request = messages.AskVote(terms_digest=round.digest, terms=round.data, plan=plan)
+
+        async def vote_of(link: _Link) -> committee.Vote:
+            vote = await link.ask(round, "vote", request, committee.Vote)
+            if vote.holder != link.name or not vote.is_for(round.digest, plan, self.pins):
+                link.note("its vote is not signed by a key that is listed for it")
+                raise Refusal(Reason.BAD_TOKEN, "the vote is not signed")
+            return vote
+
+        def suffice(votes: Mapping[str, committee.Vote]) -> bool:
+            return round.thresholds.are_met(len(votes), sum(vote.is_unbroken for vote in votes.values()))
+
+        # Spare votes are worth a moment: a holder may pin another key for some voter than we do.
+        calls = {name: vote_of(link) for name, link in self._seated(round).items()}
+        votes, refusals = await _gather(
+            calls, within_s, lambda so_far: _GRACE_S if suffice(so_far) else within_s
+        )
+        if suffice(votes):
+            return list(votes.values())
+        restarted = [name for name, vote in votes.items() if not vote.is_unbroken]
+        opposed = [name for name, refusal in refusals.items() if refusal.reason is Reason.CONFLICT]
+        if opposed and len(round.positions) - len(opposed) - len(restarted) < round.thresholds.votes:
+            raise SecondPlan(
+                f"{', '.join(sorted(opposed))} voted for another plan of round {round.terms.round}"
+            )
+        missing = self._waiting_for(round.positions.keys() - votes)
+        raise Unavailable(
+            f"the plan needs all holders' votes, or those of {round.thresholds.votes} that have not "
+            f"restarted in this round, and {len(restarted)} have. {missing}"
+        )
+
+    async def shares(
+        self,
+        round: Round,
+        plan: Plan,
+        slot: int,
+        votes: Sequence[committee.Vote],
+        fetch: Fetch,
+        shut: Shut | None = None,
+        within_s: float = 30.0,
+    ) -> Shares:
+        """From as few holders as will do. Given what opening then raised, from all, for those buckets.
+
+        Safe to repeat. Holders keep the envelopes that they were sent, so each try gets further.
+        """
+        rolls, needed, links = plan.rolls(slot), round.thresholds, self._seated(round)
+        wanted = [at for at, roll in enumerate(rolls) if not shut or roll.marks[:MARK_BYTES] in shut.marks]
+        if not wanted:
+            return shut.shares if shut else Shares({}, frozenset())
+        request = messages.Release(
+            terms_digest=round.digest,
+            digests=plan.digests,
+            votes=list(votes),
+            slot=slot,
+            rolls=rolls,
+            wanted=wanted,
+        )
+        first, keyless = set(links) if shut else first_asked(round) & links.keys(), set[str]()
+
+        def are_spares_needed() -> bool:
+            voters = first & {vote.holder for vote in votes}
+            return len(voters - keyless - self.troubles.keys()) < needed.shares
+
+        async def ask(name: str) -> _Answer:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_SPARES_AFTER_S):
+                    while name not in first and not are_spares_needed():
+                        await asyncio.sleep(_GRACE_S)
+            answer = await links[name].shares(round, request, fetch)
+            keyless.update([] if answer.has_key else [name])
+            return answer
+
+        def more_s(answers: Mapping[str, _Answer]) -> float:
+            if len(answers.keys() - keyless) < needed.shares:
+                return within_s
+            return 0 if first <= answers.keys() else _PATIENCE_S if shut else _GRACE_S
+
+        answers, _ = await _gather({name: ask(name) for name in links}, within_s, more_s)
+        keyed = len(answers.keys() - keyless)
+        is_final = len(answers) == needed.holders or (shut is not None and keyed >= needed.votes)
+        if not is_final and keyed < needed.shares:
+            missing = self._waiting_for(round.positions.keys() - answers)
+            raise Unavailable(f"fewer than {needed.shares} holders gave their shares. {missing}")
+        rows = _by_bucket(round, slot, [rolls[at] for at in wanted], answers)
+        earlier = shut.shares if shut else Shares({}, frozenset())
+        rows = {mark: earlier.rows.get(mark, {}) | own for mark, own in rows.items()}
+        return Shares(earlier.rows | rows, earlier.settled.union(rows if is_final else ()))
+
+    async def finish(self, round: Round) -> None:
+        """Once it is published, so that holders free its memory. They also do that by themselves, later."""
+        request, links = messages.Request(terms_digest=round.digest), self._seated(round)
+        for link in links.values():
+            link.forget(round)
+        calls = {name: link.call("finish", request, type(None)) for name, link in links.items()}
+        await _gather(calls, _GREETING_S, lambda _: _GREETING_S)
+
+
+def first_asked(round: Round) -> set[str]:
+    """One more than it takes. Each pays for two signatures a phone, so the others hear only what they must.
+
+    The terms choose them, so all aggregators agree. An old offer is that of a holder that was down.
+    """
+    holders, turn = round.terms.holders, int.from_bytes(round.digest[:4], "little")
+    places = sorted(
+        range(len(holders)),
+        key=lambda at: (holders[at].date_s < round.date_s - _OLD_OFFER_S, (at + turn) % len(holders)),
+    )
+    return {holders[at].holder for at in places[: round.thresholds.shares + 1]}
+
+
+def _by_bucket(
+    round: Round, slot: int, rolls: Sequence[Roll], answers: Mapping[str, _Answer]
+) -> dict[bytes, dict[int, bytes]]:
+    rows: dict[bytes, dict[int, bytes]] = {roll.marks[:MARK_BYTES]: {} for roll in rolls}
+    for name, answer in answers.items():
+        for own, share in zip(rows.values(), answer.shares, strict=False):
+            if share and len(share) == sharing.WORD_BYTES * round.row_words(slot):
+                own[round.positions[name]] = share
+    return rows
+
+
+def usable_keys(greetings: Iterable[messages.Greeting], needed: int) -> set[tuple[str, str]]:
+    """The makers and key ids that `needed` holders pin. Any other key's phones would never be opened."""
+    pinned = Counter(
+        (maker, key_id) for each in greetings for maker, own in each.maker_keys.items() for key_id in set(own)
+    )
+    return {key for key, count in pinned.items() if count >= needed}
+
+
+@contextlib.asynccontextmanager
+async def connect(seats: Mapping[str, Seat], identity: tls.Identity | None) -> AsyncIterator[Holders]:
+    """`identity` is the cluster's. Leave and connect again when the seats change."""
+    for name, seat in seats.items():
+        url = URL(seat.url)
+        if not (url.scheme == "https" and identity) and not (
+            url.scheme == "http" and tls.is_loopback(url.host or "")
+        ):
+            raise LayerfoldError(
+                f"the holder {name} needs an https URL and the cluster's TLS, or to be on loopback"
+            )
+    connector = aiohttp.TCPConnector(
+        ssl=tls.client_context(identity) if identity else True, limit=0, limit_per_host=16
+    )
+    timeout = aiohttp.ClientTimeout(total=_CALL_S, sock_connect=_GREETING_S)
+    async with aiohttp.ClientSession(connector=connector, timeout=timeout, auto_decompress=False) as session:
+        holders = Holders(seats, session)
+        tasks = [asyncio.ensure_future(link.keep_telling()) for link in holders._links.values()]
+        try:
+            yield holders
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)

@@ -1,0 +1,203 @@
+"""What a holder answers. The disk has one thread and the shares another, so neither waits for the other."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple, TypeVar
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from layerfold.errors import LayerfoldError
+from layerfold.holder import messages, metrics
+from layerfold.holder.disk import BoxKey, Disk
+from layerfold.holder.settings import HolderSettings
+from layerfold.holder.shelf import Shelf, Shelves, require_apart
+from layerfold.holder.voter import Voter
+from layerfold.masks import committee, plan, vouchers
+from layerfold.masks.terms import Round
+from layerfold.protocol import tokens
+from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.support import logs
+from layerfold.support.threads import Pool
+from layerfold.trust import keys
+
+logger = logging.getLogger(__name__)
+T = TypeVar("T")
+
+_LEAST_KEY_LIFE_S = 3600
+"""By the monotonic clock, so that a date which jumps to and fro cannot push the keys in use out."""
+
+
+class Trust(NamedTuple):
+    settings: HolderSettings
+    identities: list[Ed25519PrivateKey]
+    makers: vouchers.MakerKeys
+
+    @classmethod
+    def load(cls, settings: HolderSettings, folder: Path) -> "Trust":
+        identities = [keys.load_key(folder / Path(path).expanduser()) for path in settings.identity_keys]
+        if not set(map(tokens.public_hex, identities)) & set(settings.holders.get(settings.name, ())):
+            raise LayerfoldError(
+                f"holders.{settings.name} must list this holder's key, {tokens.public_hex(identities[-1])}"
+            )
+        return cls(settings, identities, settings.maker_keys())
+
+    @property
+    def publics(self) -> str:
+        return " ".join(sorted(map(tokens.public_hex, self.identities)))
+
+
+def _public_hex(key: BoxKey) -> str:
+    return key.private.public_key().public_bytes_raw().hex()
+
+
+class Holder:
+    def __init__(self, trust: Trust) -> None:
+        self.trust, self._name = trust, trust.settings.name
+        self._disk = Disk(Path(trust.settings.data_dir), self._name)
+        self._voter, self._shelves = Voter(self._disk), Shelves(trust.settings.memory_mb << 20)
+        self._disk_thread, self._shares_thread = Pool(1, "disk"), Pool(1, "shares")
+        self._key_made_s = -float("inf")
+        self._keys = self._disk.keys()
+        self._tend()
+        metrics.shares_bytes.set_function(lambda: self._shelves.size_bytes)
+
+    def close(self) -> None:
+        for thread in self._shares_thread, self._disk_thread:
+            thread.shutdown(cancel_futures=True)
+        self._disk.close()
+
+    async def tend(self) -> None:
+        """Shows that the disk takes a synced write, and changes the box key when that is due."""
+        await _on(self._disk_thread, self._tend)
+
+    def _tend(self) -> None:
+        settings, date_s = self.trust.settings, time.time()
+        label = self.trust.publics
+        is_due = not self._keys or self._keys[-1].label != label
+        if not is_due and abs(date_s - self._keys[-1].made_s) >= settings.key_life_s:
+            is_due = time.monotonic() - self._key_made_s >= min(settings.key_life_s, _LEAST_KEY_LIFE_S)
+        if not is_due:
+            return self._disk.probe()
+        self._disk.add_key(date_s, label, settings.kept_keys)
+        self._keys, self._key_made_s = self._disk.keys(), time.monotonic()
+        logs.event(logger, "box_key_changed", box_key=_public_hex(self._keys[-1]))
+
+    def greet(self) -> messages.Greeting:
+        settings, identities, makers = self.trust
+        offer = committee.Offer(self._name, _public_hex(self._keys[-1]), self._voter.life, int(time.time()))
+        pinned = {maker: tuple(own) for maker, own in makers.items()}
+        return messages.Greeting(offer.signed(identities), settings.clusters, pinned)
+
+    def _accept(self, round: Round) -> None:
+        terms, settings = round.terms, self.trust.settings
+        if terms.cluster not in settings.clusters:
+            raise Refusal(Reason.FORBIDDEN, f"this holder's `clusters` do not have {terms.cluster}")
+        if self._name not in round.positions:
+            raise Refusal(Reason.FORBIDDEN, f"the terms give {self._name} no seat")
+        if terms.least_phones < settings.least_phones:
+            raise Refusal(
+                Reason.FORBIDDEN, f"this holder opens no bucket below {settings.least_phones} phones"
+            )
+
+    def _read(self, request: messages.Request) -> Round:
+        if not request.terms:
+            raise Refusal(Reason.NOT_FOUND, "send the terms too")
+        try:
+            round = Round(request.terms)
+        except LayerfoldError as error:
+            raise Refusal(Reason.BAD_REQUEST, str(error)) from None
+        if round.digest != request.terms_digest:
+            raise Refusal(Reason.BAD_REQUEST, "the terms do not have that hash")
+        self._accept(round)
+        return round
+
+    def _shelf(self, request: messages.Request) -> Shelf:
+        if shelf := self._shelves.get(request.terms_digest):
+            self._accept(shelf.round)
+            return shelf
+        round = self._read(request)
+        position = round.positions[self._name]
+        offered = round.terms.holders[position].box_key
+        shelf = Shelf(
+            round, position, next((key.private for key in self._keys if _public_hex(key) == offered), None)
+        )
+        self._shelves.add(shelf)
+        return shelf
+
+    async def hear(self, request: messages.Hear) -> messages.Heard:
+        def work() -> messages.Heard:
+            shelf, trust, refused = self._shelf(request), self.trust, {}
+            self._shelves.make_room(shelf, sum(map(len, request.parts)))
+            for place, part in enumerate(request.parts):
+                try:
+                    shelf.hear(part, trust.makers, trust.settings.holders)
+                except Refusal as refusal:
+                    refused[place] = refusal.problem.message
+            metrics.envelopes.labels("taken").inc(len(request.parts) - len(refused))
+            metrics.envelopes.labels("refused").inc(len(refused))
+            return messages.Heard(refused)
+
+        return await _on(self._shares_thread, work)
+
+    def _commit(self, round: Round, digest: bytes) -> bool:
+        try:
+            return self._voter.commit(
+                round.digest, digest, round.terms.holders[round.positions[self._name]].life
+            )
+        except Refusal:
+            terms = round.terms
+            metrics.second_plans.inc()
+            fields = {"cluster": terms.cluster, "model": terms.model, "round": terms.round}
+            logs.event(
+                logger, "second_plan", logging.ERROR, terms=round.digest.hex(), plan=digest.hex(), **fields
+            )
+            raise
+
+    async def vote(self, request: messages.AskVote) -> committee.Vote:
+        """A vote says only that there will be no other plan. Buckets are judged as they are released."""
+
+        def work() -> committee.Vote:
+            round = self._read(request)
+            vote = committee.Vote(self._name, self._commit(round, request.plan))
+            metrics.votes.labels("unbroken" if vote.is_unbroken else "restarted").inc()
+            return vote.signed(round.digest, request.plan, self.trust.identities)
+
+        return await _on(self._disk_thread, work)
+
+    async def release(self, request: messages.Release) -> messages.Released:
+        digest = plan.digest_of_slots(request.digests)
+
+        def check() -> Shelf:
+            shelf = self._shelf(request)
+            round, pins = shelf.round, self.trust.settings.holders
+            if not committee.is_certified(round.terms.holders, round.digest, digest, request.votes, pins):
+                raise Refusal(
+                    Reason.FORBIDDEN, "too few of the holders that this one pins voted for the plan"
+                )
+            if not round.has_slot(request.slot):
+                raise Refusal(Reason.BAD_REQUEST, f"the terms have no slot {request.slot}")
+            if request.digests.get(request.slot) != plan.digest_of_rolls(request.slot, request.rolls):
+                raise Refusal(Reason.FORBIDDEN, "these are not the buckets of the plan that was voted for")
+            require_apart(request.rolls)
+            if request.wanted != sorted(set(request.wanted).intersection(range(len(request.rolls)))):
+                raise Refusal(Reason.BAD_REQUEST, "`wanted` must be rising places among the buckets")
+            return shelf
+
+        shelf = await _on(self._shares_thread, check)
+        await _on(self._disk_thread, lambda: self._commit(shelf.round, digest))
+        rolls = [request.rolls[at] for at in request.wanted]
+        answer = await _on(self._shares_thread, lambda: shelf.release(request.slot, rolls, self.trust.makers))
+        given = sum(share is not None for share in answer.shares)
+        metrics.buckets.labels("released").inc(given)
+        metrics.buckets.labels("withheld").inc(len(rolls) - given)
+        return answer
+
+    async def finish(self, request: messages.Request) -> None:
+        await _on(self._shares_thread, lambda: self._shelves.drop(request.terms_digest))
+
+
+async def _on(thread: Pool, work: Callable[[], T]) -> T:
+    return await asyncio.wrap_future(thread.submit(work))

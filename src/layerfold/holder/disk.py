@@ -1,0 +1,120 @@
+"""A holder's box keys and votes. They share a file, so that no slip keeps a key and loses its votes.
+
+Votes are never deleted. A holder that let one lapse would vote again, while another still had its key.
+"""
+
+import sqlite3
+from pathlib import Path
+from typing import NamedTuple
+
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+
+from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.support import files
+
+FILE_NAME = "holder.sqlite"
+_FORMAT = 1
+
+
+class Replaced(LayerfoldError):
+    """Something else has changed the file. Only a new start can go on from what is there."""
+
+
+class BoxKey(NamedTuple):
+    private: X25519PrivateKey
+    made_s: float
+    label: str
+
+
+class Disk:
+    """Call it on one thread at a time."""
+
+    def __init__(self, folder: Path, holder: str) -> None:
+        self._path = path = folder / FILE_NAME
+        try:
+            files.make_directory(folder, 0o700)
+            path.touch(0o600)
+            files.sync_directory(folder)
+            self._database = sqlite3.connect(path, timeout=0, check_same_thread=False)
+        except (OSError, sqlite3.Error) as error:
+            raise LayerfoldError(f"cannot open {path}: {error}") from None
+        try:
+            self._prepare(holder)
+        except BaseException:
+            self.close()
+            raise
+        self._last_stamp = self._stamp()
+
+    def _prepare(self, holder: str) -> None:
+        try:
+            self._database.executescript("""
+                PRAGMA locking_mode = EXCLUSIVE;
+                PRAGMA journal_mode = TRUNCATE;
+                PRAGMA synchronous = EXTRA;
+                PRAGMA secure_delete = ON;
+                BEGIN EXCLUSIVE;
+                CREATE TABLE IF NOT EXISTS own (format INTEGER, holder TEXT, probes INTEGER);
+                CREATE TABLE IF NOT EXISTS keys (number INTEGER PRIMARY KEY, private, made_s, label);
+                CREATE TABLE IF NOT EXISTS votes (terms BLOB PRIMARY KEY, plan BLOB) WITHOUT ROWID;
+            """)
+            with self._database as database:
+                if (own := database.execute("SELECT format, holder FROM own").fetchone()) is None:
+                    database.execute("INSERT INTO own VALUES (?, ?, 0)", own := (_FORMAT, holder))
+            if (verdict := self._database.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
+                raise sqlite3.DatabaseError(verdict)
+        except sqlite3.OperationalError as error:
+            raise LayerfoldError(
+                f"cannot use {self._path}, which another holder may have open: {error}"
+            ) from None
+        except sqlite3.Error as error:
+            raise LayerfoldError(
+                f"{self._path} is damaged ({error}). Delete it: the other holders' shares open the open round"
+            ) from None
+        if own != (_FORMAT, holder):
+            raise LayerfoldError(
+                f"{self._path} is of the holder {own[1]}, in format {own[0]}, and this is {holder}"
+            )
+
+    def _write(self, *statements: tuple[str, tuple[object, ...]]) -> list[tuple[bytes, ...]]:
+        """Its keys are in memory. Were the file emptied under it, it would have them without their votes."""
+        if self._stamp() != self._last_stamp:
+            raise Replaced(f"{self._path} was deleted or replaced while the holder ran")
+        try:
+            with self._database as database:
+                return [database.execute(*statement).fetchall() for statement in statements][-1]
+        except sqlite3.Error as error:
+            raise Unavailable(f"cannot write {self._path}: {error}") from None
+        finally:
+            self._last_stamp = self._stamp() or self._last_stamp
+
+    def _stamp(self) -> tuple[int, int, int] | None:
+        try:
+            found = self._path.stat()
+        except FileNotFoundError:
+            return None
+        return found.st_ino, found.st_size, found.st_mtime_ns
+
+    def first_plan(self, terms: bytes, plan: bytes) -> bytes:
+        return self._write(
+            ("INSERT OR IGNORE INTO votes VALUES (?, ?)", (terms, plan)),
+            ("SELECT plan FROM votes WHERE terms = ?", (terms,)),
+        )[0][0]
+
+    def keys(self) -> list[BoxKey]:
+        """Oldest first."""
+        rows = self._database.execute("SELECT private, made_s, label FROM keys ORDER BY number")
+        return [BoxKey(X25519PrivateKey.from_private_bytes(private), *rest) for private, *rest in rows]
+
+    def add_key(self, date_s: float, label: str, keep: int) -> None:
+        """Old keys go by count and not by date, so that a clock's jump deletes at most one."""
+        private = X25519PrivateKey.generate().private_bytes_raw()
+        self._write(
+            ("INSERT INTO keys VALUES (NULL, ?, ?, ?)", (private, date_s, label)),
+            ("DELETE FROM keys WHERE number <= (SELECT max(number) FROM keys) - ?", (keep,)),
+        )
+
+    def probe(self) -> None:
+        self._write(("UPDATE own SET probes = probes + 1", ()))
+
+    def close(self) -> None:
+        self._database.close()

@@ -1,0 +1,59 @@
+"""What aggregators ask of a holder, in MessagePack. A refusal is a `Problem`, in JSON."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from layerfold.masks.committee import MOST_HOLDERS, Offer, Vote
+from layerfold.masks.plan import Roll
+
+MOST_BYTES = 32 << 20
+"""Of a request or an answer. One slot of 250,000 phones with the longest names fits."""
+MOST_PARTS = 256
+
+Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
+
+
+class Greeting(Struct, frozen=True):
+    offer: Offer
+    clusters: tuple[str, ...]
+    maker_keys: dict[str, tuple[str, ...]]
+    """The ids of those that it pins."""
+
+
+class Request(Struct, frozen=True, kw_only=True):
+    terms_digest: Digest
+    terms: bytes = b""
+    """Sent once the holder has said `not_found`, and with every vote."""
+
+
+class Hear(Request, frozen=True, kw_only=True):
+    parts: Annotated[list[bytes], Meta(max_length=MOST_PARTS)]
+
+
+class Heard(Struct, frozen=True):
+    refused: dict[int, str]
+    """Why, by the part's place in the request."""
+
+
+class AskVote(Request, frozen=True, kw_only=True):
+    plan: Digest
+
+
+class Release(Request, frozen=True, kw_only=True):
+    digests: dict[int, Digest]
+    """Of every slot's buckets. Together they are the plan."""
+    votes: Annotated[list[Vote], Meta(max_length=MOST_HOLDERS)]
+    slot: int
+    rolls: list[Roll]
+    wanted: list[int]
+    """The places of the rolls to answer for."""
+
+
+class Released(Struct, frozen=True):
+    has_key: bool
+    """False if its disk no longer has the key that the terms name."""
+    shares: list[bytes | None] = []
+    """For each wanted roll: its share of the sum of the rows, if it gives one."""
+    unheard: bytes = b""
+    """The marks of the envelopes that it lacks, joined."""

@@ -1,0 +1,49 @@
+"""The settings of one holder. Its maker writes them, and takes no key in them from the operator."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from layerfold.masks.committee import MOST_IDENTITIES, Hex32, Name
+from layerfold.masks.terms import LEAST_PHONES
+from layerfold.protocol import tokens
+from layerfold.support.tls import Identity
+
+Keys = Annotated[tuple[Hex32, ...], Meta(min_length=1, max_length=8)]
+
+
+class HolderSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """`name`, `data_dir`, `listen`, `tls` and `memory_mb` need a restart. The rest follow the file."""
+
+    name: Name
+    """Its seat, which is its maker's name."""
+    data_dir: str
+    """Never back it up: whoever has five holders' old keys can read the updates of those days."""
+    listen: str = "127.0.0.1:7500"
+    tls: Identity | None = None
+    """Only a caller whose certificate `ca` signed may ask. A holder's own must not be one that can call."""
+
+    identity_keys: Annotated[tuple[str, ...], Meta(min_length=1, max_length=MOST_IDENTITIES)]
+    """Files of Ed25519 keys, from the settings' folder. It signs with all, so pins can move in any order."""
+    clusters: Annotated[tuple[Name, ...], Meta(min_length=1)]
+    holders: dict[Name, Keys]
+    """The public identity keys of every seat, its own included."""
+    makers: dict[Name, Keys]
+    """The public keys that vouch for each maker's phones."""
+    least_phones: Annotated[int, Meta(ge=3)] = LEAST_PHONES
+
+    memory_mb: Annotated[int, Meta(ge=16)] = 2048
+    """For shares. A phone with four layers takes 4 kB."""
+    key_life_s: Annotated[float, Meta(ge=1)] = 86_400
+    """It then offers a new box key, as it does when `identity_keys` change."""
+    kept_keys: Annotated[int, Meta(ge=2, le=1000)] = 14
+    """A round that stays open while this many keys come and go can no longer be opened."""
+
+    def __post_init__(self) -> None:
+        for what, table in ("holders", self.holders), ("makers", self.makers):
+            publics = [public for keys in table.values() for public in set(keys)]
+            if len(set(publics)) < len(publics):
+                raise ValueError(f"two of the {what} have the same key, so each could act as the other")
+
+    def maker_keys(self) -> dict[str, dict[str, str]]:
+        return {maker: {tokens.key_id(key): key for key in keys} for maker, keys in self.makers.items()}

@@ -1,0 +1,173 @@
+/* Checks sizes, releases the GIL and calls native/. `_native.pyi` has the signatures. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include "native/masks.h"
+
+/* The buffers of one call. Those that were never filled are zeros, which are safe to release. */
+typedef struct {
+    Py_buffer out, first, second, third, fourth;
+} Call;
+
+#define PARSE(format, ...)                                        \
+    Call c = {0};                                                 \
+    if (!PyArg_ParseTuple(args, format, __VA_ARGS__)) return NULL
+#define RUN_IF(fits, work)        \
+    int is_valid = (fits);        \
+    if (is_valid) {               \
+        Py_BEGIN_ALLOW_THREADS    \
+        work;                     \
+        Py_END_ALLOW_THREADS      \
+    }                             \
+    if (!finish(&c, is_valid)) return NULL
+
+static int finish(Call *c, int is_valid) {
+    Py_buffer *buffers[] = {&c->out, &c->first, &c->second, &c->third, &c->fourth};
+    for (int i = 0; i < 5; i++) PyBuffer_Release(buffers[i]);
+    if (!is_valid) PyErr_SetString(PyExc_ValueError, "the arguments' sizes do not fit each other");
+    return is_valid;
+}
+
+static int holds(const Py_buffer *buffer, size_t count, size_t each) {
+    return (size_t)buffer->len == count * each && (!count || (uintptr_t)buffer->buf % each == 0);
+}
+
+static int are_codes(const Py_buffer *codes, size_t count, int bits) {
+    return LF_LEAST_BITS <= bits && bits <= LF_MOST_BITS && count % LF_GROUP == 0 && holds(codes, count / 8 * bits, 1);
+}
+
+static int covers(const Py_buffer *a, size_t count) {
+    return holds(a, (count + LF_TILE - 1) / LF_TILE * LF_TILE, 4);
+}
+
+static PyObject *squares(PyObject *module, PyObject *args) {
+    double sum = 0;
+    PARSE("y*", &c.first);
+    size_t count = c.first.len / 4;
+    RUN_IF(holds(&c.first, count, 4), sum = lf_squares(c.first.buf, count));
+    return PyFloat_FromDouble(sum);
+}
+
+static PyObject *shrink(PyObject *module, PyObject *args) {
+    double sum;
+    float clip;
+    return PyArg_ParseTuple(args, "df", &sum, &clip) ? PyFloat_FromDouble(lf_shrink(sum, clip)) : NULL;
+}
+
+static PyObject *log_norm(PyObject *module, PyObject *args) {
+    double sum;
+    return PyArg_ParseTuple(args, "d", &sum) ? PyLong_FromLong(lf_log_norm(sum)) : NULL;
+}
+
+static PyObject *scale(PyObject *module, PyObject *args) {
+    float factor;
+    PARSE("w*y*fy*y*", &c.out, &c.first, &factor, &c.second, &c.third);
+    size_t rows = c.second.len / 4, columns = c.third.len / 4;
+    RUN_IF(holds(&c.second, rows, 4) && holds(&c.third, columns, 4) && holds(&c.out, rows * columns, 4) &&
+               holds(&c.first, rows * columns, 4),
+           lf_scale(c.out.buf, c.first.buf, factor, c.second.buf, rows, c.third.buf, columns));
+    Py_RETURN_NONE;
+}
+
+static PyObject *rotate(PyObject *module, PyObject *args) {
+    int is_back;
+    PARSE("w*y*p", &c.out, &c.first, &is_back);
+    size_t count = c.out.len / 4;
+    RUN_IF(count % LF_MIXED == 0 && holds(&c.out, count, 4) && holds(&c.first, count / 4, 1),
+           (is_back ? lf_unrotate : lf_rotate)(c.out.buf, c.first.buf, count));
+    Py_RETURN_NONE;
+}
+
+static PyObject *rounded(PyObject *module, PyObject *args) {
+    float factor;
+    PARSE("w*y*f", &c.out, &c.first, &factor);
+    size_t count = c.out.len / 4;
+    RUN_IF(holds(&c.out, count, 4) && holds(&c.first, count, 4), lf_round(c.out.buf, c.first.buf, factor, count));
+    Py_RETURN_NONE;
+}
+
+static PyObject *draw_public(PyObject *module, PyObject *args) {
+    PARSE("w*y*", &c.out, &c.first);
+    size_t count = c.out.len / 4;
+    RUN_IF(holds(&c.out, count, 4) && holds(&c.first, LF_DRAW_BYTES * count, 1),
+           lf_draw_public(c.out.buf, c.first.buf, count));
+    Py_RETURN_NONE;
+}
+
+static PyObject *draw_key(PyObject *module, PyObject *args) {
+    PARSE("w*y*", &c.out, &c.first);
+    RUN_IF(holds(&c.out, LF_DEGREE, 4) && holds(&c.first, LF_DRAW_BYTES * LF_DEGREE, 1),
+           lf_draw_key(c.out.buf, c.first.buf));
+    Py_RETURN_NONE;
+}
+
+static void *(*const volatile wipe)(void *, int, size_t) = memset;
+
+static PyObject *mask(PyObject *module, PyObject *args) {
+    int bits;
+    _Alignas(64) lf_ring ring;
+    PARSE("w*y*y*y*y*i", &c.out, &c.first, &c.second, &c.third, &c.fourth, &bits);
+    size_t count = c.first.len / 4;
+    RUN_IF(are_codes(&c.out, count, bits) && holds(&c.first, count, 4) && covers(&c.second, count) &&
+               holds(&c.third, LF_DEGREE, 4) && holds(&c.fourth, LF_DRAW_BYTES * count, 1),
+           (lf_set_key(&ring, c.third.buf),
+            lf_mask(&ring, c.out.buf, c.first.buf, c.second.buf, c.fourth.buf, count, bits),
+            wipe(&ring, 0, sizeof ring)));
+    Py_RETURN_NONE;
+}
+
+static PyObject *unmask(PyObject *module, PyObject *args) {
+    int bits;
+    double sum = 0;
+    _Alignas(64) lf_ring ring;
+    PARSE("w*y*y*y*i", &c.out, &c.first, &c.second, &c.third, &bits);
+    size_t count = c.out.len / 4;
+    RUN_IF(are_codes(&c.first, count, bits) && holds(&c.out, count, 4) && covers(&c.second, count) &&
+               holds(&c.third, LF_DEGREE, 4),
+           (lf_set_key(&ring, c.third.buf), sum = lf_open(&ring, c.out.buf, c.first.buf, c.second.buf, count, bits)));
+    return PyFloat_FromDouble(sum);
+}
+
+static PyObject *fold(PyObject *module, PyObject *args) {
+    int bits;
+    PARSE("w*y*i", &c.out, &c.first, &bits);
+    size_t count = bits > 0 ? c.out.len / bits * 8 : 0;
+    RUN_IF(are_codes(&c.out, count, bits) && are_codes(&c.first, count, bits),
+           lf_fold(c.out.buf, c.first.buf, count, bits));
+    Py_RETURN_NONE;
+}
+
+static PyObject *pack_key(PyObject *module, PyObject *args) {
+    int width;
+    PARSE("w*y*i", &c.out, &c.first, &width);
+    RUN_IF(8 <= width && width <= 30 && holds(&c.out, lf_key_words(width), 8) && holds(&c.first, LF_DEGREE, 4),
+           lf_pack_key(c.out.buf, c.first.buf, width));
+    Py_RETURN_NONE;
+}
+
+static PyObject *interpolate(PyObject *module, PyObject *args) {
+    unsigned char at;
+    PARSE("w*y*y*b", &c.out, &c.first, &c.second, &at);
+    size_t words = c.out.len / 8, rows = c.second.len;
+    RUN_IF(holds(&c.out, words, 8) && rows <= LF_MOST_HOLDERS && holds(&c.first, 8 * words * rows, 1),
+           lf_interpolate(c.out.buf, c.first.buf, c.second.buf, rows, words, at));
+    Py_RETURN_NONE;
+}
+
+static PyObject *add_rows(PyObject *module, PyObject *args) {
+    PARSE("w*y*", &c.out, &c.first);
+    size_t words = c.out.len / 8;
+    RUN_IF(words && holds(&c.out, words, 8) && c.first.len % c.out.len == 0,
+           lf_add_rows(c.out.buf, c.first.buf, c.first.len / c.out.len, words));
+    Py_RETURN_NONE;
+}
+
+#define METHOD(name) {#name, name, METH_VARARGS, NULL}
+static PyMethodDef methods[] = {
+    METHOD(squares),     METHOD(shrink),      METHOD(log_norm), METHOD(scale),  METHOD(rotate), METHOD(rounded),
+    METHOD(draw_public), METHOD(draw_key),    METHOD(mask),     METHOD(unmask), METHOD(fold),   METHOD(pack_key),
+    METHOD(add_rows),    METHOD(interpolate), {NULL, NULL, 0, NULL},
+};
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, methods};
+
+PyMODINIT_FUNC PyInit__native(void) { return PyModule_Create(&definition); }

@@ -1,0 +1,122 @@
+"""One layer's way from a delta to codes, and from a sum of codes back. `native/masks.h` has the details."""
+
+import functools
+import math
+import os
+from typing import NamedTuple
+
+import numpy as np
+from blake3 import blake3
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from numpy.typing import NDArray
+
+from layerfold.masks import _native, scales
+from layerfold.protocol.layout import Layer
+from layerfold.protocol.names import Bytes
+from layerfold.protocol.weights import Floats
+
+MODULUS, DEGREE = 8_380_417, 1024
+KEY_DEVIATION, ERROR_DEVIATION = 4.5, 4.5 * math.sqrt(2)
+LEAST_BITS, MOST_BITS = 8, 16
+TILE, MIXED = 16_384, 4096
+DRAW_BYTES = 8
+
+Ints = NDArray[np.int32]
+_ZEROS = bytes(DRAW_BYTES * TILE)
+
+
+def padded(values: int) -> int:
+    return -(-values // MIXED) * MIXED
+
+
+def code_bytes(values: int, bits: int) -> int:
+    """Of one phone's layer, and of any sum of them."""
+    return padded(values) // 8 * bits
+
+
+def fold(total: Bytes, codes: Bytes, bits: int) -> None:
+    """`total` begins as zeros. Sums of codes are folded in the same way, in any order. It frees the GIL."""
+    _native.fold(total, codes, bits)
+
+
+def cut_variance(phones: int, bits: int) -> float:
+    """What masking adds to each value of a sum, in squared steps."""
+    return phones * (1 / 12 + (ERROR_DEVIATION * (1 << bits) / MODULUS) ** 2)
+
+
+class Stream:
+    """AES-256-CTR from a counter of zero."""
+
+    def __init__(self, key: bytes) -> None:
+        self._cipher = Cipher(algorithms.AES256(key), modes.CTR(bytes(16))).encryptor()
+
+    def draws(self, count: int) -> bytes:
+        """For at most a tile."""
+        return self._cipher.update(memoryview(_ZEROS)[: DRAW_BYTES * count])
+
+
+class Prepared(NamedTuple):
+    plain: Ints
+    """In parts of the modulus."""
+    log_norm: int | None
+    """256 log2 of the delta's norm before its clip. None for zeros."""
+    energy: float
+    """Its squared length after the clip and the scales, in clips."""
+
+
+class Frame:
+    """What is public of one layer under one set of terms. Keep it: it takes 4 bytes a value, and 1 ns."""
+
+    def __init__(self, terms_digest: bytes, index: int, layer: Layer, gains: Bytes, bits: int) -> None:
+        self.values, self.bits = layer.size, bits
+        self._gains = scales.decode(layer, gains)
+        self._seed = terms_digest + index.to_bytes(4, "little")
+        self._signs = self._derive("signs").digest(padded(layer.size) // 4)
+
+    def _derive(self, purpose: str) -> blake3:
+        """From a hash of the terms, so that nobody picks `a`."""
+        return blake3(self._seed, derive_key_context=f"layerfold masks 1 {purpose}")
+
+    @functools.cached_property
+    def _public(self) -> Ints:
+        stream = Stream(self._derive("public").digest())
+        public = np.empty((-(-self.values // TILE), TILE), np.int32)
+        for tile in public:
+            _native.draw_public(tile, stream.draws(TILE))
+        return public.reshape(-1)
+
+    def prepare(self, delta: Floats, clip: float, steps_a_clip: float) -> Prepared:
+        """A `clip` of 0 brings every delta to length 1."""
+        squares = _native.squares(delta)
+        shrink, scaled = _native.shrink(squares, clip), np.zeros(padded(self.values), np.float32)
+        for span, rows, columns in self._gains:
+            _native.scale(scaled[span], delta[span], shrink, rows, columns)
+        energy, plain = _native.squares(scaled), np.empty(len(scaled), np.int32)
+        _native.rotate(scaled, self._signs, False)
+        _native.rounded(plain, scaled, steps_a_clip * (MODULUS / 2**self.bits))
+        return Prepared(plain, _native.log_norm(squares) if squares else None, energy)
+
+    def mask(self, codes: memoryview, plain: Ints, seed: bytes | None = None) -> Ints:
+        """Fills `codes`, and returns the fresh key. Give a `seed` only to check a fixed vector."""
+        stream, key = Stream(seed or os.urandom(32)), np.empty(DEGREE, np.int32)
+        _native.draw_key(key, stream.draws(DEGREE))
+        for at in range(0, len(plain), TILE):
+            part, into = plain[at : at + TILE], codes[at // 8 * self.bits : (at + TILE) // 8 * self.bits]
+            _native.mask(into, part, self._public[at : at + TILE], key, stream.draws(len(part)), self.bits)
+        return key
+
+    def unmask(self, plain: Floats, total: Bytes, key: Ints) -> float:
+        """Fills `plain`, which may cover only the first values. Returns their mean square, in steps."""
+        public = self._public[: -(-len(plain) // TILE) * TILE]
+        codes = memoryview(total)[: len(plain) // 8 * self.bits]
+        squares = _native.unmask(plain, codes, public, key, self.bits)
+        return squares / len(plain) * ((1 << self.bits) / MODULUS) ** 2
+
+    def restore(self, plain: Floats) -> Floats:
+        """Undoes the rotation and the scales, in place."""
+        _native.rotate(plain, self._signs, True)
+        for span, rows, columns in self._gains:
+            matrix = plain[span].reshape(len(rows), len(columns))
+            matrix /= rows[:, None]
+            matrix /= columns
+        return plain[: self.values]

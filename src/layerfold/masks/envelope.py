@@ -1,0 +1,164 @@
+"""A phone's signed word of what it sent, with a sealed box of shares for each holder. Little-endian:
+
+    "LFM1", the terms' hash, u8 device class, u32 examples, u16 slots, u16 bytes of the voucher
+    i32 for each slot, rising
+    the voucher
+    the BLAKE3 hash of each box                 The *head* ends here. Its hash begins with the *mark*.
+    the head's Ed25519 signature
+    the boxes, by position
+
+A box is HPKE, bound to all that comes before the hashes and to its position, so nobody can pass it off as
+their own. It holds a share of each slot's row, or a seed. A holder gets only the head, signature and its box.
+"""
+
+import os
+import struct
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from blake3 import blake3
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives import hpke
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+
+from layerfold.masks import committee, sharing, vouchers
+from layerfold.masks.terms import COMPARED_WORDS, DEVICE_CLASSES, Round
+from layerfold.protocol.names import Bytes
+from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.update import MAX_EXAMPLES
+
+MARK_BYTES = 16
+NOISE = "noise:"
+"""What a maker's holder has in place of a voucher, before its name. No phone's name has a colon."""
+
+_SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
+_MAGIC, _START = b"LFM1", struct.Struct("<4s32sBIHH")
+_HASH_BYTES, _SIGNATURE_BYTES, _SEALING_BYTES = 32, 64, 48
+
+
+class Sender(NamedTuple):
+    voucher: str
+    key: Ed25519PrivateKey
+    device_class: int = 0
+    examples: int = 1
+
+
+def _seeded(round: Round, context: bytes) -> list[int]:
+    """The positions that get a seed. They turn with the envelope, so all holders have as much to keep."""
+    holders, shares, _ = round.thresholds
+    first = int.from_bytes(context[:4], "little")
+    return [(first + step) % holders for step in range(shares - 1)]
+
+
+def seal(round: Round, sender: Sender, rows: Mapping[int, sharing.Words]) -> bytes:
+    slots, voucher = sorted(rows), sender.voucher.encode()
+    start = _START.pack(_MAGIC, round.digest, sender.device_class, sender.examples, len(slots), len(voucher))
+    start += struct.pack(f"<{len(slots)}i", *slots) + voucher
+    context = blake3(start).digest()
+    seeds = {position: os.urandom(sharing.SEED_BYTES) for position in _seeded(round, context)}
+    shares = sharing.split([rows[slot] for slot in slots], seeds, round.thresholds.holders)
+    boxes = [
+        _SUITE.encrypt(
+            share, X25519PublicKey.from_public_bytes(bytes.fromhex(offer.box_key)), context + bytes([at])
+        )
+        for at, (share, offer) in enumerate(zip(shares, round.terms.holders, strict=True))
+    ]
+    head = start + b"".join(blake3(box).digest() for box in boxes)
+    return b"".join([head, sender.key.sign(head), *boxes])
+
+
+def most_bytes(round: Round) -> int:
+    slots = round.terms.most_layers - COMPARED_WORDS
+    box = _HASH_BYTES + _SEALING_BYTES + sharing.WORD_BYTES * slots * round.row_words(0)
+    return _START.size + 4 * slots + vouchers.MOST_BYTES + _SIGNATURE_BYTES + round.thresholds.holders * box
+
+
+class Head:
+    """Read from the start of an envelope, a body or a holder's part. Nothing is believed before `sender`."""
+
+    def __init__(self, round: Round, data: Bytes) -> None:
+        self._round = round
+        if len(data) < _START.size or data[:4] != _MAGIC:
+            raise Refusal(Reason.BAD_FORMAT, "this round is masked, and the body begins with no envelope")
+        _, terms, device_class, examples, count, voucher_bytes = _START.unpack_from(data)
+        self.device_class: int = device_class
+        self.examples: int = examples
+        if terms != round.digest:
+            raise Refusal(Reason.STALE, "the envelope was made for other terms than this round's")
+        voucher_at = _START.size + 4 * count
+        self._hashes_at = voucher_at + voucher_bytes
+        self.signed_bytes: int = self._hashes_at + _HASH_BYTES * round.thresholds.holders + _SIGNATURE_BYTES
+        if (
+            len(data) < self.signed_bytes
+            or voucher_bytes > vouchers.MOST_BYTES
+            or device_class >= DEVICE_CLASSES
+        ):
+            raise Refusal(
+                Reason.BAD_FORMAT, "the envelope is cut short, or its voucher or class is too large"
+            )
+        if not 1 <= examples <= (1 if round.terms.budget else MAX_EXAMPLES):
+            raise Refusal(Reason.BAD_EXAMPLES, f"this round takes no envelope with {examples} examples")
+        self.slots: tuple[int, ...] = struct.unpack_from(f"<{count}i", data, _START.size)
+        self._check_slots()
+
+        self._head = bytes(data[: self.signed_bytes - _SIGNATURE_BYTES])
+        self._signature = bytes(data[len(self._head) : self.signed_bytes])
+        self._voucher = self._head[voucher_at : self._hashes_at]
+        self._context = blake3(self._head[: self._hashes_at]).digest()
+        self.mark = blake3(self._head).digest(MARK_BYTES)
+        """Names this envelope in a plan. A phone's name would not do: it may have made two."""
+        self._seeded = _seeded(round, self._context)
+        self._share_bytes = sharing.WORD_BYTES * sum(map(round.row_words, self.slots))
+        self.envelope_bytes = self._box_at(round.thresholds.holders)
+
+    def _check_slots(self) -> None:
+        slots, round = self.slots, self._round
+        if not slots or slots[-1] < 0:
+            raise Refusal(Reason.BAD_LAYOUT, "the update has no layer")
+        if list(slots) != sorted(set(slots)) or not (round.has_slot(slots[0]) and round.has_slot(slots[-1])):
+            raise Refusal(Reason.BAD_LAYOUT, "the envelope's slots do not rise, or are not this round's")
+        if (layers := sum(slot >= 0 for slot in slots)) > round.terms.most_layers:
+            raise Refusal(
+                Reason.TOO_MANY_LAYERS, f"{layers} layers, and the most is {round.terms.most_layers}"
+            )
+
+    def _box_at(self, position: int) -> int:
+        seeds = sum(each < position for each in self._seeded)
+        contents = seeds * sharing.SEED_BYTES + (position - seeds) * self._share_bytes
+        return self.signed_bytes + position * _SEALING_BYTES + contents
+
+    def sender(self, makers: vouchers.MakerKeys, holders: committee.Pins) -> vouchers.Vouched:
+        terms = self._round.terms
+        if terms.budget and self._voucher.startswith(NOISE.encode()):
+            maker = self._voucher[len(NOISE) :].decode("latin-1")
+            found, keys = vouchers.Vouched(maker, NOISE, "", ""), holders.get(maker, ())
+        else:
+            found = vouchers.verify(self._voucher, makers, terms.cluster, self._round.date_s)
+            keys = [found.phone_key]
+        if not committee.is_signed(self._head, [self._signature], keys):
+            raise Refusal(Reason.BAD_TOKEN, "the envelope is not signed by the key that its voucher names")
+        if found.maker not in terms.makers:
+            raise Refusal(Reason.FORBIDDEN, f"the maker {found.maker} has no part in this round's terms")
+        return found
+
+    def box(self, envelope: Bytes, position: int) -> memoryview:
+        return memoryview(envelope)[self._box_at(position) : self._box_at(position + 1)]
+
+    def part(self, envelope: Bytes, position: int) -> bytes:
+        """What that holder needs of the whole envelope."""
+        return self._head + self._signature + self.box(envelope, position)
+
+    def require_own(self, box: Bytes, position: int) -> None:
+        """Anyone can seal a box. An operator that could swap nine for its own would read the tenth phone."""
+        named = self._head[self._hashes_at + _HASH_BYTES * position :][:_HASH_BYTES]
+        if len(box) != self._box_at(position + 1) - self._box_at(position) or blake3(box).digest() != named:
+            raise Refusal(Reason.BAD_FORMAT, f"box {position} is not the one that the envelope's head names")
+
+    def unseal(self, box: Bytes, position: int, key: X25519PrivateKey) -> bytes | None:
+        """The shares or their seed. None if the phone sealed something else, which only a holder can tell."""
+        self.require_own(box, position)
+        try:
+            return _SUITE.decrypt(box, key, self._context + bytes([position]))
+        except (InvalidTag, ValueError):
+            return None

@@ -1,0 +1,174 @@
+"""What a masked round tells every phone alike. Phones sign its hash, and holders add only those that agree.
+
+So it has all that the operator could vary to silence a bucket's other phones: the model, the recipe, clips,
+weights and steps. It is JSON, and its hash is of the bytes as they are served.
+"""
+
+import statistics
+from typing import Annotated
+
+import msgspec
+from blake3 import blake3
+from msgspec import Meta, Struct
+
+from layerfold.errors import LayerfoldError
+from layerfold.masks import arithmetic, sharing
+from layerfold.masks.committee import MOST_HOLDERS, Hex32, Name, Offer, Pins, Thresholds
+from layerfold.protocol import formats
+from layerfold.protocol.layout import Layout
+from layerfold.protocol.learning_settings import MAX_CLIP, MAX_WEIGHT, MIN_CLIP
+from layerfold.protocol.names import Bytes
+from layerfold.protocol.privacy import Bound
+from layerfold.protocol.recipe import Recipe
+
+FORMAT = 1
+MOST_BYTES = 4 << 20
+LEAST_PHONES = 10
+SCORES, WORDS, COMPARED, COMPARED_WORDS = -1, -2, -3, -4
+"""A *slot* is a layer's index, or one of these. They have buckets of their own, with figures and no key.
+
+A phone leaves out one that it has nothing for, unless there is a budget. So no sum is of only a few scores.
+"""
+LAYER_FIGURES, SCORE_FIGURES = 3, 7
+WHOLE_FACTOR = 256
+DEVICE_CLASSES = 8
+
+_Factor = Annotated[int, Meta(ge=1, le=16 * WHOLE_FACTOR)]
+
+
+class NotMasked(LayerfoldError):
+    """A phone must send nothing under these terms."""
+
+
+class LayerTerms(Struct, frozen=True, omit_defaults=True):
+    values: Annotated[int, Meta(ge=1, le=2**34)]
+    clip: Annotated[float, Meta(ge=MIN_CLIP, le=MAX_CLIP)]
+    scales: Hex32 | None = None
+    """The BLAKE3 hash of the file of its gains."""
+
+
+class Portion(Struct, frozen=True, omit_defaults=True):
+    """One maker's part of one layer. Lengths are in clips."""
+
+    factors: Annotated[tuple[_Factor, ...], Meta(min_length=DEVICE_CLASSES, max_length=DEVICE_CLASSES)]
+    """Of the weight, by device class."""
+    phones: Annotated[int, Meta(ge=1)]
+    """The step suits a bucket of this many."""
+    step: Annotated[float, Meta(ge=2.0**-12, le=2.0**26)]
+    """What one code is worth, in weights times clips."""
+    length: Annotated[float, Meta(ge=0, le=2.0**24)]
+    coherence: Annotated[float, Meta(ge=0, le=1)]
+    """What is expected of one phone's scaled delta, and of the cosine between two."""
+    fills: bool = False
+    """No norm is known yet, so each phone brings its delta to length 1, and the figures give the size."""
+    usual_norm: Annotated[float, Meta(ge=0)] = 0.0
+    """For gradient importance, in place of the invitation's."""
+    noise: Annotated[float, Meta(ge=0, le=2.0**40)] = 0.0
+    """With a budget: the deviation of what the maker's holder adds to each value, in steps."""
+
+
+class Terms(Struct, frozen=True, kw_only=True):
+    format: int = FORMAT
+    cluster: Name
+    model: Name
+    round: Annotated[int, Meta(ge=0)]
+    salt: Annotated[str, Meta(max_length=64)]
+    """Random, so that a round that is opened again after a restore has other terms."""
+    base: str
+    """The name of the manifest to train from."""
+    recipe: Recipe
+    compared: tuple[str, ...] = ()
+    """The two manifests whose scores the slots of a comparison subtract."""
+    budget: Bound | None = None
+    """With one, a bucket is opened only together with its maker's noise."""
+    holders: Annotated[tuple[Offer, ...], Meta(min_length=1, max_length=MOST_HOLDERS)]
+    bits: Annotated[int, Meta(ge=arithmetic.LEAST_BITS, le=arithmetic.MOST_BITS)]
+    least_phones: Annotated[int, Meta(ge=3)]
+    most_phones: Annotated[int, Meta(le=250_000)]
+    """In a layer's bucket. It sets how tightly keys are packed."""
+    most_layers: Annotated[int, Meta(ge=1, le=1000)]
+    most_examples: Annotated[int, Meta(ge=1, le=MAX_WEIGHT)]
+    layers: Annotated[tuple[LayerTerms, ...], Meta(min_length=1, max_length=65_536)]
+    makers: dict[Name, tuple[Portion, ...]]
+
+    def __post_init__(self) -> None:
+        if len({offer.holder for offer in self.holders}) < len(self.holders):
+            raise ValueError("a holder has two offers")
+        if self.most_phones < self.least_phones:
+            raise ValueError("most_phones is below least_phones")
+        if any(len(portions) != len(self.layers) for portions in self.makers.values()):
+            raise ValueError("a maker needs one portion for each layer")
+
+
+def weight(factors: tuple[int, ...], most_examples: int, device_class: int, examples: int) -> int:
+    """In 65,536ths of the most that a phone can weigh."""
+    counted = min(min(examples, most_examples) * factors[device_class], most_examples * WHOLE_FACTOR)
+    return max(1, counted * 256 // most_examples)
+
+
+class Round:
+    """Terms with their bytes, and what follows from them."""
+
+    def __init__(self, data: Bytes) -> None:
+        if len(data) > MOST_BYTES:
+            raise LayerfoldError(f"the terms have over {MOST_BYTES} bytes")
+        try:
+            self.terms = terms = formats.decode(data, Terms, FORMAT, "the terms' file")
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise LayerfoldError(f"the terms cannot be read: {error}") from None
+        self.data, self.digest = bytes(data), blake3(data).digest()
+        self.thresholds = Thresholds.of(len(terms.holders))
+        self.packing = sharing.Packing(terms.most_phones)
+        self.positions = {offer.holder: position for position, offer in enumerate(terms.holders)}
+        self.date_s = statistics.median_low(offer.date_s for offer in terms.holders)
+        """By the holders' clocks. Vouchers are judged by it, so that everyone judges alike, at any time."""
+
+    @classmethod
+    def of(cls, terms: Terms) -> "Round":
+        return cls(msgspec.json.encode(terms))
+
+    def has_slot(self, slot: int) -> bool:
+        return (COMPARED_WORDS if self.terms.compared else WORDS) <= slot < len(self.terms.layers)
+
+    def row_words(self, slot: int) -> int:
+        return SCORE_FIGURES if slot < 0 else self.packing.words + LAYER_FIGURES
+
+    def code_bytes(self, slot: int) -> int:
+        return 0 if slot < 0 else arithmetic.code_bytes(self.terms.layers[slot].values, self.terms.bits)
+
+    def weight(self, maker: str, slot: int, device_class: int, examples: int) -> int:
+        if slot < 0:
+            return 1
+        return weight(
+            self.terms.makers[maker][slot].factors, self.terms.most_examples, device_class, examples
+        )
+
+    def frame(self, layout: Layout, index: int, gains: Bytes) -> arithmetic.Frame:
+        """`gains` is the layer's file of scales, or empty if the terms name none."""
+        own = self.terms.layers[index]
+        if own.values != layout.layers[index].size or own.scales != hash_of_scales(gains):
+            raise NotMasked(f"layer {index} or its scales are not those that the terms name")
+        return arithmetic.Frame(self.digest, index, layout.layers[index], gains, self.terms.bits)
+
+    def require_safe(
+        self, pins: Pins, base: str, least_holders: int | None = None, least_phones: int = LEAST_PHONES
+    ) -> None:
+        """A phone's rule. `base` is the manifest that it trains from. By default all pinned holders must sit.
+
+        With fewer seats, fewer holders need to collude, and the operator chooses which ones sit.
+        """
+        terms, least_holders = self.terms, least_holders or len(pins)
+        if unknown := [offer.holder for offer in terms.holders if not offer.is_sound(pins)]:
+            raise NotMasked(f"no key that this app pins signed a usable offer of the holder {unknown[0]}")
+        if len(terms.holders) < least_holders:
+            raise NotMasked(f"the round has {len(terms.holders)} holders, and this app needs {least_holders}")
+        if terms.least_phones < least_phones:
+            raise NotMasked(
+                f"buckets of {terms.least_phones} would be opened, and this app needs {least_phones}"
+            )
+        if terms.base != base:
+            raise NotMasked("the terms are for another version than the invitation")
+
+
+def hash_of_scales(gains: Bytes) -> str | None:
+    return blake3(gains).hexdigest() if gains else None
