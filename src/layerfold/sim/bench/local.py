@@ -53,7 +53,7 @@ class Bench:
 
 def round_settings(phones: int, speed: float | None, changes: Mapping[str, Any]) -> RoundSettings:
     """The defaults, scaled to the cohort. Flat out, nothing is paced and only the goal closes the round."""
-    usual = RoundSettings()
+    usual = RoundSettings(simulated_phones=True)
     values = msgspec.to_builtins(usual) | {"goal": phones, "quorum": max(1, min(usual.quorum, phones // 250))}
     if speed:
         values |= {

@@ -44,6 +44,7 @@ def settings(seed: int, private: bool = False) -> RoundSettings:
         return_rate=0.4,
         max_layers=4,
         privacy=_BUDGET if private else "off",
+        simulated_phones=True,
         max_maker_share=(0.5, 0.2, 1.0, 0.3)[seed % 4],
         learning=LearningSettings(optimiser=OPTIMISERS[seed % len(OPTIMISERS)]),  # type: ignore[arg-type]
     )
