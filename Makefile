@@ -4,7 +4,7 @@ TEST_WORKERS ?= $(shell echo $$(($$(nproc 2>/dev/null || getconf _NPROCESSORS_ON
 FUZZ_RUNS ?= 300
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 
-.PHONY: setup demo test test-floors test-sanitized test-newest-tls lint
+.PHONY: setup demo test test-floors test-sanitized test-newest-tls lint phone test-phone-sanitized test-phone-arm64
 
 setup: .venv/.installed
 	@scripts/install-etcd.sh .venv
@@ -18,7 +18,7 @@ demo: setup
 	.venv/bin/layerfold demo
 
 # Tests start hundreds of processes. Where Python may not write bytecode, each would compile the source.
-test: setup
+test: setup $(if $(wildcard build/phone),phone)
 	.venv/bin/python -m compileall -q src
 	.venv/bin/pytest -q --numprocesses $(TEST_WORKERS) --maxprocesses 10 --dist worksteal
 
@@ -34,6 +34,18 @@ test-sanitized: setup
 
 test-newest-tls: setup
 	scripts/test-newest-tls.sh tests/support tests/trust/test_tls.py tests/trust/test_tls_choices.py
+
+# The tests of the phone library skip until this has been made once.
+phone:
+	scripts/build-phone.sh phone
+
+test-phone-sanitized: setup
+	scripts/build-phone.sh phone-sanitized -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ -DLAYERFOLD_SANITIZE=ON
+	LAYERFOLD_PHONE_BUILD=phone-sanitized LAYERFOLD_FUZZ_RUNS=$(FUZZ_RUNS) .venv/bin/pytest -q --numprocesses auto \
+		--maxprocesses 8 --dist worksteal tests/phone/test_training.py tests/phone/test_bad_input.py tests/phone/test_fuzz.py
+
+test-phone-arm64: setup
+	scripts/test-phone-arm64.sh
 
 lint: setup
 	.venv/bin/ruff check .

@@ -1,0 +1,52 @@
+// For libFuzzer. An input's first byte says which parser gets the rest. Plans are read against the version
+// that LAYERFOLD_FUZZ_MANIFEST is the path of. tests/phone/test_fuzz.py makes that, and the first inputs.
+#include <sys/mman.h>
+
+#include <cstdlib>
+
+#include "onnx_check.h"
+#include "plan.h"
+
+namespace layerfold {
+namespace {
+
+const Model& model() {
+    static const Model opened = [] {
+        std::string path = getenv("LAYERFOLD_FUZZ_MANIFEST"), folder = path.substr(0, path.rfind('/'));
+        auto file = File::verified(folder, path.substr(folder.size() + 1), {});
+        return Model(folder, Manifest(file->read(file->size_bytes(), 0), "int6"), {}, {});
+    }();
+    return opened;
+}
+
+void read_tensors(const std::string& bytes) {
+    auto file = std::make_shared<File>(memfd_create("input", 0), "input");
+    file->write(bytes.data(), bytes.size(), 0);
+    for (const auto& [name, stored] : tensors_in(file)) {
+        if (stored.type == Stored::Type::other) continue;
+        std::vector<float> values(stored.type == Stored::Type::bytes ? stored.size_bytes / 52 * 64
+                                                                     : count_of(stored.shape));
+        stored.read(values.data(), 0, values.size());
+    }
+}
+
+void parse(char kind, const std::string& rest) {
+    if (kind == 'i') (void)Invitation(rest);
+    if (kind == 'm') (void)Manifest(rest, "int6");
+    if (kind == 'p') (void)Plan(rest, model());
+    if (kind == 'o') check_onnx(rest);
+    if (kind == 't') read_tensors(rest);
+}
+
+}  // namespace
+}  // namespace layerfold
+
+extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
+    layerfold::model();
+    try {
+        if (size) layerfold::parse(data[0], {data + 1, size - 1});
+    } catch (const layerfold::Failure& failure) {
+        if (failure.status != LF_UNUSABLE && failure.status != LF_BAD_ARGUMENT) abort();
+    }
+    return 0;
+}

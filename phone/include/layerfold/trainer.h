@@ -1,0 +1,81 @@
+/* Trains a few layers of a downloaded version, and writes the body to upload. It uses no network. */
+#ifndef LAYERFOLD_TRAINER_H
+#define LAYERFOLD_TRAINER_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+#pragma GCC visibility push(default)
+
+struct OrtApiBase;
+typedef struct lf_trainer lf_trainer;
+
+typedef enum {
+    LF_OK = 0,
+    LF_CANCELLED = 1,
+    LF_BAD_ARGUMENT = 2, /* The app's mistake, or an invitation that cannot be followed. */
+    LF_DAMAGED = 3,      /* A file is missing or is not what its name says. Download it again. */
+    LF_UNUSABLE = 4,     /* A file is as its name says, and is malformed, too new, or for another model. */
+    LF_DISK = 5,         /* The disk is full, or failed. */
+    LF_NO_MEMORY = 6,
+    LF_DIVERGED = 7, /* The loss or a gradient is not finite. */
+    LF_RUNTIME = 8   /* ONNX Runtime failed. */
+} lf_status;
+
+/* `sequences` runs of `length` tokens, end to end. Every token but a run's first is predicted. */
+typedef struct {
+    const int32_t* tokens;
+    size_t sequences, length;
+} lf_batch;
+
+/* What the tokenizer cannot spell. All zeros suits one that works on bytes. */
+typedef struct {
+    const int32_t* unknown; /* Tokens that stand for a word which the vocabulary lacks. */
+    size_t unknown_count;
+    const int32_t* spaces; /* Tokens that are only the space before such a word. */
+    size_t space_count;
+    double dropped_per_token; /* How many words the tokenizer left out, for each token that it gave. */
+} lf_gaps;
+
+typedef struct {
+    /* Holds the kit, the manifest and the version's files under their own names, which end in their hashes.
+     * Every hash is checked. The caller has checked the manifest's signature. */
+    const char* folder;
+    const char* kit;         /* The kit's name. */
+    const char* invitation;  /* The JSON that the check-in gave. */
+    uint32_t budget, reach;  /* As in the check-in. */
+    const lf_batch* batches; /* One for each step. Those past the recipe's steps are left. */
+    size_t batch_count;
+    const lf_batch* held_out; /* Scored before the training. There may be none. */
+    size_t held_out_count;
+    lf_gaps gaps;
+    /* Where the body goes: whole and synced, or not at all. Scratch files go beside it, with no names. */
+    const char* body_path;
+    /* How much to spend on keeping deltas off the disk, and then on not computing blocks twice. The result is
+     * the same for any value. The runtime and the work itself take about 50 MB more. */
+    size_t spare_memory_bytes;
+    /* NULL, except to repeat a draw: a standard Gumbel number for each layer from `reach` up. */
+    const double* luck;
+    size_t luck_count;
+} lf_task;
+
+/* `runtime` is what OrtGetApiBase() gives, of release 1.20 or later. The library links no runtime, so an app
+ * can share its own. NULL if there is no memory. */
+lf_trainer* lf_trainer_new(const struct OrtApiBase* runtime);
+void lf_trainer_free(lf_trainer* trainer);
+
+/* Scores, chooses layers, trains and packs, on the calling thread. One call at a time for a trainer. */
+lf_status lf_train(lf_trainer* trainer, const lf_task* task);
+/* Why the last lf_train failed, for a developer. It may tell of the text, so it should stay on the phone. */
+const char* lf_trainer_message(const lf_trainer* trainer);
+/* From any thread, or a signal handler. The running lf_train, and every later one, ends with LF_CANCELLED. */
+void lf_trainer_cancel(lf_trainer* trainer);
+
+#pragma GCC visibility pop
+#ifdef __cplusplus
+}
+#endif
+#endif

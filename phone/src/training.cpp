@@ -1,0 +1,198 @@
+#include "training.h"
+
+#include <cmath>
+#include <random>
+
+#include "body.h"
+#include "choice.h"
+#include "passes.h"
+#include "tally.h"
+
+namespace layerfold {
+namespace {
+
+/// After many more, a step would be lost in the rounding of its delta.
+constexpr size_t MOST_STEPS = 1024;
+/// Held-out batches are scored together up to about this many tokens, and so share each read of the weights.
+constexpr size_t SCORED_PLACES = 512;
+
+std::string read_whole(const std::shared_ptr<File>& file) { return file->read(file->size_bytes(), 0); }
+
+std::string plan_in(const std::map<std::string, Stored>& kit) {
+    require(kit.count("plan"), LF_UNUSABLE, "the kit has no plan");
+    return kit.at("plan").bytes();
+}
+
+std::vector<bool> marked(const std::vector<size_t>& layers, size_t count) {
+    std::vector<bool> marks(count);
+    for (size_t layer : layers) marks[layer] = true;
+    return marks;
+}
+
+class Training {
+  public:
+    Training(const lf_task& task, const OrtApiBase* runtime, const Cancellation& cancellation)
+        : task_(task),
+          invitation_(task.invitation),
+          steps_(std::min({task.batch_count, invitation_.steps, MOST_STEPS})),
+          count_(invitation_.is_private() ? invitation_.private_layers.size()
+                                          : std::min<size_t>(task.budget, invitation_.max_layers)),
+          kit_(tensors_in(File::verified(task.folder, task.kit, cancellation))),
+          model_(task.folder,
+                 Manifest(read_whole(File::verified(task.folder, invitation_.manifest, cancellation)),
+                          invitation_.precision),
+                 kit_, cancellation),
+          plan_(plan_in(kit_), model_),
+          runtime_(runtime),
+          graphs_(runtime_, kit_, plan_, cancellation),
+          weights_(model_, delta_memory_bytes(), task.body_path, cancellation),
+          passes_(plan_, graphs_, weights_) {
+        require(invitation_.prices.size() == layer_count(), LF_BAD_ARGUMENT,
+                "the invitation does not have a price for each layer");
+        for (size_t step = 0; step < steps_; step++) Batch(task.batches[step], plan_);  // Before any work.
+    }
+
+    void run() {
+        Metadata metadata{{"examples", std::to_string(invitation_.is_private() ? 1 : steps_)},
+                          {"score", score()}};
+        if (invitation_.is_private())
+            for (uint64_t version : invitation_.compared_versions)
+                metadata["score." + std::to_string(version)] = Tally::no_score();
+        Scales scales = invitation_.is_private() ? train_privately() : choose_and_train();
+        File::replace(task_.body_path, [&](File& file) {
+            write_body(file, model_, weights_, scales, invitation_.wire, metadata);
+        });
+    }
+
+  private:
+    size_t layer_count() const { return model_.layers().size(); }
+
+    /// Deltas come first, since they would otherwise wear the disk.
+    size_t delta_memory_bytes() const {
+        std::vector<size_t> sizes;
+        for (const auto& layer : model_.layers()) sizes.push_back(Weights::delta_bytes(layer));
+        std::sort(sizes.rbegin(), sizes.rend());
+        size_t total = 0;
+        for (size_t i = 0; i < std::min(count_, sizes.size()); i++)
+            if (sizes[i] <= task_.spare_memory_bytes - total) total += sizes[i];
+        return total;
+    }
+
+    std::string score() const {
+        Tally tally(task_.gaps, plan_.head.linear.outputs());
+        for (size_t next = 0; next < task_.held_out_count;) {
+            std::vector<Batch> batches;
+            std::vector<Batch*> together;
+            while (next < task_.held_out_count && batches.size() * plan_.places() < SCORED_PLACES)
+                batches.emplace_back(task_.held_out[next++], plan_);
+            for (Batch& batch : batches) together.push_back(&batch);
+            std::vector<Prediction> predictions = passes_.predict(together, tally.unknown());
+            size_t done = 0;
+            for (const Batch& batch : batches)
+                tally.add(batch, &predictions[std::exchange(done, done + batch.targets.size())]);
+        }
+        return tally.text();
+    }
+
+    /// No text, or text that makes the loss diverge, gives zeros. Staying away would tell of it.
+    Scales train_privately() {
+        Scales scales;
+        for (size_t layer : invitation_.private_layers) scales[layer] = 1;
+        try {
+            descend(0, invitation_.private_layers);
+        } catch (const Failure& failure) {
+            if (failure.status != LF_DIVERGED) throw;
+            for (size_t layer : invitation_.private_layers) weights_.reset(layer);
+        }
+        return scales;
+    }
+
+    Scales choose_and_train() {
+        require(steps_ > 0, LF_BAD_ARGUMENT, "there is no batch to train on");
+        require(task_.budget > 0 && task_.reach < layer_count(), LF_BAD_ARGUMENT,
+                "the budget must be 1 or more, and the reach below " + std::to_string(layer_count()));
+        std::vector<Choice::Candidate> drawn = draw();
+        Choice choice(drawn, count_, false);
+        if (!probe(choice, true)) probe(choice = Choice(drawn, count_, true), false);
+        Scales scales;
+        std::vector<size_t> layers;
+        for (size_t layer : choice.leaders())
+            if (plan_.first_uses[layer]) scales[layer] = choice.correction(layer), layers.push_back(layer);
+        require(!layers.empty(), LF_BAD_ARGUMENT,
+                "the loss depends on no layer from " + std::to_string(task_.reach) + " up");
+        descend(1, layers);
+        return scales;
+    }
+
+    std::vector<Choice::Candidate> draw() const {
+        require(!task_.luck || (task_.luck_count == layer_count() - task_.reach &&
+                                std::all_of(task_.luck, task_.luck + task_.luck_count,
+                                            [](double each) { return std::isfinite(each); })),
+                LF_BAD_ARGUMENT, "luck needs a finite number for each layer from the reach up");
+        std::random_device random;
+        std::vector<Choice::Candidate> candidates;
+        for (size_t layer = task_.reach; layer < layer_count(); layer++) {
+            double luck = task_.luck ? task_.luck[layer - task_.reach]
+                                     : -std::log(-std::log((random() + 0.5) * 0x1p-32));
+            // Steps on different batches add up about as a random walk does.
+            double usual = invitation_.usual_norms[layer] / (invitation_.rate * std::sqrt(steps_));
+            candidates.push_back({layer, invitation_.prices[layer], luck, usual,
+                                  plan_.first_uses[layer] ? std::nullopt : std::optional(0.0)});
+        }
+        return candidates;
+    }
+
+    /// Ranks the layers as their gradients arrive, and takes the first step for those in the lead. With
+    /// `trusts_bounds` it gives up, and leaves no delta, if a layer has no gradient.
+    bool probe(Choice& choice, bool trusts_bounds) {
+        Batch batch(task_.batches[0], plan_);
+        std::vector<bool> wanted = marked(choice.worth_measuring(), layer_count());
+        bool holds = true;
+        passes_.differentiate(batch, wanted, activation_bytes(), [&](size_t layer, const Gradient& gradient) {
+            double norm = gradient.norm();
+            require(std::isfinite(norm), LF_DIVERGED,
+                    "the gradient of layer " + std::to_string(layer) + " is not finite");
+            choice.measured(layer, norm);
+            holds = norm > 0 || !trusts_bounds;
+            wanted = marked(holds ? choice.worth_measuring() : std::vector<size_t>(), layer_count());
+            std::vector<bool> leads = marked(holds ? choice.leaders() : std::vector<size_t>(), layer_count());
+            for (size_t other = 0; other < layer_count(); other++)
+                if (!leads[other]) weights_.reset(other);
+            if (leads[layer]) gradient.descend(weights_, invitation_.rate);
+        });
+        return holds;
+    }
+
+    void descend(size_t first_step, const std::vector<size_t>& layers) {
+        for (size_t step = first_step; step < steps_; step++) {
+            Batch batch(task_.batches[step], plan_);
+            passes_.differentiate(
+                batch, marked(layers, layer_count()), activation_bytes(),
+                [&](size_t, const Gradient& gradient) { gradient.descend(weights_, invitation_.rate); });
+        }
+    }
+
+    size_t activation_bytes() const { return task_.spare_memory_bytes - delta_memory_bytes(); }
+
+    const lf_task& task_;
+    Invitation invitation_;
+    size_t steps_, count_;
+    std::map<std::string, Stored> kit_;
+    Model model_;
+    Plan plan_;
+    Runtime runtime_;
+    Graphs graphs_;
+    Weights weights_;
+    Passes passes_;
+};
+
+}  // namespace
+
+void train(const lf_task& task, const OrtApiBase* runtime, const Cancellation& cancellation) {
+    require(task.folder && task.kit && task.invitation && task.body_path &&
+                (task.batches || !task.batch_count) && (task.held_out || !task.held_out_count),
+            LF_BAD_ARGUMENT, "a field of the task is NULL");
+    Training(task, runtime, cancellation).run();
+}
+
+}  // namespace layerfold

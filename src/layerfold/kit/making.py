@@ -1,0 +1,126 @@
+"""Makes a kit, and refuses one that does not train as `Trainer` does."""
+
+import logging
+import warnings
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.nn import functional
+
+from layerfold.client.training import Trainer
+from layerfold.errors import LayerfoldError
+from layerfold.kit.cutting import cut
+from layerfold.kit.plan import Kit, Unsupported
+from layerfold.kit.reference import Reference
+from layerfold.kit.tracing import Trace
+from layerfold.models import tensor_files
+from layerfold.protocol.layout import Layout
+from layerfold.protocol.messages import Profile
+
+MOST_ERROR = 3e-3
+"""As a share of a layer's gradient. Rounding alone gives up to half of this (`journal/phone-trainer.md`)."""
+_NUDGE = 0.02
+Tensors = Mapping[str, tensor_files.Tensor]
+
+
+class Made(NamedTuple):
+    kit: Kit
+    error: float
+    """The worst that the check saw."""
+
+
+def make_kit(
+    module: nn.Module,
+    logits_of: Callable[[Tensor], Tensor],
+    layout: Layout,
+    tensors: Tensors,
+    *,
+    window: int,
+    sequences: int = 1,
+) -> Made:
+    """`module` must be in float32. It is left in `eval`, holding `tensors`."""
+
+    def loss(batch: Tensor) -> Tensor:
+        return functional.cross_entropy(
+            logits_of(batch[:, :-1]).flatten(0, 1).float(), batch[:, 1:].flatten()
+        )
+
+    trainer = Trainer(module.eval(), layout, loss, rate=1)
+    trainer.load(tensors)
+    with torch.no_grad():
+        words = logits_of(torch.zeros(1, 1, dtype=torch.int64)).shape[-1]
+    rng = np.random.default_rng(0)
+    tokens = torch.from_numpy(rng.integers(words, size=(sequences, window)))
+    with _refusing("it could not be exported"):
+        kit = cut(Trace(trainer, tensors, logits_of, tokens))
+    others = _nudged(trainer, tensors, rng)
+    batches = [
+        rng.integers(words, size=(sequences, window + 1)),
+        rng.integers(words, size=(1, window // 3 + 2)),
+    ]
+    batches[0][0, 1:5] = (np.arange(4) - 1)[:window] % words  # Special tokens are usually at the ends.
+    try:
+        trainer.load(others)
+        with _refusing("its graphs do not run"):
+            reference = Reference(kit, others)
+            error = max(_compare(trainer, reference, torch.from_numpy(batch)) for batch in batches)
+    finally:
+        trainer.load(tensors)
+    return Made(kit, error)
+
+
+def _nudged(trainer: Trainer[Tensor], tensors: Tensors, rng: np.random.Generator) -> Tensors:
+    """Weights like a later version's. Zeros move too, or half of a new adapter would have no gradient."""
+    moved = dict(tensors)
+    for spec in (spec for layer in trainer.layout.layers for spec in layer.tensors):
+        if spec.name not in trainer._binding.buffers:
+            values = np.asarray(tensors[spec.name], np.float32)
+            size = _NUDGE * (float(np.abs(values).mean()) or 1)
+            moved[spec.name] = values + size * rng.standard_normal(spec.shape, np.float32)
+    return moved
+
+
+def _compare(trainer: Trainer[Tensor], reference: Reference, batch: Tensor) -> float:
+    loss, gradients = reference.run(batch.numpy())
+    layers = trainer.layout.layers
+    with trainer.training(range(len(layers))):
+        wanted_loss = float(trainer.loss(batch).detach())
+    errors = {"the loss": abs(loss - wanted_loss) / max(wanted_loss, 1)}
+    everything = Profile(budget=len(layers)), [0.0] * len(layers), len(layers), np.random.default_rng(0)
+    deltas = trainer.choose_and_train([batch], *everything)
+    for index, layer in enumerate(layers):
+        got = np.concatenate([gradients.get(spec.name, np.zeros(spec.size)) for spec in layer.tensors])
+        wanted = -deltas.get(index, np.zeros(layer.size, np.float32))
+        errors[f"the gradient of {layer.name}"] = float(
+            np.linalg.norm(got - wanted) / (np.linalg.norm(wanted) or 1)
+        )
+    for what, error in errors.items():
+        if not error <= MOST_ERROR:
+            raise Unsupported(
+                f"on other tokens and weights than it was traced with, {what} is off by {error:.2%}, and "
+                f"{MOST_ERROR:.1%} is allowed. Its code may branch on them, or look at later tokens"
+            )
+    return max(errors.values())
+
+
+@contextmanager
+def _refusing(what: str) -> Iterator[None]:
+    """PyTorch and the runtime fail on a model that they cannot take in many ways, and at great length."""
+    before = logging.root.manager.disable
+    logging.disable(logging.WARNING)
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            yield
+    except (LayerfoldError, MemoryError):
+        raise
+    except Exception as error:
+        cause: BaseException = error
+        while cause.__cause__:
+            cause = cause.__cause__
+        raise Unsupported(f"{what} ({type(cause).__name__}: {' '.join(str(cause).split()):.300})") from error
+    finally:
+        logging.disable(before)

@@ -1,0 +1,33 @@
+"""Tiny models with their kits, as the phone library finds them."""
+
+import pytest
+import torch
+import transformers
+
+from benchmarks.phone_task import PROGRAM, Version
+from layerfold.kit.hub import plain_logits
+from layerfold.models.layers import Patterns
+from layerfold.models.sources import open_checkpoint
+
+needs_library = pytest.mark.skipif(not PROGRAM.exists(), reason="`make phone` builds the library")
+WORDS, WINDOW, LAYERS = 150, 40, 7
+
+
+def llama(**changes):
+    """Six blocks and a head. No size is a whole number of strips, panels or packed groups."""
+    torch.manual_seed(0)
+    sizes = dict(vocab_size=WORDS, hidden_size=76, intermediate_size=101, num_hidden_layers=LAYERS - 1)
+    sizes |= dict(num_attention_heads=2, num_key_value_heads=1, mlp_bias=True, initializer_range=0.1)
+    return transformers.LlamaForCausalLM(transformers.LlamaConfig(**sizes | changes))
+
+
+def version_of(module, folder, window=WINDOW, **options):
+    module.save_pretrained(folder / "saved")
+    checkpoint = open_checkpoint(str(folder / "saved"), Patterns(), {})
+    module = module.float()
+    return Version(folder / "phone", checkpoint, module, plain_logits(module), window=window, **options)
+
+
+def text(*lengths, seed=0, sequences=1, words=WORDS):
+    generator = torch.Generator().manual_seed(seed)
+    return [torch.randint(words, (sequences, length), generator=generator) for length in lengths]

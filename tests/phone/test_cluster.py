@@ -1,0 +1,58 @@
+"""`layerfold kit` on a running cluster, and bodies that the library made, sent to it."""
+
+import asyncio
+import json
+import sys
+from pathlib import Path
+
+import msgspec
+import tokenizers
+import transformers
+
+from benchmarks.phone_task import Task, run
+from layerfold.client import Client
+from layerfold.models.layers import Patterns
+from layerfold.models.sources import open_checkpoint
+from layerfold.protocol import tokens
+from layerfold.protocol.messages import Profile
+from layerfold.protocol.recipe import RecipeSettings
+from layerfold.protocol.scores import BASE
+from layerfold.protocol.update import UpdateFormat
+from tests.kit.phones import WORDS, llama, needs_library, text
+
+pytestmark = needs_library
+
+
+async def test_bodies_from_the_library_get_receipts_and_lower_the_loss(
+    start_cluster, tiny_settings, tmp_path
+):
+    llama(num_hidden_layers=2).save_pretrained(tmp_path / "model")
+    words = tokenizers.Tokenizer(tokenizers.models.WordLevel({str(n): n for n in range(WORDS)}, "0"))
+    transformers.PreTrainedTokenizerFast(tokenizer_object=words).save_pretrained(tmp_path / "model")
+    settings = msgspec.structs.replace(
+        tiny_settings, goal=2, quorum=1, recipe=RecipeSettings(rate=0.02, window=32)
+    )
+    cluster = await start_cluster(settings, open_checkpoint(str(tmp_path / "model"), Patterns(), {}))
+
+    command = ["-m", "layerfold", "kit", tmp_path / "phone", "--config", cluster.config_path, "--json"]
+    process = await asyncio.create_subprocess_exec(sys.executable, *command, stdout=asyncio.subprocess.PIPE)
+    made = json.loads((await process.communicate())[0])
+    kit, operator, batches, losses = Path(made["path"]), cluster.operator, text(32, 20), {}
+    assert made["window"] == 32
+
+    maker, key = min(cluster.maker_keys.items())
+    for number in range(4):
+        token = tokens.sign(key, "phone", maker=maker, subject=f"phone-{number}")
+        async with Client(cluster.urls, token) as client:
+            invitation = await client.invitation(profile := Profile(2))
+            manifest = await client.manifest(invitation)
+            files = [manifest.frozen, *manifest.layer_files(invitation.recipe.known_precision)]
+            for name in (invitation.base.manifest, *(file.name for file in files)):
+                (kit.parent / name).write_bytes(await operator.file(name))
+            task = Task(invitation, profile, batches, batches, seed=number)
+            done = await asyncio.to_thread(run, task.described(kit.parent, kit.name, tmp_path / "body"))
+            assert done.status == "ok", done.message
+            receipt = await client.upload(invitation, done.body)
+        assert (receipt.round, receipt.examples, len(receipt.layers)) == (invitation.round, 2, 2)
+        losses[receipt.round] = UpdateFormat(manifest.layout, 2).parse(done.body).report[BASE].loss
+    assert losses[2] < losses[1] - 0.1

@@ -1,0 +1,124 @@
+"""Files that are as their names say, and hostile. `make test-phone-sanitized` runs more, under sanitizers."""
+
+import json
+import os
+import random
+import subprocess
+
+import msgspec
+import numpy as np
+import pytest
+
+from benchmarks.phone_task import BUILD, Task, run
+from layerfold.models import tensor_files
+from layerfold.protocol import tensors
+from layerfold.protocol.messages import Profile
+from tests.kit.phones import LAYERS, needs_library, text
+
+pytestmark = needs_library
+RUNS = int(os.environ.get("LAYERFOLD_FUZZ_RUNS", 60))
+ODD = [None, True, -1, 0, 1, 0.5, 2**31, 2**32 + 1, 2**64 - 1, 1e308, "", "U8", "F16", "product", [], {}]
+
+
+def places(value):
+    for key in value if isinstance(value, dict) else range(len(value)) if isinstance(value, list) else ():
+        yield value, key
+        yield from places(value[key])
+
+
+def mutated(data, rng):
+    """One value is dropped, nudged, or replaced by an odd one or by one of its own type from elsewhere."""
+    everywhere = [*places(root := json.loads(data))]
+    holder, key = rng.choice(everywhere)
+    old, way = holder[key], rng.random()
+    if way < 0.15:
+        del holder[key]
+    elif way < 0.4:
+        holder[key] = rng.choice(ODD)
+    elif way < 0.6 and isinstance(old, int):
+        holder[key] = (not old) if isinstance(old, bool) else old + rng.choice([-1, 1, old])
+    else:
+        holder[key] = json.loads(
+            json.dumps(rng.choice([h[k] for h, k in everywhere if type(h[k]) is type(old)]))
+        )
+    return json.dumps(root).encode()
+
+
+def with_header_mutated(data, rng):
+    end = 8 + int.from_bytes(data[:8], "little")
+    header = mutated(data[8:end], rng)
+    return len(header).to_bytes(8, "little") + header + data[end:]
+
+
+def changed(version, described, part, rng):
+    def with_manifest(data):
+        return {
+            "invitation": described["invitation"].replace(
+                version.base.manifest, version.add("v0-manifest", data)
+            )
+        }
+
+    manifest = msgspec.json.encode(version.manifest)
+    if part == "invitation":
+        return {"invitation": mutated(described["invitation"], rng).decode()}
+    if part == "manifest":
+        files = [{"int6": {"name": each.int6.name}} for each in version.manifest.layers]
+        return with_manifest(mutated(json.dumps(json.loads(manifest) | {"layers": files}), rng))
+    if part == "weights":
+        name = rng.choice([version.manifest.frozen, *version.manifest.layer_files("int6")]).name
+        other = version.add("v0-weights", with_header_mutated((version.folder / name).read_bytes(), rng))
+        return with_manifest(manifest.replace(name.encode(), other.encode()))
+    if part == "kit":
+        return {"kit": version.add("kit", with_header_mutated(version.kit.encode(), rng))}
+    parts = tensor_files.decode(version.kit.encode())
+    plan = np.frombuffer(mutated(parts["plan"].tobytes(), rng), np.uint8)
+    return {"kit": version.add("kit", tensor_files.encode(parts | {"plan": plan}))}
+
+
+@pytest.mark.parametrize("part", ["invitation", "manifest", "weights", "kit", "plan", "plan again"])
+def test_one_changed_value_gives_a_refusal_or_a_body_and_never_a_crash(version, part):
+    task = Task(
+        version.invitation(usual_norms=[1e-4] * LAYERS, steps=2, wire="int4", factors=True),
+        Profile(3),
+        text(9, 41),
+        text(5),
+    )
+    seen = set()
+    for seed in range(RUNS // 3):
+        task.seed, task.spare_memory_bytes = seed, seed % 3 * 200_000
+        described = version.described(task)
+        done = run(described | changed(version, described, part, random.Random(f"{part} {seed}")))
+        assert tensors.view(done.body).tensors if done.status == "ok" else done.message and not done.body
+        seen.add(done.status)
+    assert {"ok"} != seen <= {"ok", "unusable", "damaged", "bad_argument", "diverged"}
+
+
+@pytest.mark.skipif(not (BUILD / "fuzz-parsers").exists(), reason="only the sanitized build has the fuzzer")
+@pytest.mark.parametrize("parser", ["invitation", "manifest", "plan", "onnx", "tensors"])
+def test_libfuzzer_finds_nothing_in_a_parser(version, parser, tmp_path):
+    kinds = {"F64": "f8", "F32": "f4", "F16": "f2", "U8": "u1", "I32": "i4"}
+    first = {
+        "invitation": msgspec.json.encode(version.invitation(usual_norms=[1] * LAYERS, private_layers=(1,))),
+        "manifest": msgspec.json.encode(
+            msgspec.structs.replace(
+                version.manifest,
+                layers=version.manifest.layers[-1:],
+                layout=msgspec.structs.replace(version.layout, layers=version.layout.layers[-1:]),
+            )
+        ),
+        "plan": msgspec.json.encode(version.kit.plan),
+        "onnx": version.kit.graphs["backward/0"],
+        "tensors": tensor_files.encode({name: np.ones((2, 26), kind) for name, kind in kinds.items()}),
+    }
+    (tmp_path / "first").write_bytes(parser[0].encode() + first[parser])
+    command = [
+        BUILD / "fuzz-parsers",
+        "-seed=1",
+        f"-runs={50 * RUNS}",
+        f"-artifact_prefix={tmp_path}/",
+        tmp_path,
+    ]
+    environment = os.environ | {"LAYERFOLD_FUZZ_MANIFEST": str(version.folder / version.base.manifest)}
+    done = subprocess.run(command, env=environment, capture_output=True)
+    assert done.returncode == 0, done.stderr.decode(errors="replace")[-4000:]
+    assert len([*tmp_path.iterdir()]) > 10

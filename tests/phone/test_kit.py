@@ -1,0 +1,83 @@
+"""Exporting and checking a kit. None of this needs the library."""
+
+import numpy as np
+import pytest
+import torch
+
+from layerfold.errors import LayerfoldError
+from layerfold.kit.making import make_kit
+from layerfold.kit.plan import Product
+from layerfold.sim.standin import model as standin
+
+SHAPE = standin.Shape(width=16, blocks=3, words=40, context=12, heads=2)
+
+
+def made(change=lambda module, tokens, logits: logits, before=lambda module: None):
+    module = standin.StandIn(SHAPE)
+    checkpoint = standin.checkpoint(module)
+    before(module)
+
+    def logits_of(tokens):
+        return change(module, tokens, module(tokens))
+
+    return make_kit(module, logits_of, checkpoint.layout, checkpoint.tensors, window=SHAPE.context)
+
+
+def test_a_kit_has_the_same_bytes_every_time_and_holds_no_path_and_no_weight():
+    kit, error = made()
+    data = kit.encode()
+    assert data == made().kit.encode() and error < 1e-5
+    assert b".py" not in data and not kit.base
+    assert not any(
+        each.detach().numpy().tobytes()[:32] in data
+        for each in standin.StandIn(SHAPE).parameters()
+        if each.dim() == 2
+    )
+
+
+def test_blocks_share_their_graphs_and_every_matrix_is_left_to_the_phone():
+    *_, one, other, _ = made().kit.plan.blocks
+    assert [getattr(step, "graph", None) for step in one] == [getattr(step, "graph", None) for step in other]
+    assert sum(isinstance(step, Product) for step in one) == 4
+
+
+def in_a_block(change):
+    """`change(module, stream)` runs on the first block's output."""
+    return lambda module: module.blocks[0].mlp_out.register_forward_hook(
+        lambda _, __, out: change(module, out)
+    )
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        pytest.param(
+            lambda _, stream: stream * (1 + stream.flatten()[0].item()), id="branches on the tokens"
+        ),
+        pytest.param(
+            lambda m, stream: stream * m.blocks[0].mlp_in.weight.sum().item(), id="reads a weight as a number"
+        ),
+        pytest.param(lambda _, stream: stream + stream.mean(1, keepdim=True), id="looks at later tokens"),
+    ],
+)
+def test_a_kit_that_would_train_wrongly_is_refused(change):
+    with pytest.raises(LayerfoldError, match=r"on other tokens and weights .* is off by"):
+        made(before=in_a_block(change))
+
+
+def test_a_model_that_phones_cannot_run_is_refused_in_a_sentence():
+    with pytest.raises(LayerfoldError, match="cannot have a kit: it needs the operator Atan"):
+        made(before=in_a_block(lambda _, stream: stream.atan()))
+    with pytest.raises(LayerfoldError, match=r"cannot have a kit: its logits come from aten\.relu"):
+        made(lambda module, tokens, logits: logits.relu())
+    with pytest.raises(LayerfoldError, match="cannot have a kit: it could not be exported") as refusal:
+        made(before=in_a_block(lambda _, stream: stream + torch.special.bessel_j0(stream.detach())))
+    assert len(str(refusal.value)) < 500
+
+
+def test_the_module_is_left_with_the_weights_that_it_was_given():
+    module = standin.StandIn(SHAPE, seed=1)
+    checkpoint = standin.checkpoint(standin.StandIn(SHAPE))
+    make_kit(module, module, checkpoint.layout, checkpoint.tensors, window=2)
+    for name, tensor in module.state_dict().items():
+        np.testing.assert_array_equal(tensor, checkpoint.tensors[name])
