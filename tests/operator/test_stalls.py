@@ -19,6 +19,7 @@ import tomli_w
 from msgspec.structs import replace
 
 from layerfold.errors import Unavailable
+from layerfold.local.ports import Ports
 from layerfold.protocol import tokens
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import connect, gateway
@@ -417,6 +418,19 @@ async def disks_of_two_rescues(case):
     await nodes[0].kill()
     nodes[0].data_dir.rename(nodes[0].directory / "older")
     await case.start(nodes)
+
+
+@cause("which its disk has never known", **THREE)
+async def settings_that_list_later_nodes(case):
+    await case.kill(nodes := case.cluster.storage)
+    listed = tomllib.loads(nodes[0].config_path.read_text())["nodes"]
+    with contextlib.ExitStack() as stack:
+        stack.callback((ports := Ports()).release)
+        later = {name: f"http://127.0.0.1:{ports.reserve()}" for name in "xyz"}
+        await case.restart_with(nodes[0], nodes=listed | later)
+        await readiness_says(nodes[0], "waiting for x, y, z, which its disk has never known")
+    await case.restart_with(nodes[0], nodes=listed)
+    await case.start(nodes[1:])
 
 
 @cause("frozen", storage_nodes=5)

@@ -1,11 +1,14 @@
 """An exhaustive model of Raft on disks that forget, under the start-up rule and under weaker ones.
 
-`python -m tests.storage.model` prints the table in the journal. The product's own `startup.decide` makes the
-decisions. A state is a sorted tuple of nameless nodes, so states that differ only in names are one.
+`python -m tests.storage.model` prints the table in the journal. The product's own `step` makes the decisions,
+through `model_world.py`. A state is a sorted tuple of nameless nodes, so states that differ only in names
+are one.
 
-It checks that no commit is lost, and that from every state the nodes can reach a quorum with no command.
+It checks that no commit is lost, that no old or damaged ledger is taken for a sound one, and that from every
+state the nodes can recover with no command.
 """
 
+import contextlib
 import functools
 import itertools
 import sys
@@ -14,6 +17,12 @@ from typing import NamedTuple
 
 from layerfold.storage.messages import Position, Report, majority
 from layerfold.storage.node.etcd import startup
+from layerfold.storage.node.etcd.states import Record
+from tests.storage.model_plants import PLANTS
+from tests.storage.model_world import NEW, OLD, Ledger, outcome
+
+FENCE = 10
+"""Terms for each entry, as in `wal.fence`. A model has fewer elections than this."""
 
 
 class Node(NamedTuple):
@@ -27,8 +36,22 @@ class Node(NamedTuple):
     unreadable: bool = False
     standing: str = "voter"
     """In etcd's list of members. A node that is being added or retired is "out", and yet in our list."""
-    # In memory. "cleared" may start, but still reports "waiting".
+    role: str = ""
+    """The old list lacks a "later" node, and has the "leaver" under its old name."""
+    noted: int = NEW
+    has_old_settings: bool = False
+    is_outgrown: bool = False
+    """Its etcd knows only the nodes of the old list."""
+    is_damaged: bool = False
+    # In memory. "cleared" may start, but still reports "waiting". "frozen" is "running", and silent.
     phase: str = "running"
+    heard: int = NEW
+    is_renamed: bool = False
+    record: Record = Record()
+    has_no_vote: bool = False
+    knows_of_damage: bool = False
+    says_damaged: bool = False
+    serving: bool = False
     campaign: tuple = ()
     leads: bool = False
     stale: bool = False
@@ -44,7 +67,14 @@ class Node(NamedTuple):
 
     @property
     def votes(self):
-        return self.phase == "running" and self.standing == "voter"
+        return self.phase == "running" and self.standing == "voter" and not self.is_outgrown
+
+
+DECIDED = (
+    *("phase", "blank", "is_outgrown", "is_damaged", "heard", "record", "has_no_vote"),
+    *("knows_of_damage", "says_damaged", "serving"),
+)
+"""What a step can change by itself."""
 
 
 class State(NamedTuple):
@@ -53,6 +83,7 @@ class State(NamedTuple):
     in_use: bool = True
     forgettings: int = 0
     restarts: int = 0
+    mishaps: int = 0
 
 
 class Violation(Exception):
@@ -61,6 +92,10 @@ class Violation(Exception):
 
 def quorum(state):
     return majority(sum(node.standing == "voter" for node in state.nodes))
+
+
+def has_quorum(state):
+    return sum(node.votes for node in state.nodes) >= quorum(state)
 
 
 def decide_as_0_3_0(me, nodes, reports):
@@ -90,21 +125,55 @@ class Model(NamedTuple):
     change: str = ""
     """One node is being "added" or "retired". A disk may then be emptied, and not put back."""
     unreadable_disks: bool = False
+    renames: bool = False
+    """The ledger has just renamed one node, and none has read that yet."""
+    grown_from: int = 0
+    """So many nodes have got back their disks from when they were the whole cluster."""
+    old_settings: bool = False
+    """And their settings, with which they may have run on for long."""
+    mishap: str = ""
+    """Once, a member is "frozen", or its database is "damaged"."""
 
-    def check(self, limit=30_000_000):
-        """Return the number of states, and the shortest counter-example or None."""
+    @property
+    def is_watched(self):
+        """Whether members that run take steps too. If not, they serve whenever they have a quorum."""
+        return bool(self.renames or self.grown_from or self.mishap == "damaged")
+
+    @property
+    def takes_steps(self):
+        """The other rules are rivals of the product's, and are written out below."""
+        return self.rule in ("ours", *PLANTS)
+
+    def first_state(self):
+        if self.renames:
+            node = Node(noted=OLD, heard=OLD, serving=True)
+            return State((node,) * (self.size - 1) + (node._replace(role="leaver"),))
+        if self.grown_from:
+            later = Node(((0, 0),), role="later", phase="down")
+            old = Node(noted=OLD, heard=OLD, is_outgrown=True, phase="waiting")
+            old = old._replace(log=((9, 0),), has_old_settings=True) if self.old_settings else old
+            return State((old,) * self.grown_from + (later,) * (self.size - self.grown_from), later.log)
         node = Node(blank=True, formed=False, phase="waiting") if self.new_cluster else Node()
         node = node._replace(phase="waiting") if self.stopped else node
         last = {
             "added": Node(blank=True, formed=False, phase="waiting", standing="out"),
             "retired": Node(phase="waiting", standing="out"),
         }.get(self.change, node)
-        first = State((node,) * (self.size - 1) + (last,), in_use=not self.new_cluster)
+        return State((node,) * (self.size - 1) + (last,), in_use=not self.new_cluster)
+
+    def check(self, limit=30_000_000):
+        """Return the number of states, and the shortest counter-example or None."""
+        with contextlib.ExitStack() as planted:
+            for plant in PLANTS.get(self.rule, ()):
+                planted.enter_context(plant)
+            return self.search(tidy(self.first_state()), limit)
+
+    def search(self, first, limit):
         came_from, queue = {first: None}, deque([first])
         while queue:
             state = queue.popleft()
             try:
-                if state.in_use and not self.can_start(outline(state)):
+                if state.in_use and not self.can_recover(outline(state)):
                     raise Violation("the nodes wait for each other")
                 for step, after in self.steps(state):
                     if (after := tidy(after)) not in came_from:
@@ -120,19 +189,118 @@ class Model(NamedTuple):
         return len(came_from), None
 
     @functools.cache  # noqa: B019
-    def can_start(self, first):
-        """Whether the rule alone leads to a running quorum, once every disk can be read."""
-        seen, queue = {first}, deque([first])
-        while queue:
-            nodes = (state := queue.popleft()).nodes
-            if sum(node.votes for node in nodes) >= quorum(state):
+    def can_recover(self, first):
+        """Whether the rule alone leads there, once every disk can be read and whenever Raft can elect."""
+        if not has_quorum(first):  # A frozen node is then waited for.
+            thawed = (n._replace(phase="running") if n.phase == "frozen" else n for n in first.nodes)
+            first = State(tuple(thawed))
+        seen, waiting = {first}, [first]
+        while waiting:
+            if self.has_recovered(state := waiting.pop()):
                 return True
-            for i, node in enumerate(nodes):
-                steps = self.asked_to_stop(state, i) if node.phase == "running" else self.start_up(state, i)
-                found = {outline(after) for _, after in steps} - seen
+            for i in range(self.size):
+                found = {outline(after) for _, after in self.own_steps(state, i, raft=False)} - seen
                 seen |= found
-                queue += found
+                waiting += found
         return False
+
+    def has_recovered(self, state):
+        if self.is_watched:
+            return all(node.serving and not (node.is_damaged or node.is_outgrown) for node in state.nodes)
+        is_away = self.mishap and any(
+            node.phase in ("waiting", "starting") and not node.blank for node in state.nodes
+        )
+        return has_quorum(state) and not is_away
+
+    def own_steps(self, state, i, raft=True):
+        node = state.nodes[i]
+        if not self.takes_steps:
+            yield from self.asked_to_stop(state, i) if node.phase == "running" else self.start_up(state, i)
+        elif node.phase == "down":
+            yield "come up", changed(state, i, phase="waiting")
+        elif node.phase != "frozen" and (node.phase != "running" or self.is_watched):
+            yield from self.product_steps(state, i, raft)
+        if node.serving and node.votes and node.noted == OLD and has_quorum(state):
+            yield "read the list", changed(state, i, noted=NEW, heard=NEW)
+        if node.role == "leaver" and node.heard == NEW and not node.is_renamed:
+            yield "restart under the new name", changed(stopped(state, i), i, is_renamed=True)
+
+    def product_steps(self, state, i, raft):
+        """For each thing that Raft may do if the node calls it."""
+        ways = [(Ledger(), state)]
+        if not raft:
+            ways += [(Ledger(True), state)] * has_quorum(state)
+        elif state.nodes[i].phase == "running":
+            ways += [
+                (Ledger(True, j), state)
+                for j, one in enumerate(state.nodes)
+                if one.leads and has_quorum(state)
+            ]
+        elif state.nodes[i].phase == "waiting":
+            for lead in range(self.size):
+                for after in self.commits(state, lead):
+                    all_see = all(not n.votes or n.log == after.nodes[lead].log for n in after.nodes)
+                    ways.append((Ledger(True, lead, all_see), after))
+        view = in_view(state.nodes)
+        for (ledger, passed), chance in itertools.product(
+            ways, (0.0, 0.5) if self.grown_from or self.renames else (0.0,)
+        ):
+            done = outcome(self, view, i, ledger, chance)
+            after = self.carried_out(passed if "barrier" in done.deeds else state, i, done, ledger.leader)
+            words = ", ".join(sorted(done.deeds)) or (
+                "say starting" if done.node.phase == "starting" else "look"
+            )
+            if after != state:
+                yield words, after
+            for j in done.asked_to_stop:
+                yield "stop when asked", stopped(after, j)
+
+    def carried_out(self, state, i, done, lead):
+        node, deeds = state.nodes[i], done.deeds
+        if "say ready" in deeds and done.node.knows_of_damage:
+            raise Violation("a ledger that is known to be damaged says ready")
+        if "say ready" in deeds and node.is_outgrown and not node.has_old_settings:
+            raise Violation("an old ledger says ready")
+        if {"old barrier", "give up the log"} <= deeds:
+            raise Violation("a sound log is given up for an old ledger")
+        could_hand_on = lead is not None and any(one.serving and not one.is_damaged for one in state.nodes)
+        if {"barrier", "start"} <= deeds and could_hand_on and state.nodes[lead].is_damaged:
+            raise Violation("a damaged database may be sent to another node")
+        if "found" in deeds:
+            return self.found(state, i)
+        if (
+            node.standing == "out"
+            and "start" in deeds
+            and not (self.change == "added" and "barrier" in deeds)
+        ):
+            return changed(state, i, phase="waiting", log=(), blank=True)  # Its etcd exits.
+        state = changed(state, i, **{name: getattr(done.node, name) for name in DECIDED})
+        if deeds & {"set aside", "give up the log"}:
+            state = changed(state, i, log=(), term=0, voted=False)
+        if deeds & {"stop", "hand on the lead"}:
+            state = changed(stopped(state, i) if "stop" in deeds else state, i, campaign=(), leads=False)
+        if "barrier" not in deeds or node.phase == "running":
+            return state
+        if lead is None:  # Raft is left out.
+            return changed(state, i, blank=False) if "start" in deeds else state
+        leader = state.nodes[lead]
+        state = changed(state, i, cluster=leader.cluster) if state.nodes[i].blank else state
+        if "fence" in deeds:
+            return changed(
+                state, i, term=max(node.term + 1, leader.term + FENCE * len(leader.log)), voted=False
+            )
+        if "join anew" in deeds and node.standing == "voter":  # It catches up at once.
+            return replicate(state, lead, i)
+        return changed(state, i, standing="learner") if "join anew" in deeds else state
+
+    def mishaps(self, state, i):
+        node, once = state.nodes[i], state._replace(mishaps=1)
+        if node.phase == "frozen":
+            yield "resume", changed(state, i, phase="running")
+        elif self.mishap == "frozen" and node.phase == "running" and not state.mishaps:
+            yield "freeze", changed(once, i, phase="frozen")
+        elif self.mishap == "damaged" and not state.mishaps:
+            yield "a bit flips", changed(once, i, is_damaged=True)
 
     def asked_to_stop(self, state, i):
         if state.nodes[i].stale and sum(node.votes for node in state.nodes) < quorum(state):
@@ -147,27 +315,31 @@ class Model(NamedTuple):
                 continue
             if node.phase == "running":
                 yield from self.raft(state, i)
-                yield from self.asked_to_stop(state, i)
-            elif node.unreadable:
+            yield from self.mishaps(state, i)
+            if node.unreadable:
                 yield "the disk can be read again", changed(state, i, unreadable=False)
             else:
-                yield from self.start_up(state, i)
+                yield from self.own_steps(state, i)
                 if self.unreadable_disks and node.phase == "waiting":
                     yield "the disk cannot be read", changed(state, i, unreadable=True)
-            if node.phase != "waiting" and state.restarts < self.restarts:
-                after = stopped(state, i)
+            if node.phase not in ("waiting", "down") and state.restarts < self.restarts:
+                after = restarted(state, i)
                 if self.size >= startup.STALE_CAMPAIGNS_FROM:
-                    marked = (n._replace(stale=n.phase == "running") for n in after.nodes)
+                    marked = (n._replace(stale=n.phase in ("running", "frozen")) for n in after.nodes)
                     after = after._replace(nodes=tuple(marked))
                 yield "restart", after._replace(restarts=state.restarts + 1)
                 voters = self.size - bool(self.change)
-                if state.forgettings < voters - majority(voters):
+                if not self.is_watched and state.forgettings < voters - majority(voters):
                     after = after._replace(restarts=state.restarts + 1, forgettings=state.forgettings + 1)
                     yield from itertools.islice(older_disks(after, i), 1 if self.change else None)
 
     def raft(self, state, i):
         nodes, me = state.nodes, state.nodes[i]
-        if me.votes and not me.leads and not me.blank and me.term < self.terms:
+        for term in {
+            one.term for one in nodes if me.votes and one.votes and one.term // FENCE > me.term // FENCE
+        }:
+            yield "hear of a fence", follow(state, i, term)
+        if me.votes and not me.leads and not me.blank and me.term % FENCE < self.terms:
             used = {node.campaign for node in nodes}.union(state.committed, *(node.log for node in nodes))
             campaign = next(c for n in itertools.count() if (c := (me.term + 1, n)) not in used)
             after = changed(state, i, term=campaign[0], voted=True, campaign=campaign)
@@ -175,7 +347,7 @@ class Model(NamedTuple):
         for j, other in enumerate(nodes):
             if j == i or not me.campaign or other.phase != "running" or other.term > me.term:
                 continue
-            if other.cluster != me.cluster:
+            if other.cluster != me.cluster or other.is_outgrown:
                 continue
             if me.leads:
                 yield f"replicate term {me.term}", self.commit(replicate(state, i, j), i)
@@ -194,7 +366,7 @@ class Model(NamedTuple):
     def commits(self, state, lead):
         """Each way for a leader to commit one more entry."""
         nodes, leader = state.nodes, state.nodes[lead]
-        if not leader.leads or len(leader.log) >= self.entries:
+        if not (leader.leads and leader.votes) or len(leader.log) >= self.entries:
             return
         near = [j for j, n in enumerate(nodes) if j != lead and n.votes and n.term <= leader.term]
         near = [j for j in near if nodes[j].cluster == leader.cluster]
@@ -330,11 +502,19 @@ def own_report(node, hides_learners):
 
 def outline(state):
     """All that the rule looks at."""
-    nodes = (
-        n._replace(term=0, voted=False, campaign=(), leads=False, given=(), unreadable=False)
-        for n in state.nodes
+    return State(tuple(sorted(node._replace(unreadable=False) for node in in_view(state.nodes))))
+
+
+@functools.lru_cache(1)
+def in_view(nodes):
+    """Without Raft's memory, and with only the order of the logs."""
+    ranks = sorted({node.position for node in nodes})
+    return tuple(
+        n._replace(
+            log=((0, 0),) * ranks.index(n.position), term=0, voted=False, campaign=(), leads=False, given=()
+        )
+        for n in nodes
     )
-    return State(tuple(sorted(nodes)))
 
 
 def changed(state, i, **changes):
@@ -342,7 +522,15 @@ def changed(state, i, **changes):
 
 
 def stopped(state, i):
-    return changed(state, i, phase="waiting", campaign=(), leads=False, stale=False, asked=False)
+    silent = {"serving": False, "says_damaged": False}
+    return changed(state, i, phase="waiting", campaign=(), leads=False, stale=False, asked=False, **silent)
+
+
+def restarted(state, i):
+    node = state.nodes[i]
+    forgotten = {"record": Record(), "has_no_vote": False, "knows_of_damage": False}
+    is_renamed = node.is_renamed and node.noted == NEW
+    return changed(stopped(state, i), i, heard=node.noted, is_renamed=is_renamed, **forgotten)
 
 
 def follow(state, j, term):
@@ -360,7 +548,8 @@ def older_disks(state, i):
     node = state.nodes[i]
     yield "restart empty", changed(state, i, log=(), blank=True, formed=False, term=0, voted=False)
     for kept in range(len(node.log) + 1):
-        for term in range(node.log[kept - 1][0] if kept else 0, node.term + 1):
+        terms = range(node.log[kept - 1][0] if kept else 0, node.term + 1)
+        for term in (term for term in terms if term <= node.term % FENCE or term in (terms[0], node.term)):
             yield "restart from an old disk", changed(state, i, log=node.log[:kept], term=term, voted=False)
 
 
@@ -391,6 +580,15 @@ BROKEN = [
     Model(rule="0.3.0", size=3, terms=1, restarts=1, change="added"),
     Model(rule="0.3.0", size=2, terms=1, restarts=1, change="added"),
     Model(rule="0.3.0", restarts=3, unreadable_disks=True),
+    Model(rule="deaf to new names", size=2, terms=1, restarts=0, renames=True),
+    Model(rule="deaf to new names", terms=1, restarts=1, renames=True),
+    Model(rule="the walk is forgotten", terms=1, restarts=0, stopped=True, mishap="damaged"),
+    Model(rule="any leader", terms=1, restarts=1, mishap="damaged"),
+    Model(rule="the disk's list wins", terms=1, restarts=0, grown_from=1),
+    Model(rule="any guide", terms=1, restarts=0, grown_from=1, old_settings=True),
+    Model(rule="no fence", size=5, terms=1, restarts=1, mishap="frozen"),
+    Model(rule="an idle fence", size=5, terms=1, restarts=1),
+    Model(size=5, terms=1, restarts=0, grown_from=2, old_settings=True),  # a limit that the manual names
 ]
 SOUND = [
     Model(terms=3, entries=4, restarts=5),
@@ -404,6 +602,12 @@ SOUND = [
     Model(restarts=4, unreadable_disks=True),
     *(Model(size=size, restarts=3, change=change) for change in ("added", "retired") for size in (2, 3, 4)),
     Model(size=5, terms=1, restarts=3, change="added"),
+    *(Model(size=size, terms=1, restarts=2, renames=True) for size in (2, 3)),
+    Model(restarts=2, mishap="damaged"),
+    Model(terms=1, restarts=2, grown_from=1),
+    Model(terms=1, restarts=2, grown_from=1, old_settings=True),
+    Model(size=5, terms=1, entries=3, restarts=0, grown_from=2),
+    Model(size=5, terms=1, restarts=2, mishap="frozen"),
 ]
 
 if __name__ == "__main__":

@@ -4,7 +4,8 @@ import pytest
 
 from layerfold.storage.node.etcd import startup
 from tests.storage import pieces_model
-from tests.storage.model import Model
+from tests.storage.model import Model, Node
+from tests.storage.model_world import Ledger, World
 
 
 @pytest.mark.parametrize(
@@ -49,6 +50,32 @@ def test_sound_nodes_always_start_and_forget_nothing(model, how_0_3_0_fails):
 )
 def test_the_model_breaks_weaker_rules(model):
     assert model.check()[1]
+
+
+@pytest.mark.parametrize(
+    ("model", "planted", "how_it_fails"),
+    [
+        (Model(size=2, terms=1, restarts=1, renames=True), "deaf to new names", "wait for each other"),
+        (Model(terms=1, restarts=1, renames=True), "deaf to new names", "wait for each other"),
+        (Model(terms=1, restarts=0, stopped=True, mishap="damaged"), "the walk is forgotten", "says ready"),
+        (Model(terms=1, restarts=1, mishap="damaged"), "any leader", "sent to another node"),
+        (Model(terms=1, restarts=1, grown_from=1), "the disk's list wins", "an old ledger says ready"),
+        (Model(terms=1, restarts=1, grown_from=1, old_settings=True), "any guide", "a sound log is given up"),
+        (Model(size=5, terms=1, restarts=1, mishap="frozen"), "no fence", "wait for each other"),
+        (Model(size=5, terms=1, restarts=1), "an idle fence", "a second leader"),
+    ],
+    ids=["two", "three", "damage", "a damaged leader", "an old disk", "old settings", "frozen", "the fence"],
+)
+def test_the_steps_hold_where_earlier_decisions_failed(model, planted, how_it_fails):
+    assert model.check()[1] is None
+    assert how_it_fails in model._replace(rule=planted).check()[1][-1]
+
+
+def test_a_node_holds_no_place_while_it_looks_for_a_quorum_among_half_of_four():
+    nodes = Node(phase="waiting"), Node(((1, 0),), phase="waiting"), Node(), Node()
+    (world := World(Model(size=4), nodes, 0, Ledger())).run()
+    assert [report.phase for call, report in world.calls if call == "ping"] == ["waiting"]
+    assert world.node.phase == "waiting"
 
 
 def test_no_order_of_events_leaves_too_few_pieces():

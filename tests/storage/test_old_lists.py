@@ -15,17 +15,21 @@ from layerfold.storage.node.datadir import Memory, read_memory
 from tests.storage.rig import Node, Rig, until
 
 
-async def test_a_renamed_node_tells_the_one_that_lost_its_quorum_before_it_read_the_list(tmp_path):
+@pytest.mark.parametrize("renamed", ["s0", "s1"])
+async def test_a_member_that_lost_its_quorum_before_it_read_of_a_new_name_hears_of_it(tmp_path, renamed):
     async with Rig(tmp_path, 2) as rig:
-        unaware, renamed = rig.nodes
-        listed = StorageMap(roles.with_leaving((await rig.storage()).nodes, renamed.name))
+        unaware, aware = rig.nodes
+        listed = StorageMap(roles.with_leaving((await rig.storage()).nodes, renamed))
         supervisor = psutil.Process(unaware.process.pid)
         supervisor.suspend()  # Its etcd runs on.
-        ledger_url = (await renamed.info()).ledger_url
+        ledger_url = (await aware.info()).ledger_url
         await rig.put_unchecked(ledger_url, {records.STORAGE: encode(listed), records.RESHAPED: b"{}"})
-        await renamed.says("no ledger majority")
+        await until(lambda: read_memory(aware.data).nodes == listed.nodes)
+        aware.kill()
+        aware.start()
+        await aware.says("no ledger majority")
         supervisor.resume()
-        await until(renamed.is_ready, 45)
+        await until(aware.is_ready, 45)
         await rig.set({"x": b"1"})
 
 

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import signal
 import subprocess
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import psutil
 import pytest
@@ -19,6 +19,7 @@ from layerfold.storage.node.etcd import child, joining, startup, wal
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.etcd.history import is_lost
 from layerfold.storage.node.etcd.member import Member
+from layerfold.storage.node.etcd.running import _Watch
 from tests.storage.rig import Node, Rig, until
 from tests.storage.test_etcd import fill
 from tests.storage.test_sound_nodes import one_node_in_this_process
@@ -119,9 +120,9 @@ async def test_a_rescue_that_the_power_cuts_short_begins_anew(tmp_path, monkeypa
         away.kill()
         emptied.wipe()
         emptied.start()
-        held = AsyncMock(side_effect=Unavailable("held"))
+        held = Mock(side_effect=Unavailable("held"))
         with monkeypatch.context() as slow:
-            slow.setattr(Member, "_mark_rescue" if step == "before the mark" else "_serve", held)
+            slow.setattr(_Watch, "_mark_rescue" if step == "before the mark" else "_serve", held)
             if step == "before anyone joins":  # It looks like a twin of itself to the other node.
                 slow.setattr(Member, "_life_of", AsyncMock(return_value="another"))
             async with one_node_in_this_process(rig, survivor):
@@ -152,7 +153,7 @@ async def test_a_rescue_begins_anew_from_a_node_that_joined_it_and_never_served(
         away.kill()
         joined.wipe()
         with monkeypatch.context() as slow:
-            slow.setattr(Member, "_serve", held := AsyncMock(side_effect=Unavailable("held")))
+            slow.setattr(_Watch, "_serve", held := Mock(side_effect=Unavailable("held")))
             async with one_node_in_this_process(rig, joined):
                 await declared(rig, [joined, away], lambda _: held.called)
         assert read_memory(joined.data).formed, "or the nodes would found a new cluster over the last log"
@@ -173,7 +174,7 @@ async def test_a_rescue_that_never_served_gives_way_to_disks_that_were_found(tmp
         for node in found:
             node.wipe()
         with monkeypatch.context() as slow:
-            slow.setattr(joining.Joining, "_join_anew", held := AsyncMock(side_effect=Unavailable("held")))
+            slow.setattr(joining._Start, "_join_anew", held := Mock(side_effect=Unavailable("held")))
             async with one_node_in_this_process(rig, found[0]):
                 await declared(rig, found, lambda _: held.called)
         survivor.signal(signal.SIGSTOP)

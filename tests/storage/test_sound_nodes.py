@@ -21,8 +21,8 @@ from layerfold.storage.client.peers import Peers
 from layerfold.storage.interfaces import Transaction, under
 from layerfold.storage.messages import Position, Report
 from layerfold.storage.node.datadir import DataDir, Memory
-from layerfold.storage.node.etcd import child, database, folder, joining, member, startup, wal
-from layerfold.storage.node.etcd.admin import EtcdAdmin
+from layerfold.storage.node.etcd import child, database, folder, joining, running, startup, wal
+from layerfold.storage.node.etcd.admin import EtcdAdmin, own_member
 from layerfold.storage.node.serving import serve
 from layerfold.storage.settings import StorageSettings
 from layerfold.support.config import load
@@ -59,35 +59,6 @@ def test_a_node_that_is_declared_lost_takes_no_place():
 def test_a_first_node_does_not_wait_for_the_log_of_a_second_that_never_joined():
     assert starters(a=waiting(5), b=Report()) == "a"
     assert starters(a=waiting(5), b=EMPTY, c=EMPTY) == ""
-
-
-async def test_a_node_holds_no_place_while_it_looks_for_a_quorum_among_half_of_four(monkeypatch):
-    reports = {"b": waiting(9), "c": RUNNING, "d": RUNNING}
-    others = {
-        name: Mock(
-            report=one,
-            running=one is RUNNING,
-            starting=False,
-            learner=False,
-            serving=False,
-            follows=set(),
-            in_rescue=False,
-        )
-        for name, one in reports.items()
-    }
-    state = Mock(map=StorageMap(dict.fromkeys("abcd", "")), lost=frozenset())
-    state.settings.name, state.data.memory = "a", Memory(name="a", ledger="etcd", formed=True)
-    state.settings.map, phases = state.map, []
-
-    async def never_answers(*_):
-        phases.append(state.report.phase)
-        raise Unavailable("no answer")
-
-    monkeypatch.setattr(joining, "survey", AsyncMock(return_value=others))
-    monkeypatch.setattr(EtcdAdmin, "_call", never_answers)
-    with pytest.raises(Unavailable, match="waiting for b, c, d to make a ledger majority"):
-        await joining.Joining(state, Mock()).attempt(joining.Log(Position(1, 5)))
-    assert phases == ["waiting"]
 
 
 async def test_four_nodes_start_after_each_full_stop(tmp_path):
@@ -252,7 +223,7 @@ async def test_a_learner_that_loses_its_disk_still_gets_its_vote(tmp_path):
         emptied.wipe()
 
         async def is_removed():
-            me = joining.own_member(await admin.members(), peer_url)
+            me = own_member(await admin.members(), peer_url)
             return not me or await admin.remove(me)
 
         await until(is_removed)
@@ -262,8 +233,8 @@ async def test_a_learner_that_loses_its_disk_still_gets_its_vote(tmp_path):
 
 
 async def test_nothing_rests_on_a_member_that_has_yet_to_hear_that_it_votes(tmp_path, monkeypatch):
-    async def never_hears(self, *_):
-        self._data.remember(learner=True)
+    def never_hears(self, *_):
+        self._turn.remember(learner=True)
         raise Unavailable("the answer was lost")
 
     for wait in ("VOUCHED_S", "REVOUCH_S"):  # The client last heard that it serves, as after a quick restart.
@@ -272,7 +243,7 @@ async def test_nothing_rests_on_a_member_that_has_yet_to_hear_that_it_votes(tmp_
         unaware, forgetful, lagging = rig.nodes[0], rig.nodes[1:3], rig.nodes[3:]
         await rig.set({"x": b"1"})
         await until(lambda: rig.ledger._call(unaware.url, gateway.read_request("x")))
-        monkeypatch.setattr(member.Member, "_join", never_hears)
+        monkeypatch.setattr(running._Watch, "_join", never_hears)
         async with one_node_in_this_process(rig, unaware):
             admin = EtcdAdmin(rig.peers, (await until(unaware.info)).ledger_url)
             await until(lambda: admin.page(under("x")))
@@ -307,7 +278,7 @@ async def test_a_member_that_cannot_call_the_others_keeps_its_folder(tmp_path, m
             return await call(peers, url, *rest)
 
         monkeypatch.setattr(Peers, "call", behind_a_firewall)
-        monkeypatch.setattr(member, "CATCH_UP_S", 0.5)
+        monkeypatch.setattr(running, "CATCH_UP_S", 0.5)
         serving = asyncio.create_task(serve(settings))
         try:
             await until(lambda: len(refused) > 60)
@@ -381,7 +352,7 @@ async def test_the_cause_of_a_long_crash_dump_is_kept():
 
 def must_join_anew(monkeypatch):
     """As beside a silent host, with a log that is not whole."""
-    monkeypatch.setattr(joining.Joining, "_keeps_identity", AsyncMock(return_value=False))
+    monkeypatch.setattr(joining._Start, "_none_may_stand", Mock(return_value=False))
     monkeypatch.setattr(folder, "can_stand_alone", lambda _: False)
 
 

@@ -36,6 +36,9 @@ class EvaluationWatch(Struct, frozen=True):
 Fault = Literal["down", "stranger", "empty", "disk", "ledger_full"]
 """Those that call for different help. An "empty" node has no ledger, and waits for the others."""
 
+Cause = Literal["silent", "full", "mending", "rescue", "unreadable", "damaged", "disputed", "parted"]
+"""What a node's `detail` is about, where anything is decided by that. The last four are of its ledger."""
+
 
 Holds = Literal["both", "blobs", "ledger"]
 
@@ -55,6 +58,7 @@ class NodeHealth(Struct, frozen=True):
     recent_starts: int = 0
     """In the last ten minutes. Only a status has this."""
     holds: Holds = "both"
+    cause: Cause | None = None
     etcd_version: str = ""
 
 

@@ -72,7 +72,7 @@ async def replace(cluster: Cluster, old: str, name: str, url: str, patience_s: f
     works = listed is not None and await _works(cluster, listed) and not await _is_frozen(cluster, listed)
     # It has to start again under another name, which a bad disk may not let it.
     if works and listed == name and (own := await cluster.peers.info(storage.everyone[name])).fault == "disk":
-        works = messages.FULL in own.detail and not (own.is_out_of_reserve and name in storage.voters)
+        works = own.is_full and not (own.is_out_of_reserve and name in storage.voters)
         if not works and [name] in (list(storage.nodes), list(storage.voters)):
             raise LayerfoldError(
                 f"{name} can neither leave first, being the only node of its kind, nor safely restart "
@@ -138,7 +138,7 @@ async def let_nodes_see_the_rescue_end(cluster: Cluster) -> None:
     deadline = time.monotonic() + LAST_STEP_S
     while time.monotonic() < deadline:
         found = await cluster.peers.survey(cluster.peers.map.everyone)
-        if all(records.UNFINISHED_RESCUE not in info.detail for info in found.values()):
+        if all(info.cause != "rescue" for info in found.values()):
             return
         await asyncio.sleep(PAUSE_S)
 

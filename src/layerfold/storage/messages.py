@@ -5,7 +5,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from layerfold.protocol.operator import Fault
+from layerfold.protocol.operator import Cause, Fault
 from layerfold.protocol.records import StorageMap
 from layerfold.storage.listing import Listing, Newness
 
@@ -42,9 +42,9 @@ blob that it has whole."""
 CAUGHT_UP_HEADER = "Layerfold-Caught-Up"
 """Present if the sender has refilled."""
 FULL = "the disk is full"
-MENDING = "mending"
-OTHER_HASH = "have another hash"
 HAS_WHOLE = 409
+OTHER_HASH = 422
+"""The bytes that were sent are not those that the blob's name promises."""
 MAX_BATCH_BLOBS = 32
 SMALL_BYTES = 64 << 10
 ABSENT, SURELY_ABSENT = 404, 410
@@ -67,6 +67,13 @@ def describe_batch(sizes: Mapping[str, int]) -> str:
 
 def read_batch(header: str) -> dict[str, int]:
     return {name: int(size) for name, _, size in (item.partition(":") for item in header.split(","))}
+
+
+class Obstacle(NamedTuple):
+    """What keeps a node from being ready. The words are only for showing."""
+
+    words: str = ""
+    cause: Cause | None = None
 
 
 class Position(NamedTuple):
@@ -144,6 +151,7 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     """So little is left of that reserve that etcd might not start again."""
     certificate_expires_at: float | None = None
     fault: Fault | None = None
+    cause: Cause | None = None
     date: float | None = None
     etcd_version: str = ""
     follows: frozenset[str] = frozenset()
@@ -170,11 +178,11 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     @property
     def is_full(self) -> bool:
         """And nothing else is wrong. A disk that fills by itself stops a little above the reserve."""
-        return self.detail.endswith(FULL)
+        return self.cause == "full"
 
     @property
     def is_mending(self) -> bool:
-        return self.detail.startswith(MENDING)
+        return self.cause == "mending"
 
     @property
     def in_rescue(self) -> bool:

@@ -2,12 +2,10 @@
 
 from collections.abc import Sequence
 
-from layerfold.protocol.operator import Fault, NodeHealth
+from layerfold.protocol.operator import Cause, Fault, NodeHealth
 from layerfold.storage.messages import majority
 
-_DISPUTED, _PARTED = "no other node's can decide", "parted by a rescue"
-_UNSOUND = ("cannot read the ledger", "copy of the ledger is damaged", _DISPUTED, _PARTED)
-"""A node's words for its own ledger. They have no `Fault`, since release 0.3.0 refuses one that is new."""
+_UNSOUND: tuple[Cause, ...] = "unreadable", "damaged", "disputed", "parted"
 
 
 def _with(nodes: Sequence[NodeHealth], *faults: Fault) -> list[str]:
@@ -103,7 +101,7 @@ def no_ledger(nodes: Sequence[NodeHealth]) -> str:
             f"Rounds have stopped, because too few {kind_of(*nodes)}s can write. Make room on "
             f"{', '.join(full)} or replace the disk."
         )
-    if unsound := [node for node in nodes if any(words in node.detail for words in _UNSOUND)]:
+    if unsound := [node for node in nodes if node.cause in _UNSOUND]:
         return _unsound(unsound[0], unreached(nodes))
     if all(node.ready for node in nodes if node.fault != "down") and ledger_runs(nodes):
         return (
@@ -118,12 +116,12 @@ def no_ledger(nodes: Sequence[NodeHealth]) -> str:
 def _unsound(node: NodeHealth, down: Sequence[str]) -> str:
     """Going on without a node that is down could leave no sound copy."""
     remedy = "Mend that disk, or if it is past mending, stop the node and start it with an empty one."
-    if _DISPUTED in node.detail:
+    if node.cause == "disputed":
         remedy = "Stop the node whose disk you distrust, and start it with an empty one."
     said = f"Rounds have stopped, and {kind_of(node)} {node.name} says: {node.detail}."
     if down:
         return f"{said} Start {', '.join(down)}."
-    return said if _PARTED in node.detail else f"{said} {remedy}"
+    return said if node.cause == "parted" else f"{said} {remedy}"
 
 
 def _no_majority(nodes: Sequence[NodeHealth]) -> str:
@@ -146,7 +144,7 @@ def _no_majority(nodes: Sequence[NodeHealth]) -> str:
         said.append(f"Another cluster's node has the address of {', '.join(strangers)}: stop it.")
     if down or strangers:
         said.append(f"Start {', '.join(sorted(down + strangers))}.")
-    if silent := [node.name for node in nodes if node.fault == "down" and "no answer" in node.detail]:
+    if silent := [node.name for node in nodes if node.cause == "silent"]:
         said.append(f"Mend the network to {', '.join(silent)}, if they run.")
     if empty:
         said.append(f"There is no ledger on the disk of {', '.join(empty)}.")

@@ -5,7 +5,7 @@ import time
 from collections.abc import Mapping
 
 from layerfold.errors import Unavailable
-from layerfold.protocol.operator import NodeHealth
+from layerfold.protocol.operator import Cause, NodeHealth
 from layerfold.protocol.records import StorageMap
 from layerfold.storage.client.peers import Down, Peers, Stranger
 from layerfold.storage.messages import NodeInfo
@@ -46,7 +46,8 @@ def _described(
         why = "nothing listens at its address" if isinstance(info, Down) else str(info)
         if (other := elsewhere.get(name)) and other != url:
             why = f"{why}, and a node of that name runs at {other}"
-        return NodeHealth(name, url, False, f"unreachable: {why}", fault="down", holds=holds)
+        cause: Cause | None = None if isinstance(info, Down) else "silent"
+        return NodeHealth(name, url, False, f"unreachable: {why}", fault="down", holds=holds, cause=cause)
     return NodeHealth(
         info.name,
         url,
@@ -57,5 +58,6 @@ def _described(
         info.fault,
         info.date and info.date - date,
         holds=holds,
+        cause=info.cause,
         etcd_version=info.etcd_version,
     )

@@ -1,9 +1,16 @@
 """Tells this cluster's nodes from another's. An address can pass to a stranger once its node is dead."""
 
 from collections.abc import Iterable, Mapping
+from typing import NamedTuple
 
 from layerfold.storage.messages import NodeInfo, majority
 from layerfold.storage.roles import leaving
+
+
+class Asker(NamedTuple):
+    name: str
+    url: str
+    formed: bool
 
 
 def is_stranger(info: NodeInfo, cluster: str) -> bool:
@@ -16,13 +23,13 @@ def _is_heir(new: NodeInfo | None, old: NodeInfo) -> bool:
     return bool(new and old.name in (new.name, name) and new.nodes.get(name) == old.url)
 
 
-def _is_claimed(asker: NodeInfo, nodes: Iterable[NodeInfo]) -> bool:
+def _is_claimed(asker: Asker, nodes: Iterable[NodeInfo]) -> bool:
     """Two nodes list it at its URL. An empty disk believes one that works, since a lone old disk cannot."""
     listing = [info for info in nodes if info.map.everyone.get(asker.name) == asker.url]
     return len(listing) > 1 or (not asker.formed and any(info.is_sound for info in listing))
 
 
-def chosen_cluster(answers: Mapping[str, NodeInfo | None], count: int, asker: NodeInfo | None = None) -> str:
+def chosen_cluster(answers: Mapping[str, NodeInfo | None], count: int, asker: Asker | None = None) -> str:
     """The id of the cluster that most of `count` addresses belong to, or "".
 
     `answers` is by URL, with None for silence. An address that names no cluster counts for any that lists it.

@@ -11,6 +11,7 @@ from layerfold.errors import Unavailable
 from layerfold.protocol import names
 from layerfold.storage import messages
 from layerfold.storage.client.peer import REQUEST_BYTES, Peer, Transfer, best_first
+from layerfold.storage.client.transfer import OtherHash
 from layerfold.storage.coding import pieces, rule
 from layerfold.support.sharing import wait_for_event
 
@@ -190,7 +191,7 @@ class _Spread:
             self._took_s.append((time.monotonic() - transfer.began_s) / write.pieces)
         elif error:
             self._failures[peer] = str(error)
-            if not (self._is_over and messages.OTHER_HASH in str(error)):
+            if not (self._is_over and isinstance(error, OtherHash)):
                 peer.failed(str(error))
         if error or rule.is_durable(self._held.values(), self._k):
             self._news.set()

@@ -31,6 +31,10 @@ LARGE_BYTES = 1 << 20
 _REASON_BYTES = 4096
 
 
+class OtherHash(Unavailable):
+    """The bytes changed on their way, or while they were being sent."""
+
+
 class HasWhole(Unavailable):
     """The node was asked for pieces, and has the whole blob."""
 
@@ -183,6 +187,9 @@ def _body(channel: Channel, size_bytes: int) -> names.Bytes:
     return data
 
 
+_REFUSALS = {messages.HAS_WHOLE: HasWhole, messages.OTHER_HASH: OtherHash}
+
+
 def _words(channel: Channel, head: Head) -> str:
     if head.body_bytes > _REASON_BYTES:
         raise ConnectionError(f"status {head.status}, and more words than a storage node says")
@@ -191,5 +198,5 @@ def _words(channel: Channel, head: Head) -> str:
 
 def _accepted(channel: Channel, head: Head) -> Head:
     if head.status != 200:
-        raise (HasWhole if head.status == messages.HAS_WHOLE else Unavailable)(_words(channel, head))
+        raise _REFUSALS.get(head.status, Unavailable)(_words(channel, head))
     return head

@@ -44,6 +44,10 @@ class BadBlob(LayerfoldError):
     """Not a blob's name, or not the bytes that the name promises."""
 
 
+class WrongBytes(BadBlob):
+    """In a write."""
+
+
 class _Spare(NamedTuple):
     """A deleted sum's file. Writing the next sum over it frees and allocates few blocks."""
 
@@ -347,7 +351,7 @@ def _receive(
         if _directly(os.write, descriptor, padded) < len(padded):
             raise OSError(errno.ENOSPC, messages.FULL)
     if must_match and hasher and not must_match.endswith(hasher.hexdigest()):
-        raise BadBlob(f"the bytes sent for {must_match} {messages.OTHER_HASH}")
+        raise WrongBytes(f"the bytes sent for {must_match} have another hash")
     os.ftruncate(descriptor, size)
 
 

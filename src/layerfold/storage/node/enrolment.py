@@ -11,6 +11,7 @@ from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.client.monotonic import MonotonicLedger
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.interfaces import Snapshot
+from layerfold.storage.messages import Obstacle
 from layerfold.storage.node.state import NodeState
 
 REMEMBERED_STARTS = 50
@@ -27,6 +28,7 @@ class Enrolment:
     def __init__(self, state: NodeState, peers: Peers) -> None:
         self._state, self._peers, self._role = state, peers, self._role_of(state)
         self._is_guest = state.is_voter and state.is_guest
+        self._sees_rescue = False
         own = state.settings.url if state.is_voter and not self._is_guest else None
         self.ledger = MonotonicLedger(LedgerClient(peers, own, LEDGER_DEADLINE_S, self._own_endpoint))
 
@@ -60,6 +62,7 @@ class Enrolment:
 
     def follow(self, snapshot: Snapshot) -> None:
         state, read, memory = self._state, listing.Listing.read(snapshot), self._state.data.memory
+        self._sees_rescue = records.is_being_rescued(snapshot.decoded(records.RESCUE, records.Rescue))
         if not listing.may_be_old(snapshot):
             if state.listing.outgrows(read):
                 raise Unavailable(listing.OUTGROWN)
@@ -100,13 +103,15 @@ class Enrolment:
                 state.say("ledger", str(error))
             await asyncio.sleep(pause_s)
 
-    async def explain(self, error: Unavailable) -> str:
+    async def explain(self, error: Unavailable) -> Obstacle:
         state = self._state
         if not state.is_member:
-            return str(error)
+            return Obstacle(str(error))
         found = await self._peers.survey(state.map.voters, 1.0)
         awaited = [name for name in state.map.voters if not (name in found and found[name].running)]
-        return f"no ledger majority: waiting for {', '.join(awaited)}" if awaited else str(error)
+        if awaited:
+            return Obstacle(f"no ledger majority: waiting for {', '.join(awaited)}")
+        return Obstacle(str(error), "rescue" if self._sees_rescue else None)
 
     def _starts(self, snapshot: Snapshot) -> list[float]:
         earlier = snapshot.decoded(records.STARTS + self._state.settings.name, list[float]) or ()

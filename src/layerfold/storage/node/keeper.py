@@ -34,7 +34,7 @@ async def keep(state: NodeState, peers: Peers) -> None:
             await (enrolment.follow_only() if is_ledger_node else Keeper(state, peers, enrolment).run())
         except (sqlite3.Error, OSError) as error:
             # The catalogue cannot be trusted after a failed write.
-            state.disk_failed(str(error))
+            state.disk_failed(error)
             await asyncio.sleep(IDLE_POLL_S)
 
 
@@ -75,7 +75,7 @@ class Keeper:
                 state.say("ledger", f"repair has stopped at a record that it cannot read: {error}")
                 pause_s = POLL_S
             except OSError as error:
-                state.disk_failed(str(error))
+                state.disk_failed(error)
                 pause_s = POLL_S
             await asyncio.sleep(pause_s)
 

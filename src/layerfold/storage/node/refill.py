@@ -138,7 +138,7 @@ class Refill:
         except OSError as error:
             if len(batch) > 1:  # One name with a damaged inode must not keep the others out.
                 return [name for one in batch.items() for name in self._store(dict([one]))]
-            self._state.disk_failed(str(error))
+            self._state.disk_failed(error)
             self._retry_at.update(dict.fromkeys(batch, time.monotonic() + RETRY_UNWRITTEN_S))
             return ()
         self._state.vouch_for(batch)

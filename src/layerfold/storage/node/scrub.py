@@ -33,6 +33,6 @@ async def probe(state: NodeState) -> None:
             await asyncio.to_thread(state.disk.probe)
             await asyncio.to_thread(state.disk.drop_old_spares)
         except OSError as error:
-            state.disk_failed(str(error))
+            state.disk_failed(error)
         state.probe_began_s = None
         await asyncio.sleep(SPARE_S)

@@ -16,7 +16,7 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.storage import gateway, messages, pacing
 from layerfold.storage.channel import Channel, Head
 from layerfold.storage.coding import pieces
-from layerfold.storage.node.disk import BadBlob
+from layerfold.storage.node.disk import BadBlob, WrongBytes
 from layerfold.storage.node.listener import Listener
 from layerfold.storage.node.sqlite import SqliteLedger
 from layerfold.storage.node.state import NodeState
@@ -82,10 +82,10 @@ class _Handler:
         except Unavailable as error:
             status, reason = 503, str(error)
         except (LayerfoldError, ValueError) as error:
-            status, reason = 400, str(error)
+            status, reason = messages.OTHER_HASH if isinstance(error, WrongBytes) else 400, str(error)
         except (OSError, sqlite3.Error) as error:
             status, reason = 507, str(error)
-            self._state.disk_failed(reason)
+            self._state.disk_failed(error)
         self.close_connection = True  # The rest of the body may be unread.
         self._reply(status, reason.encode())
 

@@ -21,6 +21,7 @@ from layerfold.storage.node.disk import Disk
 from layerfold.storage.node.etcd import child
 from layerfold.storage.node.etcd.leadership import resign_when_slow
 from layerfold.storage.node.etcd.member import Member
+from layerfold.storage.node.etcd.upkeep import keep_up
 from layerfold.storage.node.keeper import keep
 from layerfold.storage.node.sqlite import SqliteLedger
 from layerfold.storage.node.state import NodeState
@@ -106,6 +107,7 @@ async def _serve_once(settings: StorageSettings, listed: Listing | None) -> Node
             state.etcd_version = str(child.installed())
             state.frozen_members = partial(_frozen_members, asyncio.get_running_loop(), peers, settings)
             loops["the care of etcd"] = Member(state, peers).run
+            loops["the upkeep of etcd"] = partial(keep_up, state, peers)
             loops["the watch on etcd's leader"] = partial(resign_when_slow, state, peers)
         await _supervise(state, loops | {"trimming the heap": heap.keep_trimmed})
     return state

@@ -1,6 +1,7 @@
 """What a node knows about itself. Its loops write this, and its HTTP threads read it."""
 
 import contextlib
+import errno
 import logging
 import math
 import secrets
@@ -8,6 +9,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Mapping
+from typing import Any
 
 from msgspec.structs import replace
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
@@ -18,6 +20,7 @@ from layerfold.protocol.operator import Fault
 from layerfold.storage import messages
 from layerfold.storage.coding import pieces
 from layerfold.storage.listing import Listing
+from layerfold.storage.messages import Obstacle
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.disk import RESERVE_BYTES, Disk, Folder, folder_of
 from layerfold.storage.node.etcd import database, folder
@@ -108,8 +111,9 @@ class NodeState:
         self._lock = threading.Lock()
         self._touched: set[Folder] = set()
         self._written: deque[str] = deque(maxlen=REMEMBERED_WRITES)
-        self._obstacles = {"member": "starting", "space": "", "ledger": "", "blobs": "starting", "loops": ""}
-        self._disk_failure = ("", 0.0)
+        self._obstacles = dict.fromkeys(("member", "space", "ledger", "blobs", "loops"), Obstacle())
+        self._obstacles["member"] = self._obstacles["blobs"] = Obstacle("starting")
+        self._disk_failure = (Obstacle(), 0.0)
         self._elsewhere: dict[str, tuple[str, float]] = {}
         self.metrics = Metrics()
         self.metrics.ready.set_function(lambda: self.info().ready)
@@ -153,9 +157,19 @@ class NodeState:
     @property
     def is_settled(self) -> bool:
         has_doubts = self._touched or self.disk.set_aside or (self.doubts_folders and self.holds_blobs)
-        return not (has_doubts or any(self._obstacles.values()))
+        return not (has_doubts or any(one.words for one in self._obstacles.values()))
 
-    def amend_report(self, **changes: bool) -> None:
+    def announce(self, report: messages.Report | None, launched_in: str = "") -> None:
+        self.launched_in, self.report = launched_in, report
+
+    def set_serving(self, serving: bool) -> None:
+        self.serving, self.is_guest = serving, self.is_guest and not serving
+
+    def attach(self, is_attached: bool) -> None:
+        self.report, self.is_attached = None, is_attached
+        self.say("member", "" if is_attached else "starting")
+
+    def amend_report(self, /, **changes: Any) -> None:
         self.report = self.report and replace(self.report, **changes)
 
     def learn_nodes(self, heard: Listing) -> None:
@@ -200,20 +214,23 @@ class NodeState:
         """Of late, and under a name or a URL that its list lacks."""
         return {name: url for name, (url, end_s) in self._elsewhere.items() if time.monotonic() < end_s}
 
-    def say(self, part: str, obstacle: str) -> None:
+    def say(self, part: str, obstacle: Obstacle | str) -> None:
         """Record what keeps this part from being ready: "" if nothing does."""
+        obstacle = Obstacle(obstacle) if isinstance(obstacle, str) else obstacle
         if self._obstacles[part] != obstacle:
             self._obstacles[part] = obstacle
-            logs.event(log, f"{part}_status", node=self.settings.name, status=obstacle or "ready")
+            logs.event(log, f"{part}_status", node=self.settings.name, status=obstacle.words or "ready")
 
-    def disk_failed(self, reason: str) -> None:
+    def disk_failed(self, error: Exception) -> None:
         if time.monotonic() > self._disk_failure[1]:
-            logs.event(log, "disk_failed", node=self.settings.name, reason=reason)
-        self._disk_failure = (f"cannot write: {reason}", time.monotonic() + DISK_FAILURE_SHOWN_S)
+            logs.event(log, "disk_failed", node=self.settings.name, reason=str(error))
+        is_full = isinstance(error, OSError) and error.errno == errno.ENOSPC
+        failure = Obstacle(f"cannot write: {error}", "full" if is_full else None)
+        self._disk_failure = (failure, time.monotonic() + DISK_FAILURE_SHOWN_S)
         self.metrics.disk_errors.inc()
 
     def stored(self, files: Collection[str]) -> None:
-        self._disk_failure = ("", 0.0)
+        self._disk_failure = (Obstacle(), 0.0)
         self.vouch_for(files)
         for name in files:
             self._touch(name)
@@ -286,28 +303,31 @@ class NodeState:
         except OSError:
             return None
 
-    def _disk_trouble(self) -> str:
+    def _disk_trouble(self) -> Obstacle:
         if self.holds_blobs and self._room_bytes() == 0:
-            return messages.FULL
+            return Obstacle(messages.FULL, "full")
         now_s, began_s, (failure, shown_until) = time.monotonic(), self.probe_began_s, self._disk_failure
         if began_s is not None and now_s - began_s > HUNG_S:
-            return f"cannot write: the disk has not answered for {now_s - began_s:.0f} s"
-        return failure if now_s < shown_until else ""
+            return Obstacle(f"cannot write: the disk has not answered for {now_s - began_s:.0f} s")
+        return failure if now_s < shown_until else Obstacle()
 
     def _fault(self) -> Fault | None:
-        if self._obstacles["space"]:
+        if self._obstacles["space"].words:
             return "ledger_full"
-        if self._disk_trouble() or self._room_bytes() == 0:
+        if self._disk_trouble().words or self._room_bytes() == 0:
             return "disk"
         is_empty = self.report and self.report.phase == "waiting" and self.report.position is None
         return "empty" if is_empty else None
 
     def info(self) -> messages.NodeInfo:
         settings, memory, (listed, newness) = self.settings, self.data.memory, self.listing
-        mending = f"{messages.MENDING} {self.mending_blobs} blobs" if self.mending_blobs else ""
-        others = (words for part, words in self._obstacles.items() if part != "blobs")
+        mending = (
+            Obstacle(f"mending {self.mending_blobs} blobs", "mending") if self.mending_blobs else Obstacle()
+        )
+        others = (one for part, one in self._obstacles.items() if part != "blobs")
         # A disk that takes nothing is why a refill does not end.
-        obstacle = next(filter(None, [*others, self._disk_trouble(), self._obstacles["blobs"], mending]), "")
+        in_order = [*others, self._disk_trouble(), self._obstacles["blobs"], mending]
+        obstacle, cause = next((one for one in in_order if one.words), Obstacle())
         return messages.NodeInfo(
             name=settings.name,
             url=settings.url,
@@ -335,6 +355,7 @@ class NodeState:
             free_bytes=self._room_bytes(),
             is_out_of_reserve=not self._room_bytes(RESERVE_BYTES // 2),
             fault=self._fault(),
+            cause=cause,
             date=time.time(),
             etcd_version=self.etcd_version,
             follows=memory.follows,

@@ -199,6 +199,10 @@ class EtcdAdmin:
         return await self._peers.call(self.url + path, body, reply, timeout_s, FAIL_WITHOUT_LEADER)
 
 
+def own_member(members: list[EtcdMember], peer_url: str) -> EtcdMember | None:
+    return next((member for member in members if peer_url in member.peer_urls), None)
+
+
 async def is_frozen(peers: Peers, peer_url: str) -> bool:
     """Whether an etcd member accepts connections and then says nothing."""
     try:

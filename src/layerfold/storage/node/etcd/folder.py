@@ -58,6 +58,28 @@ def set_aside(data: DataDir) -> None:
         _delete(data.etcd)
 
 
+def keep_as_lost(data: DataDir) -> None:
+    """Under its usual name, the folder that was set aside would be put back if the next start failed."""
+    _rename(data.etcd_set_aside, data.path / f"etcd.lost-{secrets.token_hex(4)}")
+
+
+def delete_set_aside(data: DataDir) -> None:
+    shutil.rmtree(data.etcd_set_aside, ignore_errors=True)
+
+
+def delete_both(data: DataDir) -> None:
+    shutil.rmtree(data.etcd, ignore_errors=True)
+    delete_set_aside(data)
+
+
+def fence(data: DataDir, barrier: Position) -> None:
+    wal.fence(data.etcd, barrier)
+
+
+def commit_all(data: DataDir, began_from: Position) -> None:
+    wal.commit_all(data.etcd, began_from)
+
+
 def database_of(data: DataDir) -> Path:
     return data.etcd / "member/snap/db"
 

@@ -17,7 +17,7 @@ from layerfold.storage.messages import NodeInfo
 from layerfold.storage.node.etcd import comparison, folder
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin
 from layerfold.storage.node.etcd.comparison import Copy, Witness
-from layerfold.storage.node.etcd.joining import Survey, survey
+from layerfold.storage.node.etcd.states import Survey
 from layerfold.storage.node.state import NodeState
 
 COPIED = -1
@@ -53,7 +53,10 @@ class Inspection:
         """Whether it is a copy, and enough members now serve for a comparison to end that."""
         if self._data.memory.database_id != COPIED:
             return False
-        serving = [info for info in (await survey(self._state, self._peers)).values() if info.serving]
+        others = {
+            name: url for name, url in self._state.map.voters.items() if url != self._state.settings.url
+        }
+        serving = [info for info in (await self._peers.survey(others)).values() if info.serving]
         originals = sum(map(_is_original, serving))
         return originals >= 2 or len(serving) + 1 == len(self._state.map.voters)
 

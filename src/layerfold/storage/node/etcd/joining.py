@@ -1,94 +1,67 @@
-"""Carries out the start-up rule: one wait, from a stopped etcd member to the arguments that start it."""
+"""From a stopped member to the arguments that start it, by `startup.py`'s rule. Part of `step.py`."""
 
-import asyncio
 import contextlib
-import itertools
-import logging
-import random
-import secrets
-import time
-from collections.abc import Mapping
-from typing import NamedTuple
+from dataclasses import replace
 
 from layerfold.errors import Unavailable
-from layerfold.protocol import names, records
+from layerfold.protocol import records
 from layerfold.storage import listing, messages, roles
-from layerfold.storage.client.identity import chosen_cluster, is_stranger
-from layerfold.storage.client.peers import Down, Peers
-from layerfold.storage.messages import NodeInfo, Position, Report, majority
-from layerfold.storage.node.etcd import folder, history, startup, wal
-from layerfold.storage.node.etcd.admin import (
-    TIMEOUT_S,
-    EtcdAdmin,
-    EtcdMember,
-    PeerMember,
-    is_frozen,
+from layerfold.storage.interfaces import Snapshot
+from layerfold.storage.messages import NodeInfo, Obstacle, Position, Report, majority
+from layerfold.storage.node.etcd import folder, hearing, history, startup
+from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember, own_member
+from layerfold.storage.node.etcd.hands import Hands
+from layerfold.storage.node.etcd.hearing import listed
+from layerfold.storage.node.etcd.states import (
+    BROKEN,
+    Confirming,
+    Launch,
+    Launching,
+    Log,
+    Next,
+    Passing,
+    Queueing,
+    Starting,
+    Stopped,
+    Survey,
+    Waiting,
 )
+from layerfold.storage.node.etcd.turn import Blocked, Me, Turn
 from layerfold.storage.node.state import NodeState
-from layerfold.support import logs
 
-log = logging.getLogger(__name__)
-
+POLL_S = 0.2
+RETRY_BROKEN_S = 30.0
 STRAGGLERS_S = 3.0
-"""How long to wait for every member to see the barrier, before paying for a new identity."""
+"""How long to wait for every member to see the barrier, before paying for an election or a new identity."""
 TURN_S = 10.0
 WALK_S = 20.0
 GLANCE_S = 1.0
 """For a quorum that is unlikely."""
 
-Survey = Mapping[str, NodeInfo]
+
+def read_log(turn: Turn) -> Log:
+    try:
+        position = turn.disk(folder.read)
+    except OSError as error:
+        return Log(unreadable=str(error))
+    if position:  # etcd may run on a damaged tree for a while, and fail only when this copy is needed.
+        turn.do(Hands.walk)
+    return Log(position)
 
 
-class DamagedFolder(Exception):
-    pass
-
-
-class _Frozen(Unavailable):
-    pass
-
-
-class Launch(NamedTuple):
-    peer_urls: Mapping[str, str]
-    founding_token: str | None = None
-    begins_rescue: bool = False
-
-
-async def survey(state: NodeState, peers: Peers) -> Survey:
-    """The other voters of this cluster that answer. Takes the newest lists of nodes that any has."""
-    memory, own = state.data.memory, state.settings.map
-    # Until it has seen the ledger's lists, it cannot know where the ledger is.
-    asked = {**(own.voters if memory.formed and state.epoch else own.everyone), **state.map.voters}
-    asked.pop(state.settings.name, None)
-    answers, _ = await asyncio.gather(_ask(peers, asked), hear_the_unlisted(state, peers))
-    if asked and not answers and state.map.ledger_nodes:  # All may have been replaced while it was down.
-        asked |= {name: url for name, url in state.map.nodes.items() if name != state.settings.name}
-        answers = await _ask(peers, asked)
-    by_url = {url: answers.get(name) for name, url in asked.items()}
-    # A new node has an id once `nodes add` has invited it.
-    is_known = memory.formed or any(i.formed and i.cluster == memory.cluster for i in answers.values())
-    ours = (is_known and memory.cluster) or chosen_cluster(by_url, len(by_url), state.info())
-    found = {name: info for name, info in answers.items() if not is_stranger(info, ours)}
-    if answers and not ours and found != answers:
-        raise Unavailable("no one cluster has most of the other `nodes`: start them, or correct the list")
-    if answers and not found:
-        raise Unavailable(f"{state.data.path} belongs to another cluster than the other nodes' disks")
-    for info in found.values():
-        state.learn_nodes(info.listing)
-    state.require_membership()
-    return {info.name: info for name, info in found.items() if state.map.voters.get(info.name) == asked[name]}
-
-
-async def _ask(peers: Peers, nodes: Mapping[str, str]) -> dict[str, NodeInfo]:
-    """By the names asked for. One that is being replaced under its name may be the first to know that."""
-    answers = zip(nodes, await peers.ask(nodes.values(), strangers=True), strict=True)
-    return {name: info for name, info in answers if info and info.name in (name, roles.leaving(name))}
-
-
-async def hear_the_unlisted(state: NodeState, peers: Peers) -> None:
-    """A node that was added or renamed may be the only one that knows of it."""
-    for info in (await peers.survey(state.unlisted_callers, strangers=True)).values():
-        if state.data.memory.formed and info.formed and info.cluster == state.data.memory.cluster:
-            state.learn_nodes(info.listing)
+def step(turn: Turn, state: Starting) -> Next:
+    start = _Start(turn, state if isinstance(state, Waiting) else state.wait)
+    try:
+        match state:
+            case Passing():
+                return start.pass_the_barrier(state)
+            case Queueing():
+                return start.start_empty(state)
+            case Confirming():
+                return start.confirm()
+        return Next(Stopped(state.record)) if turn.me.only_stores else start.look()
+    except Unavailable as error:
+        return start.wait_for(Obstacle(str(error), error.cause if isinstance(error, Blocked) else None))
 
 
 def _histories(others: Survey) -> dict[str, history.History]:
@@ -100,102 +73,47 @@ def _histories(others: Survey) -> dict[str, history.History]:
     }
 
 
-async def who_answers(state: NodeState, peers: Peers, others: Survey) -> str:
-    """The `life` that another node finds at this one's URL, or "" if none finds any.
+class _Start:
+    """Lives for one step. `Unavailable` says what the node waits for."""
 
-    Raft's streams are opened by their receiver, so a second host with this node's settings could vote for
-    it though nobody can call that host. Its own call would prove nothing: behind NAT it may fail.
-    """
-    name, voters = state.settings.name, state.map.voters
-    knowing = [info for info in others.values() if info.map.everyone.get(name) == state.settings.url]
-    for info in sorted(knowing, key=lambda info: (not info.serving, random.random())):
-        with contextlib.suppress(Unavailable):
-            if life := await peers.call(voters[info.name] + messages.LIFE_OF, name, str, TIMEOUT_S):
-                return life
-    return ""
-
-
-def twin_words(state: NodeState) -> str:
-    return f"another node answers at {state.settings.url}: stop it, or use this host's settings"
-
-
-def generation(state: NodeState, others: Survey) -> str:
-    """Changes whenever any member stops. It also names a new cluster, since a founder can forget a vote."""
-    return names.digest(" ".join(sorted([state.life, *(info.life for info in others.values())])).encode())[
-        :16
-    ]
-
-
-class Log(NamedTuple):
-    """What a node knows of its stopped member's folder."""
-
-    position: Position | None
-    is_trusted: bool = True
-    """If not, it is replaced as soon as the others have a quorum."""
-    is_broken: bool = False
-    """etcd cannot run on it, so it counts as empty."""
-    unreadable: str = ""
-    """Why. It may hold the best log, so the node counts as down."""
-
-
-class Joining:
-    def __init__(self, state: NodeState, peers: Peers) -> None:
-        self._state, self._peers = state, peers
-        self._name, self._peer_url, self._data = state.settings.name, state.settings.etcd_peer_url, state.data
-        self._log = Log(None)
-        self._is_set_aside = self._has_no_vote = False
-        self._first_barrier_s = 0.0
+    def __init__(self, turn: Turn, wait: Waiting) -> None:
+        self._turn, self._wait = turn, wait
+        self._name, self._peer_url = turn.me.name, turn.me.settings.etcd_peer_url
 
     @property
-    def is_outdated(self) -> bool:
-        """The folder has changed, and must be read again."""
-        return self._is_set_aside
+    def _me(self) -> Me:
+        return self._turn.me
 
-    async def attempt(self, found: Log) -> Launch:
-        """Raise `Unavailable` with what it is waiting for."""
-        self._log, self._is_set_aside, self._state.launched_in = found, False, ""
-        self._say("waiting")
-        try:
-            others = await survey(self._state, self._peers)
-            self._require_vote()
-            await self._leave_a_lost_history(others)
-            launch = await self._by_barrier(others) or await self._by_best_logs(others)
-        except BaseException:
-            self._say("waiting")
-            raise
-        self._say("starting" if launch.begins_rescue else "running")  # Nobody joins an unmarked ledger.
-        return launch
+    def look(self) -> Next:
+        self._announce("waiting")
+        others = hearing.survey(self._turn)
+        self._require_vote()
+        self._leave_a_lost_history(others)
+        return self._by_barrier(others) or self._by_best_logs(others)
 
-    async def _leave_a_lost_history(self, others: Survey) -> None:
-        if not (self._log.position or self._log.unreadable):
-            return
-        histories, voters = list(_histories(others).values()), self._state.map.voters
-        if joins := self._decision(others).action == "join":
-            histories += [info.follows for info in others.values() if info.running and info.in_rescue]
-        heard = {self._name, *self._state.lost, *(name for name, info in others.items() if info.report)}
-        if history.is_lost(self._data.memory.follows, histories, len(voters), len(voters.keys() - heard)):
-            await self._set_folder_aside()
-            # Under its usual name it would be put back if the next start failed. `remember` syncs this.
-            await asyncio.to_thread(
-                self._data.etcd_set_aside.rename, self._data.path / f"etcd.lost-{secrets.token_hex(4)}"
-            )
-            self._data.remember(follows=frozenset(), in_rescue=joins or self._data.memory.in_rescue)
+    def wait_for(self, obstacle: Obstacle) -> Next:
+        self._announce("waiting")
+        if last := self._wait.record.last:
+            obstacle = Obstacle(f"{obstacle.words} ({last.words})", obstacle.cause or last.cause)
+        self._turn.say(*obstacle)
+        if self._wait.log.is_set_aside or self._wait.log.unreadable:
+            self._wait = replace(self._wait, log=read_log(self._turn))
+        return Next(self._wait, POLL_S * (0.5 + self._me.chance))
 
-    def _require_one_history(self, others: Survey) -> None:
-        """One that is behind gives up its log once it sees this one, unless that has never been served."""
-        own, has_served = self._data.memory.follows, not self._data.memory.in_rescue
-        rivals = sorted(
-            n for n, other in _histories(others).items() if other - own or (has_served and own - other)
-        )
-        if self._log.position and rivals:
-            raise Unavailable(
-                f"its ledger and that of {', '.join(rivals)} were parted by a rescue. "
-                "If this lasts, start those empty whose ledger was used less lately"
-            )
+    def _launch(self, launch: Launch, generation: str = "") -> Next:
+        # Nobody joins a rescued ledger before it is marked.
+        self._announce("starting" if launch.begins_rescue else "running", generation)
+        return Next(Launching(self._wait.record, launch))
 
-    async def _by_barrier(self, others: Survey) -> Launch | None:
-        """The first way in. None if the others have no quorum."""
-        state, size = self._state, len(self._state.map.voters)
+    def _beside(self, members: list[EtcdMember]) -> Launch:
+        me = own_member(members, self._peer_url)
+        return Launch({self._name if m is me else f"{m.id:x}": m.peer_urls[0] for m in members})
+
+    # The first way in.
+
+    def _by_barrier(self, others: Survey) -> Next | None:
+        """None if the others have no quorum."""
+        size = len(self._me.voters)
         running = [info for info in others.values() if info.running and not info.learner]
         # A member that was cut off through a rescue may still run.
         running = [info for info in running if not any(info.follows < one.follows for one in running)]
@@ -204,328 +122,361 @@ class Joining:
         # etcd may not list this node, or may list a learner.
         if not formed or (len(running) < majority(size - 1) and not is_rescue):
             return None
-        if is_rescue and (self._own_position or self._log.unreadable):  # It has not been given up.
+        if is_rescue and (self._own_position or self._wait.log.unreadable):  # It has not been given up.
             return None
-        guide = random.choice([info for info in formed if info.serving] or formed)
-        admin = EtcdAdmin(self._peers, guide.ledger_url)
+        guide = max(self._me.shuffled(formed), key=lambda info: info.serving)
+        is_likely = guide.serving or len(running) >= majority(size)
         try:
             # A node that says "starting" holds a place in the second way, so first see a quorum.
-            await admin.ping(TIMEOUT_S if guide.serving or len(running) >= majority(size) else GLANCE_S)
+            self._turn.etcd(guide.ledger_url, EtcdAdmin.ping, TIMEOUT_S if is_likely else GLANCE_S)
         except Unavailable:
             return None
-        await self._require_own_url(others)
+        self._require_own_url(others)
         self._require_one_history({info.name: info for info in running})
         self._give_way(others)
         # Said first, or nodes that take the second way in would leave this one out of their count.
-        self._say("starting")
-        try:
-            snapshot = await admin.barrier()
-        except Unavailable:
-            self._say("waiting")
-            return None
-        self._first_barrier_s = self._first_barrier_s or time.monotonic()
-        if records.STORAGE in snapshot.entries:
-            read = listing.Listing.read(snapshot)
-            if state.listing.outgrows(read) and not listing.may_be_old(snapshot):
-                raise Unavailable(f"waiting for {guide.name}: {listing.OUTGROWN}")
-            rescued = state.listing.newness.rescued
-            state.learn_nodes(read._replace(newness=read.newness._replace(rescued=rescued)))
-            self._require_vote()
+        self._announce("starting")
+        return Next(Passing(self._wait, others, guide, is_rescue))
 
-        members = await admin.members()
-        await self._require_sound_leader(admin, members, others)
-        me, memory = own_member(members, self._peer_url), self._data.memory
+    def pass_the_barrier(self, state: Passing) -> Next:
+        turn, guide = self._turn, state.guide
+        try:
+            snapshot = turn.etcd(guide.ledger_url, EtcdAdmin.barrier)
+        except Unavailable:
+            self._announce("waiting")
+            return self._by_best_logs(state.others)
+        if self._wait.first_barrier_s is None:
+            self._wait = replace(self._wait, first_barrier_s=self._me.now_s)
+        if records.STORAGE in snapshot.entries:
+            self._take_lists(snapshot, guide)
+        members = turn.etcd(guide.ledger_url, EtcdAdmin.members)
+        self._require_sound_leader(state, members)
+
+        me, memory = own_member(members, self._peer_url), self._me.memory
         reshaped = snapshot.revision_of(records.RESHAPED)
         belongs = memory.cluster in (guide.cluster, "") and memory.epoch >= reshaped
         # The second way leaves out a learner's log, so one that had its vote may differ from what came after.
         was_left_out = memory.learner and me and not me.is_learner
-        position = self._own_position if self._log.is_trusted and belongs and not was_left_out else None
+        position = self._own_position if self._is_trusted and belongs and not was_left_out else None
         if not memory.formed and not position:
-            await self._set_folder_aside()
-            self._data.remember(cluster=guide.cluster)
-        self._data.remember(follows=guide.follows)
-        if is_rescue:  # Its log may be the one from which the rescue begins anew.
+            self._set_folder_aside()
+            turn.remember(cluster=guide.cluster)
+        turn.remember(follows=guide.follows)
+        if state.is_rescue:  # Its log may be the one from which the rescue begins anew.
             began_from = guide.report.position if guide.report else None
-            self._data.remember(in_rescue=True, rescued_from=began_from, formed=True)
+            turn.remember(in_rescue=True, rescued_from=began_from, formed=True)
         # An empty log would replay old lists of members, in which a minority of today's may be a quorum.
         has_changed = reshaped or guide.follows or memory.in_rescue
-        if not me or (has_changed and not position):
-            return await self._join_anew(admin, members, is_rescue)
-        if not await self._keeps_identity(members):
-            if (
-                not position
-                or me.is_learner
-                or not await asyncio.to_thread(folder.can_stand_alone, self._data)
-            ):
-                return await self._join_anew(admin, members, is_rescue)
-            await asyncio.to_thread(wal.fence, self._data.etcd, await admin.last_commit())
-        if not position:
-            others = await self._take_turn(members)
-            await self._set_folder_aside()
-            if me.name:
-                sound = [name for name, info in others.items() if info.serving]
-                await admin.move_leader(members, sound, [n for n, info in others.items() if info.running])
-        self._data.remember(learner=me.is_learner)
-        return self._launch(members)
+        if not (me and position):
+            joins_anew = not me or bool(has_changed) or not self._none_may_stand(members)
+            return Next(Queueing(self._wait, guide, members, state.is_rescue, joins_anew))
+        if not self._none_may_stand(members) and (me.is_learner or not self._fence(guide)):
+            return Next(Queueing(self._wait, guide, members, state.is_rescue, joins_anew=True))
+        turn.remember(learner=me.is_learner)
+        return self._launch(self._beside(members))
 
-    async def _require_sound_leader(
-        self, admin: EtcdAdmin, members: list[EtcdMember], others: Survey
-    ) -> None:
+    def _take_lists(self, snapshot: Snapshot, guide: NodeInfo) -> None:
+        read, heard = listing.Listing.read(snapshot), self._me.listing
+        if heard.outgrows(read) and not listing.may_be_old(snapshot):
+            raise Blocked(f"waiting for {guide.name}: {listing.OUTGROWN}")
+        newness = read.newness._replace(rescued=heard.newness.rescued)
+        self._turn.node(NodeState.learn_nodes, read._replace(newness=newness))
+        self._require_vote()
+
+    def _require_sound_leader(self, state: Passing, members: list[EtcdMember]) -> None:
         """A member that is far behind is sent the leader's database. A damaged one hands the lead on."""
-        leader = (await admin.status()).leader
+        leader = self._turn.etcd(state.guide.ledger_url, EtcdAdmin.status).leader
         leading = [url for one in members if one.id == leader for url in one.peer_urls]
-        heirs = [i for i in others.values() if i.serving and not i.damaged and i.peer_url not in leading]
-        for info in others.values():
-            if heirs and info.peer_url in leading:
-                is_sound = True
+        others = state.others.values()
+        if any(info.serving and not info.damaged and info.peer_url not in leading for info in others):
+            for info in (info for info in others if info.peer_url in leading):
+                is_sound = not info.damaged
                 with contextlib.suppress(Unavailable):
-                    is_sound = await self._peers.call(info.url + messages.WALK, None, bool, WALK_S)
-                if info.damaged or not is_sound:
-                    raise Unavailable(
-                        f"waiting for {info.name}, whose ledger is damaged, to hand on the lead"
+                    is_sound = is_sound and self._turn.do(
+                        Hands.call, info.url, messages.WALK, None, bool, WALK_S
                     )
+                if not is_sound:
+                    raise Blocked(f"waiting for {info.name}, whose ledger is damaged, to hand on the lead")
 
-    async def _require_own_url(self, others: Survey) -> None:
-        state = self._state
-        if (
-            len(state.map.voters) > 1
-            and (life := await who_answers(state, self._peers, others)) != state.life
-        ):
-            closed = f"the other nodes cannot call {state.settings.url}: open it, or use this host's settings"
-            raise Unavailable(twin_words(state) if life else closed)
+    def _none_may_stand(self, members: list[EtcdMember]) -> bool:
+        """As a candidate that holds a vote which this node has forgotten."""
+        if len(nodes := self._me.voters) < startup.STALE_CAMPAIGNS_FROM:
+            return True
+        voting = [member.name for member in members if not member.is_learner]  # A newcomer cannot stand.
+        able = {url for n, url in nodes.items() if any(roles.is_listed(one, [n]) for one in voting)}
+        if self._turn.do(Hands.are_no_candidates, sorted(able - {self._me.settings.url})):
+            return True
+        if self._since_barrier_s < STRAGGLERS_S:
+            raise Blocked("waiting for the other members to catch up")
+        return False
 
-    def _require_vote(self) -> None:
-        self._state.require_membership()
-        if not self._state.is_voter:
-            raise Unavailable("the ledger has moved to machines of its own")
+    def _fence(self, guide: NodeInfo) -> bool:
+        if is_whole := self._turn.disk(folder.can_stand_alone):
+            self._turn.disk(folder.fence, self._turn.etcd(guide.ledger_url, EtcdAdmin.last_commit))
+        return is_whole
 
-    def _give_way(self, others: Survey) -> None:
-        if first := [name for name, info in others.items() if info.starting and name < self._name]:
-            raise Unavailable(f"waiting for {min(first)} to join first")
-
-    async def _take_turn(self, members: list[EtcdMember]) -> Survey:
+    def start_empty(self, state: Queueing) -> Next:
         """An empty etcd asks each peer's version with no time limit, and answers none until it is done.
 
         So empty members start one at a time, and never beside a peer that accepts calls and holds them.
         """
-        while True:
-            others = await survey(self._state, self._peers)
-            self._give_way(others)
-            patient = time.monotonic() - self._first_barrier_s < TURN_S
-            joining = (
-                i for i in others.values() if i.running and (i.learner if i.in_rescue else not i.serving)
-            )
-            if not (any(info.starting for info in others.values()) or (patient and any(joining))):
-                break
-            await asyncio.sleep(0.1)
-        try:
-            await self._require_none_frozen(members)
-        except _Frozen:
-            me = own_member(members, self._peer_url)
-            self._state.become_guest(is_learner=not me or me.is_learner)
-            raise
-        return others
+        turn, members, others = self._turn, state.members, hearing.survey(self._turn)
+        me = own_member(members, self._peer_url)
+        self._give_way(others)
+        joining = (i for i in others.values() if i.running and (i.learner if i.in_rescue else not i.serving))
+        if any(info.starting for info in others.values()) or (
+            self._since_barrier_s < TURN_S and any(joining)
+        ):
+            return Next(state, POLL_S / 2)
+        if frozen := self._frozen(members):
+            turn.node(NodeState.become_guest, is_learner=not me or me.is_learner)
+            raise frozen
+        if not me or state.joins_anew:
+            return self._join_anew(state, others)
+        self._set_folder_aside()
+        if me.name:
+            serving = [name for name, info in others.items() if info.serving]
+            sound = [name for name in serving if not others[name].damaged] or serving
+            running = [name for name, info in others.items() if info.running]
+            turn.etcd(state.guide.ledger_url, EtcdAdmin.move_leader, members, sound, running)
+        turn.remember(learner=me.is_learner)
+        return self._launch(self._beside(members))
 
-    async def _require_none_frozen(self, members: list[EtcdMember]) -> None:
-        peers = [member for member in members if self._peer_url not in member.peer_urls]
-        frozen = await asyncio.gather(*(is_frozen(self._peers, member.peer_urls[0]) for member in peers))
-        if stuck := [member.name or member.peer_urls[0] for member in itertools.compress(peers, frozen)]:
-            raise _Frozen(f"waiting for {', '.join(stuck)}, frozen, to resume, stop or be retired")
-
-    async def _keeps_identity(self, members: list[EtcdMember]) -> bool:
-        nodes = self._state.map.voters
-        if len(nodes) < startup.STALE_CAMPAIGNS_FROM:
-            return True
-        voting = [member.name for member in members if not member.is_learner]  # A newcomer cannot stand.
-        able = (url for n, url in nodes.items() if any(roles.is_listed(one, [n]) for one in voting))
-        saw = await asyncio.gather(*map(self._is_no_candidate, set(able) - {self._state.settings.url}))
-        if not all(saw) and time.monotonic() - self._first_barrier_s < STRAGGLERS_S:
-            raise Unavailable("waiting for the other members to catch up")
-        return all(saw)
-
-    async def _is_no_candidate(self, url: str) -> bool:
-        try:
-            info = await self._peers.info(url)
-            if info.running:
-                await EtcdAdmin(self._peers, info.ledger_url).ping()
-        except Unavailable as error:
-            return isinstance(error, Down)
-        return True
-
-    async def _join_anew(self, admin: EtcdAdmin, members: list[EtcdMember], is_rescue: bool) -> Launch:
+    def _join_anew(self, state: Queueing, others: Survey) -> Next:
         """As a learner. One node at a time, or the voters left would be a minority of the nodes."""
-        others = await self._take_turn(members)
-        await admin.ping()
-        members = await admin.members()
+        turn, url = self._turn, state.guide.ledger_url
+        turn.etcd(url, EtcdAdmin.ping)
+        members = turn.etcd(url, EtcdAdmin.members)
         me, alive = own_member(members, self._peer_url), {i.peer_url for i in others.values() if i.running}
         voters = [member for member in members if not member.is_learner]
         if any(member.is_learner and member.peer_urls[0] in alive for member in members):
-            raise Unavailable("waiting for another node to join first: etcd takes one learner at a time")
-        if me in voters and len(voters) < len(self._state.map.voters) and not is_rescue:
-            awaited = sorted(self._state.map.voters.keys() - {member.name for member in voters})
-            raise Unavailable(f"waiting for {', '.join(awaited)} to join first, or to be retired")
-        self._data.remember(learner=True)
-        await self._set_folder_aside()
+            raise Blocked("waiting for another node to join first: etcd takes one learner at a time")
+        if me in voters and len(voters) < len(self._me.voters) and not state.is_rescue:
+            awaited = listed(self._me.voters.keys() - {member.name for member in voters})
+            raise Blocked(f"waiting for {awaited} to join first, or to be retired")
+        turn.remember(learner=True)
+        self._set_folder_aside()
         for member in members:
             if member is me or member.is_learner or member.name == self._name:
-                await admin.remove(member)
-        return self._launch(await admin.add_learner(self._peer_url))
+                turn.etcd(url, EtcdAdmin.remove, member)
+        return self._launch(self._beside(turn.etcd(url, EtcdAdmin.add_learner, self._peer_url)))
 
-    async def _by_best_logs(self, others: Survey) -> Launch:
-        """The second way in, and the founding of a new cluster."""
+    def _give_way(self, others: Survey) -> None:
+        if first := [name for name, info in others.items() if info.starting and name < self._name]:
+            raise Blocked(f"waiting for {min(first)} to join first")
+
+    @property
+    def _since_barrier_s(self) -> float:
+        return self._me.now_s - (self._wait.first_barrier_s or 0.0)
+
+    # The second way in, and the founding of a new cluster.
+
+    def _by_best_logs(self, others: Survey) -> Next:
         if self._is_down:
-            raise Unavailable(
-                f"cannot read the ledger, and the others have no majority: {self._log.unreadable}"
-            )
-        await self._require_later_nodes()
-        if self._has_no_vote and any(info.running for info in others.values()):
-            await self._members(others)  # One that has just started lists too few.
-        if await self._decide(others) == "found":
-            return await self._found(others)
-        await self._require_own_url(others)
-        self._say("starting")
-        others = await survey(self._state, self._peers)
-        if await self._decide(others) == "rescue":
-            if not await asyncio.to_thread(folder.can_stand_alone, self._data):
-                raise DamagedFolder("its log or its database is damaged")
-            began_from = self._report("starting").position
-            self._data.remember(in_rescue=True, rescued_from=began_from)
-            await asyncio.to_thread(wal.commit_all, self._data.etcd, began_from or Position(0, 0))
-            return Launch({self._name: self._peer_url}, begins_rescue=True)
-        state, current = self._state, generation(self._state, others)
+            why = self._wait.log.unreadable
+            raise Blocked(f"cannot read the ledger, and the others have no majority: {why}", "unreadable")
+        self._require_later_nodes()
+        if self._wait.has_no_vote and any(info.running for info in others.values()):
+            self._members(others)  # One that has just started lists too few.
+        if self._decide(others) == "found":
+            return self._found(others)
+        self._require_own_url(others)
+        self._announce("starting")
+        return Next(Confirming(self._wait))
+
+    def confirm(self) -> Next:
+        turn, others = self._turn, hearing.survey(self._turn)
+        if self._decide(others) == "rescue":
+            return self._begin_rescue()
+        current = hearing.generation(self._me, others)
         running = {name: info.launched_in for name, info in others.items() if info.running}
-        stale = startup.to_stop(len(state.map.voters), running, current)
+        stale = startup.to_stop(len(self._me.voters), running, current)
         # One that is declared lost may be unable to stop.
-        await self._stop(
-            [others[name] for name in stale if not (name in state.lost and others[name].serving)]
-        )
-        state.launched_in = current
-        if self._own_position and not self._log.is_broken:
-            return Launch({self._name: self._peer_url})
+        self._stop([others[name] for name in stale if not (name in self._excused and others[name].serving)])
+        if self._own_position and not self._is_broken:
+            return self._launch(Launch({self._name: self._peer_url}), current)
         # It starts empty, under its old identity, beside logs that have every write.
         if not running:
-            raise Unavailable("waiting for a node that has a ledger to start")
-        members = await self._members(others)
-        if self._has_no_vote:
-            raise Unavailable("it has no vote yet, so the others must make the ledger's majority")
+            raise Blocked("waiting for a node that has a ledger to start")
+        members = self._members(others)
+        if self._wait.has_no_vote:
+            raise Blocked("it has no vote yet, so the others must make the ledger's majority")
         heard = {info.peer_url for info in others.values()}
-        await self._require_none_frozen([one for one in members if heard.isdisjoint(one.peer_urls)])
+        if frozen := self._frozen([one for one in members if heard.isdisjoint(one.peer_urls)]):
+            raise frozen
         # One that has run on may remember this member's vote and log.
-        await self._stop(
+        self._stop(
             [i for i in others.values() if i.serving or (i.running and not (i.report and i.report.position))]
         )
-        await self._set_folder_aside()
-        self._data.remember(learner=False, follows=max((others[name].follows for name in running), key=len))
-        return self._launch(members)
+        self._set_folder_aside()
+        turn.remember(learner=False, follows=max((others[name].follows for name in running), key=len))
+        return self._launch(self._beside(members), current)
 
-    async def _require_later_nodes(self) -> None:
+    def _begin_rescue(self) -> Next:
+        began_from = self._report("starting").position
+        if not (began_from and self._turn.disk(folder.can_stand_alone)):
+            record = self._wait.record.broken()._replace(last=Obstacle("its log or its database is damaged"))
+            self._wait = replace(self._wait, record=record, since_s=self._me.now_s)
+            raise Blocked("another node must begin the rescue")
+        self._turn.remember(in_rescue=True, rescued_from=began_from)
+        self._turn.disk(folder.commit_all, began_from)
+        return self._launch(Launch({self._name: self._peer_url}, begins_rescue=True))
+
+    def _found(self, others: Survey) -> Next:
+        storage = self._me.listing.map
+        rest = {name: url for name, url in storage.nodes.items() if name not in storage.voters}
+        found = hearing.ask(self._turn, rest)
+        if silent := rest.keys() - found.keys():
+            raise Blocked(f"a new cluster needs every node: waiting for {listed(silent)}")
+        if any(info.formed for info in found.values()):
+            raise Blocked(startup.NO_LEDGER)
+        if differing := [name for name, info in {**others, **found}.items() if info.map != storage]:
+            raise Blocked(f"the settings of {listed(differing)} list other nodes than this node's")
+        token = hearing.generation(self._me, others)
+        self._announce("waiting", token)  # An invitation now comes too late.
+        self._set_folder_aside()
+        self._turn.remember(cluster=token)
+        peer_urls = {name: info.peer_url for name, info in others.items()} | {self._name: self._peer_url}
+        return self._launch(Launch(peer_urls, token), token)
+
+    def _require_later_nodes(self) -> None:
         """If its settings list many nodes that its disk never knew, that may be from before they came."""
-        state, memory, own = self._state, self._data.memory, self._state.settings.map.voters
-        known = memory.known_urls.union(state.map.everyone.values())
+        me, own = self._me, self._me.settings.map.voters
+        known = me.memory.known_urls.union(me.listing.map.everyone.values())
         later = {name: url for name, url in own.items() if url not in known}
-        if len(own) - len(later) >= majority(len(own)) or not self._log.position:
-            return
-        listed, answers = state.listing, await _ask(self._peers, later)
-        for info in answers.values():
-            if info.formed and info.cluster == memory.cluster:
-                state.learn_nodes(info.listing)
-        silent = sorted(later.keys() - answers.keys())
-        if len(own) - len(silent) < majority(len(own)) or listed != state.listing:
-            raise Unavailable(
-                f"waiting for {', '.join(silent or later)}, which its disk has never known, in case that is "
-                "an old one: start them, or take them out of its settings"
-            )
+        if self._wait.log.position and len(own) - len(later) < majority(len(own)):
+            silent = later.keys() - hearing.ask(self._turn, later).keys()
+            if len(own) - len(silent) < majority(len(own)) or me.listing != self._me.listing:
+                raise Blocked(
+                    f"waiting for {listed(silent or later)}, which its disk has never known, in case that "
+                    "is an old one: start them, or take them out of its settings"
+                )
 
-    async def _members(self, others: Survey) -> list[EtcdMember]:
-        url = min(info.peer_url for info in others.values() if info.running) + "/members"
-        members = [one.member for one in await self._peers.call(url, None, list[PeerMember], TIMEOUT_S)]
-        me = own_member(members, self._peer_url)
-        self._has_no_vote = not me or me.is_learner
-        return members
-
-    async def _stop(self, members: list[NodeInfo]) -> None:
-        voters = self._state.map.voters
-        for info in members:
-            await self._peers.call(voters[info.name] + messages.RESTART, info.life, bool, TIMEOUT_S)
-        if members:
-            raise Unavailable(f"waiting for {', '.join(info.name for info in members)} to restart etcd")
+    @property
+    def _excused(self) -> frozenset[str]:
+        """The nodes whose logs need not be waited for. Only an operator's word excuses one."""
+        return self._me.lost
 
     def _decision(self, others: Survey) -> startup.Decision:
         reports = {name: info.report for name, info in others.items() if info.report}
         reports[self._name] = self._report("waiting")
-        return startup.decide(self._name, self._state.map.voters, reports, self._state.lost)
+        return startup.decide(self._name, self._me.voters, reports, self._excused)
 
-    async def _decide(self, others: Survey) -> str:
+    def _decide(self, others: Survey) -> str:
         self._require_one_history(others)
         decision = self._decision(others)
         if decision.action == "stop others":
-            await self._stop([info for info in others.values() if info.running])
+            self._stop([info for info in others.values() if info.running])
         if decision.reason:
-            raise Unavailable(decision.reason)
-        own = self._data.memory.follows
+            raise Blocked(decision.reason)
         for name, info in others.items() if self._own_position else ():
             # Its etcd would tell this member that it was removed.
-            if info.in_rescue and (info.starting or (info.running and info.follows != own)):
-                raise Unavailable(f"waiting for {name} to give up its rescue")
+            if info.in_rescue and (
+                info.starting or (info.running and info.follows != self._me.memory.follows)
+            ):
+                raise Blocked(f"waiting for {name} to give up its rescue")
         return decision.action
 
-    async def _found(self, others: Survey) -> Launch:
-        storage = self._state.map
-        rest = {name: url for name, url in storage.nodes.items() if name not in storage.voters}
-        found = await self._peers.survey(rest, strangers=True)
-        if silent := sorted(rest.keys() - found.keys()):
-            raise Unavailable(f"a new cluster needs every node: waiting for {', '.join(silent)}")
-        if any(info.formed for info in found.values()):
-            raise Unavailable(startup.NO_LEDGER)
-        if differing := [name for name, info in {**others, **found}.items() if info.map != storage]:
-            raise Unavailable(f"the settings of {', '.join(differing)} list other nodes than this node's")
-        token = self._state.launched_in = generation(self._state, others)
-        await self._set_folder_aside()
-        self._data.remember(cluster=token)
-        return Launch(
-            {name: info.peer_url for name, info in others.items()} | {self._name: self._peer_url}, token
+    def _members(self, others: Survey) -> list[EtcdMember]:
+        members = self._turn.do(Hands.members_at, min(i.peer_url for i in others.values() if i.running))
+        me = own_member(members, self._peer_url)
+        self._wait = replace(self._wait, has_no_vote=not me or me.is_learner)
+        return members
+
+    def _stop(self, members: list[NodeInfo]) -> None:
+        for info in members:
+            self._turn.do(Hands.call, info.url, messages.RESTART, info.life, bool)
+        if members:
+            raise Blocked(f"waiting for {listed(info.name for info in members)} to restart etcd")
+
+    # What both ways require.
+
+    def _require_vote(self) -> None:
+        hearing.require_membership(self._turn)
+        if not self._me.is_voter:
+            raise Blocked("the ledger has moved to machines of its own")
+
+    def _require_own_url(self, others: Survey) -> None:
+        me = self._me
+        if len(me.voters) > 1 and (life := hearing.who_answers(self._turn, others)) != me.life:
+            closed = f"the other nodes cannot call {me.settings.url}: open it, or use this host's settings"
+            raise Blocked(hearing.twin_words(me) if life else closed)
+
+    def _frozen(self, members: list[EtcdMember]) -> Blocked | None:
+        peers = {one.peer_urls[0]: one.name for one in members if self._peer_url not in one.peer_urls}
+        stuck = listed(peers[url] or url for url in self._turn.do(Hands.frozen, list(peers)))
+        return Blocked(f"waiting for {stuck}, frozen, to resume, stop or be retired") if stuck else None
+
+    def _leave_a_lost_history(self, others: Survey) -> None:
+        if not (self._wait.log.position or self._wait.log.unreadable):
+            return
+        histories, voters, memory = list(_histories(others).values()), self._me.voters, self._me.memory
+        if joins := self._decision(others).action == "join":
+            histories += [info.follows for info in others.values() if info.running and info.in_rescue]
+        heard = {self._name, *self._excused, *(name for name, info in others.items() if info.report)}
+        if history.is_lost(memory.follows, histories, len(voters), len(voters.keys() - heard)):
+            self._set_folder_aside()
+            self._turn.disk(folder.keep_as_lost)
+            self._turn.remember(follows=frozenset(), in_rescue=joins or memory.in_rescue)
+
+    def _require_one_history(self, others: Survey) -> None:
+        """One that is behind gives up its log once it sees this one, unless that has never been served."""
+        own, has_served = self._me.memory.follows, not self._me.memory.in_rescue
+        rivals = [n for n, other in _histories(others).items() if other - own or (has_served and own - other)]
+        if self._wait.log.position and rivals:
+            raise Blocked(
+                f"its ledger and that of {listed(rivals)} were parted by a rescue. "
+                "If this lasts, start those empty whose ledger was used less lately",
+                "parted",
+            )
+
+    # What it knows of its folder, and says of it.
+
+    def _set_folder_aside(self) -> None:
+        record = self._wait.record._replace(is_outgrown=False)
+        self._wait = replace(self._wait, record=record, log=Log(is_set_aside=True))
+        self._turn.do(Hands.set_folder_aside)
+
+    @property
+    def _is_trusted(self) -> bool:
+        """If not, it is replaced as soon as the others have a quorum."""
+        record = self._wait.record
+        return not (
+            self._me.has_damaged_tree or record.replaces or record.folder_faults or record.unknown_faults > 1
         )
 
-    async def _set_folder_aside(self) -> None:
-        self._log, self._is_set_aside = Log(None), True
-        if self._data.etcd.exists():
-            logs.event(log, "ledger_set_aside", logging.WARNING, node=self._name)
-            await asyncio.to_thread(folder.set_aside, self._data)
+    @property
+    def _is_broken(self) -> bool:
+        """It counts as empty. Without the others, a log that has failed does so only for a while."""
+        wait = self._wait
+        has_failed = wait.record.folder_faults >= BROKEN and self._me.now_s - wait.since_s < RETRY_BROKEN_S
+        return (has_failed or wait.record.is_outgrown) and not wait.log.is_set_aside
 
     @property
     def _own_position(self) -> Position | None:
         """Of a log that may start beside others."""
-        return None if self._data.memory.in_rescue else self._log.position
+        return None if self._me.memory.in_rescue else self._wait.log.position
 
     @property
     def _is_down(self) -> bool:
-        return bool(self._log.unreadable) and self._name not in self._state.lost
+        return bool(self._wait.log.unreadable) and self._name not in self._excused
 
     def _report(self, phase: messages.Phase) -> Report:
-        memory, position = self._data.memory, None if self._log.is_broken else self._log.position
+        memory, position = self._me.memory, None if self._is_broken else self._wait.log.position
         if memory.in_rescue and (position or phase == "running"):  # Its own has jumped ahead, with no write.
             position = memory.rescued_from
-        is_learner = memory.learner if phase == "running" or position else self._has_no_vote
+        is_learner = memory.learner if phase == "running" or position else self._wait.has_no_vote
         return Report(
             phase,
             memory.formed,
             position,
             is_learner,
             original=False,
-            damaged=self._log.is_broken,
+            damaged=self._is_broken,
             is_spared=memory.learner,
             in_rescue=memory.in_rescue,
         )
 
-    def _say(self, phase: messages.Phase) -> None:
-        # Until it is read again, the folder that was set aside may come back.
-        is_silent = phase == "waiting" and (self._is_down or self._is_set_aside)
-        self._state.report = None if is_silent else self._report(phase)
-
-    def _launch(self, members: list[EtcdMember]) -> Launch:
-        me = own_member(members, self._peer_url)
-        return Launch({self._name if m is me else f"{m.id:x}": m.peer_urls[0] for m in members})
-
-
-def own_member(members: list[EtcdMember], peer_url: str) -> EtcdMember | None:
-    return next((member for member in members if peer_url in member.peer_urls), None)
+    def _announce(self, phase: messages.Phase, launched_in: str = "") -> None:
+        is_silent = phase == "waiting" and (self._is_down or self._wait.log.is_set_aside)
+        self._turn.node(NodeState.announce, None if is_silent else self._report(phase), launched_in)

@@ -1,0 +1,181 @@
+"""The calls that a step can make, beside those to `NodeState`, `folder` and `EtcdAdmin`. None decides."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import secrets
+from collections.abc import Collection
+from typing import Any, NamedTuple, TypeVar
+
+from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.storage.client.peers import Down, Peers
+from layerfold.storage.messages import NodeInfo
+from layerfold.storage.node.etcd import certificates, child, database, folder, space, upkeep
+from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember, PeerMember, is_frozen
+from layerfold.storage.node.etcd.inspection import Finding, Inspection
+from layerfold.storage.node.etcd.states import Launch, Survey
+from layerfold.storage.node.state import NodeState
+from layerfold.support import logs, tls
+
+log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+
+class Ending(NamedTuple):
+    """Why a member cannot go on, whatever a step might decide."""
+
+    words: str
+    blame: child.Blame | None = None
+    """If etcd has exited."""
+
+
+class Hands:
+    def __init__(self, state: NodeState, peers: Peers) -> None:
+        self._state, self._peers, self._data = state, peers, state.data
+        self._own = EtcdAdmin(peers, state.settings.etcd_client_url)
+        self._inspection = Inspection(state, peers)
+        self._tls = certificates.follow(state.settings.cluster_tls)
+        self._running = contextlib.AsyncExitStack()
+        self._rescue_id = ""
+        self.ending: asyncio.Task[Ending] | None = None
+        """Of the member that runs."""
+
+    async def ask(self, urls: Collection[str]) -> dict[str, NodeInfo]:
+        """Whoever answers, by URL."""
+        answers = zip(urls, await self._peers.ask(urls, strangers=True), strict=True)
+        return {url: info for url, info in answers if info}
+
+    async def call(self, url: str, route: str, body: Any, reply: type[T], timeout_s: float = TIMEOUT_S) -> T:
+        return await self._peers.call(url + route, body, reply, timeout_s)
+
+    async def members_at(self, peer_url: str) -> list[EtcdMember]:
+        return [one.member for one in await self.call(peer_url, "/members", None, list[PeerMember])]
+
+    async def frozen(self, peer_urls: Collection[str]) -> list[str]:
+        found = await asyncio.gather(*(is_frozen(self._peers, url) for url in peer_urls))
+        return list(itertools.compress(peer_urls, found))
+
+    async def closed_peer_ports(self, others: Survey) -> list[str]:
+        return await upkeep.closed_peer_ports(self._peers, others)
+
+    async def are_no_candidates(self, urls: Collection[str]) -> bool:
+        """Whether each of these nodes is down, runs no member, or has all that was committed."""
+
+        async def is_none(url: str) -> bool:
+            try:
+                if (info := await self._peers.info(url)).running:
+                    await EtcdAdmin(self._peers, info.ledger_url).ping()
+            except Unavailable as error:
+                return isinstance(error, Down)
+            return True
+
+        return all(await asyncio.gather(*map(is_none, urls)))
+
+    async def remember(self, /, **changes: Any) -> None:
+        self._data.remember(**changes)
+
+    async def require_usable_machine(self) -> None:
+        child.listen_urls(self._state.settings)
+        await asyncio.to_thread(self._require_usable_disk)
+
+    def _require_usable_disk(self) -> None:
+        try:
+            room_bytes = folder.make_room(self._data)
+            if self._state.disk.free_bytes() < room_bytes:
+                raise LayerfoldError(f"the disk is full: etcd needs {room_bytes >> 20} MiB to start")
+            folder.require_writable(self._data)
+        except OSError as error:
+            raise LayerfoldError(f"cannot write in {self._data.path}: {error.strerror}") from None
+
+    async def walk(self) -> None:
+        await asyncio.to_thread(self._state.has_sound_tree)
+
+    async def set_folder_aside(self) -> None:
+        self._state.tree = database.Watch()
+        if self._data.etcd.exists():
+            logs.event(log, "ledger_set_aside", logging.WARNING, node=self._state.settings.name)
+            await asyncio.to_thread(folder.set_aside, self._data)
+
+    async def compare(self, others: Survey) -> Finding:
+        state, was_doubted, self._state.is_doubted = self._state, self._state.is_doubted, False
+        try:
+            if (finding := await self._inspection.of_everything(others)).verdict == "unconfirmed":
+                raise Unavailable("no other member confirms this one's ledger")
+        except BaseException:
+            state.is_doubted |= was_doubted
+            raise
+        return finding
+
+    async def has_new_database(self) -> bool:
+        return self._inspection.has_new_database
+
+    async def has_bad_checksums(self) -> bool:
+        return await self._inspection.finds_damage()
+
+    async def glance(self, witnesses: Collection[NodeInfo]) -> None:
+        """Ask for a comparison if their live keys differ, or if one would now give this copy a vote."""
+        agree = [await self._inspection.agrees_on_live_keys(witness) for witness in witnesses]
+        if not all(agree) or await self._inspection.may_become_original():
+            self._state.is_doubted = True
+
+    async def make_room(self) -> None:
+        await asyncio.sleep(await space.make_room(self._state, self._own))
+
+    async def mark_rescue(self) -> None:
+        await self._own.mark_rescue(self._rescue_id)
+
+    async def launch(self, launch: Launch) -> None:
+        state, stack, self._rescue_id = self._state, self._running, secrets.token_hex(8)
+        state.metrics.etcd_starts.inc()
+        self._inspection.before_start(is_founder=bool(launch.founding_token))
+        copies = stack.enter_context(certificates.copies_of(self._tls.current())) if self._tls else None
+        identity, descriptors = (copies.identity, copies.descriptors) if copies else (None, ())
+        command = child.command(
+            state.settings, self._data.etcd, launch.peer_urls, launch.founding_token, identity
+        )
+        command += [child.AS_THE_ONLY_VOTER] if launch.begins_rescue else []
+        tuning = child.BESIDE_BLOBS if state.holds_blobs else child.ON_ITS_OWN_MACHINE
+        process = await stack.enter_async_context(child.running(command, tuning, descriptors))
+        self.ending = asyncio.create_task(self._until_it_ends(process, copies))
+        stack.callback(self.ending.cancel)
+
+    async def _until_it_ends(self, process: child.Etcd, copies: certificates.Copies | None) -> Ending:
+        following = asyncio.create_task(self._follow_tls(copies))
+        try:
+            await asyncio.wait([process.exited, following], return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            following.cancel()
+        if not process.exited.done():
+            return following.result()
+        status, words = process.exited.result(), process.last_words
+        return Ending(f"etcd exited with {status}: {words}", child.blame(status, words))
+
+    async def _follow_tls(self, copies: certificates.Copies | None) -> Ending:
+        """etcd reads its certificate and key for each connection, and the authority only when it starts."""
+        if not (self._tls and copies):
+            return await asyncio.Future()
+        try:
+            while (contents := self._tls.current()).ca == copies.contents.ca:
+                copies.fill(contents)
+                await asyncio.sleep(tls.LOOK_EVERY_S)
+        except OSError as error:
+            return Ending(str(error))
+        return Ending("the cluster has a new certificate authority")
+
+    async def has_usable_disk(self) -> bool:
+        try:
+            await asyncio.to_thread(self._require_usable_disk)
+        except LayerfoldError:
+            return False
+        return True
+
+    async def halt(self, same_life: bool = False) -> None:
+        state, self.ending = self._state, None
+        state.serving = False
+        await self._running.aclose()
+        state.report, state.life = None, state.life if same_life else secrets.token_hex(8)
+
+    async def log_stop(self, cause: str) -> None:
+        logs.event(log, "etcd_stopped", logging.WARNING, node=self._state.settings.name, cause=cause)

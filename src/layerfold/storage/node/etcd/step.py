@@ -1,0 +1,111 @@
+"""All that a node decides about its etcd member, as one pure function. `tests/storage/model.py` checks it.
+
+This file has the states around a start and a stop, `joining.py` those of the wait before a start, and
+`running.py` those of a member that runs.
+"""
+
+import contextlib
+from collections.abc import Sequence
+
+from layerfold.errors import LayerfoldError
+from layerfold.storage.messages import Obstacle, majority
+from layerfold.storage.node.etcd import folder, hearing, joining, running
+from layerfold.storage.node.etcd.hands import Hands
+from layerfold.storage.node.etcd.states import (
+    Attached,
+    Joining,
+    Launching,
+    Next,
+    Record,
+    Running,
+    State,
+    Stop,
+    Stopped,
+    Stopping,
+    Waiting,
+)
+from layerfold.storage.node.etcd.turn import Answer, Call, Me, Turn, Unanswered
+from layerfold.storage.node.state import NodeState
+
+ATTACH_S = 0.5
+RETIRED_S = 3.0
+RETRY_S = 1.0
+
+
+def step(state: State, me: Me, answers: Sequence[Answer]) -> Call | Next:
+    """The next call to make in this state, or the next state once `answers` has all that it asked."""
+    try:
+        return _from(state, Turn(me, answers))
+    except Unanswered as unanswered:
+        return unanswered.call
+
+
+def _from(state: State, turn: Turn) -> Next:
+    if isinstance(state, Attached):
+        if turn.me.only_stores:
+            return Next(state, RETIRED_S)
+        turn.node(NodeState.attach, False)
+        return Next(Stopped(Record()))
+    try:
+        if isinstance(state, Stopped):
+            return _prepare(turn, state.record)
+        if isinstance(state, Launching):
+            turn.say(running.CATCHING_UP)
+            turn.do(Hands.launch, state.launch)
+            return Next(Joining(state.record, turn.me.now_s, turn.me.now_s, 0, state.launch.begins_rescue))
+        if isinstance(state, Running):
+            return running.step(turn, state)
+        return _stop(turn, state) if isinstance(state, Stopping) else joining.step(turn, state)
+    except (LayerfoldError, OSError) as error:
+        if isinstance(state, Launching | Running | Stopping):
+            turn.do(Hands.halt)
+        turn.node(NodeState.announce, None)
+        turn.say(str(error))
+        return Next(Stopped(state.record), RETRY_S)
+
+
+def _prepare(turn: Turn, record: Record) -> Next:
+    # A second host with a node's settings may be the only voter or none. See `hearing.who_answers`.
+    if any(info.life != turn.me.life for info in turn.do(Hands.ask, [turn.me.settings.url]).values()):
+        raise LayerfoldError(hearing.twin_words(turn.me))
+    if turn.me.only_stores:
+        return _attach(turn)
+    turn.do(Hands.require_usable_machine)
+    return Next(Waiting(record, joining.read_log(turn), turn.me.now_s))
+
+
+def _attach(turn: Turn) -> Next:
+    """Find the cluster of a node that has no etcd member."""
+    serving = [info for info in hearing.survey(turn).values() if info.serving]
+    if not turn.me.only_stores:
+        return Next(Stopped(Record()))
+    if len(serving) < majority(len(turn.me.voters)):
+        turn.say(hearing.no_majority(turn.me, [info.name for info in serving]))
+        return Next(Stopped(Record()), ATTACH_S)
+    turn.remember(formed=True, learner=False, cluster=serving[0].cluster)
+    turn.disk(folder.delete_both)  # from before the ledger moved
+    turn.node(NodeState.attach, True)
+    return Next(Attached(), RETIRED_S)
+
+
+def _stop(turn: Turn, state: Stopping) -> Next:
+    record, ending = state.record, turn.me.ending
+    stop = state.stop or Stop(Obstacle(ending.words if ending else ""))
+    turn.say(*stop.why)
+    turn.do(Hands.halt, stop.same_life)
+    if ending and ending.blame and not state.was_judged:
+        blame = ending.blame if turn.do(Hands.has_usable_disk) else "machine"
+        record = record._replace(
+            bad_starts=record.bad_starts + 1,
+            folder_faults=record.folder_faults + (blame == "folder"),
+            unknown_faults=record.unknown_faults + (blame == "unknown"),
+        )
+    why = stop.why
+    if not state.was_judged and (stop.replaces or record.bad_starts):
+        with contextlib.suppress(OSError):  # A disk that cannot be read is down, and not empty.
+            if turn.disk(folder.has_damaged_database):
+                record, why = record.broken(), why._replace(words=f"etcd's database is damaged. {why.words}")
+    turn.do(Hands.log_stop, why.words)
+    replaces = record.replaces or stop.replaces
+    record = record._replace(replaces=replaces, last=why if replaces or record.bad_starts else None)
+    return Next(Stopped(record), joining.POLL_S * min(record.bad_starts, 10))

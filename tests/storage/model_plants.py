@@ -1,0 +1,35 @@
+"""The decisions of release 0.4.0 that lost data or stalled, each to be planted in today's `step`."""
+
+from unittest.mock import patch
+
+from layerfold.storage.listing import Listing
+from layerfold.storage.node.etcd import hearing, joining, running
+from layerfold.storage.node.etcd.hands import Hands
+
+
+def ask_as_0_4_0(turn, nodes):
+    """Only listed names count, unless none of them says that it serves. A running member asks no other."""
+    found = turn.do(Hands.ask, list(nodes.values()))
+    answers = {name: found[url] for name, url in nodes.items() if url in found and found[url].name == name}
+    if nodes and not any(info.serving for info in answers.values()):
+        hearing._learn(turn, turn.do(Hands.ask, list(turn.me.unlisted_callers.values())).values())
+    return answers
+
+
+def unaware_of_damage(watch):
+    return watch._turn.me._replace(has_damaged_tree=False)
+
+
+PLANTS = {
+    "deaf to new names": [
+        patch.object(hearing, "ask", ask_as_0_4_0),
+        patch.object(running._Watch, "_glance", lambda _: None),
+    ],
+    "the walk is forgotten": [patch.object(running._Watch, "_me", property(unaware_of_damage))],
+    "any leader": [patch.object(joining._Start, "_require_sound_leader", lambda *_: None)],
+    "the disk's list wins": [patch.object(joining._Start, "_require_later_nodes", lambda _: None)],
+    "any guide": [patch.object(Listing, "outgrows", lambda *_: False)],
+    "no fence": [patch.object(joining._Start, "_fence", lambda *_: False)],
+    # No release did this. It shows that the fence is needed.
+    "an idle fence": [patch.object(joining._Start, "_fence", lambda *_: True)],
+}
