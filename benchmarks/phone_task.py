@@ -15,7 +15,7 @@ import torch
 
 from layerfold.client.training import Trainer
 from layerfold.client.training_scores import score
-from layerfold.client.training_vocabulary import Gaps
+from layerfold.client.training_vocabulary import Spelling
 from layerfold.kit.making import make_kit
 from layerfold.models import tensor_files
 from layerfold.operator.initialise import write_version_0
@@ -36,7 +36,7 @@ class Task:
     profile: Profile
     batches: list
     held_out: list = field(default_factory=list)
-    gaps: Gaps = field(default_factory=Gaps)
+    gaps: Spelling = field(default_factory=Spelling)
     seed: int = 0
     spare_memory_bytes: int = 56 << 20
 

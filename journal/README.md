@@ -84,6 +84,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Limiting what one maker's faults can do](one-vote-a-maker.md)
 - [Scoring versions on the phones](scores-on-phones.md)
 - [Text as it was typed, and words that the vocabulary lacks](text-as-typed.md)
+- [Scoring whole words](whole-words.md)
 - [One watch on the loss](one-watch-on-the-loss.md)
 - [Learning for thousands of rounds](long-runs.md)
 - [One maker could steer the rate](steering-by-one-maker.md)

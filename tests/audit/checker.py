@@ -282,6 +282,11 @@ def check_settings(history, manifests, report):
             used["learning.optimiser"] = manifest["round"]["optimiser"]
         holds = any(settings | used == settings for settings in possible)
         report.require(holds, "settings_fixed", "round", number, "used", used, "not", possible)
+    for invitation in (
+        event["reply"] for event in history.answered("check_in") if "recipe" in event["reply"]
+    ):
+        if stated := (manifests.get(invitation["round"], {}).get("round") or {}).get("recipe"):
+            report.require(stated == invitation["recipe"], "settings_fixed", stated, "was not in", invitation)
 
 
 def check_rounds(history, manifests, report):

@@ -420,6 +420,18 @@ def count_the_scores_of_other_bodies(events, data):
             event["scores"]["score"] = event["scores"]["score"].replace("03.", "04.")
 
 
+@caught_by("scores")
+def count_missing_words_as_zeros(events, data):
+    for event in events:
+        if event["op"] == "scored" and "score" in event["scores"]:
+            event["scores"].setdefault("words", "0 0")
+
+
+@caught_by("settings_fixed")
+def name_another_recipe(events, data):
+    edit_manifest(events, data, lambda manifest: manifest["round"]["recipe"].update(steps=999))
+
+
 @caught_by("sealed")
 def store_a_sum_in_the_clear(events, data):
     clear = np.rint(np.random.default_rng(0).normal(0, 2**15, 2**14)).astype("<i4").tobytes()

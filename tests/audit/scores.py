@@ -1,11 +1,15 @@
 """The scores that phones send, and the check of each maker's curve and comparison against them."""
 
 import math
+import operator
+import random
 import statistics
 
 from tests.audit.private import is_private
 
 LIMITS = {"loss": 30, "top1": 1, "top3": 1}
+WORD_LIMITS = {"top1": 1, "top3": 1}
+ODD_WORDS = ["-" * 19, "0.5", "0.1 0.2 0.3", "nan 7"]
 ODD = ["-" * 29, "1.0 0.5", "two 0.5 0.5", "nan 0.25 nan", "99 1.5 2", "-3 -1 0.5"]
 
 
@@ -16,13 +20,18 @@ def make_scores(invitation, rng):
     scores = {"score": str(rng.choice(ODD)) if rng.random() < 0.1 else one()} if rng.random() < 0.85 else {}
     if comparison := invitation.get("compare"):
         scores |= {f"score.{reference['version']}": one() for reference in comparison["versions"]}
+    # Words are drawn apart, so that a seed's other draws stay. Some phones send them with no score.
+    own = random.Random(str(scores))
+    for name in sorted({"score", *scores}) if own.random() < 0.7 else ():
+        sound = f"{own.random() / 2:09.6f} {own.random():09.6f}"
+        scores[name.replace("score", "words")] = own.choice(ODD_WORDS) if own.random() < 0.1 else sound
     return scores
 
 
-def read(text):
+def read(text, limits):
     """Cut to their ranges, with NaN as the worst. None if they are to be ignored."""
     try:
-        numbers = dict(zip(LIMITS, map(float, text.split()), strict=True))
+        numbers = dict(zip(limits, map(float, text.split()), strict=True))
     except ValueError:
         return None
     worst = {"loss": 30, "top1": 0, "top3": 0}
@@ -44,8 +53,23 @@ def check_scores(history, manifests, report):
         keys = [
             (number, maker, r["phone"], r["digest"]) for r in history.counted[number] if r["maker"] == maker
         ]
-        scores = [[read(sent.get(key, {}).get(name, "")) for name in names] for key in keys]
+        limits = {name: WORD_LIMITS if name.startswith("words") else LIMITS for name in names}
+        scores = [[read(sent.get(key, {}).get(name, ""), limits[name]) for name in names] for key in keys]
         return [one for one in scores if None not in one]
+
+    def check_words(number, maker, stated, names, value_of):
+        """Only of phones whose other scores count too, and only if those are Q."""
+        rows = counted(number, maker, *(name.replace("score", "words") for name in names), *names)
+        due = len(rows) if len(rows) >= max(2, manifests[number]["round"]["quorum"]) else None
+        words = stated.get("words")
+        if (
+            report.require((words and words["phones"]) == due, "scores", len(rows), "had words for", stated)
+            and due
+        ):
+            report.seen["figures of whole words"] += 1
+            for name in WORD_LIMITS:
+                values = [value_of(*(each[name] for each in row[: len(names)])) for row in rows]
+                check_mean((number, maker, "words", name), words[name], values, report)
 
     points, comparisons = {}, {}
     for event in history.answered("figures"):
@@ -77,6 +101,7 @@ def check_scores(history, manifests, report):
             report.seen["points of curves"] += 1
             for name in LIMITS:
                 check_mean((number, maker, name), point[name], [score[name] for score in scores], report)
+            check_words(number, maker, point, ["score"], float)
     for (number, maker), result in comparisons.items():
         if number in manifests and not is_private(manifests[number]):
             names = [f"score.{result['comparison'][side]['version']}" for side in ("candidate", "against")]
@@ -88,3 +113,4 @@ def check_scores(history, manifests, report):
             ):
                 report.seen["comparisons"] += 1
                 check_mean((number, maker), stated["loss"], [a["loss"] - b["loss"] for a, b in pairs], report)
+                check_words(number, maker, stated, names, operator.sub)

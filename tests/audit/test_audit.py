@@ -87,7 +87,7 @@ def test_the_promises_hold_under_faults_and_a_corrupted_record_fails(tmp_path, s
         "sealed blobs",
     ]
     exercised += ["ended rounds", "revert rounds", "releases", "keys replaced", "proofs", "points of curves"]
-    exercised += ["private totals", "plain digests on disks"]
+    exercised += ["private totals", "plain digests on disks", "figures of whole words"]
     assert [name for name in exercised if not report.seen[name]] == []
 
     with subtests.test("partitions"):

@@ -85,7 +85,7 @@ async def played(folder, module, loss_of):
         return deltas
 
     trainer, count = Trainer(module, checkpoint.layout, loss_of(module)), len(checkpoint.layout.layers)
-    text = SimpleNamespace(held_out=lambda *_: [TOKENS], batches=lambda *_: [TOKENS], gaps=None)
+    text = SimpleNamespace(held_out=lambda *_: [TOKENS], batches=lambda *_: [TOKENS], spelling=None)
     invitation = replace(INVITATION, prices=[0] * count, max_layers=count)
     client = SimpleNamespace(download=download, submit=submit)
     return await train_and_submit(client, invitation, trainer, Profile(count), text)

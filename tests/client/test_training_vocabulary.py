@@ -12,7 +12,8 @@ from transformers import PreTrainedTokenizerFast
 
 from layerfold.client.training_scores import score
 from layerfold.client.training_text import Text
-from layerfold.client.training_vocabulary import Gaps
+from layerfold.client.training_vocabulary import Spelling
+from layerfold.client.training_words import Words
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.recipe import Recipe
 
@@ -48,7 +49,7 @@ def text_of(folder, typed, tokenizer):
 def oracle(text, size):
     """The score of a model that foresees every token."""
     logits = 20.0 * torch.nn.functional.one_hot(text.tokens[None, 1:], size)
-    return score(lambda _: logits, [text.tokens[None]], text.gaps)
+    return score(lambda _: logits, [text.tokens[None]], text.spelling)
 
 
 @pytest.mark.parametrize(
@@ -71,6 +72,7 @@ def test_text_outside_the_vocabulary_is_missed_however_well_it_is_foreseen(tmp_p
         oracle(text_of(tmp_path, typed, tokenizer), len(tokenizer))
         for typed in (KNOWN * 9, KNOWN + FOREIGN * 99)
     )
+    assert known.words == (1, 1) and mixed.word_top3 < 0.06
     assert known.top1 == 1 and known.loss < 1e-3
     assert mixed.top3 < 0.06 and mixed.loss > math.log(len(tokenizer))
 
@@ -80,7 +82,7 @@ def test_learning_to_expect_unknown_words_changes_no_score():
 
     def scored(unknown_logit):
         logits = torch.tensor([0, unknown_logit, 1.0, 0.5, 0.2, 0, 0, 0]).expand(1, 40, 8)
-        found = score(lambda _: logits, [tokens], Gaps(unknown=[1]))
+        found = score(lambda _: logits, [tokens], Spelling(unknown=[1]))
         return found.loss, found.top1, found.top3
 
     assert scored(-9) == pytest.approx(scored(1.1)) and scored(1.1)[1:] == (0.25, 0.75)
@@ -151,3 +153,41 @@ def test_about_a_tenth_of_short_files_is_held_out_and_none_that_was_trained_on(t
 
     assert 0.06 < len(tokens(Text.held_out, words)) / (1000 * words) < 0.13
     assert not tokens(Text.batches, words) & tokens(Text.held_out, words + 5)
+
+
+def test_a_word_counts_only_if_the_strip_would_show_all_of_it_and_no_more(tmp_path):
+    pieces = ["▁a", "▁b", "▁c", "▁d", "▁к", "от", "s", ".", "▁", "日", "本", "?"]
+    core = Tokenizer(models.Unigram([(piece, -1) for piece in pieces], len(pieces) - 1))
+    core.pre_tokenizer, core.decoder = pre_tokenizers.Metaspace(), decoders.Metaspace()
+    tokenizer = PreTrainedTokenizerFast(tokenizer_object=core)
+    spelling = Spelling(words=Words(tokenizer))
+
+    def shown(typed, *guesses):
+        """Each guess is the likeliest tokens after one of the text's, in order."""
+        logits = torch.zeros(1, len(guesses), len(pieces))
+        for place, guess in enumerate(guesses):
+            for rank, piece in enumerate(guess.split()):
+                logits[0, place, pieces.index(piece)] = 9 - rank
+        return score(lambda _: logits, [torch.tensor([tokenizer(typed).input_ids])], spelling).words
+
+    assert shown("a кот.", ". s ▁к", "от", "▁a") == (1, 1)
+    assert shown("a кот.", "▁a ▁b ▁к", "от", ".") == (0, 1)
+    assert shown("a кот.", "▁a ▁b ▁c ▁к", "от", ".") == (0, 0)
+    assert shown("a кот.", "▁к", "s от", ".") == (0, 0)
+    assert shown("a кот.", "▁к", "от", "s .") == (0, 0)
+    assert shown("a s.", "▁", "s", ".") == (1, 1)
+    assert shown("a кот", "▁к", "от") is None
+    assert shown("a 日本.", "▁", "日", "本", ".") is None
+
+
+def test_a_tokenizer_that_does_not_show_where_words_begin_gives_no_word_scores(tmp_path):
+    tokenizer = trained(models.BPE())
+    tokenizer.backend_tokenizer.decoder = None
+    assert oracle(text_of(tmp_path, "cats than moat " * 9, tokenizer), len(tokenizer)).words is None
+
+
+def test_a_tokenizer_that_raises_for_what_it_lacks_reads_the_rest(tmp_path):
+    tokenizer = trained(models.WordLevel(unk_token="absent"), spaces="split")
+    assert oracle(text_of(tmp_path, KNOWN * 9, tokenizer), len(tokenizer)).words == (1, 1)
+    with pytest.raises(LayerfoldError, match="the tokenizer cannot read"):
+        text_of(tmp_path, FOREIGN, tokenizer)

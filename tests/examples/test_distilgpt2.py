@@ -94,5 +94,7 @@ async def test_the_example_lowers_the_loss_that_evaluate_reports(start_cluster, 
         [(figures.loss.mean, figures.top3.mean) for figures in each.makers.values()]
         for each in (await cluster.status()).scores
     )
+    assert after["overall"]["word_top3"] > 0
+    assert all(each.words.top3.mean > 0 for each in (await cluster.status()).scores[-1].makers.values())
     (loss, top3), (later_loss, _) = np.mean([first, second], axis=1)
     assert later_loss < loss == pytest.approx(before.overall.loss, abs=0.05) and top3 > 0

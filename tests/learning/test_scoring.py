@@ -1,5 +1,7 @@
 """Error bars and verdicts, on drawn scores whose truth is known."""
 
+import struct
+
 import numpy as np
 import pytest
 
@@ -89,3 +91,51 @@ def test_a_small_makers_first_private_point_is_right_on_average():
     within = private_scores.base_range(None)
     points = [private_scores.figures(reports, None, within, 5, noised)[0] for _ in range(300)]
     assert np.mean([each.loss.mean for each in points if each]) == pytest.approx(3, abs=0.2)
+
+
+def test_phones_without_word_scores_do_not_move_the_words_figures():
+    old, new = Score(4, 0.3, 0.5), Score(3, 0.3, 0.5, 0.2, 0.4)
+    rows = scoring.base_rows([{BASE: old}] * 7 + [{BASE: new}] * 3)
+    found = scoring.figures(rows, 3)
+    assert (found.phones, found.words.phones) == (10, 3) and found.means.words == pytest.approx(new.words)
+    assert scoring.figures(rows, 4).words is None
+    better = Score(3, 0.3, 0.5, 0.25, 0.5)
+    pairs = [{5: new, 7: better}] * 2 + [{5: old, 7: better}, {5: old, 7: old}]
+    found = scoring.figures(scoring.difference_rows(pairs, COMPARISON), 2)
+    assert found.words.phones == 2 and found.means.words == pytest.approx((0.05, 0.1))
+    makers = {"a": found, "b": found, "c": with_loss(3)}
+    assert scoring.version_scores(1, makers).median.words is None
+
+
+def test_private_word_figures_cover_beside_older_phones_within_the_same_bound():
+    rng, within = np.random.default_rng(0), private_scores.base_range(None)
+
+    def noised(sums, bound):
+        return sums + rng.normal(0, 3 * bound, len(sums)), 3.0 * bound
+
+    def bounded(sums, bound):
+        assert 0.99 * bound < np.linalg.norm(sums) <= bound
+        return noised(sums, bound)
+
+    old, new = {BASE: Score(4, 0.3, 0.5)}, {BASE: Score(4, 0.3, 0.5, 0.2, 0.35)}
+    points = [
+        private_scores.figures([old] * 200 + [new] * 150, None, within, 20, noised)[0] for _ in range(60)
+    ]
+    hits = [covers(each.words.top1, 0.2) and covers(each.words.top3, 0.35) for each in points]
+    assert np.mean(hits) > 0.9 and np.mean([each.words.top1.mean for each in points]) == pytest.approx(
+        0.2, abs=0.02
+    )
+    assert private_scores.figures([old] * 350, None, within, 20, noised)[0].words is None
+    worst = {BASE: Score(30, 1, 1, 0, 1), 7: Score(30, 1, 1, 1, 1), 5: Score(0, 0, 0, 0, 0)}
+    for comparison in (None, COMPARISON):
+        assert not any(private_scores.figures([worst], comparison, within, 20, bounded))
+
+
+def test_word_scores_travel_in_one_length_and_reports_without_them_still_open():
+    report = {BASE: Score(3, 0.25, 0.5, 0.125, 0.25), 0: Score(2, 0, 1), 1: Score(1, 1, 1, 0, 1)}
+    assert scores.unpack(scores.pack(scores.from_metadata(scores.to_metadata(report)), True)) == report
+    assert len(scores.pack(report, True)) == len(scores.pack({}, True))
+    assert len({len(str(scores.to_metadata({BASE: each}))) for each in (None, *report.values())}) == 1
+    assert scores.unpack(struct.pack("<q3fq3f", -1, 3, 0.25, 0.5, -2, 0, 0, 0)) == {BASE: Score(3, 0.25, 0.5)}
+    sent = {"score": "1 0 0", "words": "nan 9", "score.2": "1 0 0", "words.2": "0.5", "words.3": "1 1"}
+    assert scores.from_metadata(sent) == {BASE: Score(1, 0, 0, 0, 1), 2: Score(1, 0, 0)}

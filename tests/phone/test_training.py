@@ -11,7 +11,7 @@ import psutil
 import pytest
 import torch
 
-from benchmarks.phone_task import Gaps, Task, command, deltas_in, distance, outcome, run
+from benchmarks.phone_task import Spelling, Task, command, deltas_in, distance, outcome, run
 from layerfold.protocol import tensors
 from layerfold.protocol.messages import Compare, Profile, VersionRef
 from layerfold.protocol.scores import BASE
@@ -113,9 +113,9 @@ def test_it_scores_as_the_python_client_does(version, kind):
     held_out = [foreseen(version, length) for length in (WINDOW + 1, 2, 20)] * 6
     usual = torch.cat(held_out, 1).flatten().bincount().topk(8).indices.tolist()
     gaps = {
-        "none": Gaps(),
-        "unknown": Gaps([*usual[:3], WORDS + 5], usual[3:]),
-        "dropped": Gaps((), usual[:2], 0.25),
+        "none": Spelling(),
+        "unknown": Spelling([*usual[:3], WORDS + 5], usual[3:]),
+        "dropped": Spelling((), usual[:2], 0.25),
     }
     task = Task(version.invitation(steps=1), Profile(1), BATCHES, held_out, gaps[kind])
     wanted, _ = version.in_trainer(task)

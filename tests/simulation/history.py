@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from layerfold.protocol import receipt_table, records
 from layerfold.protocol.messages import Unhonoured
+from layerfold.protocol.recipe import Recipe
 from layerfold.protocol.scores import RoundScores
 from layerfold.protocol.weights import decode_layer
 from layerfold.sim.chaos.checker.privacy import Privacy
@@ -112,6 +113,7 @@ class History:
             noised=old.settings.budget and self._check_privacy(old.settings, before, manifest, counted),
             failed=self.failed,
         )
+        assert manifest.round.recipe == Recipe(**msgspec.to_builtins(old.settings.recipe))
         if not (old.settings.budget or "scores" in self.failed):
             self._check_scores(manifest.round, receipts)
         self.refs[old.number], self.manifests[old.number] = new.base, manifest
@@ -123,13 +125,22 @@ class History:
             self._check_answer(old.number, phone, digest, answer)
 
     def _check_scores(self, record, receipts):
-        losses = defaultdict(list)
+        losses, words = defaultdict(list), defaultdict(list)
         for receipt in receipts:
             losses[receipt.maker] += [each.loss for each in self.reports.get(receipt.digest, {}).values()]
+            words[receipt.maker] += [
+                each.word_top3 for each in self.reports.get(receipt.digest, {}).values() if each.words
+            ]
         base = record.scores and msgspec.json.decode(self._file(record.scores.name), type=RoundScores).base
         shown = {maker: (each.phones, each.loss.mean) for maker, each in base.makers.items()} if base else {}
         enough = {maker: own for maker, own in losses.items() if len(own) >= max(2, record.quorum)}
         assert shown == {maker: (len(own), pytest.approx(fmean(own))) for maker, own in enough.items()}
+        for maker in shown:
+            found, own = base.makers[maker].words, words[maker]
+            due = (
+                (len(own), pytest.approx(fmean(own), abs=1e-6)) if len(own) >= max(2, record.quorum) else None
+            )
+            assert (found and (found.phones, found.top3.mean)) == due
 
     def _unblinded(self, number, stored):
         sent = defaultdict(list)

@@ -209,7 +209,11 @@ class World:
         size = 10 ** self.rng.uniform(*self.rng.choice([(-6, 1)] * 3 + [(-50, 37)]))
         deltas = deltas or {layer: self._values.normal(0, size, 4).astype(np.float32) for layer in layers}
         examples = self.rng.randint(1, 99)
-        report = {BASE: Score(examples / 4, 0, 0)} if examples % 5 else {}
+        report = (
+            {BASE: Score(examples / 4, 0, 0, *[examples / 128] * 2 * (examples % 3 > 0))}
+            if examples % 5
+            else {}
+        )
         body = encode_update(self.layout, deltas, examples, report=report)
         ticket = Ticket(
             number or self.history.round.number, maker, phone, KEY_ID, PROFILE, tuple(sorted(deltas))

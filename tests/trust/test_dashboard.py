@@ -112,6 +112,7 @@ async def test_charts_survive_a_restore_and_a_huge_loss_and_old_scores_say_so(st
         ]
         for index, past in enumerate(status["history"][:24]):
             score = {"loss": 3e30 if index == 9 else 4 - index / 100, "top1": 0, "top3": 0}
+            score |= {"word_top1": 0.123, "word_top3": 0.234}
             if index not in (4, 6):
                 past["evaluation"] = {"version": past["version"], "overall": score, "makers": {}}
         status["next_settings"]["privacy"] = {"epsilon": 8, "delta": 1e-7, "rounds": 9}
@@ -123,6 +124,7 @@ async def test_charts_survive_a_restore_and_a_huge_loss_and_old_scores_say_so(st
     await page.set_viewport_size({"width": 360, "height": 700})
     await page.goto(f"{cluster.urls[0]}/#token={cluster.operator_token}")
     await expect(page.locator("#loss-age")).to_contain_text("6 versions ago")
+    await expect(page.locator("#loss-makers")).to_contain_text("23.4%")
     await expect(page.locator("#versions")).to_have_text("Version 0 published · version 3 on trial")
     await expect(page.locator("#loss-baseline")).to_contain_text("which has no such score")
     await expect(page.locator('#coverage rect[data-layer="0"]')).to_have_count(31)

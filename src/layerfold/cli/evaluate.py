@@ -11,6 +11,7 @@ from layerfold.cli._options import ConfigOption, JsonOption
 from layerfold.cli._torch import require_torch
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.operator import Evaluation
+from layerfold.protocol.scores import Score
 
 
 def register(app: typer.Typer) -> None:
@@ -21,12 +22,18 @@ def _table(evaluation: Evaluation) -> list[str]:
     rows = [*evaluation.makers.items(), ("overall", evaluation.overall)]
     title = f"Version {evaluation.version}, text {evaluation.text}"
     width = max(len(title), *(len(name) for name, _ in rows))
-    lines = [f"{name:{width}} {each.loss:8.4f} {each.top1:7.1%} {each.top3:7.1%}" for name, each in rows]
+    has_words = any(each.words for _, each in rows)
+    heads = ["top 1", "top 3", *["word 1", "word 3"] * has_words]
+
+    def shares(score: Score) -> str:
+        return "".join(f" {each:7.1%}" for each in (score.top1, score.top3, *(score.words or ())))
+
+    lines = [f"{name:{width}} {each.loss:8.4f}{shares(each)}" for name, each in rows]
     lines += [
         f"The vocabulary lacks {share:.1%} of {name}'s text, which counts as missed."
         for name, share in evaluation.unknown.items()
     ]
-    return [f"{title:{width}} {'loss':>8} {'top 1':>7} {'top 3':>7}", *lines, ""]
+    return [f"{title:{width}} {'loss':>8} " + " ".join(f"{head:>7}" for head in heads), *lines, ""]
 
 
 def evaluate(

@@ -25,7 +25,7 @@ async def train_and_submit(
         modes = {part: part.training for part in module.modules()}
         module.eval()
         try:
-            return score(lambda ids: module(ids, use_cache=False).logits, held_out, text.gaps)
+            return score(lambda ids: module(ids, use_cache=False).logits, held_out, text.spelling)
         finally:
             for part, mode in modes.items():
                 part.training = mode

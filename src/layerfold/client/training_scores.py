@@ -9,7 +9,7 @@ from torch import Tensor
 from torch.nn import functional
 
 from layerfold.client.threads import stop_if_cancelled
-from layerfold.client.training_vocabulary import Gaps
+from layerfold.client.training_vocabulary import Spelling
 from layerfold.protocol.scores import Score
 
 _WORST_NATS = 1e6
@@ -20,7 +20,7 @@ _WORST_NATS = 1e6
 class Tally:
     """Sums over the tokens that a vocabulary has. journal/text-as-typed.md says what the others cost."""
 
-    gaps: Gaps
+    spelling: Spelling
     known: int = 0
     unknown: float = 0.0
     nats: float = 0.0
@@ -29,14 +29,19 @@ class Tally:
     top1: int = 0
     top3: int = 0
     blind_nats: float = 0.0
+    words: float = 0.0
+    word_top1: int = 0
+    word_top3: int = 0
 
     def add(self, logits: Tensor, tokens: Tensor) -> None:
         """One sequence, and the logits that follow each of its tokens but the last."""
-        wanted, gaps = tokens[1:], self.gaps
-        unknown = torch.tensor([each for each in gaps.unknown if each < logits.shape[1]], dtype=torch.int64)
+        wanted, spelling = tokens[1:], self.spelling
+        unknown = torch.tensor(
+            [each for each in spelling.unknown if each < logits.shape[1]], dtype=torch.int64
+        )
         is_unknown = torch.isin(wanted, unknown)
-        is_before_one = torch.cat([is_unknown[1:], is_unknown.any()[None]]) | bool(gaps.dropped_per_token)
-        is_known = ~is_unknown & ~(torch.isin(wanted, torch.tensor([*gaps.spaces])) & is_before_one)
+        is_before_one = torch.cat([is_unknown[1:], is_unknown.any()[None]]) | bool(spelling.dropped_per_token)
+        is_known = ~is_unknown & ~(torch.isin(wanted, torch.tensor([*spelling.spaces])) & is_before_one)
         logs = functional.log_softmax(logits, -1, dtype=torch.float32)
         nats = -logs.gather(1, wanted[:, None])[:, 0]
         spared = -torch.log1p(-logs[:, unknown].exp().sum(1))
@@ -44,12 +49,17 @@ class Tally:
         likeliest = logs.topk(min(3, logs.shape[1])).indices
         hits = (likeliest == wanted[:, None]) & (nats.isfinite() & is_known)[:, None]
         self.known += int(is_known.sum())
-        self.unknown += int(is_unknown.sum()) + gaps.dropped_per_token * len(wanted)
+        self.unknown += int(is_unknown.sum()) + spelling.dropped_per_token * len(wanted)
         self.nats += float(nats[is_known].nan_to_num(_WORST_NATS, _WORST_NATS).sum())
         self.spared_nats += float(spared[is_known].nan_to_num(0).sum())
         self.top1 += int(hits[:, 0].sum())
         self.top3 += int(hits.sum())
         self.blind_nats = math.log(logs.shape[1])
+        if spelling.words:
+            ranks = list(spelling.words.ranks(logs, tokens.tolist(), {*spelling.unknown}))
+            self.words += len(ranks) + spelling.dropped_per_token * len(wanted)
+            self.word_top1 += ranks.count(1)
+            self.word_top3 += sum(rank <= 3 for rank in ranks)
 
     @property
     def unknown_share(self) -> float:
@@ -64,13 +74,14 @@ class Tally:
         count = max(1, self.known + self.unknown)
         each = max(self.blind_nats, self.nats / max(1, self.known)) + 1
         nats = self.nats + each * self.unknown - min(self.spared_nats, self.unknown)
-        return Score(nats / count, self.top1 / count, self.top3 / count)
+        words = (self.word_top1 / self.words, self.word_top3 / self.words) if self.words else ()
+        return Score(nats / count, self.top1 / count, self.top3 / count, *words)
 
 
 def tally(
-    logits_of: Callable[[Tensor], Tensor], batches: Iterable[Tensor], gaps: Gaps | None = None
+    logits_of: Callable[[Tensor], Tensor], batches: Iterable[Tensor], spelling: Spelling | None = None
 ) -> Tally:
-    sums = Tally(gaps or Gaps())
+    sums = Tally(spelling or Spelling())
     with torch.inference_mode():
         for batch in batches:
             stop_if_cancelled()
@@ -80,7 +91,7 @@ def tally(
 
 
 def score(
-    logits_of: Callable[[Tensor], Tensor], batches: Iterable[Tensor], gaps: Gaps | None = None
+    logits_of: Callable[[Tensor], Tensor], batches: Iterable[Tensor], spelling: Spelling | None = None
 ) -> Score:
-    """Nats a token, and how often the next token is the likeliest, or among the three likeliest."""
-    return tally(logits_of, batches, gaps).score()
+    """Nats a token, and how often the next token or word is the likeliest, or among the three likeliest."""
+    return tally(logits_of, batches, spelling).score()

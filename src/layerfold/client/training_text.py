@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 from xxhash import xxh3_64_intdigest
 
-from layerfold.client.training_vocabulary import Gaps, Vocabulary
+from layerfold.client.training_vocabulary import Spelling, Vocabulary
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.recipe import Recipe
 
@@ -47,9 +47,9 @@ class Text:
         self._start = torch.tensor(self._vocabulary.start(self._texts), dtype=torch.int64)
 
     @cached_property
-    def gaps(self) -> Gaps:
+    def spelling(self) -> Spelling:
         """For `score`."""
-        return self._vocabulary.gaps(self._texts, self._whole)
+        return self._vocabulary.spelling(self._texts, self._whole)
 
     def split(self, count: int) -> list["Text"]:
         """Equal shares, for one process that plays several phones."""

@@ -6,10 +6,12 @@ import unicodedata
 from collections.abc import Collection
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import islice
 from typing import Any
 
 from torch import Tensor
 
+from layerfold.client.training_words import Words
 from layerfold.errors import LayerfoldError
 
 _STRANGE = "\U00010980", "\U00016a50"
@@ -18,12 +20,12 @@ _SPACES = " ▁Ġ"
 """As SentencePiece and byte-level vocabularies write one."""
 _NUKTA = "\u093c"
 """Hindi and Marathi are typed with this dot apart, and are otherwise the same when decomposed."""
-_TRIAL_CHARACTERS = 4096
+_TRIAL_CHARACTERS, _TRIAL_WORDS = 4096, 200
 
 
 @dataclass(frozen=True)
-class Gaps:
-    """Where a vocabulary fails one text."""
+class Spelling:
+    """How a vocabulary spells one text, and where it fails to."""
 
     unknown: Collection[int] = ()
     """Tokens that stand for any word which it lacks."""
@@ -31,6 +33,7 @@ class Gaps:
     """Tokens of a lone space, which such a word leaves behind."""
     dropped_per_token: float = 0.0
     """Words that it leaves out, having no token to stand for them."""
+    words: Words | None = None
 
 
 class Vocabulary:
@@ -41,12 +44,22 @@ class Vocabulary:
         self._end: list[int] = [] if tokenizer.eos_token_id is None else [tokenizer.eos_token_id]
 
     def encode(self, text: str, is_marked: bool = False) -> list[int]:
-        return list(self._tokenizer(text, add_special_tokens=is_marked, verbose=False).input_ids)
+        try:
+            return list(self._tokenizer(text, add_special_tokens=is_marked, verbose=False).input_ids)
+        except Exception as error:  # `tokenizers` raises no narrower kind, as for a word with no token.
+            raise LayerfoldError(f"the tokenizer cannot read the text: {error}") from None
+
+    def _tried(self, text: str) -> list[int]:
+        """Nothing, from a tokenizer that raises for what it lacks."""
+        try:
+            return self.encode(text)
+        except LayerfoldError:
+            return []
 
     def read(self, text: str) -> list[int]:
         """A file's tokens, and the end-of-text token."""
         trial = text[:_TRIAL_CHARACTERS]
-        if self.encode(trial) != self.encode(trial):
+        if self._tried(trial) != self._tried(trial):
             raise LayerfoldError(
                 "the tokenizer does not give the same tokens for the same text, so trained text could be "
                 "scored: switch off its sampling"
@@ -56,29 +69,35 @@ class Vocabulary:
     def start(self, texts: Collection[str]) -> list[int]:
         """What the tokenizer puts before a text."""
         for trial in (text[:_TRIAL_CHARACTERS] for text in texts):
-            if plain := self.encode(trial):
+            if plain := self._tried(trial):
                 marked = self.encode(trial, is_marked=True)
                 places = range(len(marked) - len(plain) + 1)
                 return next((marked[:at] for at in places if marked[at : at + len(plain)] == plain), [])
         return []
 
-    def gaps(self, texts: Collection[str], tokens: Tensor) -> Gaps:
+    def spelling(self, texts: Collection[str], tokens: Tensor) -> Spelling:
         """For `texts`, which `read` made into `tokens`."""
         lost = "".join(filter(self._is_dropped, set[str]().union(*texts)))
         dropped = sum(len(re.findall(f"[{re.escape(lost)}]+", text)) for text in texts) if lost else 0
         # The end of text may stand for unknown words too. If it stands for none here, it is scored.
         ends = {end for end in self._end if int((tokens == end).sum()) <= sum(map(bool, texts))}
-        return Gaps(self._unknown - ends, self._spaces, dropped / max(1, len(tokens)))
+        words, typed = (
+            Words(self._tokenizer),
+            (each for text in texts for each in text[:_TRIAL_CHARACTERS].split()),
+        )
+        trials = [self._tried(f" {word}") for word in islice(filter(str.isalpha, typed), _TRIAL_WORDS)]
+        told = words if words.can_be_told(trials) else None
+        return Spelling(self._unknown - ends, self._spaces, dropped / max(1, len(tokens)), told)
 
     @cached_property
     def _spaces(self) -> set[int]:
-        found = self.encode(f"{_STRANGE[0]} {_STRANGE[0]}")
+        found = self._tried(f"{_STRANGE[0]} {_STRANGE[0]}")
         return {each for each in found if not self._tokenizer.convert_ids_to_tokens(each).strip(_SPACES)}
 
     @cached_property
     def _stand_ins(self) -> set[int]:
         """What it gives for a letter that it lacks."""
-        one, other = map(self.encode, _STRANGE)
+        one, other = map(self._tried, _STRANGE)
         return set(one) if one == other else set()
 
     @cached_property
@@ -91,8 +110,10 @@ class Vocabulary:
         """A normaliser may mean to leave out marks and punctuation."""
         if not unicodedata.category(character).startswith(("L", "N", "So")) or character == "\ufffd":
             return False
-        back = self._tokenizer.decode(self.encode(character))
-        return character not in back and not back.strip(_SPACES + "\ufffd")
+        try:
+            return not self._tokenizer.decode(self.encode(character)).strip(_SPACES + "\ufffd")
+        except LayerfoldError:
+            return False
 
     def _composed(self, text: str) -> str:
         """Mends a file that a program has decomposed, and leaves typed text as it is.
@@ -112,8 +133,8 @@ class Vocabulary:
         return re.sub(r"\w\S*", lambda found: mended.get(found[0], found[0]), text)
 
     def _cost(self, word: str) -> tuple[int, int]:
-        tokens = self.encode(f" {word}")
-        return sum(map(tokens.count, self._stand_ins)), len(tokens)
+        tokens = self._tried(f" {word}")
+        return sum(map(tokens.count, self._stand_ins)) + (not tokens), len(tokens)
 
 
 def _scripts(text: str) -> set[str]:

@@ -6,14 +6,22 @@ from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 
 import numpy as np
-from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from layerfold.protocol import scores
-from layerfold.protocol.scores import Comparison, Estimate, Figures, Report, Score, Verdict, VersionScores
+from layerfold.protocol.scores import (
+    Comparison,
+    Estimate,
+    Figures,
+    Report,
+    Score,
+    Verdict,
+    VersionScores,
+    WordFigures,
+)
 
 Rows = NDArray[np.float64]
-"""A loss, top1 and top3 for each phone."""
+"""A loss, top1 and top3 for each phone, and then top1 and top3 of whole words, or NaN."""
 
 _STUDENT = (12.706, 4.303, 3.182, 2.776, 2.571, 2.447)
 
@@ -25,31 +33,44 @@ def student(freedom: int) -> float:
     return 1.960 + 2.372 / freedom + 2.823 / freedom**2 + 2.556 / freedom**3
 
 
+def _row(score: Score) -> tuple[float, ...]:
+    return *score.tokens, *(score.words or (math.nan, math.nan))
+
+
 def base_rows(reports: Sequence[Report]) -> Rows:
-    return np.array([astuple(each[scores.BASE]) for each in reports if scores.BASE in each]).reshape(-1, 3)
+    return np.array([_row(each[scores.BASE]) for each in reports if scores.BASE in each]).reshape(-1, 5)
 
 
 def difference_rows(reports: Sequence[Report], comparison: Comparison) -> Rows:
     new, old = comparison.candidate.version, comparison.against.version
-    pairs = [(astuple(each[new]), astuple(each[old])) for each in reports if new in each and old in each]
-    both: Rows = np.array(pairs).reshape(-1, 2, 3)
+    pairs = [(_row(each[new]), _row(each[old])) for each in reports if new in each and old in each]
+    both: Rows = np.array(pairs).reshape(-1, 2, 5)
     return both[:, 0, :] - both[:, 1, :]
 
 
 def figures(rows: Rows, quorum: int) -> Figures | None:
     """None below Q. One phone alone has no error bar, so it is never shown."""
-    count = len(rows)
-    if count < max(quorum, 2):
+    least, words = max(quorum, 2), rows[~np.isnan(rows).any(axis=1), 3:]
+    if len(rows) < least:
         return None
-    margins = student(count - 1) * rows.std(axis=0, ddof=1) / math.sqrt(count)
-    return Figures(count, *map(Estimate, rows.mean(axis=0).tolist(), margins.tolist()))
+    loss, top1, top3 = _estimates(rows[:, :3])
+    return Figures(
+        len(rows),
+        loss,
+        top1,
+        top3,
+        WordFigures(len(words), *_estimates(words)) if words.size >= 2 * least else None,
+    )
+
+
+def _estimates(rows: Rows) -> list[Estimate]:
+    margins = student(len(rows) - 1) * rows.std(axis=0, ddof=1) / math.sqrt(len(rows))
+    return list(map(Estimate, rows.mean(axis=0).tolist(), margins.tolist()))
 
 
 def version_scores(version: int, makers: dict[str, Figures]) -> VersionScores | None:
-    means = [(each.loss.mean, each.top1.mean, each.top3.mean) for each in makers.values()]
-    if not means:
-        return None
-    return VersionScores(version, makers, Score(*map(statistics.median, zip(*means, strict=True))))
+    means = [each.means for each in makers.values()]
+    return VersionScores(version, makers, scores.combined(means, statistics.median)) if means else None
 
 
 def on_same_makers(scores: VersionScores, makers: Collection[str]) -> VersionScores:

@@ -36,15 +36,15 @@ class TextScorer:
         self._check_causal()
         length = min(_LONGEST_WINDOW, context_length(self._module) or _LONGEST_WINDOW)
         rows = self._module.get_input_embeddings().weight.shape[0]
-        batches, gaps = {}, {}
+        batches, spelling = {}, {}
         for maker, paths in files.items():
             text = Text(paths, tokenizer)
-            runs, gaps[maker] = (
+            runs, spelling[maker] = (
                 text.windows(length + 1),
-                text.gaps,
+                text.spelling,
             )  # The model never reads a run's last token.
             if not runs:
-                cause = " that the vocabulary has" if text.gaps.dropped_per_token else ""
+                cause = " that the vocabulary has" if text.spelling.dropped_per_token else ""
                 raise LayerfoldError(f"{paths[0]} has too little text{cause} to score")
             count = min(sequences, len(runs))
             batches[maker] = [runs[index * len(runs) // count][None] for index in range(count)]
@@ -53,7 +53,7 @@ class TextScorer:
                     f"the tokenizer gives {maker} the token {highest:,}, and the model's vocabulary has "
                     f"only {rows:,}: the two do not belong together"
                 )
-        self._held_out = HeldOut(batches, gaps=gaps)
+        self._held_out = HeldOut(batches, spelling=spelling)
 
     def __call__(self, model: Model) -> Evaluation:
         load_weights(self._module, model.manifest.layout, model.tensors)

@@ -7,7 +7,7 @@ from layerfold.protocol.scores import ComparisonResult, Estimate, Figures, Rise,
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.shipping import Shipping
 
-COLUMNS = ["Scored by", "Loss", "Top 1", "Top 3"]
+COLUMNS = ["Scored by", "Loss", "Top 1", "Top 3", "Word 1", "Word 3"]
 
 
 def loss_text(loss: Estimate, sign: str = "") -> str:
@@ -15,7 +15,9 @@ def loss_text(loss: Estimate, sign: str = "") -> str:
 
 
 def cells(figures: Figures, sign: str = "") -> list[object]:
-    shares = (f"{each.mean:{sign}.2%} +/- {each.margin:.2%}" for each in (figures.top1, figures.top3))
+    words = (figures.words.top1, figures.words.top3) if figures.words else (None, None)
+    found = figures.top1, figures.top3, *words
+    shares = (f"{each.mean:{sign}.2%} +/- {each.margin:.2%}" if each else "-" for each in found)
     return [f"{figures.phones:,}", loss_text(figures.loss, sign), *shares]
 
 

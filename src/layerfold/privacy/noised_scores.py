@@ -12,14 +12,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from layerfold.learning import scoring
-from layerfold.protocol.scores import Comparison, Estimate, Figures, Report, Trend
+from layerfold.protocol.scores import Comparison, Estimate, Figures, Report, Trend, WordFigures
 
 Floats = NDArray[np.float64]
 NoisedSums = Callable[[NDArray[np.int64], int], tuple[NDArray[np.int64], float]]
 """From sums and the most that one phone's norm can be, to the noised sums and the noise's deviation."""
 
-_WEIGHTS = np.sqrt([0.16, 0.56, 0.08, 0.08, 0.12])
-"""Of a count, the three scores and the loss's square. Each is within 1 of 0, so the norm is at most 1."""
+_WEIGHTS = np.sqrt([0.16, 0.56, 0.04, 0.04, 0.04, 0.04, 0.12, 0.08])
+"""Of a count, the five scores, the loss's square, and a count of phones without word scores.
+
+Each is within 1 of 0. The last is 0 unless both word scores are, so the norm is at most 1.
+"""
 _UNIT = 1 << 16
 _LOSS_REACH = 3.0
 _COUNT_DEVIATIONS = 3
@@ -30,17 +33,17 @@ _NORMAL = 1.96
 class Range(NamedTuple):
     """Scores are cut to this. A narrower one needs less noise."""
 
-    centre: tuple[float, float, float]
-    reach: tuple[float, float, float]
+    centre: tuple[float, ...]
+    reach: tuple[float, ...]
 
 
-_DIFFERENCES = Range((0, 0, 0), (0.5, 0.25, 0.25))
+_DIFFERENCES = Range((0,) * 5, (0.5, *[0.25] * 4))
 
 
 def base_range(trend: Trend | None) -> Range:
     """Around the maker's last published loss."""
     last = trend.recent[-1].loss if trend else Estimate(2 * _LOSS_REACH, _LOSS_REACH)
-    return Range((last.mean, 0.5, 0.5), (_LOSS_REACH + min(last.margin, _LOSS_REACH), 0.5, 0.5))
+    return Range((last.mean, *[0.5] * 4), (_LOSS_REACH + min(last.margin, _LOSS_REACH), *[0.5] * 4))
 
 
 def _part(rows: scoring.Rows, within: Range) -> Floats:
@@ -48,24 +51,37 @@ def _part(rows: scoring.Rows, within: Range) -> Floats:
     if not len(rows):
         return np.zeros(len(_WEIGHTS))
     scaled = np.clip((rows[0] - within.centre) / within.reach, -1, 1)
-    part: Floats = np.array([1, *scaled, scaled[0] ** 2]) * _WEIGHTS
+    part: Floats = (
+        np.array([1, *np.nan_to_num(scaled), scaled[0] ** 2, np.isnan(scaled[3:]).all()]) * _WEIGHTS
+    )
     return part
 
 
 def _figures(sums: Floats, deviation: float, within: Range, quorum: int, phones: int) -> Figures | None:
-    (count, *totals), (count_noise, *noises) = (sums / _WEIGHTS).tolist(), (deviation / _WEIGHTS).tolist()
-    if count < max(quorum, 2) + _COUNT_DEVIATIONS * count_noise:
+    (scored, *totals, squares, wordless), (count_noise, *noises, squares_noise, wordless_noise) = (
+        (each / _WEIGHTS).tolist() for each in (sums, deviation)
+    )
+
+    def enough(count: float, noise: float) -> float | None:
+        # A small maker's count passes only when noise has raised it, which pulls its means to the centre.
+        return min(count, phones) if count >= max(quorum, 2) + _COUNT_DEVIATIONS * noise else None
+
+    def estimate(column: int, count: float, noise: float, square: float = 1) -> Estimate:
+        """Of the accuracies' spread, only the most that it could be is known."""
+        mean, reach = min(max(totals[column] / count, -1), 1), within.reach[column]
+        variance = max(0, square - mean**2) * count + noises[column] ** 2 + (mean * noise) ** 2
+        return Estimate(within.centre[column] + reach * mean, _NORMAL * reach * math.sqrt(variance) / count)
+
+    if not (count := enough(scored, count_noise)):
         return None
-    # A small maker's count passes only when noise has raised it, which would pull its means to the centre.
-    count = min(count, phones)
-    means = np.clip(np.divide(totals, count), -1, 1).tolist()
-    # Of the accuracies' spread, only the most that it could be is known.
-    squares = [min(1, means[3] + noises[3] / count), 1, 1]
-    estimates = []
-    for mean, square, noise, centre, reach in zip(means, squares, noises, *within, strict=False):
-        variance = max(0, square - mean**2) * count + noise**2 + (mean * count_noise) ** 2
-        estimates.append(Estimate(centre + reach * mean, _NORMAL * reach * math.sqrt(variance) / count))
-    return Figures(round(count), *estimates)
+    loss = estimate(0, count, count_noise, min(1, (max(squares, -count) + squares_noise) / count))
+    top1, top3 = (estimate(column, count, count_noise) for column in (1, 2))
+    words, noise = None, math.hypot(count_noise, wordless_noise)
+    if worded := enough(scored - wordless, noise):
+        words = WordFigures(
+            round(min(worded, count)), *(estimate(column, worded, noise) for column in (3, 4))
+        )
+    return Figures(round(count), loss, top1, top3, words)
 
 
 def figures(

@@ -192,6 +192,8 @@ class RoundRecord(Struct, frozen=True):
     """A `scores.RoundScores`. Never served to phones."""
     failed: tuple[str, ...] = ()
     """What could not be computed, and was passed over by an operator: "layer N", "scores" or "learning"."""
+    recipe: Recipe | None = None
+    """What the round's invitations asked for. None up to release 0.4.0."""
 
 
 class Manifest(Struct, frozen=True, kw_only=True):

@@ -3,11 +3,11 @@
 import contextlib
 import math
 import struct
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import Literal
 
 from msgspec import Struct
-from msgspec.structs import astuple, force_setattr
+from msgspec.structs import force_setattr
 
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.names import Bytes
@@ -21,12 +21,31 @@ BASE = -1
 _MAX_VERSIONS = 3
 _PACKED = struct.Struct("<q3f")
 _FILLER = _PACKED.pack(BASE - 1, 0, 0, 0)
+_WORDS = BASE - 3
+"""A version's word scores are packed as those of this number less the version, which is below a filler's."""
 
 
-class Score(Struct, frozen=True, forbid_unknown_fields=True):
+class Score(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     loss: float
     top1: float
     top3: float
+    word_top1: float | None = None
+    word_top3: float | None = None
+    """For whole words. None for text without any, and from phones of release 0.4.0 and before."""
+
+    @property
+    def tokens(self) -> tuple[float, float, float]:
+        return self.loss, self.top1, self.top3
+
+    @property
+    def words(self) -> tuple[float, float] | None:
+        return None if self.word_top1 is None or self.word_top3 is None else (self.word_top1, self.word_top3)
+
+
+def combined(scores: Sequence[Score], middle: Callable[[Sequence[float]], float]) -> Score:
+    """With word scores only if each has them, so that every figure is of the same makers."""
+    rows = ((*each.tokens, *(each.words or ())) for each in scores)
+    return Score(*map(middle, zip(*rows, strict=False)))
 
 
 Report = Mapping[int, Score]
@@ -36,22 +55,32 @@ Report = Mapping[int, Score]
 def to_metadata(report: Mapping[int, Score | None]) -> dict[str, str]:
     """None is for a phone with no held-out text. Every value is as long, so a body's size tells nothing."""
 
-    def text(score: Score | None) -> str:
-        return " ".join(f"{value:09.6f}" for value in astuple(bounded(score))) if score else "-" * 29
+    def text(values: Sequence[float] | None, count: int) -> str:
+        return " ".join(f"{value:09.6f}" for value in values) if values else "-" * (10 * count - 1)
 
-    return {"score" if version == BASE else f"score.{version}": text(s) for version, s in report.items()}
+    metadata = {}
+    for version, given in report.items():
+        score, suffix = given and bounded(given), "" if version == BASE else f".{version}"
+        metadata[f"score{suffix}"] = text(score.tokens if score else None, 3)
+        metadata[f"words{suffix}"] = text(score.words if score else None, 2)
+    return metadata
 
 
 def from_metadata(metadata: Mapping[str, str]) -> Report:
     """What cannot be read is left out, since a bad score must not cost a phone its update."""
+
+    def numbers(key: str, count: int) -> list[float]:
+        with contextlib.suppress(ValueError):
+            if len(text := metadata.get(key, "")) <= 100 and len(words := text.split()) == count:
+                return list(map(float, words))
+        return []
+
     report: dict[int, Score] = {}
-    for key, text in metadata.items():
+    for key in metadata:
         name, dot, number = key.partition(".")
-        if name == "score" and len(report) < _MAX_VERSIONS and len(text) <= 100:
-            with contextlib.suppress(ValueError):
-                if not dot or (number.isdecimal() and len(number) <= 18):
-                    loss, top1, top3 = map(float, text.split())
-                    report[int(number) if dot else BASE] = bounded(Score(loss, top1, top3))
+        is_named = name == "score" and (not dot or (number.isdecimal() and len(number) <= 18))
+        if is_named and len(report) < _MAX_VERSIONS and (found := numbers(key, 3)):
+            report[int(number) if dot else BASE] = bounded(Score(*found, *numbers(f"words{dot}{number}", 2)))
     return report
 
 
@@ -61,17 +90,22 @@ def bounded(score: Score) -> Score:
     def within(value: float, most: float, worst: float) -> float:
         return worst if math.isnan(value) else min(max(0.0, value), most)
 
-    return Score(within(score.loss, MAX_LOSS, MAX_LOSS), within(score.top1, 1, 0), within(score.top3, 1, 0))
+    shares = (within(each, 1, 0) for each in (score.top1, score.top3, *(score.words or ())))
+    return Score(within(score.loss, MAX_LOSS, MAX_LOSS), *shares)
 
 
 def pack(report: Report, padded: bool = False) -> bytes:
     """A `padded` report has one length, whatever it holds."""
-    parts = [_PACKED.pack(version, *astuple(score)) for version, score in report.items()]
-    return b"".join(parts + [_FILLER] * (_MAX_VERSIONS - len(parts) if padded else 0))
+    parts = [_PACKED.pack(version, *score.tokens) for version, score in report.items()]
+    parts += [
+        _PACKED.pack(_WORDS - version, *score.words, 0) for version, score in report.items() if score.words
+    ]
+    return b"".join(parts + [_FILLER] * (2 * _MAX_VERSIONS - len(parts) if padded else 0))
 
 
 def unpack(data: Bytes) -> Report:
-    return {version: Score(*values) for version, *values in _PACKED.iter_unpack(data) if version >= BASE}
+    parts = {version: values for version, *values in _PACKED.iter_unpack(data)}
+    return {each: Score(*parts[each], *parts.get(_WORDS - each, ())[:2]) for each in parts if each >= BASE}
 
 
 class Estimate(Struct, frozen=True):
@@ -80,13 +114,27 @@ class Estimate(Struct, frozen=True):
     """Half the width of the 95% confidence interval."""
 
 
-class Figures(Struct, frozen=True):
+class WordFigures(Struct, frozen=True):
+    """Over those of a maker's phones that sent word scores, if they are at least Q."""
+
+    phones: int
+    top1: Estimate
+    top3: Estimate
+
+
+class Figures(Struct, frozen=True, omit_defaults=True):
     """Over at least Q phones of one maker, which count equally."""
 
     phones: int
     loss: Estimate
     top1: Estimate
     top3: Estimate
+    words: WordFigures | None = None
+
+    @property
+    def means(self) -> Score:
+        words = (self.words.top1.mean, self.words.top3.mean) if self.words else ()
+        return Score(self.loss.mean, self.top1.mean, self.top3.mean, *words)
 
 
 class VersionScores(Struct, frozen=True):

@@ -84,7 +84,8 @@ def private_header(text: bytes) -> bytes | None:
         given = msgspec.json.decode(header.pop("__metadata__", b"{}"), type=dict[str, str])
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         return None
-    metadata = {"examples": ""} | scores.to_metadata({scores.BASE: None}) | given | {"examples": "1"}
+    blank = {} if "score" in given else scores.to_metadata({scores.BASE: None})
+    metadata = {"examples": ""} | blank | given | {"examples": "1"}
     return None if metadata == given else tensors.framed({"__metadata__": metadata, **header})
 
 

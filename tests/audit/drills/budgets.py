@@ -64,6 +64,7 @@ class Budgets(Drill):
 
         async def send(maker):
             scores = {"score": " ".join(f"{value:09.6f}" for value in SCORE.values())}
+            scores["words"] = "00.500000 00.500000"
             await self.phones.deliver(await self.phones.train(await self.invited(maker), scores=scores))
 
         await self.must("settings", "--set", f"goal={SCORERS * len(MAKERS)}", "--set", "return_rate=0.2")
@@ -166,6 +167,10 @@ def check_score_noise(history, report):
     seen = np.array([[p["phones"], *(p[name]["mean"] for name in SCORE)] for p in points.values()])
     shift = np.array([1, *((OUTLIER[name] - SCORE[name]) / (SCORERS + 1) for name in SCORE)])
     cost = shift @ np.linalg.solve(np.cov(seen.T), shift) / 2
+    # The words' noise is drawn apart, so their cost adds. Their shares move as the tokens' do.
+    words = [[p["words"][name]["mean"] for name in ("top1", "top3")] for p in points.values() if "words" in p]
+    if report.require(len(words) > SCORED_ROUNDS / 2, "score_noise", "only", len(words), "points of words"):
+        cost += shift[2:] @ np.linalg.solve(np.cov(np.transpose(words)), shift[2:]) / 2
     paid = max(manifest["privacy"]["period"]["score_rho"] for manifest in scored.values())
     report.require(cost <= SAMPLING_SLACK * paid, "score_noise", "one phone costs", cost, "and pays", paid)
     report.seen["percent of a turn's scores' budget that a phone can use"] = round(100 * cost / paid)

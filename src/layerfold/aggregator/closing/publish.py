@@ -134,6 +134,7 @@ def version_files(
             unhonoured=add("receipts", msgspec.json.encode(lost)) if lost else None,
             scores=add("scores", msgspec.json.encode(scored)) if scored else None,
             failed=tuple(failed),
+            recipe=book.settings.recipe,
         ),
     )
     ref, data = sign_manifest(revert.reverted(manifest, older) if older else manifest, view.secrets)

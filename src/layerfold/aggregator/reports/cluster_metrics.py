@@ -70,7 +70,7 @@ def _learning(status: Status) -> Iterator[Metric]:
     yield _by("layer", "last_layer_phones", "Counted in the last published round.", by_layer)
     yield _gauge("quorum", "The phones that a layer needs in the open round.", current.quorum)
     figures = status.scores[-1].makers if status.scores else {}
-    scored = {maker: Score(f.loss.mean, f.top1.mean, f.top3.mean) for maker, f in figures.items()}
+    scored = {maker: f.means for maker, f in figures.items()}
     yield from _scores("", "the phones", scored, status.rises)
     evaluations = [summary.evaluation for summary in status.history if summary.evaluation]
     evaluated = evaluations[-1].makers if evaluations else {}
@@ -80,6 +80,7 @@ def _learning(status: Status) -> Iterator[Metric]:
 def _scores(prefix: str, source: str, scores: Mapping[str, Score], rises: Sequence[Rise]) -> Iterator[Metric]:
     for name in Score.__struct_fields__:
         values = {maker: getattr(score, name) for maker, score in scores.items()}
+        values = {maker: value for maker, value in values.items() if value is not None}
         yield _by("maker", prefix + name, f"The newest, from {source}.", values)
     above = dict.fromkeys(scores, 0.0) | {rise.maker: rise.loss - rise.best_loss for rise in rises}
     yield _by("maker", f"{prefix}loss_rise", "Above its best, once that has lasted. Else 0.", above)

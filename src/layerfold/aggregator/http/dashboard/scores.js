@@ -18,11 +18,12 @@ export function drawScores(status) {
   const known = [makers, round.by_maker, ...[...evaluations, ...scores].map((each) => each.makers)];
   const names = [...new Set(known.flatMap(Object.keys))].sort((a, b) => a.localeCompare(b, "en", { numeric: true }));
 
-  const plain = (score) => score && { value: score.loss, top1: score.top1, top3: score.top3 };
+  const plain = (score) => score && { value: score.loss, top1: score.top1, top3: score.top3, words: [score.word_top1, score.word_top3] };
   const withBar = (figures) => {
     if (!figures) return undefined;
     const { mean, margin } = figures.loss;
-    return { value: mean, margin, low: mean - margin, high: mean + margin, top1: figures.top1.mean, top3: figures.top3.mean };
+    const words = [figures.words?.top1.mean, figures.words?.top3.mean];
+    return { value: mean, words, margin, low: mean - margin, high: mean + margin, top1: figures.top1.mean, top3: figures.top3.mean };
   };
   byId("phones-card").hidden = !scores.length;
   byId("loss-card").hidden = scores.length > 0 && !evaluations.length;
@@ -44,11 +45,13 @@ function drawCard({ history, round, shipping }, id, rises, names, versions, base
   );
   series.push(line(summaryName, "overall", round.counted, summaryOf));
 
+  const hasWords = series.some((each) => each.points.at(-1)?.words[0] !== undefined);
+  const wordCells = (point) => (hasWords ? [0, 1].map((n) => (point?.words[n] === undefined ? "–" : percent(point.words[n]))) : []);
   const isOld = (point) => ages.get(point.version) > OLD_AFTER_VERSIONS;
   const makerRow = ({ name, colour, counted, from, points: { length, [length - 1]: last } }) => {
     const rising = rises.some((rise) => rise.maker === (colour === "overall" ? "all makers" : name));
     const label = [html("i", { class: `swatch ${colour}` }), name, rising ? [" ", pill("bad", "rising")] : []].flat();
-    if (!last) return row(label, "–", "–", "–", "–", "–", count(counted));
+    if (!last) return row(label, "–", "–", "–", "–", ...wordCells(), "–", count(counted));
     const change = last.basis === base?.basis ? last.value - from?.value : NaN;
     const signed = Number.isFinite(change) ? `${change < 0 ? "−" : "+"}${figure(Math.abs(change), 3)}` : "–";
     const made = row(
@@ -57,6 +60,7 @@ function drawCard({ history, round, shipping }, id, rises, names, versions, base
       html("span", { class: change > 0 ? "worse" : "" }, signed),
       percent(last.top1),
       percent(last.top3),
+      ...wordCells(last),
       isOld(last) ? pill("warn", [whole(`${brief(last.version)},`), " old"]) : brief(last.version),
       count(counted),
     );
@@ -82,7 +86,7 @@ function drawCard({ history, round, shipping }, id, rises, names, versions, base
     versions.at(-1)?.median === null ? " Two makers have no median, since either could take it anywhere." : "",
   ];
   fill(`${id}-baseline`, versions.length ? notes : []);
-  fill(`${id}-makers`, heading("Maker", "Loss", ["Since ", whole(brief(number))], "Top 1", "Top 3", "Version", "Counted now"), series.map(makerRow));
+  fill(`${id}-makers`, heading("Maker", "Loss", ["Since ", whole(brief(number))], "Top 1", "Top 3", ...(hasWords ? ["Word 1", "Word 3"] : []), "Version", "Counted now"), series.map(makerRow));
 }
 
 function whyNone(history, { settings: { privacy, quorum } }) {
