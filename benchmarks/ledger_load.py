@@ -10,7 +10,6 @@ With release 0.2.0's Python, `python -P benchmarks/ledger_load.py` measures that
 import argparse
 import asyncio
 import contextlib
-import inspect
 import json
 import logging
 import multiprocessing
@@ -41,6 +40,7 @@ from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import connect, transactions
 from layerfold.support import descriptors
 from layerfold.trust.seal import SealKey
+from tests.kit import senders
 
 PHONES = {2: 5_000, 16: 50_000, 32: 50_000, 64: 200_000, 128: 200_000}
 UPLOADS_S = 450
@@ -81,8 +81,7 @@ class NoPeers:
 
 
 def aggregator(settings: AggregatorSettings, ledger, blobs, key: SealKey) -> Aggregator:
-    has_peers = "peers" in inspect.signature(Aggregator).parameters  # release 0.2.0 has none
-    return Aggregator(settings, ledger, blobs, *[NoPeers()] * has_peers, key)
+    return Aggregator(settings, ledger, blobs, NoPeers(), key)
 
 
 def bodies() -> list[tuple[bytes, str]]:
@@ -99,26 +98,21 @@ async def visit(servers: list[Aggregator], body: bytes, digest: str) -> float:
     server, other = random.choice(servers), random.choice(servers)
     tracker, phone = server.tracker, secrets.token_hex(8)
     maker = random.choice(list(tracker.state.view.config.makers))
-    if hasattr(tracker, "fresh_in_time"):
-        view, book = state = await tracker.fresh_in_time(f"{maker}/{phone}")
-        await server.uploads.is_counted(state, f"{maker}/{phone}")
-    else:  # release 0.2.0
-        view, book = await tracker.fresh_soon()
+    view, book = state = await tracker.fresh_in_time(f"{maker}/{phone}")
+    await server.uploads.verdicts.is_counted(state, f"{maker}/{phone}")
     await asyncio.sleep(random.uniform(0, 3))
     ticket = Ticket(book.number, maker, phone, next(iter(view.config.makers[maker])), Profile(4), ())
     began_s = time.monotonic()
-    sending = asyncio.ensure_future(
-        server.uploads.submit(ticket, digest, len(body), lambda: contextlib.nullcontext(body))
-    )
+    sending = asyncio.ensure_future(senders.upload(server, ticket, digest, body))
     if random.random() < RETRY_SHARE:
         with contextlib.suppress(LayerfoldError):
-            await other.uploads.look_up(ticket, digest)
+            await other.uploads.verdicts.look_up(ticket, digest)
     while True:
         with contextlib.suppress(LayerfoldError):
             await sending
             return time.monotonic() - began_s
         await asyncio.sleep(1)
-        sending = server.uploads.submit(ticket, digest, len(body), lambda: contextlib.nullcontext(body))
+        sending = senders.upload(server, ticket, digest, body)
 
 
 async def serve(

@@ -5,7 +5,6 @@ import contextlib
 import socket
 import ssl
 import time
-from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -30,8 +29,7 @@ async def serving(handler, load=None, **settings):
     with socket.create_server(("127.0.0.1", 0)) as free:
         address = free.getsockname()
     door.listen(*address, server)
-    bodies = SimpleNamespace(disk=SimpleNamespace(trouble=None))
-    watching = asyncio.create_task(door.watch(bodies) if load else asyncio.sleep(0))
+    watching = asyncio.create_task(door.watch() if load else asyncio.sleep(0))
     await asyncio.sleep(0)
     try:
         yield address
@@ -194,7 +192,7 @@ async def test_a_download_of_an_old_file_has_idle_s_before_the_cache_may_end_it(
     for idle_s in (3600, 0):
         downloads = Downloads(Mock(load=load), Mock(idle_s=idle_s, download_share=int))
         downloads._files.may_stay = lambda name: False
-        await downloads.send(Found("old", [], 1, []), Mock(send=send), AsyncMock())
+        await downloads.send(Found("old", 200, {}, [], 1, []), Mock(send=send), AsyncMock())
     assert answers == [True, False]
 
 

@@ -97,7 +97,7 @@ async def test_downloads_keep_to_the_headroom_and_new_ones_are_refused_meanwhile
     with socket.create_server(("127.0.0.1", 0)) as free:
         address = free.getsockname()
     door.listen(*address, server)
-    watching = asyncio.create_task(door.watch(mock.Mock()))
+    watching = asyncio.create_task(door.watch())
     try:
         await until(lambda: observe.called)
         reading = asyncio.create_task(answer(ask(address, "GET /")))

@@ -49,10 +49,14 @@ async def test_both_paths_give_the_same_answers(phones):
     requests = [
         check_in(token),
         check_in("forged"),
+        check_in(token, b"{"),
         check_in(token, BODY.replace(b'version":0', b'version":99')),
     ]
     requests += [get(target, token) for target in ("/v1/versions/latest", "/v1/versions/latest?seen=99")]
     requests += [get("/v1/release", token), get("/v1/versions/latest?seen=" + "9" * 30, token)]
+    requests += [
+        get(target, token) for target in ("/v1/info", "/v1/versions/0", "/v1/versions/x", "/v1/versions/9")
+    ]
     async with connect(phones) as quick, connect(phones) as full:
         await full.send(get("/healthz", ""))
         await full.answer()
@@ -81,7 +85,6 @@ async def test_a_request_may_come_in_any_pieces(phones):
 @pytest.mark.parametrize(
     ("changes", "status"),
     [
-        ({"body": b"{"}, 400),
         ({"body": BODY + b" " * 9000}, 200),
         ({"more": "Authorization: Bearer another\r\n"}, 200),
         ({"more": "Content-Length: 1\r\n"}, 400),
@@ -177,6 +180,13 @@ async def test_both_paths_give_the_same_answers_to_transfers(phones):
     assert (await both_answers(phones, put(small))).reason == "stale"
     for file in manifest.layer_files("float32")[:2]:
         assert len((await both_answers(phones, get(f"/v1/files/{file.name}", ""))).body) == file.size_bytes
+    whole = get(f"/v1/files/{file.name}", "").removesuffix(b"\r\n")
+    for header, status in (
+        ("Range: bytes=5-9", 206),
+        ("Range: bytes=-3", 206),
+        ("Range: bytes=99999999-", 416),
+    ):
+        assert (await both_answers(phones, whole + f"{header}\r\n\r\n".encode())).status == status
     assert (await both_answers(phones, get("/v1/files/nothing", ""))).reason == "not_found"
 
 
@@ -197,9 +207,9 @@ async def test_a_token_that_holds_half_a_character_is_a_bad_token_on_both_paths(
 async def test_an_error_in_a_refusal_ends_its_connection(monkeypatch, caplog, fails_in):
     settings = AggregatorSettings(storage=["unused"])
     door = Door(settings, Load(settings), 1000)
-    routes = quick_routes.QuickRoutes(mock.Mock(settings=settings), None, None, None)
+    routes = quick_routes.QuickRoutes(mock.Mock(settings=settings), mock.Mock(), None)
     failing = mock.AsyncMock(side_effect=Refusal(Reason.BAD_TOKEN, "no"))
-    routes.route = mock.Mock(
+    routes.phones.route = mock.Mock(
         return_value=failing, side_effect=(fails_in == "route" and failing.side_effect) or None
     )
     monkeypatch.setattr(quick_routes, "note_refusal", mock.Mock(side_effect=ValueError))

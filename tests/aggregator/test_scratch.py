@@ -11,10 +11,10 @@ from unittest.mock import Mock
 import pytest
 
 from layerfold.aggregator.bodies import receiving, scratch
-from layerfold.aggregator.bodies.reader import BodyReader, BodyStart
+from layerfold.aggregator.bodies.reader import BodyReader
 from layerfold.aggregator.bodies.receiving import Bodies
-from layerfold.aggregator.counting.uploads import _check
 from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.aggregator.uploads.path import _check
 from layerfold.protocol import names
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support import pages
@@ -41,7 +41,7 @@ async def bodies(tmp_path):
 
 async def receive(bodies, body):
     async with bodies.receive(Reader(body), (1, "acme/a", names.digest(body)), 0, len(body)) as received:
-        _check(Mock(), None, names.digest(body), received)
+        _check(Mock(check=lambda *_: (None, ())), None, names.digest(body), received)
         assert received == body
 
 
@@ -149,7 +149,8 @@ async def test_a_silent_body_is_timed_from_its_last_byte():
         connection = Mock(
             receive=receive, has_ended=False, take_over=bytes, silent_s=lambda: now_s() - began_s
         )
-        reader = BodyReader(BodyStart(99, False, bytes, Mock()), connection, 30, Mock(), lambda: True, Mock())
+        reader = BodyReader(Mock(idle_s=30), connection, 99, b"", False)
+        reader.receive(Mock(key=()), Mock())
         with pytest.raises(Refusal, match="idle_timeout"):
             while True:
                 await reader.read_into(memoryview(bytearray(50)))

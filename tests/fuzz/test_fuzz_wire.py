@@ -8,12 +8,13 @@ import random
 import socket
 import ssl
 import struct
+from unittest.mock import Mock
 
 from aiohttp import web
 
-from layerfold.aggregator.bodies.reader import BodyReader, BodyStart
-from layerfold.aggregator.counting.underway import Coming
+from layerfold.aggregator.bodies.reader import BodyReader
 from layerfold.aggregator.http.answers import connection_of
+from layerfold.aggregator.http.full_routes import start_of_body
 from layerfold.protocol.reasons import Refusal
 from layerfold.support.tls import Identity
 from layerfold.trust.authority import Authority
@@ -76,17 +77,9 @@ async def test_exactly_the_sound_bodies_arrive(tmp_path):
     async def echo(request):
         with contextlib.suppress(Refusal):
             if connection := connection_of(request):
-                reader, body = (
-                    BodyReader(
-                        BodyStart.of(request, connection),
-                        connection,
-                        60,
-                        Coming(1, bool, 0),
-                        lambda: True,
-                        lambda: None,
-                    ),
-                    bytearray(request.content_length),
-                )
+                early, body = start_of_body(request), bytearray(request.content_length)
+                reader = BodyReader(Mock(idle_s=60), connection, len(body), early, False)
+                reader.receive(Mock(key=()), Mock())
                 space = memoryview(body)
                 while space := space[await reader.read_into(space) :]:
                     pass

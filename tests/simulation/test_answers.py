@@ -8,34 +8,29 @@ import pytest
 from msgspec.structs import replace
 
 from layerfold.aggregator import reach
-from layerfold.aggregator.bodies.reader import BodyStart
 from layerfold.aggregator.counting.seats import Seats
+from layerfold.aggregator.fitness import Ailment
 from layerfold.aggregator.http.file_cache import FileCache
-from layerfold.aggregator.http.upload_routes import UploadRoutes
 from layerfold.aggregator.state import archive
 from layerfold.protocol import names, records, tickets
-from layerfold.protocol.reasons import Refusal
+from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.clock import now_s
+from tests.kit import senders
 from tests.simulation.loop import watched
 from tests.simulation.world import counted, simulated
 
 
 async def ask(world, server, update, method, awaits_continue=False, was_cut=False):
     """The reason of the refusal, and how long it took."""
-    routes, began_s = UploadRoutes(server.core, mock.Mock(upload_share=int), mock.Mock()), now_s()
-    ticket = replace(update.ticket, layers=())
+    ticket, began_s = replace(update.ticket, layers=()), now_s()
     token = tickets.issue(ticket, world.ledger.get(records.SECRETS, records.Secrets).ticket_key)
     with pytest.raises(Refusal) as refused:
         if method == "GET":
-            await routes.look_up(token, update.digest)
-        else:
-            await routes.take(
-                token,
-                update.digest,
-                None,
-                BodyStart(len(update.body), awaits_continue, bytes, bool, was_cut),
-                None,
-            )
+            assert isinstance(await server.core.uploads.look_up(token, update.digest), tuple)
+            raise Refusal(Reason.NOT_RECEIVED, "")
+        await senders.upload(
+            server.core, token, update.digest, update.body, awaits_continue=awaits_continue, was_cut=was_cut
+        )
     return refused.value.reason.value, now_s() - began_s
 
 
@@ -128,7 +123,7 @@ async def test_a_close_waits_for_a_body_that_an_unfit_server_turned_away_unread(
     if reason == "draining":
         other.core.drain()
     else:
-        other.core.load.cannot_store = reach.CANNOT_STORE
+        other.core.fitness.note(Ailment.CANNOT_STORE, reach.CANNOT_STORE)
     update = world.update("arrived")
     assert (await ask(world, other, update, "PUT"))[0] == reason
     await close_and_send_again(world, leader, update)
@@ -137,7 +132,8 @@ async def test_a_close_waits_for_a_body_that_an_unfit_server_turned_away_unread(
 @simulated
 async def test_a_phone_that_is_turned_away_again_and_again_is_still_asking(world):
     leader, other = await world.start(goal=1)
-    other.core.load.cannot_store, update = reach.CANNOT_STORE, world.update("arrived")
+    other.core.fitness.note(Ailment.CANNOT_STORE, reach.CANNOT_STORE)
+    update = world.update("arrived")
     for awaits_continue in (False, True, True, True):
         await asyncio.sleep(10)
         await ask(world, other, update, "PUT", awaits_continue)
@@ -147,7 +143,7 @@ async def test_a_phone_that_is_turned_away_again_and_again_is_still_asking(world
 @simulated
 async def test_a_close_does_not_wait_for_a_body_that_was_never_asked_for(world):
     leader, other = await world.start(goal=1)
-    other.core.load.cannot_store = reach.CANNOT_STORE
+    other.core.fitness.note(Ailment.CANNOT_STORE, reach.CANNOT_STORE)
     await ask(world, other, world.update("not sent"), "PUT", awaits_continue=True)
     await counted(leader, world.update("reaches the goal"))
     await world.published(1, within_s=4)
@@ -159,7 +155,7 @@ async def test_a_spoiled_attempt_does_not_cost_its_phones_sound_one_its_place(wo
     update = world.update("arrived")
     spoiled = watched(other.upload(dataclasses.replace(update, body=update.body[::-1]), sending_s=1))
     await asyncio.sleep(0.5)
-    other.core.load.cannot_store = reach.CANNOT_STORE
+    other.core.fitness.note(Ailment.CANNOT_STORE, reach.CANNOT_STORE)
     await ask(world, other, update, "PUT")
     with mock.patch.object(world.history, "answered"):
         assert await spoiled == "digest_mismatch"
@@ -197,9 +193,9 @@ async def test_a_file_is_not_called_gone_by_a_server_that_has_not_seen_the_model
 async def test_a_close_does_not_wait_for_bytes_that_were_turned_away_and_are_refused_for_good(world):
     leader, other = await world.start(goal=1)
     update = dataclasses.replace(world.update("faulty"), body=b"no update", digest=names.digest(b"no update"))
-    other.core.load.cannot_store = reach.CANNOT_STORE
+    other.core.fitness.note(Ailment.CANNOT_STORE, reach.CANNOT_STORE)
     await ask(world, other, update, "PUT")
-    other.core.load.cannot_store = None
+    other.core.fitness.note(Ailment.CANNOT_STORE, None)
     with mock.patch.object(world.history, "answered"):
         assert await other.upload(update) == "bad_format"
     await counted(leader, world.update("reaches the goal"))

@@ -1,7 +1,6 @@
 """A body that was whole on a server before closing began is counted, and the close is still bounded."""
 
 import asyncio
-import contextlib
 
 import pytest
 
@@ -10,6 +9,7 @@ from layerfold.errors import Unavailable
 from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.protocol.reasons import Refusal
 from layerfold.support.clock import now_s
+from tests.kit import senders
 from tests.simulation.loop import watched
 from tests.simulation.world import counted, simulated
 
@@ -47,46 +47,25 @@ async def test_a_first_commit_that_outlasts_the_request_is_waited_for(world):
 @simulated
 async def test_a_body_that_waits_to_be_read_back_and_hashed_is_in_time(world):
     leader, other = await world.start(goal=1)
-    update, uploads = world.update("arrived"), other.core.uploads
-
-    @contextlib.asynccontextmanager
-    async def receive():
-        uploads.note_whole(update.ticket)
-        await asyncio.sleep(20)
-        yield update.body
-
-    sending = other.process.start(uploads.submit(update.ticket, update.digest, len(update.body), receive))
+    sending = send(other, world.update("arrived"), reading_back_s=20)
     await close_round(world, leader)
     assert isinstance(await sending, Receipt)
     assert (await world.published(1)).round.phones == 2
 
 
-def send(server, update, held_s=0.0, reading_s=0.0, has_unread=False):
-    """As the route does. The server holds the upload up, and then waits `reading_s` for its last byte."""
-    uploads = server.core.uploads
-
+def send(server, update, **how):
     async def put():
-        @contextlib.asynccontextmanager
-        async def receive():
-            await asyncio.sleep(held_s)
-            upload.note(True, now_s())
-            await asyncio.sleep(reading_s)
-            uploads.note_whole(update.ticket, upload)
-            yield update.body
-
-        with uploads.coming(lambda: has_unread) as upload:
-            uploads.identify(upload, update.ticket)
-            try:
-                return await uploads.submit(update.ticket, update.digest, len(update.body), receive)
-            except Refusal as refusal:
-                return refusal.reason.value
+        try:
+            return await senders.upload(server.core, update.ticket, update.digest, update.body, **how)
+        except Refusal as refusal:
+            return refusal.reason.value
 
     return server.process.start(put())
 
 
 @pytest.mark.parametrize(
     "how",
-    [{"held_s": 20}, {"reading_s": 4, "has_unread": True}, {"held_s": 3, "reading_s": 1.5}],
+    [{"held_s": 20}, {"sending_s": 4, "is_unread": True}, {"held_s": 3, "sending_s": 1.5}],
     ids=["it waits for memory", "it waits for a thread", "the rest waits on the phone behind a full buffer"],
 )
 @simulated
@@ -101,29 +80,34 @@ async def test_a_body_that_the_server_has_not_got_round_to_is_in_time(world, how
 
 @pytest.mark.parametrize(
     ("how", "early_s", "within_s"),
-    [({}, 2, 2), ({"held_s": 4}, 10, 2), ({"has_unread": True}, 2, 7)],
+    [({}, 2, 2), ({"held_s": 4}, 10, 2), ({"is_unread": True}, 2, 7)],
     ids=["slow", "held up long ago", "always has more"],
 )
 @simulated
 async def test_a_slow_phone_holds_the_close_for_a_bounded_time(world, how, early_s, within_s):
     leader, other = await world.start(goal=1)
-    sending = send(other, world.update("late"), reading_s=30, **how)
+    sending = send(other, world.update("late"), sending_s=30, **how)
     await asyncio.sleep(early_s)
     await counted(leader, world.update("reaches the goal"))
     assert (await world.published(1, within_s)).round.phones == 1
     assert await sending == "stale"
 
 
+@pytest.mark.parametrize("answer_s", [60, 3], ids=["in its request", "after it is told to try again"])
 @simulated
-async def test_a_body_that_waits_for_its_server_to_learn_of_the_round_is_in_time(world):
-    leader, other = await world.start(goal=1)
+async def test_a_body_that_waits_for_its_server_to_learn_of_the_round_is_in_time(world, answer_s):
+    leader, other = await world.start(goal=1, aggregator={"answer_s": answer_s})
     opening = other.link.trap("get", matches=lambda name: name.startswith("v1-manifest"))
     await counted(leader, world.update("first"))
     await opening.sprung.wait()
-    sending = send(other, world.update("arrived"))
+    sending = send(other, update := world.update("arrived"))
     await close_round(world, leader)
     await asyncio.sleep(10)
     await opening.release()
+    if answer_s < 10:
+        assert await sending == "unavailable"
+        await asyncio.sleep(3)
+        sending = send(other, update)
     assert isinstance(await sending, Receipt)
     assert (await world.published(2)).round.phones == 2
 
@@ -146,7 +130,7 @@ async def test_a_body_that_found_no_seat_is_not_told_that_it_came_late(world, lo
     await counted(leader, world.update("has the seat"))
     await counted(leader, world.update("reaches the goal", maker="bolt"))
     await world.until(lambda: other.core.tracker.state.view.round.phase == "closing")
-    look_up, other.core.uploads.look_up = other.core.uploads.look_up, slowly
+    look_up, other.core.uploads.verdicts.look_up = other.core.uploads.verdicts.look_up, slowly
     await asking.release()
     assert await sending == "maker_full"
 
@@ -322,8 +306,10 @@ async def test_an_aggregator_that_could_not_store_holds_no_more_closes(world):
     await other.upload(world.update("lost"))
     await asyncio.sleep(30)
     for number in (1, 2, 3):
-        assert "store" in other.core.trouble
-        assert await other.upload(world.update("refused"), patience_s=3) == "unavailable"
+        assert "store" in other.core.fitness.trouble
+        assert (
+            await other.upload(world.update("refused"), patience_s=3, awaits_continue=True) == "unavailable"
+        )
         await counted(sound, world.update("a", (0, 1, 2)))
         await world.published(number, within_s=4)
     other.link.refuses = lambda label: False
@@ -378,7 +364,7 @@ async def test_the_phones_of_aggregators_that_all_died_are_waited_for(world, ser
     for server in world.servers:
         server.crash()
     world.servers[:] = [world.new_server(index) for index in range(servers)]
-    await world.until(lambda: not world.servers[0].core.trouble)
+    await world.until(lambda: not world.servers[0].core.fitness.trouble)
     await close_round(world, world.servers[0])
     await asyncio.sleep(7)
     assert isinstance(await world.servers[0].upload(update), Receipt)

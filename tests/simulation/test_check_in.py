@@ -8,6 +8,7 @@ import pytest
 
 from layerfold.aggregator.admission import gate, lots
 from layerfold.aggregator.admission.recall import Recall
+from layerfold.aggregator.fitness import Ailment
 from layerfold.protocol import records, tokens
 from layerfold.protocol.messages import CheckIn, Invitation, Profile
 from layerfold.protocol.reasons import Refusal
@@ -94,7 +95,7 @@ def test_a_server_that_cannot_join_invites_nobody_and_its_wait_is_not_the_rounds
         world.ledger.set(records.SEAL, "another key")
         barred = world.new_server(1)
         await asyncio.sleep(100)
-        assert "seal key" in barred.core.barred
+        assert "seal key" in barred.core.fitness.of(Ailment.BARRED)
         assert await barred.check_in("phone") == "unavailable"
         world.ledger.set(records.SEAL, SEAL_KEY.fingerprint)
         await world.until(lambda: barred.is_leader)

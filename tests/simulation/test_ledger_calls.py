@@ -120,13 +120,13 @@ async def test_any_number_of_look_ups_at_once_learn_of_their_claims(world):
 @simulated
 async def test_in_a_paced_round_a_steady_stream_of_phones_adds_no_call(world):
     [server] = await world.start(servers=1, goal=5000, invite_s=400, deadline_s=600)
-    phones, asking = PhoneRoutes(server.core), []
+    phones, asking = PhoneRoutes(server.core, None, None), []
 
     async def stream(seconds):
         for _ in range(20 * seconds):
             name = f"p{len(asking)}"
             asking.append(watched(server.check_in(name)))
-            asking.append(server.process.start(phones.latest_for(token(name, "acme"), "0")))
+            asking.append(server.process.start(phones.latest(token(name, "acme"), "0")))
             await asyncio.sleep(0.05)
 
     await stream(9)

@@ -50,7 +50,7 @@ async def test_a_stale_read_of_the_last_round_loses_no_update(world):
 async def test_a_stale_read_takes_no_claim_from_a_holder_that_has_just_joined(world):
     [first] = await world.start(servers=1)
     past, second = copy_of(world.ledger), world.new_server(1)
-    await world.until(lambda: not second.core.trouble)
+    await world.until(lambda: not second.core.fitness.trouble)
     update, commit = world.update("a"), second.link.trap("commit")
     sending = asyncio.ensure_future(second.upload(update))
     await commit.sprung.wait()

@@ -11,6 +11,7 @@ import pytest
 
 from layerfold.aggregator.closing.replay import Replayer
 from layerfold.aggregator.counting import backlog
+from layerfold.aggregator.fitness import Ailment
 from layerfold.errors import Unavailable
 from layerfold.learning.sums import squeezed
 from layerfold.protocol import records
@@ -70,7 +71,8 @@ async def test_a_log_is_replayed_before_the_close_though_a_survivor_cannot_store
     servers = await world.start(servers=4, goal=4)
     for server in servers[1:]:
         if server is not servers[victim]:
-            server.link.refuses, server.core.load.cannot_store = lambda label: label == "put", "it cannot"
+            server.link.refuses = lambda label: label == "put"
+            server.core.fitness.note(Ailment.CANNOT_STORE, "it cannot")
     await log_some(world, servers[victim])
     servers[victim].crash()
     await world.until(lambda: not logs(world), what="the replay")
@@ -206,7 +208,7 @@ async def test_an_aggregator_with_another_seal_key_does_not_join(world):
     with mock.patch("tests.simulation.world.SEAL_KEY", SealKey(b"x" * 32)):
         stranger = world.new_server(1)
     await asyncio.sleep(5)
-    assert "seal key" in stranger.core.trouble
+    assert "seal key" in stranger.core.fitness.trouble
     assert await stranger.upload(world.update("a")) == "unavailable"
     tracker = stranger.core.tracker
     for read in (tracker.fresh_in_time, tracker.fresh_soon, tracker.lately):  # for `latest` and look-ups

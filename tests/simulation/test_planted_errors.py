@@ -14,6 +14,7 @@ from layerfold.aggregator.closing import summarise
 from layerfold.aggregator.closing.closer import Closer
 from layerfold.aggregator.closing.replay import Replayer
 from layerfold.aggregator.core import Aggregator
+from layerfold.aggregator.fitness import Ailment
 from layerfold.aggregator.peers.exchange import Exchange
 from layerfold.aggregator.presence import Presence
 from layerfold.aggregator.reports import server_warnings, status
@@ -218,10 +219,10 @@ def test_an_aggregator_that_recorded_half_a_commit_stops():
 @simulated
 async def test_a_failed_scratch_disk_stops_invitations_only_while_another_server_is_well(world):
     first, second = await world.start()
-    first.core.load.trouble = "its scratch disk failed"
+    first.core.fitness.note(Ailment.SCRATCH_FAILED, "its scratch disk failed")
     await asyncio.sleep(2)
     assert await first.check_in("a") == "unavailable"
-    second.core.load.trouble = "its scratch disk failed"
+    second.core.fitness.note(Ailment.SCRATCH_FAILED, "its scratch disk failed")
     await asyncio.sleep(2)
     for phone, server in zip("ab", world.servers, strict=True):
         assert isinstance(await server.check_in(phone), Invitation)
@@ -237,13 +238,14 @@ async def test_failed_scratch_disks_do_not_take_the_last_server_from_a_balancer(
         await asyncio.sleep(2)
         return [bool(core.why_unready) for core in (first, second)]
 
-    first.load.trouble = "its scratch disk failed"
+    first.fitness.note(Ailment.SCRATCH_FAILED, "its scratch disk failed")
     assert await unready() == [True, False]
-    second.load.trouble = "its scratch disk failed"
+    second.fitness.note(Ailment.SCRATCH_FAILED, "its scratch disk failed")
     assert await unready() == [False, False]
-    first.load.has_stalled = True
+    first.fitness.note(Ailment.SCRATCH_HANGS, "its scratch disk has stalled")
     assert await unready() == [True, False]
-    first.load.trouble, first.load.has_stalled = None, False
+    for ailment in Ailment.SCRATCH_FAILED, Ailment.SCRATCH_HANGS:
+        first.fitness.note(ailment, None)
     assert await unready() == [False, True]
     world.servers[0].crash()
     await asyncio.sleep(10)

@@ -127,7 +127,7 @@ async def test_a_phone_rests_between_turns_on_a_server_that_never_saw_it(world):
     await play(world, server, "a")
     server.crash()
     server = world.new_server(0)
-    await world.until(lambda: not server.core.trouble)
+    await world.until(lambda: not server.core.fitness.trouble)
     for other in "bc":
         assert (await server.check_in("a")).reason == "not_sampled"
         assert await server.deliver(world.update("a")) == "forbidden"
@@ -214,9 +214,9 @@ async def test_a_new_seal_key_keeps_the_turns_and_contradicts_no_receipt(world):
     world.ledger.write(transactions.unseal(world.ledger.read(under(records.LIVE))))
     with mock.patch.object(worlds, "SEAL_KEY", SealKey(b"another key of thirty-two bytes.")):
         server = world.new_server(0)
-    await world.until(lambda: not server.core.trouble)
+    await world.until(lambda: not server.core.fitness.trouble)
     with pytest.raises(Refusal, match="no_longer_known"):
-        await server.core.uploads.look_up(update.ticket, update.digest)
+        await server.core.uploads.verdicts.look_up(update.ticket, update.digest)
     assert await server.deliver(world.update("a")) == "forbidden"
 
 
@@ -381,10 +381,10 @@ def test_a_private_round_that_is_listed_as_unprotected_answers_no_guess():
         with mock.patch("layerfold.privacy.proofs.unprotected", return_value=((1, 1),)):
             forged = await server.core.notary.ticket(tickets.issue(update.ticket, view.secrets.ticket_key))
             real = await server.core.notary.ticket(server.core.notary.issue(view, update.ticket))
-        assert await server.core.uploads.look_up(real, update.digest)
+        assert await server.core.uploads.verdicts.look_up(real, update.digest)
         for guess in (update.digest, "0" * 64):
             with pytest.raises(Refusal, match="no_longer_known"):
-                await server.core.uploads.look_up(forged, guess)
+                await server.core.uploads.verdicts.look_up(forged, guess)
 
     simulate(main)
 

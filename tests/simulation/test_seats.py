@@ -94,7 +94,7 @@ async def test_the_request_of_a_server_that_joined_after_the_view_was_read_is_co
     first = watched(old.upload(world.update("a")))
     await asking.sprung.wait()
     world.servers.append(new := world.new_server(1))
-    await world.until(lambda: not new.core.trouble)
+    await world.until(lambda: not new.core.fitness.trouble)
     storing = new.link.trap("put")
     second = watched(new.upload(world.update("b")))
     await storing.sprung.wait()

@@ -386,12 +386,12 @@ async def test_an_idle_aggregator_is_unready_while_most_nodes_are_down_and_ready
     servers = await world.start()
     for server in servers:
         server.link.refuses = lambda label: label in ("health", "put")
-    await world.until(lambda: all(server.core.trouble for server in servers), 20)
+    await world.until(lambda: all(server.core.fitness.trouble for server in servers), 20)
     await asyncio.sleep(5)
     assert await servers[0].check_in("p") == "unavailable" and (await status_of(servers[0])).stalled
     for server in servers:
         server.link.refuses = lambda label: False
-    await world.until(lambda: not any(server.core.trouble for server in servers), 5)
+    await world.until(lambda: not any(server.core.fitness.trouble for server in servers), 5)
 
 
 @pytest.mark.parametrize("after_s", [0.1, 0.7, 1.3, 1.9, 2.5, 3.1])
@@ -406,7 +406,7 @@ async def test_an_idle_aggregator_sees_within_12_s_that_most_nodes_are_silent(wo
         return await health()
 
     server.link.refuses, server.link.health = lambda label: label in ("health", "put"), silent
-    await world.until(lambda: server.core.trouble, 12)
+    await world.until(lambda: server.core.fitness.trouble, 12)
 
 
 @simulated

@@ -1,7 +1,6 @@
 """A whole cluster in one process: real aggregators, on simulated storage and in virtual time."""
 
 import asyncio
-import contextlib
 import functools
 import inspect
 import itertools
@@ -34,6 +33,7 @@ from layerfold.protocol.tickets import Ticket
 from layerfold.protocol.update import encode_update
 from layerfold.support.clock import now_s
 from layerfold.trust.seal import SealKey
+from tests.kit import senders
 from tests.simulation.history import History
 from tests.simulation.link import Link, Weather
 from tests.simulation.loop import PROCESS, Process, VirtualLoop
@@ -57,7 +57,7 @@ SETTINGS = RoundSettings(
     learning=LearningSettings(optimiser="mean"),
 )
 UNDECIDED = ("no_answer", "unavailable", "not_received", "in_progress", "round_closing", "overloaded")
-UNDECIDED += ("behind", "maker_full", "key_revoked")
+UNDECIDED += ("behind", "maker_full", "key_revoked", "draining", "rate_limited")
 
 
 @dataclass(frozen=True)
@@ -118,19 +118,17 @@ class Server:
 
         return await self._serve(recorded, patience_s)
 
-    async def upload(self, update, sending_s=0.0, patience_s=60.0):
-        @contextlib.asynccontextmanager
-        async def receive():
-            await asyncio.sleep(sending_s)
-            yield update.body
+    async def upload(self, update, sending_s=0.0, patience_s=60.0, **how):
+        async def put():
+            receipt = await senders.upload(
+                self.core, update.ticket, update.digest, update.body, sending_s=sending_s, **how
+            )
+            return replace(receipt, signature="")
 
-        put = functools.partial(
-            self.core.intake.submit, update.ticket, update.digest, len(update.body), receive
-        )
         return await self._decide(update, put, patience_s)
 
     async def look_up(self, update, patience_s=60.0):
-        ask = functools.partial(self.core.uploads.look_up, update.ticket, update.digest)
+        ask = functools.partial(self.core.uploads.verdicts.look_up, update.ticket, update.digest)
         return await self._decide(update, ask, patience_s)
 
     async def deliver(self, update, within_s=120.0):
@@ -192,7 +190,9 @@ class World:
         self._aggregator = {"storage": ["memory:0"], "commit_interval_s": 0.1} | (aggregator or {})
         for index in range(servers):
             self.servers.append(server := self.new_server(index))
-            await self.until(lambda server=server: not server.core.trouble and self.servers[0].is_leader)
+            await self.until(
+                lambda server=server: not server.core.fitness.trouble and self.servers[0].is_leader
+            )
         return self.servers
 
     @staticmethod

@@ -12,17 +12,16 @@ from msgspec.structs import replace
 from layerfold.aggregator import polling, reach
 from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.admission.gate import Admission
-from layerfold.aggregator.admission.intake import Intake
 from layerfold.aggregator.closing.closer import Closer
 from layerfold.aggregator.closing.failures import Uncomputable
 from layerfold.aggregator.closing.impasses import Impasses
 from layerfold.aggregator.closing.retention import Pruner
 from layerfold.aggregator.counting import claims
-from layerfold.aggregator.counting.arrived import Orphans
 from layerfold.aggregator.counting.layer_sums import Sums
 from layerfold.aggregator.counting.tally import Tally
-from layerfold.aggregator.counting.uploads import Uploads
+from layerfold.aggregator.fitness import Ailment, Fitness
 from layerfold.aggregator.load import Load
+from layerfold.aggregator.patience import Patience
 from layerfold.aggregator.peers.exchange import Exchange, Transport
 from layerfold.aggregator.presence import Presence
 from layerfold.aggregator.settings import AggregatorSettings
@@ -31,6 +30,9 @@ from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.notary import Notary
 from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
+from layerfold.aggregator.uploads.entrance import Entrance
+from layerfold.aggregator.uploads.orphans import Orphans
+from layerfold.aggregator.uploads.path import Uploads
 from layerfold.errors import LayerfoldError, Unavailable, public_words
 from layerfold.migrations import old_verdicts
 from layerfold.protocol import records
@@ -74,20 +76,19 @@ class Aggregator:
         self.supervisor = Supervisor(fatal=(LayerfoldError,), but_not=(Unavailable, Refusal))
         process = secrets.token_hex(4)
         self.tracker = Tracker(self._ledger, blobs, settings, process, seal_key.fingerprint)
-        self._presence = Presence(settings, self.tracker, new_id, self._describe)
+        self.fitness, self._reported = Fitness(), "starting"
+        self._presence = Presence(settings, self.tracker, self.fitness, new_id, self._describe)
         self.archive = Archive(self._ledger, blobs)
         self.notary = Notary(self.tracker, seal_key)
-        self.uploads = Uploads(self.tracker, self.archive, self._tally_for, seal_key, settings.flush_s)
-        self.uploads.on_all_heard = self._tell_the_leader
         self.load = Load(settings)
         window_s = self._presence.beat_s + 2 * settings.poll_s
         self.admission = Admission(process, window_s, self.load, self.supervisor)
-        self.intake = Intake(self.tracker, self.uploads, self.load, self.admission)
-        serving = self._require_fit, self.uploads.is_counted, self._presence.beat_at_once
+        self.entrance = Entrance(settings, self.tracker, self.fitness, self.load, self.admission)
+        taking = self.archive, self.notary, self.entrance, self._tally_for, self.patience
+        self.uploads = Uploads(self.tracker, *taking, seal_key, settings.flush_s)
+        self.uploads.on_all_heard = self._tell_the_leader
+        serving = self._require_fit, self.uploads.verdicts.is_counted, self._presence.beat_at_once
         self.desk = Desk(settings, self.tracker, self.notary, self.admission, *serving)
-        self.trouble: str | None = "starting"
-        """Why this aggregator cannot serve, if it cannot."""
-        self.draining = False
         self.refusals = self.load.refusals
         self._tally: Tally | None = None
         self._orphans = Orphans(settings.flush_s, lambda state: self.admission.invited(*state, now_s()))
@@ -100,9 +101,8 @@ class Aggregator:
     def me(self) -> Incarnation | None:
         return self._presence.me
 
-    @property
-    def barred(self) -> str | None:
-        return self._presence.barred
+    def patience(self, late: Reason = Reason.UNAVAILABLE) -> Patience:
+        return Patience(self.tracker, self.fitness, self.settings.answer_s, late)
 
     async def run(self) -> None:
         """Serve as one incarnation after another, until cancelled.
@@ -123,7 +123,7 @@ class Aggregator:
         raise LayerfoldError(f"{GONE_BACK}: start this aggregator again")
 
     def drain(self) -> None:
-        self.draining = True
+        self.fitness.note(Ailment.DRAINING, "this server is stopping; use another")
         if self._tally:
             self._tally.hurry()
 
@@ -133,33 +133,32 @@ class Aggregator:
 
     def _require_fit(self, view: View) -> None:
         """A server that could not count an update answers no check-in, so that the phone asks another."""
-        if self.draining:
-            raise Refusal(Reason.DRAINING, "this server is stopping; use another", 0)
+        self.fitness.require_none(Ailment.DRAINING)
         if self.me is None or self.me.retired.is_set() or self.me.is_fenced(view):
             raise Refusal(Reason.UNAVAILABLE, "this server has not joined the cluster")
-        if why := self.load.cannot_store or (self.tracker.state and self.tracker.state.book.failure):
+        self.fitness.require_none(Ailment.CANNOT_STORE)
+        if why := self.tracker.state and self.tracker.state.book.failure:
             raise Refusal(Reason.UNAVAILABLE, why)
-        if self.load.trouble and self._is_another_well(view):
-            raise Refusal(Reason.UNAVAILABLE, self.load.trouble)
+        if self.fitness.of(Ailment.SCRATCH_FAILED) and self._is_another_well(view):
+            self.fitness.require_none(Ailment.SCRATCH_FAILED)
 
     def _is_another_well(self, view: View) -> bool:
-        """Only slow uploads need a scratch disk, so a server without one is better than none."""
         return not all(beat.trouble for one, beat in view.beats.items() if not self.me or one != self.me.id)
 
     @property
     def why_unready(self) -> str | None:
-        """Why a balancer should send nothing here."""
         state = self.tracker.state
-        gives_way = self.load.has_stalled or not state or self._is_another_well(state.view)
-        return self.trouble or (self.load.trouble if gives_way else None)
+        return self.fitness.why_unready(not state or self._is_another_well(state.view))
 
-    def _report(self, why: Unavailable | str | None) -> None:
-        """Anyone can read `trouble`, so only a server that has yet to find its cluster names the nodes."""
-        words = str(why) if why else None
-        trouble = public_words(why) if isinstance(why, Unavailable) and self.tracker.state else words
-        if trouble != self.trouble:
-            logs.event(logger, "waiting" if why else "serving", why=words)
-        self.trouble = trouble
+    def _report(self, error: Unavailable | None) -> None:
+        """Anyone can read of a trouble, so only a server that has yet to find its cluster names the nodes."""
+        words = error and (public_words(error) if self.tracker.state else str(error))
+        self.fitness.note(Ailment.OUT_OF_TOUCH, words or None)
+        if (trouble := self.fitness.trouble or "") != self._reported:
+            logs.event(
+                logger, "waiting" if trouble else "serving", why=str(error) if error else trouble or None
+            )
+        self._reported = trouble
 
     async def _live(self, me: Incarnation) -> None:
         _keep_time(await self.tracker.recent(), was_absent=True)
@@ -176,9 +175,14 @@ class Aggregator:
                     keep("greeting other aggregators", lambda: exchange.greet_forever(self.settings.poll_s)),
                     keep(
                         "watching storage",
-                        lambda: reach.step_aside_if_cut_off(self.tracker, me, self.settings, self.load),
+                        lambda: reach.step_aside_if_cut_off(self.tracker, me, self.settings, self.fitness),
                     ),
-                    keep("watching the storage nodes", lambda: self._know_if_it_can_store(me)),
+                    keep(
+                        "watching the storage nodes",
+                        lambda: reach.know_if_it_can_store(
+                            self.tracker, me, self.settings.poll_s, self.fitness
+                        ),
+                    ),
                     keep("retention", lambda: self._prune(me)),
                 )
                 loops = list(map(group.create_task, work))
@@ -188,8 +192,10 @@ class Aggregator:
                     await asyncio.wait(loops, timeout=self.settings.poll_s)
         finally:
             me.retired.set()
-            self.load.cannot_store = reach.CANNOT_STORE if me.has_given_up else self.load.cannot_store
-            self.trouble = "joining the cluster again"
+            if me.has_given_up:
+                self.fitness.note(Ailment.CANNOT_STORE, reach.CANNOT_STORE)
+            self._reported = "joining the cluster again"
+            self.fitness.note(Ailment.OUT_OF_TOUCH, self._reported)
             self._closing = None
             self._end_tally()
 
@@ -232,7 +238,8 @@ class Aggregator:
                 # A read that another caller asks for sooner serves as the poll.
                 state = await self.tracker.fresh(spacing_s)
                 self._react(me, state)
-                await self._presence.police(me, state.view, may_lead=self._may_lead(state.view))
+                is_any_well = not all(beat.trouble for beat in state.view.beats.values())
+                await self._presence.police(me, state.view, self.fitness.may_lead(is_any_well))
                 spacing_s = polling.spacing_s(self.settings, state, state.view.leader == me.id, now_s())
                 if self._closing and self._closing[1].is_reducing:
                     spacing_s = max(spacing_s, self.settings.poll_s)
@@ -245,22 +252,17 @@ class Aggregator:
                 spacing_s = self.settings.poll_s
         me.retire(GONE_BACK)
 
-    def _may_lead(self, view: View) -> bool:
-        """If nobody can store, someone must still apply the retention that may make room."""
-        is_as_fit_as_any = not self.load.cannot_store or all(beat.trouble for beat in view.beats.values())
-        return is_as_fit_as_any and not self.draining
-
     def _react(self, me: Incarnation, state: State) -> None:
         view = state.view
         if me.is_fenced(view):
             return me.retire("fenced by another aggregator")
         _keep_time(state)
-        self._report(self.load.cannot_store)
+        self._report(None)
         self._news.set()
         tally = self._tally_for(state)
         if tally:
-            tally.hear(is_receiving=self.uploads.open > self.uploads.received)
-        if tally and self.draining:
+            tally.hear(is_receiving=self.entrance.open > self.entrance.received)
+        if tally and self.fitness.of(Ailment.DRAINING):
             tally.hurry()
         if tally and view.round.phase == "sealed":
             tally.task.cancel()
@@ -300,13 +302,13 @@ class Aggregator:
             self._with_flushing(beat, state),
             cut_off_from=tuple(self._cut_off_from(state.view)[:3]),
             stores_bytes_per_s=self.load.commits.speed.bytes_per_s,
-            misses_storage=self.load.misses_storage,
+            misses_storage=bool(self.fitness.of(Ailment.SLOW_STORAGE)),
             lost_blob=self._impasses.of(state.book.number),
             failed_step=state.book.failure or self._impasses.of(state.book.number, Uncomputable),
             failing=tuple(self.supervisor.failing),
-            open_uploads=self.uploads.open,
+            open_uploads=self.entrance.open,
             refusals=self.refusals,
-            trouble=self.load.cannot_store or self.load.trouble or "",
+            trouble=self.fitness.told,
             date=time.time(),
         )
 
@@ -323,14 +325,6 @@ class Aggregator:
                         if await self._impasses.noting(state.book.number, closer.step(state)):
                             self._react(me, await self.tracker.fresh())
                         break
-
-    async def _know_if_it_can_store(self, me: Incarnation) -> None:
-        while True:
-            if self.load.cannot_store:
-                await reach.until_a_write_lands(self.tracker, me, 2 * self.settings.poll_s)
-                self.load.cannot_store = None
-            await reach.until_too_few_nodes_can_store(self.tracker, self.settings.poll_s)
-            self.load.cannot_store = reach.TOO_FEW_NODES
 
     async def _prune(self, me: Incarnation) -> None:
         pruner, swept_round, has_searched = Pruner(self.tracker.ledger), 0, False

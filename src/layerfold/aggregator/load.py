@@ -142,6 +142,10 @@ class Upload:
         self._transfer = self._sending.enter_context(load.uploads.carrying(size_bytes))
         load.commits.let_in()
 
+    @property
+    def has_arrived(self) -> bool:
+        return self._sending is None
+
     def arrived(self, now_s: float) -> None:
         assert self._sending
         self._transfer.has_finished = True
@@ -174,13 +178,6 @@ class Load:
         self._download_kept_out_s = -math.inf
         self._line = deque[float](maxlen=_FEW * _FEW)
         """When the last phones that were kept out had been invited."""
-        self.trouble: str | None = None
-        """What is wrong with this machine, if phones should go to another."""
-        self.has_stalled = False
-        """That trouble is a disk that does not answer."""
-        self.misses_storage = False
-        self.cannot_store: str | None = None
-        """What is wrong with its way to storage. It then takes no upload at all."""
 
     def plan(self, settings: RoundSettings) -> None:
         self.is_paced = bool(settings.invite_s)

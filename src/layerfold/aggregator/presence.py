@@ -9,6 +9,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from layerfold.aggregator import absences, metrics
+from layerfold.aggregator.fitness import Ailment, Fitness
 from layerfold.aggregator.in_force import InForce
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
@@ -67,14 +68,14 @@ class Presence:
         self,
         settings: AggregatorSettings,
         tracker: Tracker,
+        fitness: Fitness,
         new_id: Callable[[], str],
         describe: Callable[[State], records.Beat],
     ) -> None:
         self._settings, self._tracker, self._new_id, self._describe = settings, tracker, new_id, describe
         self.beat_s = settings.fence_after_s / _BEATS_BEFORE_FENCING
         self.me: Incarnation | None = None
-        self.barred: str | None = None
-        """Why it cannot join until an operator acts."""
+        self._fitness = fitness
         self.beat_now = asyncio.Event()
         self.next_look_s = math.inf
         """How soon a member that is silent now could be fenced."""
@@ -90,14 +91,15 @@ class Presence:
         """Register a new id and fence the former ones. An id gets one try, whatever its outcome."""
         settings, view = self._settings, await self._first_view()
         if view.seal not in (None, fingerprint):
-            self.barred = (
+            why = (
                 f"its seal key ({fingerprint}) is not the cluster's ({view.seal}). Copy the file "
                 "from another aggregator, or if no copy is left see `layerfold replace-seal-key --help`"
             )
+            self._fitness.note(Ailment.BARRED, why)
             if now_s() >= self._excuse_at_s:
                 self._excuse_at_s = now_s() + _EXCUSE_EVERY_S
-                await self.leave(self.barred)
-            raise Unavailable(self.barred)
+                await self.leave(why)
+            raise Unavailable(why)
         # It would only take uploads that it cannot store, and hold up every close.
         if not outage.reaches_most(await self._tracker.blobs.health()):
             raise Unavailable("it reaches the ledger, but not most of the storage nodes")
@@ -112,7 +114,8 @@ class Presence:
         joining = transactions.join(view, new_id, member, former, fingerprint, said)
         if (revision := await self._tracker.ledger.write(joining)) is None:
             raise Unavailable("the ledger did not confirm this server's registration")
-        self.barred, self._tracker.my_id = None, new_id
+        self._fitness.note(Ailment.BARRED, None)
+        self._tracker.my_id = new_id
         metrics.incarnations.inc()
         logs.event(logger, "joined", incarnation=new_id)
         if self.me:

@@ -5,7 +5,7 @@ import contextlib
 import math
 import os
 
-from layerfold.aggregator.load import Load
+from layerfold.aggregator.fitness import Ailment, Fitness
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import Tracker
@@ -17,6 +17,7 @@ from layerfold.support.sharing import tick
 
 CANNOT_STORE = "it gave up on a write, and has not been able to store on the storage nodes since"
 TOO_FEW_NODES = "most of the storage nodes cannot write, or are out of its reach"
+_SLOW = "its writes are slow, or untried"
 _MISSES, _POLLS_A_LOOK = 3, 6
 """With 2 s for each silent look, and the poll that reports it, that is within the promised 12 s."""
 _PROOF_BYTES = 256 << 10
@@ -44,7 +45,7 @@ class _Trials:
 
 
 async def step_aside_if_cut_off(
-    tracker: Tracker, me: Incarnation, settings: AggregatorSettings, load: Load
+    tracker: Tracker, me: Incarnation, settings: AggregatorSettings, fitness: Fitness
 ) -> None:
     """A close would otherwise wait while this aggregator's calls to storage time out, twice over.
 
@@ -60,7 +61,8 @@ async def step_aside_if_cut_off(
         misses = 0
         while await is_closing(number):
             misses = 0 if outage.reaches_most(await tracker.blobs.health()) else misses + 1
-            load.misses_storage = misses > 0 or max(trials.took_s, trials.waited_s()) > _QUICK_S
+            is_slow = misses > 0 or max(trials.took_s, trials.waited_s()) > _QUICK_S
+            fitness.note(Ailment.SLOW_STORAGE, _SLOW if is_slow else None)
             beats = (await tracker.recent()).view.beats
             if all(beat.misses_storage for one, beat in beats.items() if one != me.id):
                 continue
@@ -71,7 +73,8 @@ async def step_aside_if_cut_off(
                 return me.retire("a close is waiting, and most of the storage nodes are out of reach")
 
     while not me.retired.is_set():
-        load.misses_storage, since_s = True, now_s()
+        fitness.note(Ailment.SLOW_STORAGE, _SLOW)
+        since_s = now_s()
         number = (await tracker.recent()).book.number
         while await is_closing(number):
             if now_s() - since_s >= settings.flush_s and len((await tracker.recent()).view.members) > 1:
@@ -80,6 +83,15 @@ async def step_aside_if_cut_off(
                     await watch(number, trials)
                     writing.cancel()
                 break
+
+
+async def know_if_it_can_store(tracker: Tracker, me: Incarnation, poll_s: float, fitness: Fitness) -> None:
+    while True:
+        if fitness.of(Ailment.CANNOT_STORE):
+            await until_a_write_lands(tracker, me, 2 * poll_s)
+            fitness.note(Ailment.CANNOT_STORE, None)
+        await until_too_few_nodes_can_store(tracker, poll_s)
+        fitness.note(Ailment.CANNOT_STORE, TOO_FEW_NODES)
 
 
 async def until_too_few_nodes_can_store(tracker: Tracker, poll_s: float) -> None:

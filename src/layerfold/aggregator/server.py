@@ -19,12 +19,13 @@ from layerfold.aggregator import absences
 from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.bodies.scratch import ScratchDisk
 from layerfold.aggregator.core import Aggregator
+from layerfold.aggregator.fitness import Ailment, Fitness
 from layerfold.aggregator.http.answers import MAX_HEADERS
 from layerfold.aggregator.http.app import make_app
 from layerfold.aggregator.http.door import Door
 from layerfold.aggregator.http.download import Downloads
+from layerfold.aggregator.http.phone_routes import PhoneRoutes
 from layerfold.aggregator.http.quick_routes import SHUTDOWN_S, QuickRoutes
-from layerfold.aggregator.http.upload_routes import UploadRoutes
 from layerfold.aggregator.peers.sockets import Sockets
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import Tracker
@@ -145,15 +146,22 @@ async def _collect_by_the_clock(tracker: Tracker) -> None:
             gc.collect(1)
 
 
+async def _watch_scratch(disk: ScratchDisk, fitness: Fitness) -> None:
+    while True:
+        await tick(1.0)
+        fitness.note(Ailment.SCRATCH_FAILED, trouble := disk.trouble)
+        fitness.note(Ailment.SCRATCH_HANGS, trouble if disk.is_stalled else None)
+
+
 async def _drain(aggregator: Aggregator) -> None:
     """Take no new upload, and give those under way the time to get their receipts."""
     aggregator.drain()
-    logs.event(logger, "draining", open_uploads=aggregator.uploads.open)
+    logs.event(logger, "draining", open_uploads=aggregator.entrance.open)
     deadline_s = now_s() + aggregator.settings.drain_s
-    while now_s() < deadline_s and aggregator.uploads.open:
+    while now_s() < deadline_s and aggregator.entrance.open:
         await asyncio.sleep(0.02)
     deadline_s = now_s() + aggregator.settings.give_up_s
-    while now_s() < deadline_s and aggregator.uploads.received:
+    while now_s() < deadline_s and aggregator.entrance.received:
         await asyncio.sleep(0.02)
 
 
@@ -168,11 +176,12 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     )
     door = Door(settings, aggregator.load, open_files)
     aggregator.uploads.hear_all = door.hear_uploads
+    aggregator.entrance.threads_are_behind = lambda: door.upload_share() >= 1
     scratch = ScratchDisk(_scratch_folder(settings))
     bodies = Bodies(settings, scratch, lambda: door.upload_share() > 0.1, _most_uploads(open_files))
-    uploads, downloads = UploadRoutes(aggregator, door, bodies), Downloads(aggregator, door)
+    phones = PhoneRoutes(aggregator, bodies, Downloads(aggregator, door))
     runner = web.AppRunner(
-        make_app(aggregator, uploads, downloads),
+        make_app(aggregator, phones),
         access_log=None,
         shutdown_timeout=SHUTDOWN_S,
         keepalive_timeout=settings.idle_s,
@@ -188,7 +197,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     await runner.setup()
     _collect_less()
     assert runner.server
-    quick = QuickRoutes(aggregator, uploads, downloads, runner.server)
+    quick = QuickRoutes(aggregator, phones, runner.server)
     try:
         for each in serving.hosts_to_bind(host):
             door.listen(each, port, quick)
@@ -196,7 +205,8 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
         raise LayerfoldError(f"cannot listen on {settings.listen}: {error.strerror}") from None
     logs.event(logger, "listening", address=settings.listen, tls=bool(settings.tls) and openssl.VERSION)
     loops: dict[str, Callable[[], Awaitable[None]]] = {
-        "watching the load and the certificate": lambda: door.watch(bodies),
+        "watching the load and the certificate": door.watch,
+        "watching the scratch disk": lambda: _watch_scratch(scratch, aggregator.fitness),
         "closing idle connections": lambda: quick.run(door),
         "forgetting absent aggregators": lambda: absences.forget_old(cluster.ledger),
         "collecting garbage": lambda: _collect_by_the_clock(aggregator.tracker),

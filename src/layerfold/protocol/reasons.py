@@ -69,3 +69,10 @@ class Refusal(LayerfoldError):
         self.reason = reason
         retry = not reason.final and reason is not Reason.NO_LONGER_KNOWN
         self.problem = Problem(reason.value, message, reason.final, retry_after_s if retry else None)
+
+
+def whole_number(text: str, what: str) -> int:
+    """From a request's path, query or header."""
+    if not (text.isascii() and text.isdecimal() and len(text) <= 18):
+        raise Refusal(Reason.BAD_REQUEST, f"{what} must be a whole number, not {text!r:.40}")
+    return int(text)

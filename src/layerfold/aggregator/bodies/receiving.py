@@ -6,10 +6,10 @@ Slow phones therefore cannot hold the memory that fast ones need.
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable
+from typing import Protocol
 
 from layerfold.aggregator.bodies.buffers import BufferPool
 from layerfold.aggregator.bodies.headers import HeaderRation
-from layerfold.aggregator.bodies.reader import BodyReader
 from layerfold.aggregator.bodies.scratch import ScratchDisk, stalled
 from layerfold.aggregator.bodies.spool import Spool, Spools, UploadKey
 from layerfold.aggregator.settings import AggregatorSettings
@@ -25,6 +25,13 @@ _SMALL_BYTES = 64 << 10
 _CHUNK_BYTES = 2 << 20
 _FOR_FILES = 0.1
 """Of `memory_mb`, for chunks on their way to files. At least as much is kept to read bodies back."""
+
+
+class Reader(Protocol):
+    @property
+    def is_in_close(self) -> bool: ...
+
+    async def read_into(self, space: memoryview, patience_s: float = ...) -> int: ...
 
 
 def longest_in_memory_s(spare_share: float) -> float:
@@ -51,7 +58,7 @@ class Bodies:
             (settings.memory_mb << 20) - 2 * settings.kernel_bytes - kept_bytes, kept_bytes
         )
         self._outsize = BufferPool(1, purpose="bodies over the budget")
-        self._is_lagging = is_lagging
+        self._is_lagging, self.idle_s, self.has_tls = is_lagging, settings.idle_s, bool(settings.tls)
         self.disk, self._headers = disk, HeaderRation()
         self._chunks_bytes = 0
         self._slow_share = 0.0
@@ -59,7 +66,7 @@ class Bodies:
 
     @contextlib.asynccontextmanager
     async def receive(
-        self, reader: BodyReader, key: UploadKey, offset_bytes: int, total_bytes: int
+        self, reader: Reader, key: UploadKey, offset_bytes: int, total_bytes: int
     ) -> AsyncIterator[memoryview]:
         """The whole body, not yet hashed, until the block ends. The start of a cut one is kept."""
         spool: Spool | None = None
@@ -92,14 +99,14 @@ class Bodies:
                 self.spools.discard(spool)
 
     @contextlib.asynccontextmanager
-    async def _memory(self, reader: BodyReader, size_bytes: int) -> AsyncIterator[memoryview]:
+    async def _memory(self, reader: Reader, size_bytes: int) -> AsyncIterator[memoryview]:
         """Empty if the body must go to a file."""
         deadline_s = now_s() + _BUFFER_PATIENCE_S
 
         def is_worth_waiting() -> bool:
             """Behind fast uploads it is: the server is busy, and a file would cost it still more."""
             if self._slow_share < 0.5 and now_s() >= deadline_s:
-                if reader.upload.is_in_close:  # The phone could not come again.
+                if reader.is_in_close:  # The phone could not come again.
                     return False
                 raise Refusal(Reason.OVERLOADED, "this server's memory for uploads is all in use")
             return self._slow_share < 0.5
@@ -110,7 +117,7 @@ class Bodies:
             async with self._pool.lend(size_bytes, is_worth_waiting) as buffer:
                 yield buffer
 
-    async def _while_prompt(self, reader: BodyReader, buffer: memoryview) -> int:
+    async def _while_prompt(self, reader: Reader, buffer: memoryview) -> int:
         """Return how much of the buffer is filled."""
         started_s, held_bytes = now_s(), 0
 
@@ -134,7 +141,7 @@ class Bodies:
                 await fill(1.5 * max(expected_s, longest_in_memory_s(0)))
         return held_bytes
 
-    async def _to_file(self, reader: BodyReader, spool: Spool) -> None:
+    async def _to_file(self, reader: Reader, spool: Spool) -> None:
         # Small chunks cost more a byte, so they shrink only gradually as uploads crowd in.
         chunk_bytes = max(_SMALL_BYTES, min(_CHUNK_BYTES, (self._for_files_bytes - self._chunks_bytes) // 64))
         self._chunks_bytes += chunk_bytes

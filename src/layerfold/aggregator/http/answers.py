@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import math
-import re
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -17,7 +16,6 @@ from layerfold.aggregator.state.tracker import State
 from layerfold.errors import Unavailable, public_words
 from layerfold.protocol import tokens
 from layerfold.protocol.reasons import Reason, Refusal
-from layerfold.support.clock import now_s
 from layerfold.support.wire.connection import Connection
 
 logger = logging.getLogger(__name__)
@@ -29,18 +27,11 @@ MAX_JSON_BYTES = 64 << 10
 MAX_HEADERS = 64
 JSON_HEADERS = {"Content-Type": "application/json", "Cache-Control": "no-store"}
 
-_MAX_WAITING = 1024
-_WHOLE = re.compile(r"[0-9]{1,18}")
 
-
-class NotReceived(Refusal):
-    def __init__(self, held_bytes: int) -> None:
-        super().__init__(Reason.NOT_RECEIVED, "the round does not have this update", 0)
-        self.held_bytes = held_bytes
-
-
-class Late(Refusal):
-    """`Patience` ran out."""
+class WithHeaders(Refusal):
+    def __init__(self, reason: Reason, message: str, headers: dict[str, str], after_s: float = 0) -> None:
+        super().__init__(reason, message, after_s)
+        self.headers = headers
 
 
 def json_answer(message: object, status: int = 200) -> web.Response:
@@ -63,8 +54,8 @@ def note_refusal(aggregator: Aggregator, refusal: Refusal, counts: bool = True) 
         aggregator.refusals[problem.reason] += 1
         metrics.refusals.labels(problem.reason).inc()
     headers = {"Layerfold-Reason": problem.reason}
-    if isinstance(refusal, NotReceived):
-        headers["Upload-Offset"] = str(refusal.held_bytes)
+    if isinstance(refusal, WithHeaders):
+        headers |= refusal.headers
     if problem.retry_after_s is not None:
         headers["Retry-After"] = str(math.ceil(problem.retry_after_s))
     return headers
@@ -84,66 +75,17 @@ def connection_of(request: web.BaseRequest) -> Connection | None:
     return transport if isinstance(transport, Connection) and not transport.is_closing() else None
 
 
-def answering(handler: Handler, then_close: bool = False) -> Handler:
+def answering(handler: Handler) -> Handler:
     async def handle(request: web.Request) -> web.StreamResponse:
         try:
             response = await handler(request)
         except Exception as error:
             response = problem_answer(request, as_refusal(error))
-        if then_close or not request.content.is_eof():
-            response.force_close()
-        if not request.content.is_eof() and (connection := connection_of(request)):
-            connection.linger()
-        return response
-
-    return handle
-
-
-class Patience:
-    """For a phone's request that can be cancelled: it is answered in time, if only with "try again".
-
-    Few may wait, because those that wait for one read of the ledger are all answered in one turn of the loop.
-    """
-
-    def __init__(self, late: Reason) -> None:
-        self._late, self._waiting = late, set[asyncio.Timeout]()
-
-    async def run(self, aggregator: Aggregator, work: Callable[[], Awaitable[T]]) -> T:
-        return await self.run_until_lifted(aggregator, lambda _: work())
-
-    async def run_until_lifted(
-        self, aggregator: Aggregator, work: Callable[[Callable[[], None]], Awaitable[T]]
-    ) -> T:
-        """`work` is given a function that ends the time limit."""
-        if len(self._waiting) >= _MAX_WAITING:
-            raise Refusal(Reason.OVERLOADED, "this server has too many requests", 2)
-        began_s, limit = now_s(), asyncio.timeout(aggregator.settings.answer_s)
-
-        def lift() -> None:
-            self._waiting.discard(limit)
-            if not limit.expired():
-                limit.reschedule(None)
-
-        self._waiting.add(limit)
-        try:
-            async with limit:
-                return await work(lift)
-        except TimeoutError:
-            reason = self._late if aggregator.tracker.read_at_s > began_s else Reason.UNAVAILABLE
-            raise Late(reason, aggregator.trouble or "this server is waiting for storage") from None
-        finally:
-            self._waiting.discard(limit)
-
-
-def promptly(
-    handler: Callable[[web.Request], Awaitable[T]], late: Reason
-) -> Callable[[web.Request], Awaitable[T]]:
-    patience = Patience(late)
-
-    async def handle(request: web.Request) -> T:
         if not request.content.is_eof():
-            await read_body(request)  # the phone's own time does not count
-        return await patience.run(request.app[AGGREGATOR], lambda: handler(request))
+            response.force_close()
+            if connection := connection_of(request):
+                connection.linger()
+        return response
 
     return handle
 
@@ -169,12 +111,6 @@ async def caller(request: web.Request, *roles: tokens.Role) -> tuple[State, toke
     return state, authenticate(state, bearer(request), *roles)
 
 
-def whole_number(text: str, what: str) -> int:
-    if not _WHOLE.fullmatch(text):
-        raise Refusal(Reason.BAD_REQUEST, f"{what} must be a whole number, not {text!r:.40}")
-    return int(text)
-
-
 async def read_body(request: web.Request) -> bytes:
     try:
         if (request.content_length or 0) > MAX_JSON_BYTES:
@@ -192,7 +128,11 @@ async def read_body(request: web.Request) -> bytes:
 
 
 async def json_body(request: web.Request, kind: type[T]) -> T:
+    return decoded(await read_body(request), kind)
+
+
+def decoded(body: bytes, kind: type[T]) -> T:
     try:
-        return msgspec.json.decode(await read_body(request), type=kind)
+        return msgspec.json.decode(body, type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise Refusal(Reason.BAD_REQUEST, f"the JSON body is not valid: {error}") from None

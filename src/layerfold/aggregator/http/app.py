@@ -1,26 +1,26 @@
 """The table of routes, and the small ones: health and the web page."""
 
+import functools
 import mimetypes
 from importlib import resources
 
 from aiohttp import web
 
 from layerfold.aggregator.core import Aggregator
+from layerfold.aggregator.fitness import Ailment
+from layerfold.aggregator.http import full_routes
 from layerfold.aggregator.http.answers import (
     AGGREGATOR,
     MAX_JSON_BYTES,
     Handler,
     answering,
     json_answer,
-    promptly,
     with_certificate,
 )
 from layerfold.aggregator.http.changes import marks
-from layerfold.aggregator.http.download import Downloads
 from layerfold.aggregator.http.maker_routes import MakerRoutes
 from layerfold.aggregator.http.operator_routes import OperatorRoutes
 from layerfold.aggregator.http.phone_routes import PhoneRoutes
-from layerfold.aggregator.http.upload_routes import UploadRoutes
 from layerfold.aggregator.http.version_routes import VersionRoutes
 from layerfold.aggregator.http.watch_routes import WatchRoutes
 from layerfold.protocol.reasons import Reason, Refusal
@@ -41,7 +41,7 @@ _PAGE_FILES = {
 async def _page(request: web.Request) -> web.Response:
     name = request.match_info.get("name", "index.html")
     if name not in _PAGE_FILES:
-        return await _no_route(request)
+        raise full_routes.no_route()
     kind = mimetypes.guess_type(name)[0]
     return web.Response(body=_PAGE_FILES[name], content_type=kind, charset="utf-8", headers=_PAGE_HEADERS)
 
@@ -52,40 +52,28 @@ async def _health(request: web.Request) -> web.Response:
 
 async def _readiness(request: web.Request) -> web.Response:
     aggregator = request.app[AGGREGATOR]
-    why = "this server is stopping" if aggregator.draining else aggregator.why_unready
-    if why:
-        return json_answer(
-            Refusal(Reason.DRAINING if aggregator.draining else Reason.UNAVAILABLE, why).problem, 503
-        )
-    failing = list(filter(None, [*aggregator.supervisor.failing, aggregator.load.trouble]))
+    if why := aggregator.why_unready:
+        reason = Reason.DRAINING if aggregator.fitness.of(Ailment.DRAINING) else Reason.UNAVAILABLE
+        return json_answer(Refusal(reason, why).problem, 503)
+    failing = list(
+        filter(None, [*aggregator.supervisor.failing, aggregator.fitness.of(Ailment.SCRATCH_FAILED)])
+    )
     return json_answer({"ready": True, "failing": failing} if failing else {"ready": True})
-
-
-async def _no_route(request: web.Request) -> web.Response:
-    raise Refusal(Reason.NOT_FOUND, "no such route; this server speaks protocol 1, under /v1/")
 
 
 async def _answer_expect_later(request: web.Request) -> None:
     """The upload route sends "100 Continue" itself, once it wants the body."""
 
 
-def make_app(aggregator: Aggregator, uploads: UploadRoutes, downloads: Downloads) -> web.Application:
-    phones = PhoneRoutes(aggregator)
+def make_app(aggregator: Aggregator, phones: PhoneRoutes) -> web.Application:
     operators, versions = OperatorRoutes(aggregator), VersionRoutes(aggregator)
     makers = MakerRoutes(aggregator)
     watch = WatchRoutes(aggregator)
     routes: list[tuple[str, str, Handler]] = [
-        ("GET", "/v1/info", promptly(phones.info, Reason.UNAVAILABLE)),
-        ("POST", "/v1/check-in", promptly(phones.check_in, Reason.UNAVAILABLE)),
-        ("GET", "/v1/versions/latest", promptly(phones.latest, Reason.UNAVAILABLE)),
-        ("GET", "/v1/versions/{number}", promptly(phones.version, Reason.UNAVAILABLE)),
-        ("GET", "/v1/release", promptly(phones.release, Reason.UNAVAILABLE)),
-        ("GET", "/v1/files/{name}", downloads.get),
         ("GET", "/v1/receipts/{number}", makers.receipts),
         ("GET", "/v1/receipts/{number}/unhonoured", makers.unhonoured),
         ("GET", "/v1/receipts/{number}/proof", makers.proof),
         ("GET", "/v1/maker", makers.figures),
-        ("GET", "/v1/updates/{digest}", uploads.get),
         ("GET", "/v1/admin/status", watch.status),
         ("GET", "/v1/admin/marks", marks),
         ("POST", "/v1/admin/pause", operators.pause),
@@ -119,10 +107,15 @@ def make_app(aggregator: Aggregator, uploads: UploadRoutes, downloads: Downloads
         else lambda handler: handler
     )
     app.add_routes(web.route(method, path, answering(guard(handler))) for method, path, handler in routes)
+    for_phones = answering(guard(functools.partial(full_routes.answer, phones)))
+
+    async def upload(request: web.Request) -> web.StreamResponse:
+        (response := await for_phones(request)).force_close()
+        return response
+
     for method in ("PUT", "PATCH"):
-        handler = answering(guard(uploads.put), then_close=True)
-        app.router.add_route(method, "/v1/updates/{digest}", handler, expect_handler=_answer_expect_later)
+        app.router.add_route(method, "/v1/updates/{digest}", upload, expect_handler=_answer_expect_later)
     # A load balancer's checks need no certificate.
     app.add_routes([web.get("/healthz", answering(_health)), web.get("/readyz", answering(_readiness))])
-    app.router.add_route("*", "/{rest:.*}", answering(_no_route))
+    app.router.add_route("*", "/{rest:.*}", for_phones)
     return app

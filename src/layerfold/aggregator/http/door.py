@@ -15,7 +15,6 @@ from collections.abc import Callable
 import msgspec
 
 from layerfold.aggregator import metrics
-from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.protocol.reasons import Reason, Refusal
@@ -190,7 +189,7 @@ class Door:
         self._load.refusals[Reason.OVERLOADED.value] += count
         metrics.refusals.labels(Reason.OVERLOADED.value).inc(count)
 
-    async def watch(self, bodies: Bodies) -> None:
+    async def watch(self) -> None:
         """Keeps the measure of load and the certificate up to date."""
         lanes = self.greetings, self.uploads, self.downloads
         before, before_s = [lane.figures() for lane in lanes], now_s()
@@ -203,6 +202,5 @@ class Door:
             self._load.observe(sent, received, took_s, now_s())
             self.downloads.limit(self._load.headroom.downloads_bytes_per_s)
             metrics.upload_kernel_bytes.set(figures[1].gathering_bytes)
-            self._load.trouble, self._load.has_stalled = bodies.disk.trouble, bodies.disk.is_stalled
             self._use_credentials()
             before, before_s = figures, before_s + took_s

@@ -1,13 +1,11 @@
 """Sends a file, or a range of it."""
 
-import functools
-from collections.abc import Awaitable, Callable
+import re
+from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple
 
-from aiohttp import web
-
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.http.answers import Patience, connection_of, problem_answer
+from layerfold.aggregator.http.answers import WithHeaders
 from layerfold.aggregator.http.door import Door
 from layerfold.aggregator.http.file_cache import File, FileCache
 from layerfold.protocol.names import CDN_SUFFIX
@@ -18,16 +16,21 @@ from layerfold.support.wire.lanes import Parts
 
 _SMALL_BYTES = 128 << 10
 """A file as small as a manifest is sent from the loop, however many downloads there are."""
+_RANGE = re.compile(rb"bytes=([0-9]{0,30})-([0-9]{0,30})")
 
 
-def _wanted(request: web.Request, size_bytes: int, tag: str) -> range | None:
+def _wanted(headers: Mapping[bytes, bytes], size_bytes: int, tag: bytes) -> range | None:
     """The range asked for, or None for the whole file. A Range header that we cannot read is ignored."""
-    if "Range" not in request.headers or request.headers.get("If-Range", tag) != tag:
+    if not (asked := _RANGE.fullmatch(headers.get(b"range", b""))) or headers.get(b"if-range", tag) != tag:
         return None
-    try:
-        return range(size_bytes)[request.http_range]
-    except ValueError:
-        return None
+    first, last = (int(end) if end else None for end in asked.groups())
+    if first is None:
+        return None if last is None else range(size_bytes)[max(0, size_bytes - last) :]
+    return (
+        None
+        if last is not None and last < first
+        else range(size_bytes)[first : None if last is None else last + 1]
+    )
 
 
 def _cut(parts: Parts, span: range) -> Parts:
@@ -38,7 +41,7 @@ def _cut(parts: Parts, span: range) -> Parts:
     return pieces
 
 
-def headers_of(name: str) -> dict[str, str]:
+def _headers_of(name: str) -> dict[str, str]:
     return {
         "ETag": f'"{name}"',
         "Cache-Control": "public, max-age=31536000, immutable",
@@ -48,7 +51,11 @@ def headers_of(name: str) -> dict[str, str]:
 
 
 class Found(NamedTuple):
+    """The answer to a request for a file."""
+
     name: str
+    status: int
+    headers: dict[str, str]
     parts: Parts
     size_bytes: int
     files: list[File]
@@ -61,14 +68,24 @@ class Found(NamedTuple):
 
 class Downloads:
     def __init__(self, aggregator: Aggregator, door: Door) -> None:
-        self._aggregator, self._door, self._load = aggregator, door, aggregator.load
-        self._files, self._patience = FileCache(aggregator.tracker), Patience(Reason.OVERLOADED)
+        self._door, self._load = door, aggregator.load
+        self._files, self._patience = FileCache(aggregator.tracker), aggregator.patience(Reason.OVERLOADED)
 
-    async def find(self, name: str) -> Found:
+    async def find(self, name: str, asked: Mapping[bytes, bytes]) -> Found:
+        """`asked` has the request's headers."""
         name = name.removesuffix(CDN_SUFFIX)
-        files = await self._patience.run(self._aggregator, functools.partial(self._files.get, name))
-        parts = [file.data for file in files]
-        return Found(name, parts, sum(map(len, parts)), files)
+        files = await self._patience.run(self._files.get, name)
+        parts, headers = [file.data for file in files], _headers_of(name)
+        size_bytes, tag = sum(map(len, parts)), headers["ETag"].encode()
+        if (known := asked.get(b"if-none-match")) and (known == b"*" or tag in known):
+            return Found(name, 304, headers, [], 0, [])
+        if (span := _wanted(asked, size_bytes, tag)) is None:
+            return Found(name, 200, headers, parts, size_bytes, files)
+        if not span:
+            whole = {"Content-Range": f"bytes */{size_bytes}"}
+            raise WithHeaders(Reason.BAD_RANGE, f"the file has {size_bytes} bytes", whole)
+        headers["Content-Range"] = f"bytes {span.start}-{span.stop - 1}/{size_bytes}"
+        return Found(name, 206, headers, _cut(parts, span), len(span), files)
 
     async def send(self, file: Found, connection: Connection, begin: Callable[[], Awaitable[object]]) -> None:
         """For one that is not small. `begin` writes the answer's head, once nothing can refuse it."""
@@ -76,7 +93,7 @@ class Downloads:
         def may_go_on() -> bool:
             return now_s() < grace_ends_s or self._files.may_stay(file.name)
 
-        self._require_room()
+        self.require_room()
         grace_ends_s = now_s() + self._door.idle_s
         try:
             with self._load.downloads.carrying(file.size_bytes) as transfer:
@@ -86,31 +103,6 @@ class Downloads:
         except ConnectionError:
             connection.abort()
 
-    def _require_room(self) -> None:
+    def require_room(self) -> None:
         if not self._load.has_room_for_download(now_s(), self._door.download_share() >= 1):
             raise Refusal(Reason.OVERLOADED, "this server is finishing the downloads that it has begun", 2)
-
-    async def get(self, request: web.Request) -> web.StreamResponse:
-        file = await self.find(request.match_info["name"])
-        headers, size_bytes = headers_of(file.name), file.size_bytes
-        if any(known.value in (file.name, "*") for known in request.if_none_match or ()):
-            return web.Response(status=304, headers=headers)
-        if (span := _wanted(request, size_bytes, headers["ETag"])) is not None:
-            if not span:
-                answer = problem_answer(
-                    request, Refusal(Reason.BAD_RANGE, f"the file has {size_bytes} bytes")
-                )
-                answer.headers["Content-Range"] = f"bytes */{size_bytes}"
-                return answer
-            headers["Content-Range"] = f"bytes {span.start}-{span.stop - 1}/{size_bytes}"
-            file = file._replace(parts=_cut(file.parts, span), size_bytes=len(span))
-        status = 206 if span else 200
-        if file.is_small:
-            return web.Response(body=b"".join(file.parts), status=status, headers=headers)
-        response = web.StreamResponse(status=status, headers=headers)
-        response.content_length = file.size_bytes
-        if request.method == "GET" and (connection := connection_of(request)):
-            await self.send(file, connection, functools.partial(response.prepare, request))
-        else:
-            self._require_room()
-        return response

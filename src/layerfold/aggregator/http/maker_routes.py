@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator
 from aiohttp import web
 
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.http.answers import caller, json_answer, whole_number
+from layerfold.aggregator.http.answers import caller, json_answer
 from layerfold.aggregator.http.counts import with_counts
 from layerfold.aggregator.reports.score_reports import ScoreReports
 from layerfold.aggregator.state.notary import sign_receipt
@@ -17,7 +17,7 @@ from layerfold.protocol import records
 from layerfold.protocol.makers import MakerFigures, MakerRound
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.operator import Evaluation
-from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.reasons import Reason, Refusal, whole_number
 from layerfold.protocol.receipts import Proof, statement
 from layerfold.protocol.weights import decode_manifest
 

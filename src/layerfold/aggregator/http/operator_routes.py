@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.closing import retention
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.http.answers import json_answer, json_body, whole_number
+from layerfold.aggregator.http.answers import json_answer, json_body
 from layerfold.aggregator.http.changes import changes_in, make_change, patched
 from layerfold.aggregator.reports import evaluations
 from layerfold.aggregator.state.tracker import State
@@ -17,7 +17,7 @@ from layerfold.privacy import choice, lost_rounds, worth
 from layerfold.protocol import records, tokens
 from layerfold.protocol.maker_keys import with_maker_key, without_maker_key
 from layerfold.protocol.operator import Absence, Evaluation
-from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.reasons import Reason, Refusal, whole_number
 from layerfold.protocol.settings import RoundSettings, check_reachable
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Transaction, under

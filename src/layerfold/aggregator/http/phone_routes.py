@@ -1,22 +1,92 @@
-"""The routes for phones, apart from uploads and downloads."""
+"""Every route for phones. `quick_routes.py` brings the plain requests here, and `full_routes.py` the rest."""
 
-from aiohttp import web
+from collections.abc import Awaitable, Callable
+from functools import partial
+
 from msgspec.structs import replace
 
 from layerfold.aggregator.admission import checkin
+from layerfold.aggregator.bodies.reader import BodyReader
+from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.http.answers import bearer, caller, json_answer, json_body, whole_number
+from layerfold.aggregator.http.answers import WithHeaders, decoded
+from layerfold.aggregator.http.download import Downloads
+from layerfold.aggregator.http.plain_requests import Call
+from layerfold.aggregator.uploads.attempt import Attempt
 from layerfold.protocol import keyring, tokens
-from layerfold.protocol.messages import PROTOCOL_VERSION, CheckIn, Release, ServerInfo, VersionRef
-from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.messages import (
+    PROTOCOL_VERSION,
+    CheckIn,
+    ComeBack,
+    Receipt,
+    Release,
+    ServerInfo,
+    VersionRef,
+)
+from layerfold.protocol.reasons import Reason, Refusal, whole_number
 from layerfold.protocol.weights import signing_key
+from layerfold.support.clock import now_s
+from layerfold.support.wire.connection import Connection
+
+Work = Callable[[], Awaitable[object]]
+"""Gives a message, or a file that was `Found`."""
 
 
 class PhoneRoutes:
-    def __init__(self, aggregator: Aggregator) -> None:
-        self._aggregator = aggregator
+    def __init__(self, aggregator: Aggregator, bodies: Bodies, downloads: Downloads) -> None:
+        self._aggregator, self._bodies, self.downloads = aggregator, bodies, downloads
+        self._promptly = aggregator.patience().run
 
-    async def info(self, request: web.Request) -> web.Response:
+    def route(self, call: Call, connection: Connection | None) -> ComeBack | Work | None:
+        """The answer, or the work that gives it, or None if it is no phone's route.
+
+        `connection` is None if the phone has gone. An upload takes it over, and it cannot be used again.
+        """
+        match call.method, *call.path.split("/"):
+            case "POST", "", "v1", "check-in":
+                got = self._aggregator.desk.check_in(call.token, decoded(call.body, CheckIn))
+                return (
+                    got
+                    if isinstance(got, ComeBack)
+                    else partial(self._promptly, self._aggregator.desk.invite, got)
+                )
+            case "PUT" | "PATCH", "", "v1", "updates", digest if digest:
+                return self._upload(call, digest, connection)
+            case "GET", "", "v1", "updates", digest if digest:
+                return partial(self._look_up, call.token, digest)
+            case "GET", "", "v1", "files", name if name:
+                return partial(self.downloads.find, name, call.headers)
+            case "GET", "", "v1", "versions", "latest":
+                return partial(self._promptly, self.latest, call.token, call.query.get("seen", "0"))
+            case "GET", "", "v1", "versions", number if number:
+                return partial(self._promptly, self._version, call.token, number)
+            case "GET", "", "v1", "release":
+                return partial(self._promptly, self._release, call.token)
+            case "GET", "", "v1", "info":
+                return partial(self._promptly, self._info)
+        return None
+
+    def _upload(self, call: Call, digest: str, connection: Connection | None) -> Work:
+        headers, length = call.headers, call.headers.get(b"content-length")
+        waits = headers.get(b"expect", b"").lower() == b"100-continue"
+        reader = BodyReader(self._bodies, connection, int(length) if length else None, call.body, waits)
+        offset = headers.get(b"upload-offset", b"").decode("latin-1") if call.method == "PATCH" else None
+        return partial(self._take, Attempt(call.token, digest, offset, reader, now_s()), reader)
+
+    async def _take(self, attempt: Attempt, reader: BodyReader) -> Receipt:
+        try:
+            return await self._aggregator.uploads.take(attempt)
+        finally:
+            if reader.connection and not reader.is_read:
+                reader.connection.linger()
+
+    async def _look_up(self, token: str, digest: str) -> Receipt:
+        if isinstance(found := await self._aggregator.uploads.look_up(token, digest), Receipt):
+            return found
+        held = {"Upload-Offset": str(self._bodies.spools.offset((*found, digest)))}
+        raise WithHeaders(Reason.NOT_RECEIVED, "the round does not have this update", held, 0)
+
+    async def _info(self) -> ServerInfo:
         # A phone asks when a signature has failed, so the answer must not be older than that signature.
         view = (await self._aggregator.tracker.fresh_soon()).view
         key, ring = signing_key(view.secrets), view.secrets.keyring
@@ -24,32 +94,20 @@ class PhoneRoutes:
         info = replace(info, cluster=keyring.cluster_id(ring, view.secrets.first_key))
         if ring and view.secrets.retired:
             info = replace(info, countersignature=key.sign(keyring.to_countersign(ring)).hex())
-        return json_answer(info)
+        return info
 
-    async def check_in(self, request: web.Request) -> web.Response:
-        return json_answer(
-            await self._aggregator.desk.answer(bearer(request), await json_body(request, CheckIn))
-        )
-
-    async def latest(self, request: web.Request) -> web.Response:
-        return json_answer(await self.latest_for(bearer(request), request.query.get("seen", "0")))
-
-    async def latest_for(self, token: str, seen: str) -> VersionRef:
+    async def latest(self, token: str, seen: str) -> VersionRef:
         state = await self._aggregator.tracker.fresh_in_time()
         checkin.authenticate(state, token)
         checkin.require_version(state, whole_number(seen, "seen"))
         return await self._aggregator.notary.version(state.view, state.view.round.base)
 
-    async def version(self, request: web.Request) -> web.Response:
-        state, _ = await caller(request)
-        number = whole_number(request.match_info["number"], "a version")
-        entry, _ = await self._aggregator.archive.kept(number)
-        return json_answer(await self._aggregator.notary.version(state.view, entry.ref))
+    async def _version(self, token: str, number: str) -> VersionRef:
+        checkin.authenticate(state := await self._aggregator.tracker.fresh_soon(), token)
+        entry, _ = await self._aggregator.archive.kept(whole_number(number, "a version"))
+        return await self._aggregator.notary.version(state.view, entry.ref)
 
-    async def release(self, request: web.Request) -> web.Response:
-        return json_answer(await self.release_for(bearer(request)))
-
-    async def release_for(self, token: str) -> Release:
+    async def _release(self, token: str) -> Release:
         state = await self._aggregator.tracker.fresh_in_time()
         who, shipping = checkin.authenticate(state, token), state.view.shipping
         target = shipping.target_for(who.maker, who.subject) if who.role == "phone" else shipping.target

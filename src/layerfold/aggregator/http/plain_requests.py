@@ -1,19 +1,14 @@
 """Reads a request with httptools, if it is one of a phone's usual few and is plain in every way."""
 
+from collections.abc import Mapping
 from typing import NamedTuple
+from urllib.parse import parse_qsl
 
 from layerfold.aggregator.http.answers import MAX_HEADERS
 from layerfold.support.heard import Heard, NotHttp
 
 _UPLOADS = (b"PUT /v1/updates/", b"PATCH /v1/updates/")
-_OPENINGS = (
-    b"POST /v1/check-in ",
-    b"GET /v1/files/",
-    b"GET /v1/updates/",
-    b"GET /v1/versions/latest",
-    b"GET /v1/release ",
-    *_UPLOADS,
-)
+_OPENINGS = b"POST /v1/check-in ", b"GET /v1/", *_UPLOADS
 _MOST_BYTES = 8000
 """Less than aiohttp allows one line. An upload's body does not count."""
 
@@ -22,9 +17,12 @@ class Unusual(Exception):
     """The request is for aiohttp to judge."""
 
 
-class PlainRequest(NamedTuple):
-    method: bytes
-    target: bytes
+class Call(NamedTuple):
+    """A phone's request, whichever parser read it."""
+
+    method: str
+    path: str
+    query: Mapping[str, str]
     headers: dict[bytes, bytes]
     """By their names in lower case."""
     token: str
@@ -33,7 +31,7 @@ class PlainRequest(NamedTuple):
     keeps_alive: bool
 
 
-def parse(data: bytes) -> PlainRequest | None:
+def parse(data: bytes) -> Call | None:
     """None if more of it is to come."""
     is_upload = data.startswith(_UPLOADS)
     if not (is_upload or (len(data) <= _MOST_BYTES and data.startswith(_OPENINGS))):
@@ -58,4 +56,8 @@ def parse(data: bytes) -> PlainRequest | None:
     if not is_plain or data.count(b"\r\n", 0, head_bytes) != len(names) + 2 or len(names) > MAX_HEADERS // 2:
         raise Unusual
     token = authorization.decode().partition(" ")[2].strip()
-    return PlainRequest(heard.method, heard.target_pieces[0], names, token, body, heard.keeps_alive)
+    path, _, query = heard.target_pieces[0].decode("latin-1").partition("?")
+    if "%" in path or "#" in query:
+        raise Unusual
+    asked = dict(reversed(parse_qsl(query, keep_blank_values=True))) if query else {}
+    return Call(heard.method.decode(), path, asked, names, token, body, heard.keeps_alive)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.closing import retention
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.http.answers import caller, json_answer, json_body, whole_number
+from layerfold.aggregator.http.answers import caller, json_answer, json_body
 from layerfold.aggregator.http.changes import changes_in, make_change, patched
 from layerfold.aggregator.reports.score_reports import ScoreReports
 from layerfold.aggregator.state.tracker import State
@@ -20,7 +20,7 @@ from layerfold.privacy import lost_rounds
 from layerfold.protocol import records
 from layerfold.protocol.messages import Release, VersionRef
 from layerfold.protocol.operator import Deletions, Reverted
-from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.reasons import Reason, Refusal, whole_number
 from layerfold.protocol.recipe import Precision
 from layerfold.protocol.scores import Comparison
 from layerfold.protocol.settings import RoundSettings

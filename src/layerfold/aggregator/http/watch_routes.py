@@ -11,7 +11,8 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from layerfold.aggregator import metrics
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.http.answers import caller, json_answer, problem_answer, whole_number
+from layerfold.aggregator.fitness import Ailment
+from layerfold.aggregator.http.answers import caller, json_answer, problem_answer
 from layerfold.aggregator.http.counts import with_counts
 from layerfold.aggregator.reports import diagnosis
 from layerfold.aggregator.reports.cluster_metrics import ClusterMetrics
@@ -19,7 +20,7 @@ from layerfold.aggregator.reports.status import Reporter
 from layerfold.errors import Unavailable
 from layerfold.protocol import tokens
 from layerfold.protocol.operator import REACHES_HEADER, NodeHealth, Status
-from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.reasons import Reason, Refusal, whole_number
 from layerfold.storage import outage
 from layerfold.support import tls
 from layerfold.support.clock import now_s
@@ -76,7 +77,9 @@ class WatchRoutes:
         return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async def _survey(self, request: web.Request, history: int) -> Status | _NoLedger:
-        if why := self._aggregator.barred:  # It fences nobody, so the members that it reads may all be dead.
+        if why := self._aggregator.fitness.of(
+            Ailment.BARRED
+        ):  # It fences nobody, so the members that it reads may all be dead.
             raise Unavailable(f"This aggregator cannot join: {why}.")
         state, until_s = None, now_s() + _WHOLE_S
         with contextlib.suppress(Unavailable, TimeoutError):
@@ -87,13 +90,13 @@ class WatchRoutes:
                 return await self._reporter.status(counted, history, until_s - _AFTER_BLOBS_S)
         nodes = await self._health()
         if not state and outage.ledger_runs(nodes):
-            raise Unavailable(self._aggregator.trouble or "This aggregator cannot read the round.")
+            raise Unavailable(self._aggregator.fitness.trouble or "This aggregator cannot read the round.")
         return _NoLedger(nodes, is_trusted=state is not None)
 
     def _set_gauges(self) -> None:
         aggregator, settings = self._aggregator, self._aggregator.settings
         metrics.certificate_expiry.set(tls.expires_at(settings.tls, settings.cluster_tls) or math.inf)
-        metrics.open_uploads.set(aggregator.uploads.open)
+        metrics.open_uploads.set(aggregator.entrance.open)
         if self._tracker.state:
             view, book = self._tracker.state
             metrics.version.set(book.base.version)

@@ -1,0 +1,118 @@
+"""Lets an upload in only if its receipt can follow promptly, and tells admission how it fared.
+
+A phone has one upload arriving at a time. When a link is cut silently, only the phone finds out. So its next
+request ends the upload that it left behind, which can then be resumed.
+"""
+
+import asyncio
+from collections import Counter
+from collections.abc import Callable
+
+from layerfold.aggregator import metrics
+from layerfold.aggregator.admission.gate import Admission
+from layerfold.aggregator.fitness import Ailment, Fitness
+from layerfold.aggregator.load import Load, Upload
+from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.aggregator.state.tracker import Tracker
+from layerfold.aggregator.uploads.attempt import Attempt, Stage
+from layerfold.aggregator.uploads.awaited import Key
+from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.support.clock import now_s
+from layerfold.support.sharing import wait_for_event
+
+_RATE_WINDOW_S = 10.0
+_BODIES_A_WINDOW = 10
+_SILENCE_S = 1.0
+"""An upload that is still moving is left alone, or two attempts could end each other for ever."""
+
+
+def _still_arriving() -> Refusal:
+    return Refusal(Reason.IN_PROGRESS, "another upload by this phone is still arriving")
+
+
+class Entrance:
+    def __init__(
+        self,
+        settings: AggregatorSettings,
+        tracker: Tracker,
+        fitness: Fitness,
+        load: Load,
+        admission: Admission,
+    ) -> None:
+        self._settings, self._tracker, self._fitness = settings, tracker, fitness
+        self._load, self._admission = load, admission
+        self.threads_are_behind: Callable[[], bool] = bool
+        self._open: dict[Attempt, Upload] = {}
+        self._arriving: dict[Key, Attempt] = {}
+        self._window_ends_s, self._bodies_by_phone = 0.0, Counter[Key]()
+        self.received = 0
+        """Those of the open ones whose body has been in hand."""
+
+    @property
+    def open(self) -> int:
+        """Uploads that were let in and have no answer yet."""
+        return len(self._open)
+
+    async def make_way(self, key: Key) -> None:
+        """Return once the phone's earlier upload has ended, or refuse."""
+        if not ((earlier := self._arriving.get(key)) and (connection := earlier.sender.connection)):
+            return
+        ended = earlier.ended = earlier.ended or asyncio.Event()
+        await wait_for_event(ended, 1.05 * _SILENCE_S - connection.silent_s())
+        if not ended.is_set() and connection.silent_s() >= _SILENCE_S:
+            connection.stop_receiving()
+            await wait_for_event(ended, _SILENCE_S)
+        if not ended.is_set():
+            raise _still_arriving()
+
+    def let_in(self, attempt: Attempt) -> None:
+        load, at_s = self._load, now_s()
+        self._fitness.require_none(Ailment.CANNOT_STORE)
+        if not load.has_room_for_upload(attempt.ticket.invited_s or 0.0, attempt.offset is not None, at_s):
+            raise Refusal(Reason.OVERLOADED, "this server is saving the updates that it has taken", 1)
+        self._fitness.require_none(Ailment.DRAINING)
+        if self.open >= self._settings.max_open_uploads:
+            load.keep_out("uploads")
+            raise Refusal(Reason.OVERLOADED, "this server has too many open uploads", 5)
+        if self.threads_are_behind():
+            load.keep_out("uploads")
+            raise Refusal(Reason.OVERLOADED, "this server is finishing the uploads that it has begun", 2)
+        self._count_against_its_phone(attempt.key, at_s)
+        if attempt.sender.was_cut:
+            raise Refusal(Reason.SHORT_BODY, "the connection has ended")
+        if attempt.sender.connection and self._arriving.setdefault(attempt.key, attempt) is not attempt:
+            raise _still_arriving()
+        self._open[attempt] = load.let_upload_in(attempt.total_bytes - attempt.offset_bytes)
+        attempt.move(Stage.ARRIVING, at_s)
+
+    def _count_against_its_phone(self, key: Key, at_s: float) -> None:
+        if at_s >= self._window_ends_s:
+            self._window_ends_s = at_s + _RATE_WINDOW_S
+            self._bodies_by_phone.clear()
+        self._bodies_by_phone[key] += 1
+        if self._bodies_by_phone[key] > _BODIES_A_WINDOW:
+            message = f"a phone may start {_BODIES_A_WINDOW} uploads in {_RATE_WINDOW_S:.0f} s"
+            raise Refusal(Reason.RATE_LIMITED, message, self._window_ends_s - at_s)
+
+    def note_in_hand(self, attempt: Attempt) -> None:
+        self.end_arrival(attempt)
+        self._open[attempt].arrived(now_s())
+        self.received += 1
+        metrics.upload_bytes.inc(attempt.total_bytes)
+
+    def end_arrival(self, attempt: Attempt) -> None:
+        if self._arriving.get(attempt.key) is attempt:
+            del self._arriving[attempt.key]
+            if attempt.ended:
+                attempt.ended.set()
+
+    def let_out(self, attempt: Attempt, is_counted: bool) -> None:
+        """At its answer, whether or not it was let in."""
+        if upload := self._open.pop(attempt, None):
+            ticket, state = attempt.ticket, self._tracker.state
+            self.received -= upload.has_arrived
+            # A close slows every commit, which says nothing of the next round.
+            is_open = state and (state.book.number, state.view.round.phase) == (ticket.round, "open")
+            upload.end(is_counted and bool(is_open))
+            if is_counted:
+                self._admission.counted(ticket.round, ticket.invited_s, now_s())

@@ -1,0 +1,60 @@
+"""A close waits a little for the phones of a fenced or stopped process, whose bodies went with it."""
+
+from collections.abc import Callable
+
+from layerfold.aggregator.state.tracker import State
+from layerfold.aggregator.state.view import View
+from layerfold.protocol.records import Beat
+
+_ORPHANED_IN_FLUSHES = 2
+"""The time for a fenced process to join again, or for its phones to send to another."""
+
+
+def _names(member: str, beat: Beat) -> set[str]:
+    """A process's first beat is empty."""
+    return {member, beat.process or member}
+
+
+class Orphans:
+    """Their last beats name some. Any other phone that is still out may have brought its body since.
+
+    One that was inviting may also have invited a phone that nobody has heard of.
+    """
+
+    def __init__(self, flush_s: float, invited: Callable[[State], int]) -> None:
+        self._invited = invited
+        self._patience_s = _ORPHANED_IN_FLUSHES * flush_s
+        self._beats = dict[str, Beat]()
+        self._last_beats: list[tuple[Beat, float]] = []
+        """Each with the time at which to give up."""
+        self._round, self._was_open, self._in_time = 0, True, set[str]()
+        """The members and processes that this round had before it began to close."""
+
+    def _note_who_is_in_time(self, view: View) -> None:
+        """A process that starts later has no body that must count, and may die again and again."""
+        if self._round != view.round.number:
+            self._round, self._was_open = view.round.number, True
+            self._in_time = {name for one, beat in self._beats.items() for name in _names(one, beat)}
+        for one, beat in view.beats.items():
+            if self._was_open or self._in_time & _names(one, beat):
+                self._in_time |= _names(one, beat)
+        self._was_open = view.round.phase == "open" or not view.is_booked
+
+    def are_awaited(self, state: State, now_s: float) -> bool:
+        """Give this every state that is acted on. Only a bookkeeper can tell."""
+        view, book = state
+        self._note_who_is_in_time(view)
+        watched = self._beats.keys() & self._in_time if view.is_booked else set()
+        gone = (self._beats[one] for one in sorted(watched - view.members.keys()))
+        for beat in gone:  # One may have gone before its first beat of this round.
+            last = beat if beat.round == book.number else Beat(round=book.number, process=beat.process)
+            self._last_beats.append((last, now_s + self._patience_s))
+        self._beats, present = view.beats, {beat.process for beat in view.beats.values()}
+        self._last_beats = [
+            (beat, until_s)
+            for beat, until_s in self._last_beats
+            if beat.round == book.number and now_s < until_s and beat.process not in present
+            if any(phone not in book.receipts for phone in beat.unsaved)
+            or (not beat.flushed and (beat.invited or self._invited(state) > book.counted))
+        ]
+        return bool(self._last_beats)
