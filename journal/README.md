@@ -28,6 +28,9 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [A ledger load that grows with the aggregators, and not with their square](bookkeepers.md)
 - [Planning the close, and a peer that falls silent](planning-the-close.md)
 - [Committing early on a slow link](early-commits.md)
+- [An upload as one attempt](one-attempt.md)
+- [Receipts in columns, and claims in buckets](receipts-in-columns.md)
+- [A scope for each model](model-scopes.md)
 
 ## Admission
 
