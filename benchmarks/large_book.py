@@ -81,7 +81,9 @@ async def measure(phones: int, folder: str) -> None:
         await timed("a new bookkeeper reads every commit", catch_up())
         view, book = server.tracker.state
         await timed("a full collection of garbage", on_loop(gc.collect))
-        await timed("the layers' rules", asyncio.to_thread(book.policy.rules, list(book.receipts.values())))
+        await timed(
+            "the layers' rules", asyncio.to_thread(book.scheme.policy.rules, list(book.receipts.values()))
+        )
         view.round = msgspec.structs.replace(opened := view.round, phase="sealed")
         making = asyncio.to_thread(listing.make, view, book, KEY, scores.RoundScores(), blobs)
         listed = await timed("receipts' files and scores, while reducing", making)

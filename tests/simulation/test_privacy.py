@@ -235,8 +235,10 @@ def what_the_seal_key_gave(seed):
             "blinded": receipt.blinded[16:64],
             "proof": tickets.verify_any(server.core.notary.issue(view, update.ticket), view.secrets).proof,
             "noise": (await world.published(1)).privacy.noise_id,
-            "noise of an empty round": book.private.noise_id(Table.of([])),
-            "scores": book.private.noised_sums(worlds.SEAL_KEY, np.zeros(5, np.int64), 99, "m")[0].tolist(),
+            "noise of an empty round": book.scheme.round.noise_id(Table.of([])),
+            "scores": book.scheme.round.noised_sums(worlds.SEAL_KEY, np.zeros(5, np.int64), 99, "m")[
+                0
+            ].tolist(),
         }
 
     return simulate(main, seed)
@@ -338,7 +340,7 @@ def test_a_new_seal_key_takes_back_no_noise_that_it_did_not_draw():
     async def main(world):
         [server] = await world.start(servers=1, goal=1, privacy=BUDGET)
         await play(world, server, "a")
-        private = (await server.core.tracker.fresh()).book.private
+        private = (await server.core.tracker.fresh()).book.scheme.round
         for key, takes_back in (
             (worlds.SEAL_KEY, True),
             (SealKey(b"another key of thirty-two bytes."), False),

@@ -75,7 +75,7 @@ class Aggregator:
         self._ledger = MonotonicLedger(ledger)
         self.supervisor = Supervisor(fatal=(LayerfoldError,), but_not=(Unavailable, Refusal))
         process = secrets.token_hex(4)
-        self.tracker = Tracker(self._ledger, blobs, settings, process, seal_key.fingerprint)
+        self.tracker = Tracker(self._ledger, blobs, settings, process, seal_key)
         self.fitness, self._reported = Fitness(), "starting"
         self._presence = Presence(settings, self.tracker, self.fitness, new_id, self._describe)
         self.archive = Archive(self._ledger, blobs)

@@ -9,11 +9,14 @@ import functools
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from layerfold.aggregator import metrics
 from layerfold.aggregator.admission import lots
 from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.admission.lots import Applicant
 from layerfold.aggregator.admission.recall import LEEWAY
+from layerfold.aggregator.schemes.scheme import Guest
 from layerfold.aggregator.settings import OWN_FILES, AggregatorSettings
 from layerfold.aggregator.state.notary import Notary
 from layerfold.aggregator.state.tracker import State, Tracker
@@ -21,7 +24,6 @@ from layerfold.aggregator.state.view import View
 from layerfold.privacy import lost_rounds
 from layerfold.protocol import keyring, tickets, tokens
 from layerfold.protocol.messages import CheckIn, ComeBack, ComeBackReason, Compare, Invitation
-from layerfold.protocol.privacy import Bound
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import Memo
@@ -138,7 +140,7 @@ class Desk:
         applicant = Applicant.of(
             view, caller.maker, caller.subject, request.profile, is_proven=True, token=token
         )
-        resting_rounds = book.private.turns.rounds_to_wait(applicant.phone) if book.private else 0
+        resting_rounds = book.scheme.rounds_to_wait(caller.maker, caller.subject)
         reason: ComeBackReason | None
         if resting_rounds:
             reason = "not_sampled"
@@ -151,10 +153,7 @@ class Desk:
         wait_s = admission.send_away_s(view, book, applicant, lambda: True, now_s())
         if reason:
             admission.withdraw(applicant)
-            return _come_back(
-                reason,
-                wait_s + (min(admission.rounds_s(resting_rounds), _LONGEST_REST_S) if resting_rounds else 0),
-            )
+            return _come_back(reason, wait_s + self._rest_s(resting_rounds))
         invitation = await self._invitation(state, caller, request, wait_s)
         await self._announce(book.number)
         metrics.check_ins.labels("invited").inc()
@@ -163,43 +162,39 @@ class Desk:
     async def _invitation(
         self, state: State, caller: tokens.Caller, request: CheckIn, wait_s: float
     ) -> Invitation:
-        (view, book), profile, layers = state, request.profile, tuple[int, ...]()
-        is_due, private, phone = (
-            book.is_due(now_s()),
-            book.private,
-            tickets.phone_key(caller.maker, caller.subject),
-        )
-        prices = book.policy.prices(caller.maker, profile, book.by_layer, is_due)
-        if private and private.period:
-            layers = private.assign(
-                phone, profile, book.settings.max_layers, book.shortfalls() if is_due else ()
-            )
-            prices, wait_s = (
-                private.prices(layers),
-                wait_s + min(self._admission.rounds_s(private.period.gap - 1), _LONGEST_REST_S),
-            )
-        invited_s = self._admission.invited_s(phone)
-        ticket = tickets.Ticket(
-            book.number, caller.maker, caller.subject, caller.key_id, profile, layers, invited_s=invited_s
-        )
+        (view, book), profile = state, request.profile
+        short = book.shortfalls() if book.is_due(now_s()) else None
+        guest = Guest(caller.maker, caller.subject, profile, list(book.by_layer), short)
+        invited_s = self._admission.invited_s(tickets.phone_key(caller.maker, caller.subject))
         cdn_url, suffix = self._settings.cdn
         compare = await self._compare(state, caller.maker)  # Before any wait lets more phones be invited.
-        return Invitation(
-            ticket=self._notary.issue(view, ticket),
+        draft = Invitation(
+            ticket="",
             round=book.number,
             base=await self._notary.version(view, view.round.base),
             deadline_s=max(0.0, book.settings.deadline_s - book.elapsed_s(now_s())),
-            prices=prices,
-            max_layers=len(layers) or book.settings.max_layers,
+            prices=[],
+            max_layers=book.settings.max_layers,
             files_url=cdn_url or OWN_FILES,
             files_suffix=suffix,
             recipe=book.settings.recipe,
-            next_check_in_s=round(wait_s, 3),
-            private_layers=layers,
-            budget=Bound(private.budget.epsilon, private.budget.delta) if private else None,
+            next_check_in_s=round(wait_s + self._rest_s(book.scheme.gap - 1), 3),
             compare=compare,
-            usual_norms=() if private else book.policy.usual_norms(caller.maker),
         )
+        invitation = book.scheme.invite(draft, guest)
+        ticket = tickets.Ticket(
+            book.number,
+            caller.maker,
+            caller.subject,
+            caller.key_id,
+            profile,
+            invitation.private_layers,
+            invited_s=invited_s,
+        )
+        return replace(invitation, ticket=self._notary.issue(view, ticket))
+
+    def _rest_s(self, rounds: int) -> float:
+        return min(self._admission.rounds_s(rounds), _LONGEST_REST_S) if rounds else 0.0
 
     async def _compare(self, state: State, maker: str) -> Compare | None:
         """Each maker's first phones are asked, since they have the most time for two more downloads."""

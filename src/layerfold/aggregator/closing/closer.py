@@ -200,7 +200,7 @@ class Closer:
             return bool(replays)
         if self._reducer is None or self._reducer.book is not book:
             bases = self._fetch_bases(state)
-            self._reducer = await compute(me, 0, Reducer, self._tracker, source, self._key, bases)
+            self._reducer = await compute(me, 0, Reducer, self._tracker, source, bases)
         shares = plan.assignments(book, view.round.reducers)
         left = {i: owner for i, owner in shares.items() if book.by_layer[i] and i not in results}
         stuck = rules.is_stuck(view, max((sizes[layer] for layer in left), default=0), quiet_s, self._flush_s)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from functools import partial
 from typing import NamedTuple
 
 from layerfold.aggregator.closing import summarise
@@ -43,10 +44,6 @@ def make(view: View, book: Book, key: SealKey, before: RoundScores, blobs: Blobs
     encoded = archive.encode_shards(table := book.receipts.whole())
     shards = tuple(names.version_file(book.number, "receipts", shard) for shard in encoded)
 
-    def advance() -> LearningState:
-        book.require_learning()
-        return book.private.advance({}) if book.private else book.policy.advance(table, {})
-
     def score() -> list[RoundScores | None]:
         return [summarise.summarise(view, book, key, before)]
 
@@ -56,7 +53,9 @@ def make(view: View, book: Book, key: SealKey, before: RoundScores, blobs: Blobs
         DurableBlobs(blobs, {file.name: data for file, data in zip(shards, encoded, strict=True)}),
         list_hashes(table.statements()),
         scored[0] if scored else None,
-        unless_passed("advancing the learning state", view.is_ended, advance, None),
+        unless_passed(
+            "advancing the learning state", view.is_ended, partial(book.scheme.advance, table), None
+        ),
         lacks_scores=scored is None,
     )
 

@@ -7,7 +7,6 @@ from collections.abc import Mapping
 import msgspec
 
 from layerfold.aggregator.closing import revert
-from layerfold.aggregator.closing.final import rules_of
 from layerfold.aggregator.closing.listing import BYTES_A_RECEIPT, Listing
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.incarnation import Incarnation
@@ -15,14 +14,12 @@ from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Missing
-from layerfold.learning.fixed_point import unit_exponent
 from layerfold.migrations import old_runs
 from layerfold.privacy import record
 from layerfold.protocol import names, records
 from layerfold.protocol.messages import (
     CountedLayer,
     FileRef,
-    LayerOutcome,
     Manifest,
     Receipt,
     RoundRecord,
@@ -71,42 +68,27 @@ def version_files(
         blobs[file.name] = data
         return file
 
-    counts = dict(enumerate(zip(book.by_layer, book.layer_weights(), strict=True)))
+    scheme, honoured = book.scheme, list(map(records.Count, book.by_layer, book.layer_weights()))
     lost = list[Unhonoured]()
     for receipt, layers in _given_up(book, results):
         lost.append(Unhonoured(receipt.maker, receipt.phone, receipt.digest, [one.layer for one in layers]))
         for one in layers:
-            counts[one.layer] = counts[one.layer][0] - 1, counts[one.layer][1] - one.weight
-    rules = rules_of(book, book.final) if book.final else []
+            honoured[one.layer] += records.Count(-1, -one.weight)
     quorum = max(book.quorum, book.least_phones) if book.lacking else book.quorum
     outcomes = tuple(
-        LayerOutcome(
-            phones=phones,
-            weight=weight,
-            applied=phones >= quorum and not results[layer].failed,
-            clip=book.policy.clip(layer),
-            unit_exponent=unit_exponent(book.policy.clip(layer)),
-            total_hash=(results[layer].total_hash or None) if phones else None,
-            rate=results[layer].rate if phones else 0.0,
-            lost=book.by_layer[layer] - phones,
-            damping=rules[layer].damping if rules and phones >= quorum else 1.0,
-            shrinking=rules[layer].shrinking if rules else 1.0,
-            rising=rules[layer].rising if rules else 1.0,
+        msgspec.structs.replace(
+            scheme.outcome(book.final, layer, count, results.get(layer), quorum),
+            lost=book.by_layer[layer] - count.phones,
         )
-        for layer, (phones, weight) in counts.items()
+        for layer, count in enumerate(honoured)
     )
     spent, loss = None, view.config.loss
     if view.config.privacy_choice == "fresh" and not book.receipts:
         loss = loss or UNCHOSEN  # Nobody has been invited yet, so correcting the choice costs nothing.
-    elif book.private and book.is_withheld:
-        spent = book.private.unspent()
-    elif book.private:
-        spent, turns = book.private.spending(book.receipts.whole(), view.seal or "")
-        blobs |= turns
-    learning = book.learning
-    if listing.learning:
-        paces = listing.learning.paces | {layer: one.pace for layer, one in results.items() if one.pace}
-        learning = msgspec.structs.replace(listing.learning, paces=dict(sorted(paces.items())))
+    else:
+        spent, files = scheme.spending(book.sealed(view))
+        blobs |= files
+    learning = scheme.learnt(listing.learning, results) if listing.learning else scheme.learning
     failed = [f"layer {layer}" for layer in sorted(results) if results[layer].failed]
     failed += ["scores"] * listing.lacks_scores + ["learning"] * (listing.learning is None)
     privacy = record.after_round(book.base, spent, loss, len(book.receipts))

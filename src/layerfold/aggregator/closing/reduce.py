@@ -11,22 +11,21 @@ import msgspec
 
 from layerfold.aggregator.closing.bases import Bases
 from layerfold.aggregator.closing.failures import unless_passed
-from layerfold.aggregator.closing.final import rules_of
 from layerfold.aggregator.closing.replay import miscount
 from layerfold.aggregator.closing.shares import LostShare, Salvaged, Shares
 from layerfold.aggregator.peers.messages import Tagged
+from layerfold.aggregator.schemes.scheme import Released
 from layerfold.aggregator.state.durable import top_up
 from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost, Missing, Unavailable
-from layerfold.learning import fixed_point, optimiser
+from layerfold.learning import optimiser
 from layerfold.protocol import names, records, weights
 from layerfold.protocol.messages import FileRef, LayerFiles
 from layerfold.protocol.weights import Floats
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Snapshot
 from layerfold.support.clock import now_s
-from layerfold.trust.seal import SealKey
 
 _LAYERS_AT_ONCE = 12
 """More than the cores, because a layer spends much of its time waiting for the network."""
@@ -37,13 +36,13 @@ _VALUES_AT_ONCE = 80_000_000
 class Reducer:
     """For one sealed round, whose book has its final counts."""
 
-    def __init__(self, tracker: Tracker, shares: Shares, key: SealKey, bases: Bases) -> None:
-        self._bases, self._key, self._shares, self._compute = bases, key, shares, shares.compute
+    def __init__(self, tracker: Tracker, shares: Shares, bases: Bases) -> None:
+        self._bases, self._shares, self._compute = bases, shares, shares.compute
         self.book = book = shares.book
         self._ledger, self._blobs = tracker.ledger, tracker.blobs
         self._weights = book.layer_weights()
         assert book.final
-        self._noise_id, self._rules = book.final.noise_id, rules_of(book, book.final)
+        self._scheme, self._final = book.scheme, book.final
         self.reached_s: dict[str, float] = {}
         """When a layer last got to each stage."""
         largest = max(layer.size for layer in book.base.layout.layers)
@@ -96,14 +95,14 @@ class Reducer:
 
     async def _left_after(self, error: LostShare, layer: int) -> dict[str, Salvaged | None]:
         """By owner. None gives up its whole share."""
-        if self.book.private:  # Another reducer may find every share, and two totals must not share noise.
+        if not self._scheme.bears_lost_shares:
             return dict.fromkeys(self._shares.owners(layer))
         if not error.may_be_partial:
             return dict.fromkeys(error.owners)
         return {owner: await self._shares.salvage(owner, layer) for owner in error.owners}
 
     async def _attempt(self, view: View, layer: int, lost: Mapping[str, Salvaged | None]) -> records.Reduced:
-        book, files, rate, pace = self.book, self.book.base.layers[layer], 0.0, None
+        book, blank = self.book, records.Reduced(view.epoch, "", self.book.base.layers[layer], 0.0)
         owners, salvaged = self._shares.owners(layer), [left.found for left in lost.values() if left]
         given_up = sum((self._shares.counted[owner][layer] for owner in lost), records.Count())
         counted = sum(
@@ -111,32 +110,38 @@ class Reducer:
             records.Count(book.by_layer[layer] - given_up.phones, self._weights[layer] - given_up.weight),
         )
         old = self._bases.take(layer) if counted.phones >= book.quorum and not book.is_withheld else None
-        if book.private and not old:
-            return records.Reduced(view.epoch, "", files, rate)
+        if not (old or self._scheme.releases_any_total):
+            return blank
         sound = [one for one in owners if one not in lost]
-        total_hash, mean = await self._add_up(layer, sound, salvaged, counted)
+        result, mean = await self._release(layer, sound, salvaged, counted, blank)
         self.reached_s["added"] = now_s()
-        if old:
-            # Each stage's input is dropped before the next begins, which bounds the memory.
-            try:
-                taken = await self._step(layer, mean, await old, view.is_ended)
-            except Lost as error:  # the layer's own weights
-                raise LostShare(str(error), set(owners)) from None
-            if taken is None:
-                return records.Reduced(view.epoch, total_hash, files, rate, failed=True)
-            stepped, average = taken
-            del mean, taken
-            files, blobs = await self._compute(self._encode, layer, stepped, average)
-            rate, pace = stepped.rate, stepped.pace
-            del stepped, average
-            self.reached_s["stepped"] = now_s()
-            await self._blobs.put(blobs, view.storage)
-            self.reached_s["stored"] = now_s()
-        return records.Reduced(view.epoch, total_hash, files, rate, pace=pace)
+        if old is None or mean is None:
+            return result
+        # Each stage's input is dropped before the next begins, which bounds the memory.
+        try:
+            taken = await self._step(layer, mean, await old, view.is_ended)
+        except Lost as error:  # the layer's own weights
+            raise LostShare(str(error), set(owners)) from None
+        if taken is None:
+            return msgspec.structs.replace(result, failed=True)
+        stepped, average = taken
+        del mean, taken
+        files, blobs = await self._compute(self._encode, layer, stepped, average)
+        result = msgspec.structs.replace(result, files=files, rate=stepped.rate, pace=stepped.pace)
+        del stepped, average
+        self.reached_s["stepped"] = now_s()
+        await self._blobs.put(blobs, view.storage)
+        self.reached_s["stored"] = now_s()
+        return result
 
-    async def _add_up(
-        self, index: int, owners: list[str], salvaged: Iterable[Tagged], counted: records.Count
-    ) -> tuple[str, Floats]:
+    async def _release(
+        self,
+        index: int,
+        owners: list[str],
+        salvaged: Iterable[Tagged],
+        counted: records.Count,
+        blank: records.Reduced,
+    ) -> Released:
         found, total = await self._shares.total(index, owners)
         for left in salvaged:
             found += left.count
@@ -145,10 +150,7 @@ class Reducer:
         if found != counted:
             why = miscount(f"the total of layer {index}", found, counted)
             raise LostShare(str(why), set(self._shares.owners(index)))
-        if private := self.book.private:
-            return await self._compute(private.released, total, self._key, self._noise_id, index)
-        unit = fixed_point.unit_exponent(self.book.policy.clip(index))
-        return await self._compute(lambda: (total.digest(), total.mean(unit, max(1, counted.weight))))
+        return await self._scheme.release(self._final, index, total, counted, blank, self._compute)
 
     async def _step(
         self, index: int, mean: Floats, old: list[names.Bytes], is_ended: bool
@@ -156,19 +158,16 @@ class Reducer:
         """The step, and the average to ship. None if the layer must carry over without one."""
         layer, files = self.book.base.layout.layers[index], self.book.base.layers[index]
 
-        def step() -> tuple[optimiser.Step, Floats | None]:
-            self.book.require_learning()
+        def step() -> tuple[optimiser.Step, Floats | None] | None:
             average = old.pop() if files.average else None
             state = weights.decode_state(old.pop()) if files.state else {}
             flat, settings = weights.decode_layer(layer, old.pop()), self.book.settings.learning
-            if self.book.private:
-                return self.book.private.step(index, flat, mean, state), None
-            stepped = optimiser.step(settings, layer, flat, mean, state, files.steps, self._rules[index])
+            stepped = self._scheme.step(self._final, index, flat, mean, state)
+            if not (stepped and self._scheme.keeps_average):
+                return stepped and (stepped, None)
             shipped = flat if average is None else weights.decode_layer(layer, average)
             return stepped, optimiser.averaged(settings, shipped, stepped.weights, files.steps)
 
-        if not (self.book.private or self._rules):
-            return None
         return await self._compute(unless_passed, f"the step of {layer.name}", is_ended, step, None)
 
     def _encode(

@@ -87,7 +87,7 @@ class Replayer:
     ) -> Replayed:
         """What these commits' logs add to the stored shares of these layers."""
         seal, turn, lost = self._key.for_round(book.number), asyncio.Lock(), dict[int, Lost]()
-        sums = Sums(self._me, book.base.layout, seal)
+        sums = Sums(self._me, book.scheme, seal)
 
         async def fold(blob: tuple[int, str]) -> None:
             sequence, name = blob
@@ -154,7 +154,7 @@ class Replayer:
         name = names.SumName(book.number, self._me.id, names.REPLAY_SEQUENCE)
         written = list[SealedPart]()
         for layer in sorted(sums.layers):  # one at a time, so that the model is not in memory twice
-            written += (await sums.sealed([layer], name, bool(book.private))).values()
+            written += (await sums.sealed([layer], name)).values()
             del sums.layers[layer]
         shares, added = {}, by_layer(sealed.part for sealed in written)
         for layer, counted in enumerate(holding.counted):

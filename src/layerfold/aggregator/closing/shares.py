@@ -20,13 +20,13 @@ from layerfold.aggregator.closing.replay import Replayed, Replayer, miscount
 from layerfold.aggregator.counting.layer_sums import Sums, opened
 from layerfold.aggregator.peers.exchange import Exchange, OutOfReach
 from layerfold.aggregator.peers.messages import Group, Live, Logs, Question, Tagged
+from layerfold.aggregator.schemes.scheme import LayerTotal
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.workers import CORES, compute
 from layerfold.errors import Lost, Unavailable
 from layerfold.learning.sums import SumPart
-from layerfold.learning.total import Total
 from layerfold.protocol import records
 from layerfold.protocol.records import Count
 from layerfold.support import logs
@@ -95,7 +95,7 @@ class Shares:
         self._awaited: Counter[str] = Counter()
         self._longest_s: dict[str, float] = {}
         self.sources: Counter[str] = Counter()
-        self._begun: dict[tuple[int, frozenset[str]], asyncio.Task[tuple[Count, Total]] | None] = {}
+        self._begun: dict[tuple[int, frozenset[str]], asyncio.Task[tuple[Count, LayerTotal]] | None] = {}
         """By layer and owners. None once it has been asked for."""
         self.start_afresh()
 
@@ -148,14 +148,14 @@ class Shares:
         async with self._cores:
             return await compute(self._me, 4 * max(self._sizes), work, *arguments)
 
-    async def total(self, layer: int, owners: Sequence[str]) -> tuple[Count, Total]:
+    async def total(self, layer: int, owners: Sequence[str]) -> tuple[Count, LayerTotal]:
         """Raises `LostShare` if one of them is on no disk."""
         key = layer, frozenset(owners)
         begun, self._begun[key] = self._begun.get(key), None
         return await (begun or self._total(layer, owners))
 
-    async def _total(self, layer: int, owners: Sequence[str]) -> tuple[Count, Total]:
-        total, turn, counts = Total(self._sizes[layer]), threading.Lock(), list[Count]()
+    async def _total(self, layer: int, owners: Sequence[str]) -> tuple[Count, LayerTotal]:
+        total, turn, counts = self.book.scheme.new_total(layer), threading.Lock(), list[Count]()
 
         def add_parts(parts: Sequence[SumPart]) -> None:
             with turn:
@@ -229,7 +229,7 @@ class Shares:
         return Salvaged(found, tuple(sorted(by_commit.keys() - kept - folded)))
 
     async def answer(self, asks: Question) -> Tagged:
-        may_shrink = not self.book.private  # There, not even a length may depend on what phones sent.
+        may_shrink = not self.book.scheme.hides_lengths
         match asks:
             case Live() if self._own:
                 found = self._own.freeze(asks.layer)
@@ -249,7 +249,7 @@ class Shares:
         return Tagged(found.count, parts, may_shrink)
 
     def _merged(self, layer: int, parts: Sequence[SumPart], may_narrow: bool) -> list[SumPart]:
-        total = Total(self._sizes[layer])
+        total: LayerTotal = self.book.scheme.new_total(layer)
         for part in parts:
             total.add(part)
         return total.parts(may_narrow)

@@ -5,7 +5,6 @@ Publishing deletes the commits, and only figures over Q phones remain.
 """
 
 import contextlib
-from functools import partial
 
 import msgspec
 
@@ -15,8 +14,6 @@ from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Missing
 from layerfold.learning import scoring, trends
-from layerfold.privacy import choice
-from layerfold.privacy import noised_scores as private_scores
 from layerfold.protocol import scores
 from layerfold.protocol.messages import RoundRecord
 from layerfold.protocol.scores import ComparisonResult, Figures, Report, RoundScores
@@ -39,31 +36,20 @@ def _reports(book: Book, key: SealKey) -> dict[str, list[Report]]:
 
 def summarise(view: View, book: Book, key: SealKey, before: RoundScores) -> RoundScores | None:
     """None if there is nothing to store."""
-    if book.private and book.base.round and book.base.round.scores and not before.basis:
-        return (
-            None  # Another publisher may find that file. Its ranges would differ, and the budget pay twice.
-        )
     comparison, quorum, recipe = view.comparison, book.settings.quorum, book.settings.recipe
     basis = f"{recipe.precision} {recipe.window}"
     known = before.trends if before.basis == basis else {}
     since = revert.fresh_start(view.config, book.base.version)
     # The loss of weights that were given up may be so far off that its range would cut every score.
     centres = {maker: trend for maker, trend in known.items() if trend.recent[-1].version >= since}
+    is_unread = bool(book.base.round and book.base.round.scores and not before.basis)
+    reports = {} if book.is_withheld else _reports(book, key)
+    enough = {maker: own for maker, own in reports.items() if len(own) >= quorum}
+    if (by_maker := book.scheme.figures(book.sealed(view), enough, None if is_unread else centres)) is None:
+        return None
     makers: dict[str, Figures] = {}
     differences: dict[str, Figures] = {}
-    for maker, reports in _reports(book, key).items():
-        if len(reports) < quorum or book.is_withheld:
-            continue
-        if book.private:
-            # If the round ran before with other phones, equal figures would show that those had no scores.
-            is_again = view.config.loss and not choice.is_about_choice(view.config.loss)
-            again = book.private.noise_id(book.receipts.whole()) if is_again else ""
-            noised = partial(book.private.noised_sums, key, label=maker + again)
-            within = private_scores.base_range(centres.get(maker))
-            found = private_scores.figures(reports, comparison, within, quorum, noised)
-        else:
-            paired = [scoring.difference_rows(reports, comparison)] if comparison else []
-            found = [scoring.figures(rows, quorum) for rows in (scoring.base_rows(reports), *paired)]
+    for maker, found in by_maker.items():
         for into, figures in zip((makers, differences), found, strict=False):
             into.update({maker: figures} if figures else {})
     verdict = scoring.verdict(differences, len(view.config.makers))

@@ -7,11 +7,12 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 from layerfold.aggregator.peers.messages import Tagged
+from layerfold.aggregator.schemes.scheme import AnyScheme, LayerSum
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.workers import compute_each
 from layerfold.errors import Unavailable
 from layerfold.learning.fixed_point import Scaled
-from layerfold.learning.sums import RunningSum, SumPart, squeezed, unsqueezed
+from layerfold.learning.sums import SumPart, squeezed, unsqueezed
 from layerfold.protocol import names, records
 from layerfold.protocol.layout import Layout
 from layerfold.support.pages import recycled_buffer
@@ -47,11 +48,11 @@ class Sums:
     holds exactly those updates, whatever was interrupted, and `freeze` keeps it so.
     """
 
-    def __init__(self, me: Incarnation, layout: Layout, seal: Seal) -> None:
-        self._me, self._layout, self._seal = me, layout, seal
-        self.sizes_bytes = [4 * layer.size for layer in layout.layers]
-        self.layers: dict[int, RunningSum] = {}
-        self.counts = [records.Count()] * len(layout.layers)
+    def __init__(self, me: Incarnation, scheme: AnyScheme, seal: Seal) -> None:
+        self._me, self._scheme, self._seal = me, scheme, seal
+        self.sizes_bytes = [scheme.sum_bytes(layer) for layer in range(len(scheme.base.layers))]
+        self.layers: dict[int, LayerSum] = {}
+        self.counts = [records.Count()] * len(self.sizes_bytes)
         self.is_frozen = False
 
     def freeze(self, layer: int) -> Tagged:
@@ -69,26 +70,21 @@ class Sums:
         for layer, updates in arrived.items():
             self.counts[layer] += records.Count(len(updates), sum(one.counted.weight for one in updates))
             if layer not in self.layers:
-                self.layers[layer] = RunningSum(self._layout.layers[layer].size)
+                self.layers[layer] = self._scheme.new_sum(layer)
             read_bytes = sum(len(data) for one in updates for data, _, _ in one.values)
             jobs[functools.partial(self.layers[layer].add, *updates)] = self.sizes_bytes[layer] + read_bytes
         await compute_each(self._me, jobs, operator.call)
 
-    async def sealed(
-        self,
-        layers: Iterable[int],
-        commit: names.SumName,
-        is_private: bool,
-    ) -> dict[PartKey, SealedPart]:
+    async def sealed(self, layers: Iterable[int], commit: names.SumName) -> dict[PartKey, SealedPart]:
         """Copies of those layers' parts that may have changed since they were last asked for.
 
-        They are squeezed, except in a private round, where no length may depend on what phones sent.
+        They are squeezed, unless the scheme hides lengths.
         """
         plain = {(layer, n): part for layer in layers for n, part in self.layers[layer].parts().items()}
 
         def seal(key: PartKey) -> SealedPart:
             data, dtype, shift = plain[key]
-            is_squeezed = dtype == "<i4" and not is_private
+            is_squeezed = dtype == "<i4" and not self._scheme.hides_lengths
             data = squeezed(data) if is_squeezed else data
             self._seal.close(data, target := recycled_buffer(sealed_bytes(len(data))))
             name = names.sum_file(commit, *key, target)

@@ -117,10 +117,10 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
                 "come, enrol more phones, or lower `privacy.rounds` to suit the fleet and run "
                 "`layerfold end-round`, which drops these updates at no cost."
             )
-        case "any_quorum" if book.private and book.private.period and book.private.place:
+        case "any_quorum" if book.scheme.gap > 1 and book.base.is_private:
             return (
                 f"No layer has its quorum of {book.quorum} phones, so the round stays open. For privacy "
-                f"a phone counts once in {book.private.period.gap} rounds. If the fleet is too small, "
+                f"a phone counts once in {book.scheme.gap} rounds. If the fleet is too small, "
                 "lower `goal` or raise `privacy.turns`, and close this round with `layerfold end-round`."
             )
         case "any_quorum":

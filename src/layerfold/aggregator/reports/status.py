@@ -22,11 +22,10 @@ from layerfold.aggregator.reports import (
     trust_warnings,
 )
 from layerfold.aggregator.reports.score_reports import ScoreReports
-from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.tracker import State
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Missing, Unavailable
-from layerfold.privacy import accounting, worth
+from layerfold.privacy import worth
 from layerfold.privacy.record import unprotected
 from layerfold.protocol import records
 from layerfold.protocol.messages import Manifest, RoundRecord
@@ -39,7 +38,6 @@ from layerfold.protocol.operator import (
     Status,
     VersionSummary,
 )
-from layerfold.protocol.privacy import Spending
 from layerfold.protocol.settings import Retention
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import outage, paging
@@ -83,17 +81,6 @@ def _with_starts(node: NodeHealth, notes: Snapshot, date_s: float) -> NodeHealth
 def _first_layer(manifest: Manifest) -> int:
     """The lowest that its period of privacy trains."""
     return manifest.privacy.period.first_layer if manifest.privacy and manifest.privacy.period else 0
-
-
-def _spending(book: Book) -> Spending | None:
-    """In the terms of the open round's budget: at its delta, and with the rounds of its period."""
-    spent, private = book.base.privacy, book.private
-    if private and (rho := accounting.rho_before(private.budget, spent)):
-        restated = accounting.spending(rho, private.budget.delta, spent.private_since if spent else None)
-        spent = replace(spent, epsilon=restated.epsilon, delta=restated.delta, rho=rho) if spent else restated
-    if spent and private and private.period:
-        spent = replace(spent, rounds=private.place)
-    return spent and replace(spent, turns=())
 
 
 class Reporter:
@@ -162,7 +149,7 @@ class Reporter:
             + evaluations.warnings(evaluated_rises)
             + alerts.warnings
             + limits.warnings(view)
-            + learning_warnings.warnings(book.policy.concerns(), layers)
+            + learning_warnings.warnings(book.scheme.policy.concerns(), layers)
             + forecast.warnings(full_in_s)
             + ([] if is_whole else [_INCOMPLETE]),
             paused=view.config.paused,
@@ -179,7 +166,7 @@ class Reporter:
             rises=alerts.rises,
             evaluated_rises=evaluated_rises,
             comparison=comparison,
-            privacy=_spending(book),
+            privacy=(spent := book.scheme.spent()) and replace(spent, turns=()),
             unprotected=unprotected(book.base),
             unsettled=view.config.loss is not None,
             refusals=dict(refusals),

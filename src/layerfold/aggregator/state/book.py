@@ -5,43 +5,25 @@ from collections import Counter, defaultdict
 
 from msgspec.structs import replace
 
+from layerfold.aggregator.schemes.scheme import AnyScheme, Sealed
 from layerfold.aggregator.state import maker_caps
 from layerfold.aggregator.state.commits import Commit, Receipts
 from layerfold.aggregator.state.digest import Counts, Digest, Final, Seated
 from layerfold.aggregator.state.round_clock import RoundClock
 from layerfold.aggregator.state.view import View
-from layerfold.learning import fixed_point
-from layerfold.learning.policy import Policy
-from layerfold.learning.state import LearningState
 from layerfold.privacy import worth
-from layerfold.privacy.rounds import PrivateRound
-from layerfold.protocol import names, scores
-from layerfold.protocol.messages import Manifest, Receipt
 from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.records import Round
-from layerfold.protocol.tickets import Ticket
-from layerfold.protocol.update import UpdateFormat
 
 
 class Book:
-    def __init__(
-        self,
-        opened: Round,
-        base: Manifest,
-        learning: LearningState,
-        now_s: float,
-        age_s: float,
-        private: PrivateRound | None = None,
-    ) -> None:
-        self.number, self.settings, self.base = opened.number, opened.settings, base
-        self.learning, self.policy = learning, Policy(learning, base.layout, opened.settings)
-        self.private = private
-        self.failure = ""
-        """Why the base's learning state is of no use. `learning` then stands in, only to end the round."""
-        self.open_layers = private.layers if private else range(len(base.layers))
+    def __init__(self, opened: Round, scheme: AnyScheme, now_s: float, age_s: float) -> None:
+        self.number, self.settings, self.scheme = opened.number, opened.settings, scheme
+        self.base = base = scheme.base
+        self.failure, self.format, self.check = scheme.failure, scheme.format, scheme.check
+        self.open_layers, self.is_spent = scheme.layers, scheme.is_spent
         self.least_phones, self._is_dropped = 0, False
         """With fewer, the round is not worth its part of a privacy budget."""
-        self.format = UpdateFormat(base.layout, opened.settings.max_layers)
         self.first_seen_s = now_s
         self.clock = RoundClock(age_s, now_s)
         self.due_at_s = math.inf
@@ -94,10 +76,12 @@ class Book:
         """The seal fixes it, so that no reducer releases a total that the publisher does not pay for."""
         if view.round.phase == "sealed":
             self.least_phones, self._is_dropped = view.round.least_phones, view.round.is_dropped
-        elif self.private and self.private.period and view.config.is_public:
-            self.least_phones = (
-                0 if self.settings.simulated_phones else worth.least_phones(self.private.period)
-            )
+        elif view.config.is_public:
+            self.least_phones = self.scheme.least_phones
+
+    def sealed(self, view: View) -> Sealed:
+        """`view` must be booked."""
+        return Sealed(view, self.counts, self.receipts, self.is_withheld)
 
     def hear(self, digest: Digest | None, final: Final | None) -> None:
         if final and final.round == self.number:
@@ -133,11 +117,6 @@ class Book:
             counts.by_layer[layer] += 1
             counts.weights[layer] += weight
         self.is_in_doubt = was_in_doubt
-
-    def require_learning(self) -> None:
-        """Before any arithmetic that rests on it."""
-        if self.failure:
-            raise ValueError(self.failure)
 
     def elapsed_s(self, now_s: float) -> float:
         return self.clock.elapsed_s(now_s)
@@ -177,11 +156,6 @@ class Book:
         lacking = ((layer, self.quorum - self.by_layer[layer]) for layer in self.open_layers)
         return {layer: phones for layer, phones in lacking if phones > 0}
 
-    @property
-    def is_spent(self) -> bool:
-        """The privacy budget allows this round no update."""
-        return self.private is not None and self.private.period is None
-
     def maker_limit(self, now_s: float) -> int | None:
         """The most phones of one maker. None also while a limit could keep the round open for ever."""
         elapsed_s = self.elapsed_s(now_s)
@@ -196,29 +170,3 @@ class Book:
     def maker_is_full(self, maker: str, now_s: float) -> bool:
         limit = self.maker_limit(now_s)
         return limit is not None and self.by_maker[maker] >= limit
-
-    def check(
-        self, ticket: Ticket, digest: str, body: names.Bytes
-    ) -> tuple[Receipt, list[fixed_point.Scaled]]:
-        """Check a body that has this digest, and make the receipt that it gets if it is committed."""
-        update = self.format.parse(body)
-        if self.private:
-            receipt, layers = self.private.count(ticket, digest, update)
-            is_paid_for = self.private.period and self.private.period.score_rho
-            return replace(receipt, scores=scores.pack(update.report, True) if is_paid_for else b""), layers
-        unscaled = [
-            fixed_point.Unscaled(
-                layer,
-                values,
-                self.policy.weight(ticket.maker, ticket.profile, layer, update.examples),
-                self.policy.clip(layer),
-                self.policy.meter(layer),
-            )
-            for layer, values in update.layers.items()
-        ]
-        layers = fixed_point.scale_each(unscaled)
-        counted = tuple(layer.counted for layer in layers)
-        receipt = Receipt(
-            self.number, ticket.maker, ticket.phone, digest, update.examples, ticket.profile, counted
-        )
-        return replace(receipt, scores=scores.pack(update.report)), layers

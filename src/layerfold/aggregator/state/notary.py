@@ -69,7 +69,7 @@ class Notary:
     def _verified(self, text: str, state: State) -> tickets.Ticket:
         view, book = state
         ticket, salt = tickets.verify_any(text, view.secrets), view.secrets.salt
-        return proofs.checked(ticket, self._seal_key, salt, book.base, bool(book.private))
+        return proofs.checked(ticket, self._seal_key, salt, book.base, book.scheme.needs_proofs)
 
     async def _sign_manifest(self, wanted: tuple[str, bytes]) -> str:
         name, key = wanted

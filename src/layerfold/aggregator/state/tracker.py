@@ -7,7 +7,6 @@ leader's digest among them, and the list of members only when that has changed.
 import asyncio
 import contextlib
 import copy
-import logging
 import math
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
@@ -15,29 +14,23 @@ from typing import NamedTuple
 
 import msgspec
 
+from layerfold.aggregator.schemes.opening import Schemes
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state import digest
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.pooling import Pooling
 from layerfold.aggregator.state.view import SHARED_KEYS, View, keys_of
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.learning.state import LearningState, decode_state, initial_state
-from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol import receipt_table, records
-from layerfold.protocol.messages import Manifest
-from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import commit_key
-from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import transactions
 from layerfold.storage.client.monotonic import MonotonicLedger
 from layerfold.storage.gateway import MAX_OPERATIONS
 from layerfold.storage.interfaces import Blobs, Entry, Snapshot, Span, Transaction, under
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import SharedRead, spawn
-from layerfold.support.supervisor import words_for
 from layerfold.support.tasks import each
-
-logger = logging.getLogger(__name__)
+from layerfold.trust.seal import SealKey
 
 _COMMITS_A_READ = 32
 _READS_A_STEP = 8
@@ -70,13 +63,6 @@ def _number_in(snapshot: Snapshot) -> int:
     return records.decode_round(snapshot.entries[records.ROUND].value).number
 
 
-def _only_the_clips(learning: LearningState, base: Manifest) -> LearningState:
-    """They are the units of any sums that another release has counted in this round."""
-    is_whole = len(learning.median_norms) == len(base.layers)
-    kept = LearningState(format=learning.format, median_norms=learning.median_norms)
-    return kept if is_whole else initial_state(base.layout)
-
-
 def is_paced(book: Book) -> bool:
     """Its phones would not feel a second's wait."""
     return book.settings.invite_s >= _PACED_S
@@ -89,10 +75,14 @@ class Tracker:
         blobs: Blobs,
         settings: AggregatorSettings,
         process: str,
-        fingerprint: str,
+        key: SealKey,
     ) -> None:
         self.ledger, self.blobs, self._settings = ledger, blobs, settings
-        self._pooling, self._fingerprint = Pooling(process), fingerprint
+        self._pooling, self._fingerprint, self._schemes = (
+            Pooling(process),
+            key.fingerprint,
+            Schemes(blobs, key),
+        )
         self.my_id = ""
         self.take_beat: Callable[[str], Transaction | None] = lambda label: None
         """Each call goes through the ledger's log anyway, so it carries a beat if this has one."""
@@ -309,36 +299,7 @@ class Tracker:
         return view
 
     async def _open(self, view: View) -> Book:
-        opened = view.round
-        base = decode_manifest(await self.blobs.get(opened.base.manifest))
-        stored = await self.blobs.get(base.learning.name)
-        budget = opened.settings.budget
-        turns = await self._turns(base) if budget else {}
-
-        def book_of(learning: LearningState) -> Book:
-            private = PrivateRound(budget, base, learning, turns) if budget else None
-            return Book(opened, base, learning, now_s(), view.round_age_s, private)
-
-        learning = initial_state(base.layout)
-        try:
-            return book_of(learning := decode_state(stored))
-        except (MemoryError, LayerfoldError):
-            raise
-        except Exception as error:  # With no book, no aggregator could take the command that gets past it.
-            book = book_of(_only_the_clips(learning, base))
-            book.failure = f"reading the learning state failed with {words_for(error)}"
-            logger.exception("step_failed")
-            return book
-
-    async def _turns(self, base: Manifest) -> dict[str, Bytes]:
-        """The last round had all but one of the files."""
-        last = self.state and self.state.book.private
-        known, wanted = last.turn_data if last else {}, base.privacy.turns if base.privacy else ()
-
-        async def get(name: str) -> tuple[str, Bytes]:
-            return name, known[name] if name in known else await self.blobs.get(name)
-
-        return dict(await each([file.name for file in wanted], get))
+        return Book(view.round, await self._schemes.open(view), now_s(), view.round_age_s)
 
     async def _catch_up(self, book: Book, view: View, at_hand: Mapping[str, Entry]) -> bool:
         """False if the round was published meanwhile, which deletes its commits."""

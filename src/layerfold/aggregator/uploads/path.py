@@ -18,7 +18,6 @@ from layerfold.aggregator.uploads.attempt import Attempt, Stage
 from layerfold.aggregator.uploads.awaited import Awaited, Key, Unsaved
 from layerfold.aggregator.uploads.entrance import Entrance
 from layerfold.aggregator.uploads.verdicts import OF_THE_PHONE, Verdicts
-from layerfold.privacy import blinding
 from layerfold.protocol import names
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal, whole_number
@@ -69,7 +68,7 @@ class Uploads:
         flush_s: float,
     ) -> None:
         self._tracker, self._notary, self._entrance = tracker, notary, entrance
-        self._tally_for, self._key, self._awaited = tally_for, key, Awaited(flush_s)
+        self._tally_for, self._awaited = tally_for, Awaited(flush_s)
         self.verdicts = Verdicts(tracker, archive, tally_for, key, self._awaited)
         self._screening, self._looking = patience(), patience()
         """Apart, so that a crowd of look-ups keeps no upload out."""
@@ -194,8 +193,6 @@ class Uploads:
         if book.number != ticket.round:
             return
         checked = await asyncio.to_thread(_check, book, ticket, attempt.digest, body)
-        if book.private:
-            checked = checked._replace(receipt=blinding.to_store(checked.receipt, self._key))
         state = await self._tracker.recent()
         if (
             state.book is book

@@ -1,0 +1,13 @@
+"""The fold of the kinds whose updates an aggregator can read: one exact sum of integers for each layer."""
+
+from layerfold.aggregator.schemes.scheme import Scheme
+from layerfold.learning.sums import RunningSum
+from layerfold.learning.total import Total
+
+
+class IntegerScheme(Scheme[Total]):
+    def new_sum(self, layer: int) -> RunningSum:
+        return RunningSum(self.base.layout.layers[layer].size)
+
+    def new_total(self, layer: int) -> Total:
+        return Total(self.base.layout.layers[layer].size)

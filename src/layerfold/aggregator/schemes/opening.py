@@ -1,0 +1,64 @@
+"""Chooses a round's scheme, and reads what it needs. No other file names a kind."""
+
+import logging
+from collections.abc import Callable, Mapping
+from functools import partial
+
+from layerfold.aggregator.schemes.plain import PlainScheme
+from layerfold.aggregator.schemes.private import PrivateScheme
+from layerfold.aggregator.schemes.scheme import AnyScheme, Start
+from layerfold.aggregator.state.view import View
+from layerfold.errors import LayerfoldError
+from layerfold.learning.state import LearningState, decode_state, initial_state
+from layerfold.protocol.messages import Manifest
+from layerfold.protocol.names import Bytes
+from layerfold.protocol.weights import decode_manifest
+from layerfold.storage.interfaces import Blobs
+from layerfold.support.supervisor import words_for
+from layerfold.support.tasks import each
+from layerfold.trust.seal import SealKey
+
+logger = logging.getLogger(__name__)
+
+
+def _only_the_clips(learning: LearningState, base: Manifest) -> LearningState:
+    """They are the units of any sums that another release has counted in this round."""
+    is_whole = len(learning.median_norms) == len(base.layers)
+    kept = LearningState(format=learning.format, median_norms=learning.median_norms)
+    return kept if is_whole else initial_state(base.layout)
+
+
+class Schemes:
+    """It holds what outlasts a round."""
+
+    def __init__(self, blobs: Blobs, key: SealKey) -> None:
+        self._blobs, self._key = blobs, key
+        self._turns: Mapping[str, Bytes] = {}
+
+    async def open(self, view: View) -> AnyScheme:
+        settings = view.round.settings
+        base = decode_manifest(await self._blobs.get(view.round.base.manifest))
+        stored = await self._blobs.get(base.learning.name)
+        make, learning = await self._kind(view, base), initial_state(base.layout)
+        try:
+            return make(Start(settings, base, learning := decode_state(stored)))
+        except (MemoryError, LayerfoldError):
+            raise
+        except Exception as error:  # With no scheme, no aggregator could take the command that gets past it.
+            logger.exception("step_failed")
+            failure = f"reading the learning state failed with {words_for(error)}"
+            return make(Start(settings, base, _only_the_clips(learning, base), failure))
+
+    async def _kind(self, view: View, base: Manifest) -> Callable[[Start], AnyScheme]:
+        budget = view.round.settings.budget
+        self._turns = turns = await self._read_turns(base) if budget else {}
+        return partial(PrivateScheme, budget=budget, turns=turns, key=self._key) if budget else PlainScheme
+
+    async def _read_turns(self, base: Manifest) -> dict[str, Bytes]:
+        """The last round had all but one of the files."""
+        known, wanted = self._turns, base.privacy.turns if base.privacy else ()
+
+        async def get(name: str) -> tuple[str, Bytes]:
+            return name, known[name] if name in known else await self._blobs.get(name)
+
+        return dict(await each([file.name for file in wanted], get))

@@ -1,0 +1,116 @@
+"""A round with no privacy budget. `learning/` has its decisions."""
+
+import dataclasses
+import functools
+from collections.abc import Mapping, Sequence
+
+from msgspec.structs import replace
+
+from layerfold.aggregator.closing.failures import unless_passed
+from layerfold.aggregator.schemes.integers import IntegerScheme
+from layerfold.aggregator.schemes.scheme import Compute, Guest, Released, Sealed
+from layerfold.aggregator.state.digest import Final
+from layerfold.learning import fixed_point, optimiser, scoring
+from layerfold.learning.rates import Rule
+from layerfold.learning.state import LearningState
+from layerfold.learning.total import Total
+from layerfold.protocol import scores
+from layerfold.protocol.messages import Invitation, LayerOutcome, Receipt
+from layerfold.protocol.names import Bytes
+from layerfold.protocol.receipt_table import Table
+from layerfold.protocol.records import Count, Reduced
+from layerfold.protocol.scores import Figures, Report, Trend
+from layerfold.protocol.tickets import Ticket
+from layerfold.protocol.weights import Floats
+
+
+class PlainScheme(IntegerScheme):
+    releases_any_total = True
+
+    def invite(self, draft: Invitation, guest: Guest) -> Invitation:
+        prices = self.policy.prices(guest.maker, guest.profile, guest.by_layer, guest.short is not None)
+        return replace(draft, prices=prices, usual_norms=self.policy.usual_norms(guest.maker))
+
+    def check(self, ticket: Ticket, digest: str, body: Bytes) -> tuple[Receipt, list[fixed_point.Scaled]]:
+        update, policy = self.format.parse(body), self.policy
+        unscaled = [
+            fixed_point.Unscaled(
+                layer,
+                values,
+                policy.weight(ticket.maker, ticket.profile, layer, update.examples),
+                policy.clip(layer),
+                policy.meter(layer),
+            )
+            for layer, values in update.layers.items()
+        ]
+        layers = fixed_point.scale_each(unscaled)
+        counted = tuple(layer.counted for layer in layers)
+        receipt = Receipt(
+            self.number, ticket.maker, ticket.phone, digest, update.examples, ticket.profile, counted
+        )
+        return replace(receipt, scores=scores.pack(update.report)), layers
+
+    @functools.cached_property
+    def _blank_rules(self) -> list[Rule]:
+        return self.policy.rules([])
+
+    def _rules(self, receipts: Table) -> list[Rule]:
+        """A pace is large, and every aggregator has it from the base version, so it is left out."""
+        self.require_learning()
+        return [
+            dataclasses.replace(rule, pace=None) if rule.pace == blank.pace else rule
+            for rule, blank in zip(self.policy.rules(receipts), self._blank_rules, strict=True)
+        ]
+
+    def _rule(self, final: Final, layer: int) -> Rule:
+        rule = final.rules[layer]
+        return dataclasses.replace(rule, pace=rule.pace or self._blank_rules[layer].pace)
+
+    async def finalise(self, sealed: Sealed, compute: Compute) -> Final:
+        def rules() -> list[Rule]:
+            work = functools.partial(self._rules, sealed.receipts.whole())
+            return unless_passed("setting the layers' rates", sealed.view.is_ended, work, list[Rule]())
+
+        return Final(self.number, sealed.counts, await compute(rules), "")
+
+    async def release(
+        self, final: Final, layer: int, total: Total, counted: Count, blank: Reduced, compute: Compute
+    ) -> Released:
+        unit = fixed_point.unit_exponent(self.policy.clip(layer))
+        total_hash, mean = await compute(lambda: (total.digest(), total.mean(unit, max(1, counted.weight))))
+        return Released(replace(blank, total_hash=total_hash), mean)
+
+    def step(
+        self, final: Final, layer: int, weights: Floats, mean: Floats, state: Mapping[str, Floats]
+    ) -> optimiser.Step | None:
+        if not final.rules:
+            return None
+        self.require_learning()
+        shape, steps = self.base.layout.layers[layer], self.base.layers[layer].steps
+        rule = self._rule(final, layer)
+        return optimiser.step(self.settings.learning, shape, weights, mean, state, steps, rule)
+
+    def figures(
+        self, sealed: Sealed, reports: Mapping[str, Sequence[Report]], trends: Mapping[str, Trend] | None
+    ) -> dict[str, list[Figures | None]]:
+        comparison, quorum = sealed.view.comparison, self.settings.quorum
+
+        def of(own: Sequence[Report]) -> list[Figures | None]:
+            paired = [scoring.difference_rows(own, comparison)] if comparison else []
+            return [scoring.figures(rows, quorum) for rows in (scoring.base_rows(own), *paired)]
+
+        return {maker: of(own) for maker, own in reports.items()}
+
+    def advance(self, receipts: Table) -> LearningState:
+        self.require_learning()
+        return self.policy.advance(receipts, {})
+
+    def outcome(
+        self, final: Final | None, layer: int, honoured: Count, result: Reduced | None, quorum: int
+    ) -> LayerOutcome:
+        outcome = super().outcome(final, layer, honoured, result, quorum)
+        if not (final and final.rules):
+            return outcome
+        rule = self._rule(final, layer)
+        damping = rule.damping if honoured.phones >= quorum else 1.0  # Fewer phones could show in it.
+        return replace(outcome, damping=damping, shrinking=rule.shrinking, rising=rule.rising)

@@ -1,0 +1,235 @@
+"""What differs between kinds of round: how they invite, check, fold, release and record.
+
+Claims, commits, replays, the close and the publishing are the same for all, and ask the round's scheme.
+Every aggregator builds its own from the round's settings and base version, at any point in the round. So
+two of them must give the same answers, and `finalise` and `release` must bear being done again by another.
+"""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Collection, Mapping, Sequence
+from typing import Any, ClassVar, Generic, NamedTuple, Protocol, TypeVar
+
+from msgspec.structs import replace
+
+from layerfold.aggregator.state.commits import Receipts
+from layerfold.aggregator.state.digest import Counts, Final
+from layerfold.aggregator.state.view import View
+from layerfold.learning.fixed_point import Scaled, unit_exponent
+from layerfold.learning.optimiser import Step
+from layerfold.learning.policy import Policy
+from layerfold.learning.state import LearningState
+from layerfold.learning.sums import SumPart
+from layerfold.protocol.messages import Invitation, LayerOutcome, Manifest, Profile, Receipt
+from layerfold.protocol.names import Bytes
+from layerfold.protocol.privacy import Spending
+from layerfold.protocol.receipt_table import Table
+from layerfold.protocol.records import Count, Reduced
+from layerfold.protocol.scores import Figures, Report, Trend
+from layerfold.protocol.settings import RoundSettings
+from layerfold.protocol.tickets import Ticket
+from layerfold.protocol.update import Update, UpdateFormat
+from layerfold.protocol.weights import Floats
+
+T = TypeVar("T")
+
+
+class Compute(Protocol):
+    """Runs work on a thread."""
+
+    async def __call__(self, work: Callable[[], T], /) -> T: ...
+
+
+class BodyFormat(Protocol):
+    max_bytes: int
+
+    def parse(self, body: Bytes) -> Update:
+        """A replay folds these layers as they were counted, with no second check."""
+
+
+class LayerSum(Protocol):
+    """One incarnation's updates to one layer. The order in which they are added must not matter."""
+
+    def add(self, *updates: Scaled) -> None: ...
+
+    def whole(self) -> list[SumPart]: ...
+
+    def parts(self) -> dict[int, SumPart]:
+        """Those that may have changed since the last call. Each replaces the stored one of its number."""
+
+
+class LayerTotal(Protocol):
+    """Parts of any sums of one layer, or of other totals, in any order."""
+
+    def add(self, part: SumPart) -> None: ...
+
+    def parts(self, may_narrow: bool) -> list[SumPart]: ...
+
+
+TotalT = TypeVar("TotalT", bound=LayerTotal)
+
+
+class Start(NamedTuple):
+    """What a round begins from."""
+
+    settings: RoundSettings
+    base: Manifest
+    learning: LearningState
+    failure: str = ""
+    """Why the base's learning state is of no use. `learning` then stands in, only to end the round."""
+
+
+class Guest(NamedTuple):
+    """A phone that is about to be invited, and the round as it then stands."""
+
+    maker: str
+    phone: str
+    profile: Profile
+    by_layer: Sequence[int]
+    short: Collection[int] | None
+    """The layers below Q, once the round is due."""
+
+
+class Sealed(NamedTuple):
+    """A sealed round, as a bookkeeper has it."""
+
+    view: View
+    counts: Counts
+    receipts: Receipts
+    is_withheld: bool
+    """It may release nothing."""
+
+
+class Released(NamedTuple):
+    result: Reduced
+    """The layer as it would carry over, with all that `outcome` needs to know of its total."""
+    mean: Floats | None
+    """What to step with. With None the layer carries over, even at Q."""
+
+
+class Scheme(ABC, Generic[TotalT]):
+    hides_lengths: ClassVar[bool] = False
+    """No length of what is stored or sent may depend on the phones' values."""
+    needs_proofs: ClassVar[bool] = False
+    """Its tickets name layers, and carry a proof: `privacy/proofs.py`."""
+    releases_any_total: ClassVar[bool] = False
+    """Also that of a layer below Q."""
+    bears_lost_shares: ClassVar[bool] = True
+    """In a round that an operator ends, a layer goes on with the shares that are left."""
+    keeps_average: ClassVar[bool] = True
+
+    def __init__(self, start: Start) -> None:
+        self.settings, self.base, self.learning, self.failure = start
+        self.number = self.base.version + 1
+        self.policy = Policy(self.learning, self.base.layout, self.settings)
+        self.format: BodyFormat = UpdateFormat(self.base.layout, self.settings.max_layers)
+        self.layers = range(len(self.base.layers))
+        """Those that phones may train."""
+        self.is_spent = False
+        """The round takes no update, until its settings change."""
+        self.least_phones = 0
+        """With fewer real phones it waits, and if it is ended it is withheld."""
+        self.gap = 1
+        """A phone counts once in so many rounds."""
+
+    def require_learning(self) -> None:
+        """Before any arithmetic that rests on it."""
+        if self.failure:
+            raise ValueError(self.failure)
+
+    # Invite
+
+    def rounds_to_wait(self, maker: str, phone: str) -> int:
+        return 0
+
+    @abstractmethod
+    def invite(self, draft: Invitation, guest: Guest) -> Invitation:
+        """Add what the phone is to train, and how. The ticket comes later, and names `private_layers`."""
+
+    # Check
+
+    @abstractmethod
+    def check(self, ticket: Ticket, digest: str, body: Bytes) -> tuple[Receipt, list[Scaled]]:
+        """On a thread. Return the receipt to store if the update is committed, and its layers.
+
+        A `Refusal` is final, so it must be every aggregator's verdict on these bytes. The body may be
+        checked again, or never counted.
+        """
+
+    # Fold
+
+    @abstractmethod
+    def new_sum(self, layer: int) -> LayerSum: ...
+
+    @abstractmethod
+    def new_total(self, layer: int) -> TotalT: ...
+
+    def sum_bytes(self, layer: int) -> int:
+        """About what a sum takes to store."""
+        return 4 * self.base.layout.layers[layer].size
+
+    # Release
+
+    @abstractmethod
+    async def finalise(self, sealed: Sealed, compute: Compute) -> Final:
+        """What reducers need of the receipts. Every bookkeeper works it out, and the others read it."""
+
+    @abstractmethod
+    async def release(
+        self, final: Final, layer: int, total: TotalT, counted: Count, blank: Reduced, compute: Compute
+    ) -> Released:
+        """The only way out for a total. `blank` is the result of a layer that has none."""
+
+    @abstractmethod
+    def step(
+        self, final: Final, layer: int, weights: Floats, mean: Floats, state: Mapping[str, Floats]
+    ) -> Step | None:
+        """On a thread. None if an operator has passed over what it needs."""
+
+    # Record
+
+    @abstractmethod
+    def figures(
+        self,
+        sealed: Sealed,
+        reports: Mapping[str, Sequence[Report]],
+        trends: Mapping[str, Trend] | None,
+    ) -> dict[str, list[Figures | None]] | None:
+        """By maker: of the base version, and then of any comparison. None to store no scores at all.
+
+        `trends` are the makers' recent figures, or None if the last round's file was not found.
+        """
+
+    @abstractmethod
+    def advance(self, receipts: Table) -> LearningState:
+        """As far as the receipts decide it. This runs while the layers are reduced."""
+
+    def learnt(self, advanced: LearningState, results: Mapping[int, Reduced]) -> LearningState:
+        """With what the layers' results add."""
+        paces = advanced.paces | {layer: one.pace for layer, one in results.items() if one.pace}
+        return replace(advanced, paces=dict(sorted(paces.items())))
+
+    def outcome(
+        self, final: Final | None, layer: int, honoured: Count, result: Reduced | None, quorum: int
+    ) -> LayerOutcome:
+        """`honoured` are the layer's updates that were not lost. It has no `result` if it had no update."""
+        result, clip = result if honoured.phones else None, self.policy.clip(layer)
+        return LayerOutcome(
+            phones=honoured.phones,
+            weight=honoured.weight,
+            applied=bool(result and honoured.phones >= quorum and not result.failed),
+            clip=clip,
+            unit_exponent=unit_exponent(clip),
+            total_hash=(result.total_hash or None) if result else None,
+            rate=result.rate if result else 0.0,
+        )
+
+    def spending(self, sealed: Sealed) -> tuple[Spending | None, dict[str, bytes]]:
+        """The account after this round, with the new files that it names. None without a budget."""
+        return None, {}
+
+    def spent(self) -> Spending | None:
+        """The account before this round, for `status`."""
+        return self.base.privacy
+
+
+AnyScheme = Scheme[Any]
