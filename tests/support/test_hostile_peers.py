@@ -106,13 +106,26 @@ def test_small_records_and_frequent_key_updates_are_served(identity):
             assert filled.result() == b"a" * 64 * 30_000
 
 
-def test_a_peer_may_ask_for_new_keys_while_records_wait_for_the_socket(identity):
+@contextlib.contextmanager
+def greeted(identity):
+    """A server's link that has read one byte, its peer, and a thread."""
     credentials = Credentials.server(tls.Identity(identity.cert, identity.key), require_peer=False)
-    piece, inbox, sent_bytes = b"p" * 1000, bytearray(1), 0
 
     def greet():
         (peer := ByHand(listener.getsockname())).socket.sendall(peer.record(b"a"))
         return peer
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(1) as pool:
+        greeting, own = pool.submit(greet), listener.accept()[0]
+        own.setblocking(False)
+        link = Link(own.fileno(), credentials.context(), True)
+        assert link.receive([bytearray(1)], 1, 60) == 1
+        with own, (peer := greeting.result()).socket:
+            yield link, peer, pool
+
+
+def test_a_peer_may_ask_for_new_keys_while_records_wait_for_the_socket(identity):
+    piece, inbox, sent_bytes = b"p" * 1000, bytearray(1), 0
 
     def read_all():
         got = bytearray()
@@ -120,19 +133,24 @@ def test_a_peer_may_ask_for_new_keys_while_records_wait_for_the_socket(identity)
             got += more
         return got
 
-    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(1) as pool:
-        greeting, own = pool.submit(greet), listener.accept()[0]
-        own.setblocking(False)
-        link = Link(own.fileno(), credentials.context(), True)
-        assert link.receive([inbox], 1, 60) == 1
-        with own, (peer := greeting.result()).socket:
-            while link.send([piece], 0):
-                sent_bytes += len(piece)
-            peer.socket.sendall(b"".join(peer.key_update(True) + peer.record(b"b") for _ in range(3)))
-            assert [link.receive([inbox], 1, 60) for _ in range(3)] == [1, 1, 1] and not link.error
-            reading = pool.submit(read_all)
-            assert link.send([piece], 60) == len(piece)
-            assert reading.result() == b"p" * (sent_bytes + len(piece))
+    with greeted(identity) as (link, peer, pool):
+        while link.send([piece], 0):
+            sent_bytes += len(piece)
+        peer.socket.sendall(b"".join(peer.key_update(True) + peer.record(b"b") for _ in range(3)))
+        assert [link.receive([inbox], 1, 60) for _ in range(3)] == [1, 1, 1] and not link.error
+        reading = pool.submit(read_all)
+        assert link.send([piece], 60) == len(piece)
+        assert reading.result() == b"p" * (sent_bytes + len(piece))
+
+
+def test_bytes_that_came_before_a_reset_are_read_though_no_answer_can_go_back(identity):
+    with greeted(identity) as (link, peer, _):
+        peer.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        peer.socket.sendall(b"".join(peer.key_update(True) + peer.record(b"b") for _ in range(4)))
+        peer.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        peer.socket.close()
+        assert [link.receive([bytearray(1)], 1, 60) for _ in range(5)] == [1, 1, 1, 1, 0] and link.has_ended
+        assert not link.send([b"p"], 60) and link.error
 
 
 def test_a_trickle_without_a_certificate_does_not_keep_a_thread(identity, monkeypatch):
@@ -250,27 +268,3 @@ async def main(identity):
 asyncio.run(main({identity!r}))
 """
     subprocess.run([sys.executable, "-c", program], check=True)
-
-
-def test_bytes_that_came_before_a_reset_are_read_though_no_answer_can_go_back(identity):
-    credentials, inbox = (
-        Credentials.server(tls.Identity(identity.cert, identity.key), require_peer=False),
-        bytearray(1),
-    )
-
-    def greet():
-        (peer := ByHand(listener.getsockname())).socket.sendall(peer.record(b"a"))
-        return peer
-
-    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(1) as pool:
-        greeting, own = pool.submit(greet), listener.accept()[0]
-        own.setblocking(False)
-        link = Link(own.fileno(), credentials.context(), True)
-        assert link.receive([inbox], 1, 60) == 1
-        with own:
-            with (peer := greeting.result()).socket:
-                peer.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                peer.socket.sendall(b"".join(peer.key_update(True) + peer.record(b"b") for _ in range(4)))
-                peer.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-            assert [link.receive([inbox], 1, 60) for _ in range(5)] == [1, 1, 1, 1, 0] and link.has_ended
-            assert not link.send([b"p"], 60) and link.error
