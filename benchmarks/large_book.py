@@ -1,6 +1,7 @@
-"""How long each pass over a large round's receipts takes, and the longest that it stops the event loop.
+"""What a large round's records cost: their bytes, a restart, each pass of the close, and the sweep.
 
-The receipts are made up and written straight into a real etcd, as 64 aggregators would have committed them.
+The receipts are made up and written straight into a real etcd, as 16 aggregators would have committed them.
+Two switches write them as ledger format 4 did, to show what each half of format 5 gains alone.
 """
 
 import argparse
@@ -15,39 +16,61 @@ import msgspec
 import numpy as np
 
 from benchmarks.ledger_load import LAYOUT, aggregator
-from layerfold.aggregator.closing import listing, publish
+from layerfold.aggregator.closing import listing, summarise
+from layerfold.aggregator.counting import claims, sealed_scores
 from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.aggregator.state import archive
 from layerfold.local import LocalCluster
 from layerfold.models import Checkpoint
 from layerfold.protocol import records, scores
 from layerfold.protocol.messages import CountedLayer, Profile, Receipt
+from layerfold.protocol.privacy import BudgetSettings
+from layerfold.protocol.receipt_table import Table
+from layerfold.protocol.receipts import list_hashes
 from layerfold.protocol.settings import RoundSettings
-from layerfold.storage import connect, transactions
+from layerfold.storage import connect
 from layerfold.storage.interfaces import Ledger, Transaction
+from layerfold.support.tasks import each
 from layerfold.trust.seal import SealKey, sealed_bytes
 
-OWNERS, UPDATES_A_COMMIT, COMMITS_A_WRITE = 64, 10, 100
+OWNERS, UPDATES_A_COMMIT = 16, 50
 KEY = SealKey(bytes(32))
+SEAL = KEY.for_round(1)
 
 
-def receipt(number: int) -> Receipt:
-    layers = [CountedLayer(i, random.random(), 384, random.random(), 9) for i in random.sample(range(24), 4)]
+def receipt() -> Receipt:
+    chosen = sorted(random.sample(range(24), 4))
+    layers = [
+        CountedLayer(i, random.random(), 384, float(np.float32(1e6 * random.random())), 9, 57) for i in chosen
+    ]
     report = scores.pack({scores.BASE: scores.Score(3 + random.random(), 0, 0)})
-    KEY.for_round(1).close(report, memoryview(sealed := bytearray(sealed_bytes(len(report)))))
-    names = f"maker-{number % 9}", f"phone-{random.getrandbits(48)}", random.randbytes(32).hex()
-    return Receipt(1, *names, 24, Profile(4), tuple(layers), scores=bytes(sealed))
+    names = f"maker-{random.randrange(9)}", f"phone-{random.getrandbits(48):012x}", random.randbytes(16).hex()
+    return Receipt(1, *names, 24, Profile(4), tuple(layers), scores=report)
 
 
-async def fill(ledger: Ledger, phones: int) -> None:
-    commits = phones // UPDATES_A_COMMIT // OWNERS
-    for owner in (f"{number:016x}" for number in range(OWNERS)):
-        for first in range(1, commits + 1, COMMITS_A_WRITE):
-            sequences = range(first, min(first + COMMITS_A_WRITE, commits + 1))
-            puts = {records.SEQUENCE + owner: str(sequences[-1]).encode()}
-            for sequence in sequences:
-                listed = [receipt(sequence + each) for each in range(UPDATES_A_COMMIT)]
-                puts[records.commit_key(1, owner, sequence)] = msgspec.json.encode(listed)
+def as_json(receipts: list[Receipt]) -> bytes:
+    def sealed(one: Receipt) -> Receipt:
+        SEAL.close(one.scores, memoryview(into := bytearray(sealed_bytes(len(one.scores)))))
+        return msgspec.structs.replace(one, scores=bytes(into))
+
+    return msgspec.json.encode(list(map(sealed, receipts)))
+
+
+async def fill(ledger: Ledger, phones: int, options: argparse.Namespace) -> None:
+    opened = (await ledger.read(records.ROUND)).required(records.ROUND, records.Round)
+    opened, sizes = msgspec.structs.replace(opened, opened_in=4 * options.plain_claims), []
+
+    async def commit_all(owner: str) -> None:
+        for sequence in range(1, phones // UPDATES_A_COMMIT // OWNERS + 1):
+            listed = [receipt() for _ in range(UPDATES_A_COMMIT)]
+            table = Table.of(listed, sealed_scores.of(listed, SEAL))
+            sizes.append(len(data := as_json(listed) if options.json_receipts else table.encode()))
+            puts = dict.fromkeys(map(opened.claim_key, table.phones), msgspec.json.encode((owner, sequence)))
+            puts |= {records.commit_key(1, owner, sequence): data, records.SEQUENCE + owner: b"%d" % sequence}
             await ledger.write(Transaction("commit", {}, puts))
+
+    await each([f"{number:016x}" for number in range(OWNERS)], commit_all, OWNERS)
+    print(f"  {'bytes of a commit, for each receipt':44} {np.mean(sizes) / UPDATES_A_COMMIT:6.0f}")
 
 
 async def timed(name: str, work: Awaitable):
@@ -64,14 +87,24 @@ async def on_loop(work) -> None:
     work()
 
 
-async def measure(phones: int, folder: str) -> None:
+async def restart(cluster: LocalCluster) -> None:
+    await asyncio.gather(*(node.start(wait=False) for node in cluster.storage))
+    await asyncio.gather(*(node.ready(600) for node in cluster.storage))
+
+
+async def measure(phones: int, folder: str, options: argparse.Namespace) -> None:
     async with (
         LocalCluster(folder, 3, 0, ledger="etcd") as cluster,
         connect(cluster.storage_urls, cluster.identity) as (ledger, blobs, _),
     ):
         tensors = {layer.tensors[0].name: np.zeros((64, 64), np.float32) for layer in LAYOUT.layers}
-        await cluster.init(Checkpoint(LAYOUT, tensors), RoundSettings(goal=phones))
-        await fill(ledger, phones)
+        privacy = BudgetSettings(epsilon=8, rounds=1500) if options.private else "off"
+        await cluster.init(
+            Checkpoint(LAYOUT, tensors), RoundSettings(goal=phones, privacy=privacy, fleet=10**8)
+        )
+        await fill(ledger, phones, options)
+        await asyncio.gather(*(node.kill() for node in cluster.storage))
+        await timed("every storage node starts again", restart(cluster))
         server = aggregator(AggregatorSettings(storage=cluster.storage_urls), ledger, blobs, KEY)
 
         async def catch_up() -> None:
@@ -80,32 +113,32 @@ async def measure(phones: int, folder: str) -> None:
 
         await timed("a new bookkeeper reads every commit", catch_up())
         view, book = server.tracker.state
+        view.round, on_thread = msgspec.structs.replace(view.round, phase="sealed"), asyncio.to_thread
         await timed("a full collection of garbage", on_loop(gc.collect))
+        await timed("the layers' rules", book.scheme.finalise(book.sealed(view), on_thread))
+        table, nothing = book.receipts.whole(), scores.RoundScores()
         await timed(
-            "the layers' rules", asyncio.to_thread(book.scheme.policy.rules, list(book.receipts.values()))
+            "all that the leader lists, while reducing",
+            on_thread(listing.make, view, book, KEY, nothing, blobs),
         )
-        view.round = msgspec.structs.replace(opened := view.round, phase="sealed")
-        making = asyncio.to_thread(listing.make, view, book, KEY, scores.RoundScores(), blobs)
-        listed = await timed("receipts' files and scores, while reducing", making)
-        await timed("storing the receipts, while reducing", listed.stored.store(view))
-        results = {i: records.Reduced(0, "", files, 0.0) for i, files in enumerate(book.base.layers)}
-        making = asyncio.to_thread(publish.version_files, view, book, results, None, listed)
-        ref, files = await timed("the manifest and the learning state", making)
-        await timed("storing those", blobs.put(files, view.storage))
-        entry = records.VersionEntry(ref=ref, published_at=time.time())
-        next_round = msgspec.structs.replace(opened, base=ref)
-        await timed("the publishing transaction", ledger.write(transactions.publish(view, entry, next_round)))
-        del book, files, making, listed
-        await timed("the next round's first read, which frees them", server.tracker.fresh())
-        await timed("one maker's receipts from the archive", server.archive.receipts_of(1, "maker-0"))
+        await timed("  the receipts' files", on_thread(archive.encode_shards, table))
+        await timed("  the makers' hashes", on_thread(lambda: list_hashes(table.statements())))
+        await timed("  the scores", on_thread(summarise.summarise, view, book, KEY, nothing))
+        await timed("  the learning state", on_thread(book.scheme.advance, table))
+        await timed("the account and the turns", on_thread(book.scheme.spending, book.sealed(view)))
+        later = msgspec.structs.replace(view.round, base=msgspec.structs.replace(view.round.base, version=1))
+        await timed("sweeping the claims, with no rests", claims.sweep(ledger, later, 0))
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("phones", type=int, nargs="*", default=[50_000, 200_000])
+    parser.add_argument("--private", action="store_true")
+    parser.add_argument("--json-receipts", action="store_true", help="commits as lists in JSON")
+    parser.add_argument("--plain-claims", action="store_true", help="claims without buckets")
     gc.freeze()  # as the server does
     gc.set_threshold(30_000, 1, 1)
-    for count in parser.parse_args().phones:
+    for count in (given := parser.parse_args()).phones:
         print(f"{count:,} phones")
         with tempfile.TemporaryDirectory() as scratch:
-            asyncio.run(measure(count, scratch))
+            asyncio.run(measure(count, scratch, given))

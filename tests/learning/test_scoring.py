@@ -14,6 +14,17 @@ from layerfold.protocol.scores import BASE, Comparison, Estimate, Figures, Score
 COMPARISON = Comparison(9, VersionRef(7, "", ""), VersionRef(5, "", ""), 60, "bfloat16")
 
 
+def packed(reports):
+    return list(map(scores.pack, reports))
+
+
+def unpacked(data):
+    rows = {version: scores.unpack([b"", data, b""], version) for version in range(BASE, 8)}
+    assert all(np.isnan(each[::2]).all() for each in rows.values()), "its neighbours have no scores"
+    found = {version: each[1][~np.isnan(each[1])].tolist() for version, each in rows.items()}
+    return {version: Score(*values) for version, values in found.items() if values}
+
+
 def covers(estimate, truth):
     return abs(estimate.mean - truth) <= estimate.margin
 
@@ -45,12 +56,12 @@ def test_private_error_bars_cover_and_no_phone_exceeds_the_bound():
         reports = [
             dict.fromkeys((BASE, 5), Score(x, 0.3, 0.5)) | {7: Score(x - 0.2, 0.3, 0.5)} for x in losses
         ]
-        base, paired = private_scores.figures(reports + [{}] * 50, COMPARISON, within, 20, noised)
+        base, paired = private_scores.figures(packed(reports + [{}] * 50), COMPARISON, within, 20, noised)
         hits += [covers(base.loss, 4), covers(base.top1, 0.3), covers(paired.loss, -0.2)]
     assert 0.92 < np.mean(hits) < 1
     worst = {BASE: Score(30, 1, 1), 7: Score(30, 1, 1), 5: Score(0, 0, 0)}
     for comparison in (None, COMPARISON):
-        assert not any(private_scores.figures([worst], comparison, within, 20, bounded))
+        assert not any(private_scores.figures(packed([worst]), comparison, within, 20, bounded))
 
 
 def test_metadata_has_one_length_and_lies_are_bounded():
@@ -65,7 +76,7 @@ def test_metadata_has_one_length_and_lies_are_bounded():
     }
     report = scores.from_metadata(sent | scores.to_metadata({5: None}))
     assert report == {BASE: Score(30, 1, 0), 4: Score(30, 1, 1)}
-    assert scores.unpack(scores.pack(report, True)) == report
+    assert unpacked(scores.pack(report, True)) == report
     assert len(scores.pack(report, True)) == len(scores.pack({}, True))
 
 
@@ -89,19 +100,19 @@ def test_a_small_makers_first_private_point_is_right_on_average():
         return sums + rng.normal(0, 3 * bound, len(sums)).astype(np.int64), 3.0 * bound
 
     within = private_scores.base_range(None)
-    points = [private_scores.figures(reports, None, within, 5, noised)[0] for _ in range(300)]
+    points = [private_scores.figures(packed(reports), None, within, 5, noised)[0] for _ in range(300)]
     assert np.mean([each.loss.mean for each in points if each]) == pytest.approx(3, abs=0.2)
 
 
 def test_phones_without_word_scores_do_not_move_the_words_figures():
     old, new = Score(4, 0.3, 0.5), Score(3, 0.3, 0.5, 0.2, 0.4)
-    rows = scoring.base_rows([{BASE: old}] * 7 + [{BASE: new}] * 3)
+    rows = scoring.base_rows(packed([{BASE: old}] * 7 + [{BASE: new}] * 3))
     found = scoring.figures(rows, 3)
     assert (found.phones, found.words.phones) == (10, 3) and found.means.words == pytest.approx(new.words)
     assert scoring.figures(rows, 4).words is None
     better = Score(3, 0.3, 0.5, 0.25, 0.5)
     pairs = [{5: new, 7: better}] * 2 + [{5: old, 7: better}, {5: old, 7: old}]
-    found = scoring.figures(scoring.difference_rows(pairs, COMPARISON), 2)
+    found = scoring.figures(scoring.difference_rows(packed(pairs), COMPARISON), 2)
     assert found.words.phones == 2 and found.means.words == pytest.approx((0.05, 0.1))
     makers = {"a": found, "b": found, "c": with_loss(3)}
     assert scoring.version_scores(1, makers).median.words is None
@@ -119,23 +130,24 @@ def test_private_word_figures_cover_beside_older_phones_within_the_same_bound():
 
     old, new = {BASE: Score(4, 0.3, 0.5)}, {BASE: Score(4, 0.3, 0.5, 0.2, 0.35)}
     points = [
-        private_scores.figures([old] * 200 + [new] * 150, None, within, 20, noised)[0] for _ in range(60)
+        private_scores.figures(packed([old] * 200 + [new] * 150), None, within, 20, noised)[0]
+        for _ in range(60)
     ]
     hits = [covers(each.words.top1, 0.2) and covers(each.words.top3, 0.35) for each in points]
     assert np.mean(hits) > 0.9 and np.mean([each.words.top1.mean for each in points]) == pytest.approx(
         0.2, abs=0.02
     )
-    assert private_scores.figures([old] * 350, None, within, 20, noised)[0].words is None
+    assert private_scores.figures(packed([old] * 350), None, within, 20, noised)[0].words is None
     worst = {BASE: Score(30, 1, 1, 0, 1), 7: Score(30, 1, 1, 1, 1), 5: Score(0, 0, 0, 0, 0)}
     for comparison in (None, COMPARISON):
-        assert not any(private_scores.figures([worst], comparison, within, 20, bounded))
+        assert not any(private_scores.figures(packed([worst]), comparison, within, 20, bounded))
 
 
 def test_word_scores_travel_in_one_length_and_reports_without_them_still_open():
     report = {BASE: Score(3, 0.25, 0.5, 0.125, 0.25), 0: Score(2, 0, 1), 1: Score(1, 1, 1, 0, 1)}
-    assert scores.unpack(scores.pack(scores.from_metadata(scores.to_metadata(report)), True)) == report
+    assert unpacked(scores.pack(scores.from_metadata(scores.to_metadata(report)), True)) == report
     assert len(scores.pack(report, True)) == len(scores.pack({}, True))
     assert len({len(str(scores.to_metadata({BASE: each}))) for each in (None, *report.values())}) == 1
-    assert scores.unpack(struct.pack("<q3fq3f", -1, 3, 0.25, 0.5, -2, 0, 0, 0)) == {BASE: Score(3, 0.25, 0.5)}
+    assert unpacked(struct.pack("<q3fq3f", -1, 3, 0.25, 0.5, -2, 0, 0, 0)) == {BASE: Score(3, 0.25, 0.5)}
     sent = {"score": "1 0 0", "words": "nan 9", "score.2": "1 0 0", "words.2": "0.5", "words.3": "1 1"}
     assert scores.from_metadata(sent) == {BASE: Score(1, 0, 0, 0, 1), 2: Score(1, 0, 0)}

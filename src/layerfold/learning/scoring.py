@@ -13,15 +13,13 @@ from layerfold.protocol.scores import (
     Comparison,
     Estimate,
     Figures,
-    Report,
-    Score,
     Verdict,
     VersionScores,
     WordFigures,
 )
 
 Rows = NDArray[np.float64]
-"""A loss, top1 and top3 for each phone, and then top1 and top3 of whole words, or NaN."""
+"""A loss, top1 and top3 for each phone, and then top1 and top3 of whole words. NaN for what it lacks."""
 
 _STUDENT = (12.706, 4.303, 3.182, 2.776, 2.571, 2.447)
 
@@ -33,23 +31,18 @@ def student(freedom: int) -> float:
     return 1.960 + 2.372 / freedom + 2.823 / freedom**2 + 2.556 / freedom**3
 
 
-def _row(score: Score) -> tuple[float, ...]:
-    return *score.tokens, *(score.words or (math.nan, math.nan))
+def base_rows(reports: Sequence[bytes]) -> Rows:
+    return scores.unpack(reports, scores.BASE)
 
 
-def base_rows(reports: Sequence[Report]) -> Rows:
-    return np.array([_row(each[scores.BASE]) for each in reports if scores.BASE in each]).reshape(-1, 5)
-
-
-def difference_rows(reports: Sequence[Report], comparison: Comparison) -> Rows:
+def difference_rows(reports: Sequence[bytes], comparison: Comparison) -> Rows:
     new, old = comparison.candidate.version, comparison.against.version
-    pairs = [(_row(each[new]), _row(each[old])) for each in reports if new in each and old in each]
-    both: Rows = np.array(pairs).reshape(-1, 2, 5)
-    return both[:, 0, :] - both[:, 1, :]
+    return scores.unpack(reports, new) - scores.unpack(reports, old)
 
 
 def figures(rows: Rows, quorum: int) -> Figures | None:
     """None below Q. One phone alone has no error bar, so it is never shown."""
+    rows = rows[~np.isnan(rows[:, 0])]
     least, words = max(quorum, 2), rows[~np.isnan(rows).any(axis=1), 3:]
     if len(rows) < least:
         return None

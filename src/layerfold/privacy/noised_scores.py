@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from layerfold.learning import scoring
-from layerfold.protocol.scores import Comparison, Estimate, Figures, Report, Trend, WordFigures
+from layerfold.protocol.scores import Comparison, Estimate, Figures, Trend, WordFigures
 
 Floats = NDArray[np.float64]
 NoisedSums = Callable[[NDArray[np.int64], int], tuple[NDArray[np.int64], float]]
@@ -46,15 +46,12 @@ def base_range(trend: Trend | None) -> Range:
     return Range((last.mean, *[0.5] * 4), (_LOSS_REACH + min(last.margin, _LOSS_REACH), *[0.5] * 4))
 
 
-def _part(rows: scoring.Rows, within: Range) -> Floats:
-    """The part for a phone with one row of scores, or zeros for a phone with none."""
-    if not len(rows):
-        return np.zeros(len(_WEIGHTS))
-    scaled = np.clip((rows[0] - within.centre) / within.reach, -1, 1)
-    part: Floats = (
-        np.array([1, *np.nan_to_num(scaled), scaled[0] ** 2, np.isnan(scaled[3:]).all()]) * _WEIGHTS
-    )
-    return part
+def _parts(rows: scoring.Rows, within: Range) -> Floats:
+    """Each phone's, which is zeros if it has no scores."""
+    scaled = np.clip((rows - within.centre) / within.reach, -1, 1)
+    is_wordless, known = np.isnan(scaled[:, 3:]).all(axis=1), np.nan_to_num(scaled)
+    parts = np.column_stack([np.ones(len(rows)), known, known[:, 0] ** 2, is_wordless]) * _WEIGHTS
+    return np.where(np.isnan(rows[:, :1]), 0.0, parts)
 
 
 def _figures(sums: Floats, deviation: float, within: Range, quorum: int, phones: int) -> Figures | None:
@@ -85,17 +82,14 @@ def _figures(sums: Floats, deviation: float, within: Range, quorum: int, phones:
 
 
 def figures(
-    reports: Sequence[Report], comparison: Comparison | None, within: Range, quorum: int, noised: NoisedSums
+    reports: Sequence[bytes], comparison: Comparison | None, within: Range, quorum: int, noised: NoisedSums
 ) -> list[Figures | None]:
     """For the base version, and then for the comparison if there is one."""
     ranges = [within, _DIFFERENCES] if comparison else [within]
     scale = _UNIT / math.sqrt(len(ranges))
 
-    def row(report: Report) -> Floats:
-        paired = [scoring.difference_rows([report], comparison)] if comparison else []
-        return np.concatenate(list(map(_part, [scoring.base_rows([report]), *paired], ranges)))
-
-    rows = np.trunc(scale * np.array(list(map(row, reports)))).astype(np.int64)
-    sums, deviation = noised(rows.sum(axis=0), _UNIT + 1)
+    paired = [scoring.difference_rows(reports, comparison)] if comparison else []
+    rows = np.hstack(list(map(_parts, [scoring.base_rows(reports), *paired], ranges)))
+    sums, deviation = noised(np.trunc(scale * rows).astype(np.int64).sum(axis=0), _UNIT + 1)
     parts = zip(np.split(sums / scale, len(ranges)), ranges, strict=True)
     return [_figures(part, deviation / scale, of, quorum, len(reports)) for part, of in parts]

@@ -6,11 +6,12 @@ import struct
 from collections.abc import Callable, Mapping, Sequence
 from typing import Literal
 
+import numpy as np
 from msgspec import Struct
 from msgspec.structs import force_setattr
+from numpy.typing import NDArray
 
 from layerfold.protocol.messages import VersionRef
-from layerfold.protocol.names import Bytes
 from layerfold.protocol.recipe import Precision
 
 MAX_LOSS = 30.0
@@ -20,6 +21,7 @@ BASE = -1
 
 _MAX_VERSIONS = 3
 _PACKED = struct.Struct("<q3f")
+_ENTRY = np.dtype([("version", "<i8"), ("values", "<f4", 3)])
 _FILLER = _PACKED.pack(BASE - 1, 0, 0, 0)
 _WORDS = BASE - 3
 """A version's word scores are packed as those of this number less the version, which is below a filler's."""
@@ -103,9 +105,15 @@ def pack(report: Report, padded: bool = False) -> bytes:
     return b"".join(parts + [_FILLER] * (2 * _MAX_VERSIONS - len(parts) if padded else 0))
 
 
-def unpack(data: Bytes) -> Report:
-    parts = {version: values for version, *values in _PACKED.iter_unpack(data)}
-    return {each: Score(*parts[each], *parts.get(_WORDS - each, ())[:2]) for each in parts if each >= BASE}
+def unpack(reports: Sequence[bytes], version: int) -> NDArray[np.float64]:
+    """A row for each packed report: that version's five scores, with NaN for any that it lacks."""
+    entries = np.frombuffer(b"".join(reports), _ENTRY)
+    owners = np.repeat(np.arange(len(reports)), np.fromiter(map(len, reports), int) // _PACKED.size)
+    rows = np.full((len(reports), 5), np.nan)
+    for number, columns in (version, slice(0, 3)), (_WORDS - version, slice(3, 5)):
+        found = np.flatnonzero(entries["version"] == number)
+        rows[owners[found], columns] = entries["values"][found, : columns.stop - columns.start]
+    return rows
 
 
 class Estimate(Struct, frozen=True):

@@ -14,9 +14,8 @@ from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Missing
 from layerfold.learning import scoring, trends
-from layerfold.protocol import scores
 from layerfold.protocol.messages import RoundRecord
-from layerfold.protocol.scores import ComparisonResult, Figures, Report, RoundScores
+from layerfold.protocol.scores import ComparisonResult, Figures, RoundScores
 from layerfold.storage.interfaces import Blobs
 from layerfold.trust.seal import SealKey
 
@@ -29,11 +28,6 @@ async def stored(blobs: Blobs, record: RoundRecord | None) -> RoundScores:
     return RoundScores()
 
 
-def _reports(book: Book, key: SealKey) -> dict[str, list[Report]]:
-    packed = sealed_scores.opened((one.table for one in book.receipts.commits), key.for_round(book.number))
-    return {maker: list(map(scores.unpack, reports)) for maker, reports in packed.items()}
-
-
 def summarise(view: View, book: Book, key: SealKey, before: RoundScores) -> RoundScores | None:
     """None if there is nothing to store."""
     comparison, quorum, recipe = view.comparison, book.settings.quorum, book.settings.recipe
@@ -43,7 +37,8 @@ def summarise(view: View, book: Book, key: SealKey, before: RoundScores) -> Roun
     # The loss of weights that were given up may be so far off that its range would cut every score.
     centres = {maker: trend for maker, trend in known.items() if trend.recent[-1].version >= since}
     is_unread = bool(book.base.round and book.base.round.scores and not before.basis)
-    reports = {} if book.is_withheld else _reports(book, key)
+    commits = (one.table for one in book.receipts.commits)
+    reports = {} if book.is_withheld else sealed_scores.opened(commits, key.for_round(book.number))
     enough = {maker: own for maker, own in reports.items() if len(own) >= quorum}
     if (by_maker := book.scheme.figures(book.sealed(view), enough, None if is_unread else centres)) is None:
         return None

@@ -19,7 +19,7 @@ from layerfold.protocol.messages import Invitation, LayerOutcome, Receipt
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.records import Count, Reduced
-from layerfold.protocol.scores import Figures, Report, Trend
+from layerfold.protocol.scores import Figures, Trend
 from layerfold.protocol.tickets import Ticket
 from layerfold.protocol.weights import Floats
 
@@ -91,11 +91,11 @@ class PlainScheme(IntegerScheme):
         return optimiser.step(self.settings.learning, shape, weights, mean, state, steps, rule)
 
     def figures(
-        self, sealed: Sealed, reports: Mapping[str, Sequence[Report]], trends: Mapping[str, Trend] | None
+        self, sealed: Sealed, reports: Mapping[str, Sequence[bytes]], trends: Mapping[str, Trend] | None
     ) -> dict[str, list[Figures | None]]:
         comparison, quorum = sealed.view.comparison, self.settings.quorum
 
-        def of(own: Sequence[Report]) -> list[Figures | None]:
+        def of(own: Sequence[bytes]) -> list[Figures | None]:
             paired = [scoring.difference_rows(own, comparison)] if comparison else []
             return [scoring.figures(rows, quorum) for rows in (scoring.base_rows(own), *paired)]
 

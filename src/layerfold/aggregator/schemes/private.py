@@ -20,7 +20,7 @@ from layerfold.protocol.names import Bytes
 from layerfold.protocol.privacy import Bound, Budget, Spending
 from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.records import Count, Reduced
-from layerfold.protocol.scores import Figures, Report, Trend
+from layerfold.protocol.scores import Figures, Trend
 from layerfold.protocol.tickets import Ticket, phone_key
 from layerfold.protocol.weights import Floats
 from layerfold.trust.seal import SealKey
@@ -80,7 +80,7 @@ class PrivateScheme(IntegerScheme):
         return self.round.step(layer, weights, mean, state)
 
     def figures(
-        self, sealed: Sealed, reports: Mapping[str, Sequence[Report]], trends: Mapping[str, Trend] | None
+        self, sealed: Sealed, reports: Mapping[str, Sequence[bytes]], trends: Mapping[str, Trend] | None
     ) -> dict[str, list[Figures | None]] | None:
         if trends is None:  # Another publisher may find them, use other ranges, and the budget pay twice.
             return None

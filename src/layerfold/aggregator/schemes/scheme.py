@@ -24,7 +24,7 @@ from layerfold.protocol.names import Bytes
 from layerfold.protocol.privacy import Spending
 from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.records import Count, Reduced
-from layerfold.protocol.scores import Figures, Report, Trend
+from layerfold.protocol.scores import Figures, Trend
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.tickets import Ticket
 from layerfold.protocol.update import Update, UpdateFormat
@@ -191,7 +191,7 @@ class Scheme(ABC, Generic[TotalT]):
     def figures(
         self,
         sealed: Sealed,
-        reports: Mapping[str, Sequence[Report]],
+        reports: Mapping[str, Sequence[bytes]],
         trends: Mapping[str, Trend] | None,
     ) -> dict[str, list[Figures | None]] | None:
         """By maker: of the base version, and then of any comparison. None to store no scores at all.
