@@ -17,7 +17,7 @@ def ask_as_0_4_0(turn, nodes):
 
 
 def unaware_of_damage(watch):
-    return watch._turn.me._replace(has_damaged_tree=False)
+    return watch._turn.me._replace(has_damaged_folder=False)
 
 
 PLANTS = {

@@ -160,7 +160,7 @@ class World:
             },
             serving=self.node.serving,
             is_doubted=self.node.knows_of_damage,
-            has_damaged_tree=self.node.knows_of_damage,
+            has_damaged_folder=self.node.knows_of_damage,
         )
 
     def _has_quorum(self, j):

@@ -16,7 +16,7 @@ from layerfold.storage import checksums, gateway, transactions
 from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.client.peer import Peer
 from layerfold.storage.interfaces import Transaction
-from layerfold.storage.node.etcd import database, inspection
+from layerfold.storage.node.etcd import database, inspection, wal
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.etcd.comparison import Copy, Witness, judge
 from tests.storage.rig import Node, Rig, until
@@ -302,6 +302,28 @@ async def test_a_tree_that_is_damaged_while_its_member_runs_is_replaced(tmp_path
         damage_the_tree(rotten)
         rotten.signal(signal.SIGCONT)
         await until_every_tree_is_sound(rig, rotten)
+
+
+async def test_a_log_that_is_damaged_while_its_member_runs_is_replaced(tmp_path):
+    async with Rig(tmp_path, 3, scrub_interval_s=1) as rig:
+        await leave_deleted_records(rig, rotten := rig.nodes[0])
+        await rig.set({"later": b"1"})
+        with next(rotten.data.glob("etcd/member/wal/*.wal")).open("r+b") as file:
+            os.pwrite(file.fileno(), b"!", file.read().index(b"a value to keep"))
+        await until_every_tree_is_sound(rig, rotten)
+        assert not any("ledger_set_aside" in node.log.read_text() for node in rig.nodes[1:])
+
+
+async def test_a_log_is_checked_across_its_files(tmp_path):
+    async with Rig(tmp_path, 1) as rig:
+        etcd = rig.nodes[0].data / "etcd"
+        while len(paths := sorted(etcd.glob("member/wal/*.wal"))) < 2:
+            await rig.set({"x": KEPT + bytes(1 << 20)})
+        await rig.set({"x": b"1"})
+    assert wal.sound_position(etcd) == (last := wal.last_position(etcd))
+    with paths[0].open("r+b") as file:
+        os.pwrite(file.fileno(), b"!", file.read().index(KEPT))
+    assert wal.sound_position(etcd) < last
 
 
 async def test_a_damaged_tree_is_not_sent_to_a_node_that_is_far_behind(tmp_path):

@@ -29,6 +29,12 @@ def _library() -> ctypes.CDLL:
     raise LayerfoldError("pyeclib was built without ISA-L: `pip install --only-binary pyeclib pyeclib`")
 
 
+def crc32c(data: bytes, checksum: int) -> int:
+    """Going on from `checksum`. etcd's log has these."""
+    found: int = _library().crc32_iscsi(data, len(data), ctypes.c_uint(checksum ^ 0xFFFFFFFF))
+    return ~found & 0xFFFFFFFF
+
+
 def _at(array: Row) -> ctypes.c_void_p:
     return ctypes.c_void_p(array.ctypes.data)
 

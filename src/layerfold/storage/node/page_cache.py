@@ -10,7 +10,7 @@ from pathlib import Path
 
 
 def drop(paths: Iterable[Path]) -> None:
-    """No program may be using them."""
+    """The pages that a program has mapped stay."""
     if not hasattr(os, "posix_fadvise"):
         return
     for path in paths:

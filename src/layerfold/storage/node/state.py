@@ -85,7 +85,8 @@ class NodeState:
         self.frozen_members: Callable[[], list[str]] = list
         """For HTTP threads. It calls every etcd member."""
         self.etcd_version = ""
-        self.tree = database.Watch()
+        self.watch = database.Watch()
+        """Whether damage has been found in its member's files."""
         self.serving = False
         """Clients may use its own share of the ledger."""
         self.is_attached = False
@@ -192,9 +193,9 @@ class NodeState:
 
     def has_sound_tree(self) -> bool:
         with contextlib.suppress(OSError):
-            if self.tree.look(folder.database_of(self.data)):
+            if self.watch.look(folder.database_of(self.data)):
                 self.is_doubted = True
-        return not self.tree.is_damaged
+        return not self.watch.is_damaged
 
     def invited_to(self, cluster: str) -> None:
         """The operator's word, which counts where the addresses in its settings cannot decide."""

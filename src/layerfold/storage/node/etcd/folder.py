@@ -5,6 +5,7 @@ import os
 import secrets
 import shutil
 import tempfile
+import time
 from pathlib import Path
 
 from layerfold.storage.messages import Position
@@ -15,6 +16,7 @@ from layerfold.support import files
 
 _LOG_FILE_BYTES = 64 << 20
 _SLACK_BYTES = 12 << 20
+_APPLIED_AHEAD_S = 1.0
 
 
 def make_room(data: DataDir) -> int:
@@ -100,6 +102,14 @@ def can_stand_alone(data: DataDir) -> bool:
     """Whether the database is sound, and the log holds all that it has applied. Either may be copied."""
     applied, position = database.applied_entry(database_of(data)), wal.whole_position(data.etcd)
     return applied is not None and position is not None and applied <= position.entry
+
+
+def has_damaged_log(data: DataDir) -> bool:
+    """Of a member that runs: it could not start again. Its database may be ahead of its log for a moment."""
+    applied = database.applied_entry(database_of(data))
+    time.sleep(_APPLIED_AHEAD_S)
+    page_cache.drop(data.etcd.glob("member/wal/*.wal"))
+    return bool(applied and applied > (wal.sound_position(data.etcd) or Position(0, 0)).entry)
 
 
 def last_change_ns(data: DataDir) -> int:

@@ -93,7 +93,7 @@ class Hands:
         await asyncio.to_thread(self._state.has_sound_tree)
 
     async def set_folder_aside(self) -> None:
-        self._state.tree = database.Watch()
+        self._state.watch = database.Watch()
         if self._data.etcd.exists():
             logs.event(log, "ledger_set_aside", logging.WARNING, node=self._state.settings.name)
             await asyncio.to_thread(folder.set_aside, self._data)

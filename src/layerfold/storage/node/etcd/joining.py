@@ -442,7 +442,10 @@ class _Start:
         """If not, it is replaced as soon as the others have a quorum."""
         record = self._wait.record
         return not (
-            self._me.has_damaged_tree or record.replaces or record.folder_faults or record.unknown_faults > 1
+            self._me.has_damaged_folder
+            or record.replaces
+            or record.folder_faults
+            or record.unknown_faults > 1
         )
 
     @property

@@ -81,7 +81,7 @@ class Member:
             is_settled=node.is_settled,
             is_doubted=node.is_doubted,
             is_asked_to_stop=node.life_to_end == node.life,
-            has_damaged_tree=node.tree.is_damaged,
+            has_damaged_folder=node.watch.is_damaged,
             ending=ending.result() if ending and ending.done() else None,
         )
 

@@ -170,7 +170,7 @@ class _Watch:
 
     def _is_comparison_due(self, state: Voting) -> bool:
         me = self._me
-        is_wanted = not me.serving or me.is_doubted or (me.has_damaged_tree and len(me.voters) > 1)
+        is_wanted = not me.serving or me.is_doubted or (me.has_damaged_folder and len(me.voters) > 1)
         is_wanted = is_wanted or self._turn.do(Hands.has_new_database)
         return me.now_s - state.compared_s > (RECOMPARE_S if is_wanted else me.settings.scrub_interval_s)
 
@@ -184,7 +184,7 @@ class _Watch:
         is_best = verdict == "sound" and sum(one.damaged for one in others.values()) + 1 == len(
             self._me.voters
         )
-        is_damaged = verdict == "damaged" or self._me.has_damaged_tree
+        is_damaged = verdict == "damaged" or self._me.has_damaged_folder
         turn.node(NodeState.amend_report, damaged=is_damaged)
         if verdict == "sound" and (is_best or not is_damaged):
             return self._serve(state, others)
@@ -205,7 +205,7 @@ class _Watch:
         turn.node(NodeState.amend_report, formed=True, learner=False, in_rescue=False)
         self.state = replace(state, record=Record())
         turn.node(NodeState.set_serving, True)
-        turn.say(*(Obstacle(LAST_COPY, "damaged") if self._me.has_damaged_tree else Obstacle()))
+        turn.say(*(Obstacle(LAST_COPY, "damaged") if self._me.has_damaged_folder else Obstacle()))
         turn.disk(folder.delete_set_aside)
 
     def _steps_back(self) -> bool:

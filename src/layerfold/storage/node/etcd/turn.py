@@ -38,7 +38,7 @@ class Me(NamedTuple):
     is_settled: bool = False
     is_doubted: bool = False
     is_asked_to_stop: bool = False
-    has_damaged_tree: bool = False
+    has_damaged_folder: bool = False
     ending: Ending | None = None
 
     @property

@@ -8,7 +8,7 @@ import time
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.storage import roles
 from layerfold.storage.client.peers import Peers
-from layerfold.storage.node.etcd import space
+from layerfold.storage.node.etcd import folder, space
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.etcd.states import Survey
 from layerfold.storage.node.state import NodeState
@@ -23,6 +23,7 @@ async def keep_up(state: NodeState, peers: Peers) -> None:
     while True:
         if life != state.life:
             life, tidied_epoch, space_due_s, reach_due_s = state.life, 0, 0.0, 0.0
+            scrubbed_s = time.monotonic()  # etcd has just read its log.
         if state.serving:
             with contextlib.suppress(LayerfoldError):
                 if tidied_epoch != (epoch := state.epoch):
@@ -33,9 +34,19 @@ async def keep_up(state: NodeState, peers: Peers) -> None:
                     space_due_s = await space.make_room(state, own) + time.monotonic()
             if time.monotonic() >= reach_due_s:
                 reach_due_s = await _look_at_peer_ports(state, peers) + time.monotonic()
-            if state.tree.is_due:
+            if state.watch.is_due:
                 await asyncio.to_thread(state.has_sound_tree)
+            if time.monotonic() - scrubbed_s > state.settings.scrub_interval_s:
+                await _scrub_log(state, life)
+                scrubbed_s = time.monotonic()
         await asyncio.sleep(SETTLED_POLL_S if state.is_settled else POLL_S)
+
+
+async def _scrub_log(state: NodeState, life: str) -> None:
+    """Nothing else reads the log before the next start, when this copy may be needed."""
+    with contextlib.suppress(OSError):
+        if await asyncio.to_thread(folder.has_damaged_log, state.data) and state.life == life:
+            state.watch.is_damaged = state.is_doubted = True
 
 
 async def _remove_retired(own: EtcdAdmin) -> None:

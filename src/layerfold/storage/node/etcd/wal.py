@@ -1,4 +1,4 @@
-"""A stopped etcd member's log. etcd tells where that ends, and commits it, only once it has a quorum."""
+"""An etcd member's log. etcd tells where that ends, and commits it, only once it has a quorum."""
 
 import contextlib
 import itertools
@@ -8,7 +8,7 @@ from pathlib import Path
 
 from layerfold.storage.messages import Position
 
-_ENTRY, _STATE, _SNAPSHOT = 2, 3, 5
+_ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = 2, 3, 4, 5
 _SECTOR_BYTES = 512
 _FENCE_TERMS, _ATTEMPT_TERMS, _RESCUE_TERMS = 1 << 10, 1 << 24, 1 << 52
 """A rescue must pass every fence that its log has missed."""
@@ -29,6 +29,23 @@ def whole_position(folder: Path) -> Position | None:
     log = newest.read_bytes()
     ends = itertools.chain([log[: _whole_part(log)[0]]], map(Path.read_bytes, reversed(older)))
     return next(filter(None, map(_end_of, ends)), None)
+
+
+def sound_position(folder: Path) -> Position | None:
+    """The last entry before any record whose checksum fails. Each file goes on from the one before."""
+    position, checksum = None, None
+    for path in sorted((folder / "member/wal").glob("*.wal")):
+        log, size_bytes = path.read_bytes(), 0
+        with contextlib.suppress(LookupError):
+            for record in _records(memoryview(log)):
+                numbers, payload = _fields(record)
+                if checksum is None and numbers[1] == _CHECKSUM:
+                    checksum = numbers[2]
+                if numbers[2] != (expected := _crc32c(payload, checksum or 0)):
+                    break
+                size_bytes, checksum = size_bytes + 8 + len(record) + -len(record) % 8, expected
+        position = _end_of(log[:size_bytes]) or position
+    return position
 
 
 def commit_all(folder: Path, began_from: Position) -> None:
@@ -84,12 +101,9 @@ def _whole_part(log: bytes) -> tuple[int, int]:
 
 
 def _crc32c(data: bytes | memoryview, checksum: int) -> int:
-    checksum ^= 0xFFFFFFFF
-    for byte in data:
-        checksum ^= byte
-        for _ in range(8):
-            checksum = checksum >> 1 ^ 0x82F63B78 * (checksum & 1)
-    return checksum ^ 0xFFFFFFFF
+    from layerfold.storage.coding import isal  # NumPy is slow to import.
+
+    return isal.crc32c(bytes(data), checksum)
 
 
 def _as_varint(value: int) -> bytes:
