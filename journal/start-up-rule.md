@@ -14,7 +14,7 @@ for every node and start the majority with the best logs. It had been reasoned a
 
 `tests/storage/model.py` is a breadth-first search over Raft's elections, replication and commits, with restarts. On up
 to a minority of those, the disk goes back to any earlier log and term, or to nothing. Candidates and leaders keep the
-votes and acknowledgements that a node has forgotten. It calls the product's `startup.decide`. It fails on two leaders in
+votes and acknowledgements that a node has forgotten. It calls the product's `startup.decide`, and since 0.5.0 [its whole step](member-as-a-step.md). It fails on two leaders in
 one term, on a commit that overwrites another, and on a cluster founded over one in use. Nodes have no names, so
 symmetric states are one.
 

@@ -7,6 +7,6 @@
   sizes, took the barrier as one step, and did not ask whether nodes ever start.
 - **Fix.** A node says "starting" only after it has read through a quorum.
 - **Not taken:** asking for a majority of all nodes. A node that is being added is not yet in etcd, and then the smaller number is a quorum.
-- **Tests.** `test_a_node_holds_no_place_while_it_looks_for_a_quorum_among_half_of_four` and `test_four_nodes_start_after_each_full_stop`, in
+- **Tests.** `test_a_node_holds_no_place_while_it_looks_for_a_quorum_among_half_of_four` in `tests/storage/test_model.py`, and `test_four_nodes_start_after_each_full_stop`, in
   `tests/storage/test_sound_nodes.py`.
 - **Cost.** One more read before each barrier.

@@ -56,7 +56,7 @@ def test_the_model_breaks_weaker_rules(model):
     ("model", "planted", "how_it_fails"),
     [
         (Model(size=2, terms=1, restarts=1, renames=True), "deaf to new names", "wait for each other"),
-        (Model(terms=1, restarts=1, renames=True), "deaf to new names", "wait for each other"),
+        (Model(terms=1, entries=2, restarts=1, renames=True), "deaf to new names", "wait for each other"),
         (Model(terms=1, restarts=0, stopped=True, mishap="damaged"), "the walk is forgotten", "says ready"),
         (Model(terms=1, restarts=1, mishap="damaged"), "any leader", "sent to another node"),
         (Model(terms=1, restarts=1, grown_from=1), "the disk's list wins", "an old ledger says ready"),
