@@ -32,7 +32,7 @@ _LAST_SHARE = 0.95
 def patch_aggregator(switch):
     from layerfold.aggregator import metrics
     from layerfold.aggregator.counting.tally import Tally
-    from layerfold.aggregator.counting.uploads import Uploads
+    from layerfold.aggregator.uploads.path import Uploads
     from layerfold.protocol import names
 
     fold, freeze, interval_s = Uploads.fold, Tally._freeze, Tally._interval_s
