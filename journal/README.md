@@ -27,6 +27,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [The GIL and the way from a body to its sums](checking-an-update.md)
 - [A ledger load that grows with the aggregators, and not with their square](bookkeepers.md)
 - [Planning the close, and a peer that falls silent](planning-the-close.md)
+- [One interface for every kind of round](schemes.md)
 - [Committing early on a slow link](early-commits.md)
 - [An upload as one attempt](one-attempt.md)
 - [Receipts in columns, and claims in buckets](receipts-in-columns.md)

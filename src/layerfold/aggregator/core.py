@@ -13,7 +13,7 @@ from layerfold.aggregator import polling, reach
 from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.closing.closer import Closer
-from layerfold.aggregator.closing.failures import Uncomputable
+from layerfold.aggregator.closing.failures import Awaiting, Uncomputable
 from layerfold.aggregator.closing.impasses import Impasses
 from layerfold.aggregator.closing.retention import Pruner
 from layerfold.aggregator.counting import claims
@@ -305,6 +305,7 @@ class Aggregator:
             misses_storage=bool(self.fitness.of(Ailment.SLOW_STORAGE)),
             lost_blob=self._impasses.of(state.book.number),
             failed_step=state.book.failure or self._impasses.of(state.book.number, Uncomputable),
+            awaits=self._impasses.of(state.book.number, Awaiting),
             failing=tuple(self.supervisor.failing),
             open_uploads=self.entrance.open,
             refusals=self.refusals,

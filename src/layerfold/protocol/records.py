@@ -354,6 +354,8 @@ class Beat(Struct, frozen=True, kw_only=True):
     """It has not shown, in this close, that the storage nodes answer it and take its writes promptly."""
     failed_step: str = ""
     """What this round's close needs and cannot compute."""
+    awaits: str = ""
+    """Whose word this round's close needs and has not had."""
     failing: tuple[str, ...] = ()
     """The jobs of its own that have lately failed, and were started again."""
     process: str = ""

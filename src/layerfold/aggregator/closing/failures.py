@@ -1,4 +1,4 @@
-"""Arithmetic of a close that fails on every aggregator. The round waits until an operator ends it."""
+"""What holds a close up on every aggregator alike: arithmetic that fails, or another party."""
 
 import logging
 from collections.abc import Callable
@@ -15,6 +15,10 @@ U = TypeVar("U")
 
 class Uncomputable(Unavailable):
     """A step, the scores or the learning state. Never a total, without which no version may be published."""
+
+
+class Awaiting(Unavailable):
+    """A scheme needs the word of another party. The message names it, and says what would help."""
 
 
 def unless_passed(what: str, is_ended: bool, work: Callable[[], T], instead: U) -> T | U:

@@ -1,4 +1,4 @@
-"""No other aggregator would do better with a lost blob, or with a step that cannot be computed.
+"""No other aggregator would do better with a lost blob, a step that cannot be computed, or a silent party.
 
 So this one stays, and tells the operator.
 """
@@ -7,7 +7,7 @@ import asyncio
 import logging
 from collections.abc import Awaitable
 
-from layerfold.aggregator.closing.failures import Uncomputable
+from layerfold.aggregator.closing.failures import Awaiting, Uncomputable
 from layerfold.errors import Lost
 
 logger = logging.getLogger(__name__)
@@ -19,7 +19,7 @@ class Impasses:
         self._why: dict[type[Exception], str] = {}
 
     def of(self, round_number: int, kind: type[Exception] = Lost) -> str:
-        """What was said of a blob that this round needs, or of its arithmetic."""
+        """What was said of a blob that this round needs, of its arithmetic, or of whom it awaits."""
         return self._why.get(kind, "") if self._round == round_number else ""
 
     def forget(self) -> None:
@@ -27,9 +27,11 @@ class Impasses:
 
     async def noting(self, round_number: int, work: Awaitable[bool | None]) -> bool:
         try:
-            return bool(await work)
-        except (Lost, Uncomputable) as error:
-            kind = Lost if isinstance(error, Lost) else Uncomputable
+            has_worked = bool(await work)
+            self._why.pop(Awaiting, None)
+            return has_worked
+        except (Lost, Uncomputable, Awaiting) as error:
+            kind = next(one for one in (Lost, Uncomputable, Awaiting) if isinstance(error, one))
             if kind is Uncomputable and not self.of(round_number, kind):
                 logger.exception("step_failed")
             self._round, self._why = round_number, {kind: str(error)[:300]}

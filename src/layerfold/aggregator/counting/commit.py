@@ -52,10 +52,11 @@ class Committer:
         if log_name:
             blobs[log_name], logs[name.sequence] = log, log_name
         parts = self.parts | {key: sealed.part for key, sealed in sums.items()}
+        changed = {layer for layer, _ in sums}
         stored = {
             layer: records.Share(me.id, layer, name.sequence, folded[layer], tuple(listed))
             for layer, listed in by_layer(parts.values()).items()
-            if (layer, 0) in sums
+            if layer in changed
         }
         shares, counted = self._shares | stored, records.with_receipts(self._counted, receipts)
         holds = transactions.holds(me.id, counted, shares, stored, min(logs, default=name.sequence + 1))

@@ -59,12 +59,16 @@ def _failed_steps(view: View, book: Book) -> list[str]:
     return [beat.failed_step for beat in beats if beat.failed_step and beat.round == book.number]
 
 
+def _awaited(view: View, book: Book) -> list[str]:
+    return [beat.awaits for beat in view.beats.values() if beat.awaits and beat.round == book.number]
+
+
 def is_stalled(view: View, book: Book, now_s: float) -> bool:
     held = hold(view, book, 0.0 if book.is_due(now_s) else None) if view.round.phase == "open" else None
     if view.config.loss or (held == "phones" and not view.config.makers):
         return True
     return held in ("spent", "thin", "any_quorum") or bool(
-        _lost_blobs(view, book) or _failed_steps(view, book)
+        _lost_blobs(view, book) or _failed_steps(view, book) or _awaited(view, book)
     )
 
 
@@ -84,6 +88,8 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
             f"The round cannot finish, because {failed[0]}. Publish it without that with "
             "`layerfold end-round`, or go back to older weights with `layerfold revert`."
         )
+    if awaited := _awaited(view, book):
+        return f"The round is sealed, and waits: {awaited[0]}."
     if view.round.phase == "sealed":
         return "The round is sealed, and its layers are being reduced and stored."
     if view.round.phase == "closing":

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from layerfold.aggregator.schemes.integers import IntegerScheme
 from layerfold.aggregator.schemes.scheme import Compute, Guest, Released, Sealed, Start
 from layerfold.aggregator.state.digest import Final
+from layerfold.aggregator.state.view import View
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.optimiser import Step
 from layerfold.learning.state import LearningState
@@ -36,9 +37,12 @@ class PrivateScheme(IntegerScheme):
         super().__init__(start)
         self.round, self._key = PrivateRound(budget, self.base, self.learning, turns), key
         self.layers, self.is_spent = self.round.layers, self.round.period is None
-        if period := self.round.period:
-            self.gap = period.gap
-            self.least_phones = 0 if self.settings.simulated_phones else worth.least_phones(period)
+        self.gap = self.round.period.gap if self.round.period else 1
+
+    def follow(self, view: View) -> None:
+        """A trial may waste its budget, until real phones can reach it."""
+        if self.round.period and view.config.is_public and not self.settings.simulated_phones:
+            self.least_phones = worth.least_phones(self.round.period)
 
     def rounds_to_wait(self, maker: str, phone: str) -> int:
         return self.round.turns.rounds_to_wait(phone_key(maker, phone))

@@ -3,6 +3,7 @@
 Claims, commits, replays, the close and the publishing are the same for all, and ask the round's scheme.
 Every aggregator builds its own from the round's settings and base version, at any point in the round. So
 two of them must give the same answers, and `finalise` and `release` must bear being done again by another.
+Either may raise `Awaiting` while it needs another party: the close then waits, and `status` says why.
 """
 
 from abc import ABC, abstractmethod
@@ -127,9 +128,12 @@ class Scheme(ABC, Generic[TotalT]):
         self.is_spent = False
         """The round takes no update, until its settings change."""
         self.least_phones = 0
-        """With fewer real phones it waits, and if it is ended it is withheld."""
+        """With fewer it waits, and if it is ended it is withheld."""
         self.gap = 1
         """A phone counts once in so many rounds."""
+
+    def follow(self, view: View) -> None:
+        """Each view of its round, in order, before anything acts on it. It must not wait."""
 
     def require_learning(self) -> None:
         """Before any arithmetic that rests on it."""

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 
 from msgspec.structs import replace
 
-from layerfold.aggregator.schemes.scheme import AnyScheme, Sealed
+from layerfold.aggregator.schemes.scheme import AnyScheme, BodyFormat, Sealed
 from layerfold.aggregator.state import maker_caps
 from layerfold.aggregator.state.commits import Commit, Receipts
 from layerfold.aggregator.state.digest import Counts, Digest, Final, Seated
@@ -20,8 +20,7 @@ class Book:
     def __init__(self, opened: Round, scheme: AnyScheme, now_s: float, age_s: float) -> None:
         self.number, self.settings, self.scheme = opened.number, opened.settings, scheme
         self.base = base = scheme.base
-        self.failure, self.format, self.check = scheme.failure, scheme.format, scheme.check
-        self.open_layers, self.is_spent = scheme.layers, scheme.is_spent
+        self.check, self.open_layers = scheme.check, scheme.layers
         self.least_phones, self._is_dropped = 0, False
         """With fewer, the round is not worth its part of a privacy budget."""
         self.first_seen_s = now_s
@@ -48,6 +47,18 @@ class Book:
         """A commit was recorded only in part."""
 
     @property
+    def failure(self) -> str:
+        return self.scheme.failure
+
+    @property
+    def format(self) -> BodyFormat:
+        return self.scheme.format
+
+    @property
+    def is_spent(self) -> bool:
+        return self.scheme.is_spent
+
+    @property
     def counts(self) -> Counts:
         """They may be a few seconds behind the ledger, until `final` is set."""
         return self._told if self._told.phones > self._listed.phones else self._listed
@@ -72,11 +83,12 @@ class Book:
     def layer_weights(self) -> list[int]:
         return self.counts.weights
 
-    def follow_guard(self, view: View) -> None:
-        """The seal fixes it, so that no reducer releases a total that the publisher does not pay for."""
+    def follow(self, view: View) -> None:
+        """The seal fixes the guard, so that no reducer releases a total that nobody pays for."""
+        self.scheme.follow(view)
         if view.round.phase == "sealed":
             self.least_phones, self._is_dropped = view.round.least_phones, view.round.is_dropped
-        elif view.config.is_public:
+        else:
             self.least_phones = self.scheme.least_phones
 
     def sealed(self, view: View) -> Sealed:

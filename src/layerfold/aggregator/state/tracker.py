@@ -261,7 +261,7 @@ class Tracker:
             if book.is_in_doubt:
                 raise LayerfoldError("an error spoiled this aggregator's counts: start it again")
             book.is_informed |= view.is_booked
-            book.follow_guard(view)
+            book.follow(view)
             book.hear(view.digest, digest.decoded(reply.snapshot, records.FINAL, digest.Final))
             view.absent = frozenset(reply.asked).difference(reply.snapshot.entries)
             view.others = self._pooling.others(view)
