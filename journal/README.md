@@ -30,6 +30,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [One interface for every kind of round](schemes.md)
 - [Committing early on a slow link](early-commits.md)
 - [An upload as one attempt](one-attempt.md)
+- [Downloads that are encrypted once](sealed-downloads.md)
 - [Receipts in columns, and claims in buckets](receipts-in-columns.md)
 - [A scope for each model](model-scopes.md)
 

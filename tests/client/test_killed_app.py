@@ -43,7 +43,14 @@ async def test_what_has_arrived_is_on_the_disk_and_is_not_fetched_again(tmp_path
             return path.stat().st_size > sent_bytes - (256 << 10)
 
         first = asyncio.ensure_future(
-            fetching.begin_all(servers, Cache(tmp_path), "v1/files/all", [FILE], lambda *_: None)
+            fetching.begin_all(
+                servers,
+                Cache(tmp_path),
+                fetching.SERVERS_OWN,
+                names.Bundle("all", "int6"),
+                [FILE],
+                lambda *_: None,
+            )
             if in_a_bundle
             else fetch()
         )

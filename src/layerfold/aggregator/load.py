@@ -166,7 +166,7 @@ class Load:
     def __init__(self, settings: AggregatorSettings) -> None:
         self.downloads, self.uploads, self.commits = Link(), Link(), Commits(CommitSpeed(settings))
         self.headroom = Headroom()
-        self.has_cdn = bool(settings.cdn[0])
+        self.has_cdn = settings.has_cdn
         """Then no server sees the downloads."""
         self.is_paced = False
         """If not, the operator has asked for the cohort at once, and uploads are taken as they come."""

@@ -153,6 +153,15 @@ async def _watch_scratch(disk: ScratchDisk, fitness: Fitness) -> None:
         fitness.note(Ailment.SCRATCH_HANGS, trouble if disk.is_stalled else None)
 
 
+def _listen(door: Door, address: str, routes: QuickRoutes, is_plain: bool) -> None:
+    host, port = _address(address)
+    try:
+        for each in serving.hosts_to_bind(host):
+            door.listen(each, port, routes, is_plain)
+    except OSError as error:
+        raise LayerfoldError(f"cannot listen on {address}: {error.strerror}") from None
+
+
 async def _drain(aggregator: Aggregator) -> None:
     """Take no new upload, and give those under way the time to get their receipts."""
     aggregator.drain()
@@ -168,7 +177,7 @@ async def _drain(aggregator: Aggregator) -> None:
 async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     """Return after SIGTERM or SIGINT."""
     require_safe(settings)
-    host, port = _address(settings.listen)
+    _, port = _address(settings.listen)
     open_files = descriptors.raise_limit()
     peers = Sockets(settings)
     aggregator = Aggregator(
@@ -198,11 +207,9 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     _collect_less()
     assert runner.server
     quick = QuickRoutes(aggregator, phones, runner.server)
-    try:
-        for each in serving.hosts_to_bind(host):
-            door.listen(each, port, quick)
-    except OSError as error:
-        raise LayerfoldError(f"cannot listen on {settings.listen}: {error.strerror}") from None
+    _listen(door, settings.listen, quick, is_plain=False)
+    if settings.plain_listen:
+        _listen(door, settings.plain_listen, quick, is_plain=True)
     logs.event(logger, "listening", address=settings.listen, tls=bool(settings.tls) and openssl.VERSION)
     loops: dict[str, Callable[[], Awaitable[None]]] = {
         "watching the load and the certificate": door.watch,

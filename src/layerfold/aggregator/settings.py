@@ -30,6 +30,12 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """For slow and cut uploads. The default is the system's temporary folder."""
     files_url: Annotated[str, Meta(pattern=r"^(https?://[^/?#\s]|/)[^?#\s]*$")] = OWN_FILES
     """Where phones download from: a CDN's address, or this server's."""
+    sealed_url: Annotated[str, Meta(pattern=r"^$|^https?://[^/?#\s][^?#\s]*$")] = ""
+    """Where phones first try for files that are encrypted once for all: a CDN, or `plain_listen`."""
+    plain_listen: Annotated[str, Meta(pattern=_HOST_AND_PORT)] = ""
+    """HOST:PORT that serves those files without TLS, and nothing else. That takes most of the cost out of
+    downloads, a round's largest part. It is off because Android and iOS refuse cleartext unless the app makes
+    an exception. Turn it on once the makers' apps do, if there is no CDN (journal/sealed-downloads.md)."""
 
     tls: Identity | None = None
     cluster_tls: Identity | None = None
@@ -70,6 +76,10 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     resume_s: Interval = 120.0
     """How long the start of a cut upload is kept."""
 
+    def __post_init__(self) -> None:
+        if self.plain_listen and not self.sealed_url:
+            raise ValueError("plain_listen needs sealed_url, as phones reach it: http://HOST:PORT/v1/sealed/")
+
     @property
     def is_public(self) -> bool:
         """Whether phones on other machines can reach this aggregator."""
@@ -86,3 +96,12 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
         """What goes before and after a file's name. None first if phones download from this server."""
         url = self.files_url.rstrip("/") + "/"
         return (None, "") if url == OWN_FILES else (url, CDN_SUFFIX)
+
+    @property
+    def sealed_folder(self) -> str:
+        return self.sealed_url and self.sealed_url.rstrip("/") + "/"
+
+    @property
+    def has_cdn(self) -> bool:
+        """Whether the usual download passes by the aggregators."""
+        return not self.plain_listen and bool(self.cdn[0] or self.sealed_url)

@@ -116,6 +116,10 @@ def local(
         bool, typer.Option("--warm-up", help="Play two rounds. The first is reported as first_round.")
     ] = False,
     tls: Tls = False,
+    sealed_files: Annotated[
+        bool,
+        typer.Option("--sealed-files", help="Download files that are encrypted once, from a plain port."),
+    ] = False,
     round_settings: Annotated[
         list[str] | None, typer.Option("--set", metavar="NAME=VALUE", help="Change a round setting.")
     ] = None,
@@ -159,6 +163,7 @@ def local(
         timeout_s=timeout,
         aggregator_cores=aggregator_cores,
         flood_per_s=flood,
+        sealed_files=sealed_files,
     )
     _finish({"seed": seed} | run_stoppably(run(plan, _say)), as_json)
 

@@ -1,24 +1,48 @@
 """Downloads files that verify themselves, and keeps them in a cache folder if there is one."""
 
 import asyncio
+import logging
 import re
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextlib import contextmanager
 from functools import partial
 from typing import NamedTuple
 from urllib.parse import urljoin
 
 import aiohttp
+from cryptography.hazmat.primitives.ciphers import CipherContext
 
 from layerfold.client.cache import Cache, Saver
 from layerfold.client.retry import PROGRESS_BYTES, Setback, judge
 from layerfold.client.servers import Servers, network_setbacks, read_problem
 from layerfold.errors import LayerfoldError
-from layerfold.protocol import names
+from layerfold.protocol import names, sealed_files
 from layerfold.protocol.messages import FileRef, Invitation, Release, ServerInfo
 from layerfold.support.pages import uncleared_buffer
 
+logger = logging.getLogger(__name__)
+
 _FRESH_STARTS = 3
 """After this many, going over the same bytes again no longer counts as getting further."""
+
+
+class SealedPlace:
+    """Anyone on the way can forge its answers, so none is acted on. After one failure it is left alone."""
+
+    def __init__(self, url: str) -> None:
+        self._url, self.has_failed = url, False
+
+    def address(self, name: str) -> str:
+        return self._url + sealed_files.hidden(name) + names.CDN_SUFFIX
+
+    @contextmanager
+    def trying(self) -> Iterator[None]:
+        try:
+            with network_setbacks():
+                yield
+        except (Setback, LayerfoldError) as error:
+            logger.info("going on without sealed files: %s", error)
+            self.has_failed = True
 
 
 class Source(NamedTuple):
@@ -26,15 +50,22 @@ class Source(NamedTuple):
 
     url: str
     suffix: str
+    sealed: SealedPlace | None = None
+    """Tried first."""
 
     @classmethod
     def of(cls, answer: Invitation | Release | ServerInfo) -> "Source":
         url = (answer.files_url or SERVERS_OWN.url).rstrip("/") + "/"
         # A server does not know the path under which a front end shows it.
-        return cls(SERVERS_OWN.url if url == "/" + SERVERS_OWN.url else url, answer.files_suffix)
+        url = SERVERS_OWN.url if url == "/" + SERVERS_OWN.url else url
+        return cls(url, answer.files_suffix, SealedPlace(answer.sealed_url) if answer.sealed_url else None)
 
     def address(self, name: str) -> str:
         return self.url + name + self.suffix
+
+    @property
+    def usable_sealed(self) -> SealedPlace | None:
+        return None if self.sealed is None or self.sealed.has_failed else self.sealed
 
 
 SERVERS_OWN = Source("v1/files/", "")
@@ -84,6 +115,19 @@ class _Download:
             self.buffer, self.held_bytes = other.buffer, other.held_bytes
             self.saver.rewind(0)
 
+    async def try_sealed(self, place: SealedPlace, patience_s: float | None) -> bool:
+        """What a cut attempt brought is kept. If it was forged, `attempt` sees that and starts afresh."""
+        if self.held_bytes == len(self.buffer):
+            self.held_bytes = 0
+        with place.trying():
+            async with asyncio.timeout(patience_s):
+                await self._get_the_rest(place.address(self._name), is_sealed=True)
+            if await self.is_whole():
+                return True
+            self.held_bytes = 0
+            raise Setback(f"the bytes of {self._name} do not match its hash")
+        return False
+
     async def attempt(self, url: str) -> None:
         if self.held_bytes == len(self.buffer):
             self.held_bytes = 0
@@ -107,12 +151,16 @@ class _Download:
             setback.progressed = has_ended_a_pass or self.held_bytes >= self._furthest_bytes + PROGRESS_BYTES
             raise
 
-    async def _get_the_rest(self, address: str) -> bool:
+    async def _get_the_rest(self, address: str, is_sealed: bool = False) -> bool:
         """Whether the answer said that it reached the file's end. One with no length looks whole when cut."""
         headers = {"Range": f"bytes={self.held_bytes}-"} if self.held_bytes else {}
         timeout = _timeout(self._servers)
         async with self._servers.session.get(
-            address, headers=headers, timeout=timeout, auto_decompress=not headers
+            address,
+            headers=headers,
+            timeout=timeout,
+            auto_decompress=not headers,
+            allow_redirects=not is_sealed,
         ) as response:
             if response.status == 416:
                 self.held_bytes = 0
@@ -128,14 +176,23 @@ class _Download:
                 raise Setback("a range that leaves a gap", hopeless=True)
             self.held_bytes = start
             self.saver.rewind(start)
+            opener = sealed_files.cipher(self._name, start) if is_sealed else None
             async for chunk, _ in response.content.iter_chunks():
                 end = self.held_bytes + len(chunk)
                 if end > len(self.buffer):
                     self.held_bytes = 0
                     raise Setback(f"{self._name} is over {len(self.buffer)} bytes", hopeless=True)
-                self.buffer[self.held_bytes : end], self.held_bytes = chunk, end
+                _put(chunk, self.buffer[self.held_bytes : end], opener)
+                self.held_bytes = end
                 await self.saver.keep_up(self.held)
             return size_bytes is not None and self.held_bytes >= size_bytes
+
+
+def _put(chunk: names.Bytes, into: memoryview, opener: CipherContext | None) -> None:
+    if opener:
+        opener.update_into(chunk, into)
+    else:
+        into[:] = chunk
 
 
 def _place(response: aiohttp.ClientResponse, asked_from: int) -> tuple[int, int | None]:
@@ -163,7 +220,10 @@ async def fetch(
         begun = Begun(buffer, await asyncio.to_thread(cache.read_into, name, buffer) if cache else 0)
     download = _Download(servers, source, name, begun, cache)
     try:
-        if not ((cache or begun.held_bytes) and await download.is_whole()):
+        is_whole = bool(cache or begun.held_bytes) and await download.is_whole()
+        if not is_whole and (sealed := source.usable_sealed):
+            is_whole = await download.try_sealed(sealed, servers.timeouts.first_s if may_fall_back else None)
+        if not is_whole:
             attempt: Callable[[str], Awaitable[None]] = download.attempt
             if may_fall_back and source.url != SERVERS_OWN.url:
                 own = _Download(servers, SERVERS_OWN, name, Begun(uncleared_buffer(most_bytes), 0))
@@ -177,7 +237,8 @@ async def fetch(
 async def begin_all(
     servers: Servers,
     cache: Cache | None,
-    address: str,
+    source: Source,
+    bundle: names.Bundle,
     parts: Sequence[FileRef],
     on_begun: Callable[[FileRef, Begun], None],
 ) -> None:
@@ -187,14 +248,16 @@ async def begin_all(
     async def attempt(url: str) -> None:
         nonlocal failures
         try:
-            await read(url)
+            await read(urljoin(url + "/", source.address(bundle.name)), is_sealed=False)
         except (aiohttp.ClientError, OSError):  # A proxy may drop what is this large, and pass the parts.
             failures += 1
             if failures < servers.count:
                 raise
 
-    async def read(url: str) -> None:
-        async with servers.session.get(urljoin(url + "/", address), timeout=_timeout(servers)) as response:
+    async def read(address: str, is_sealed: bool) -> None:
+        async with servers.session.get(
+            address, timeout=_timeout(servers), allow_redirects=not is_sealed
+        ) as response:
             if response.status != 200:
                 problem = await read_problem(response)
                 if problem and problem.retry_after_s is not None:
@@ -203,13 +266,14 @@ async def begin_all(
             chunk = memoryview(b"")
             for part in parts:
                 buffer, held_bytes, saver = uncleared_buffer(part.size_bytes), 0, Saver(cache, part.name)
+                opener = sealed_files.cipher(part.name) if is_sealed else None
                 try:
                     while held_bytes < len(buffer) and (
                         chunk := chunk or memoryview(await response.content.readany())
                     ):
                         count = min(len(chunk), len(buffer) - held_bytes)
-                        buffer[held_bytes : held_bytes + count], chunk = chunk[:count], chunk[count:]
-                        held_bytes += count
+                        _put(chunk[:count], buffer[held_bytes : held_bytes + count], opener)
+                        chunk, held_bytes = chunk[count:], held_bytes + count
                         await saver.keep_up(buffer[:held_bytes])
                 except (aiohttp.ClientError, OSError):
                     pass  # `fetch` gets the rest.
@@ -219,4 +283,7 @@ async def begin_all(
                 if held_bytes < len(buffer):
                     return
 
+    if sealed := source.usable_sealed:
+        with sealed.trying():
+            return await read(sealed.address(bundle.name), is_sealed=True)
     await servers.persist(attempt, servers.timeouts.transfer_patience_s)

@@ -111,6 +111,7 @@ class Client:
         self._required = None if max_epsilon is None else Bound(max_epsilon, max_delta)
         self._use_cdn = use_cdn
         self._files_source: fetching.Source | None = None
+        self._invited_source: tuple[Invitation | None, fetching.Source] = None, fetching.SERVERS_OWN
         self.next_check_in_at = next_check_in_at
         """The Unix time at which the phone is wanted next, often hours away. Save it too."""
         self._manifests: dict[VersionRef, Manifest] = {}
@@ -304,8 +305,8 @@ class Client:
 
         async def read_bundle() -> None:
             if cache is None or not await asyncio.to_thread(cache.has_any, layers):
-                bundle = origin.address(names.Bundle(ref.manifest, precision).name)
-                await fetching.begin_all(self._servers, cache, bundle, layers, begin)
+                bundle = names.Bundle(ref.manifest, precision)
+                await fetching.begin_all(self._servers, cache, origin, bundle, layers, begin)
             for file in layers:
                 begin(file, None)
 
@@ -430,7 +431,9 @@ class Client:
         if not self._use_cdn:
             return fetching.SERVERS_OWN
         if isinstance(source, Invitation):
-            return fetching.Source.of(source)
+            if self._invited_source[0] is not source:  # Its sealed place fails once, and not for each call.
+                self._invited_source = source, fetching.Source.of(source)
+            return self._invited_source[1]
         if self._files_source is None:
             self._files_source = fetching.Source.of(await self._servers.call("/v1/info", ServerInfo))
         return self._files_source

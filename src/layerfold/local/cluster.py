@@ -64,7 +64,7 @@ class LocalCluster:
     Entering returns when storage is ready and the aggregators answer. A folder that was used before
     keeps its storage nodes, ports, keys and model. `ledger=None` takes etcd, or one storage node with
     SQLite where there is no etcd. `ledger="etcd"` demands the replicated cluster. By default the ledger has
-    nodes of its own when there are many storage nodes.
+    nodes of its own when there are many storage nodes. With `sealed_files`, each aggregator has a plain port.
     """
 
     def __init__(
@@ -81,6 +81,7 @@ class LocalCluster:
         ledger_nodes: int | None = None,
         placements: Mapping[str, Placement] | None = None,
         module: str = "layerfold",
+        sealed_files: bool = False,
     ) -> None:
         self.directory = Path(directory).resolve()
         self.aggregators: list[Node] = []
@@ -89,6 +90,7 @@ class LocalCluster:
         self.placements = dict(placements or {})
         """By node name: storage-0, ledger-0, aggregator-0 and so on."""
         self._aggregator_count, self._makers, self._module = aggregators, tuple(makers), module
+        self._has_plain_ports = sealed_files
         self._settings = {"aggregator": aggregator_settings or {}, "storage": storage_settings or {}}
         own = roles.usual_ledger_nodes(storage_nodes) if ledger_nodes is None else ledger_nodes
         self.plan = _choose_plan(self.directory / "cluster.json", storage_nodes, own, ledger, tls)
@@ -243,6 +245,9 @@ class LocalCluster:
         for node in aggregators:
             own = {"scratch_dir": str(node.data_dir), "storage": self.storage_urls}
             own["seal_key"] = str(seal.create_if_absent(self.directory / "keys" / seal.FILE_NAME))
+            if self._has_plain_ports:
+                address = f"{self._placement(node.name).host}:{self.plan.ports[node.name] + 1}"
+                own |= {"plain_listen": address, "sealed_url": f"http://{address}/v1/sealed/"}
             self._write_node(node, "aggregator", own)
         (self.directory / "cluster.json").write_bytes(msgspec.json.encode(self.plan))
         operator = OperatorSettings(

@@ -82,6 +82,8 @@ class Invitation(Struct, frozen=True, tag_field="status", tag="invited"):
     """None unless the round is private."""
     usual_norms: tuple[float, ...] = ()
     """Asks for gradient importance. By layer: the norm of a usual delta of this maker, or 0 if unknown."""
+    sealed_url: str = ""
+    """Where to try first for a file, in the form of `sealed_files`. Empty if there is no such place."""
 
 
 class CountedLayer(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -235,6 +237,7 @@ class Release(Struct, frozen=True, omit_defaults=True):
     files_url: str | None = None
     """As in an invitation. None for the server that answered."""
     files_suffix: str = ""
+    sealed_url: str = ""
 
     def statement(self, token: str) -> bytes:
         """It names who asked, because during a trial one number has two targets."""
@@ -262,3 +265,4 @@ class ServerInfo(Struct, frozen=True):
     """`manifest_key`'s, of the keyring. By it a phone that pins that key learns the earlier ones."""
     cluster: str = ""
     """What tokens name. A phone believes only the keyring's word for it."""
+    sealed_url: str = ""

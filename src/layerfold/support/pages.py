@@ -4,6 +4,7 @@ import bisect
 import contextlib
 import functools
 import mmap
+import os
 import threading
 import weakref
 from collections import deque
@@ -21,6 +22,7 @@ RECYCLED_BYTES = 384 << 20
 """The most that a process keeps for `recycled_buffer`, unless it is asked to keep room for more."""
 _LEAST_RECYCLED_BYTES = 256 << 10
 _PAGE_BYTES = 4096
+_MADV_COLLAPSE = 25
 
 
 def huge_buffer(size_bytes: int) -> memoryview:
@@ -30,6 +32,33 @@ def huge_buffer(size_bytes: int) -> memoryview:
     memory = mmap.mmap(-1, size_bytes + -size_bytes % HUGE_PAGE_BYTES, mmap.MAP_PRIVATE)
     with contextlib.suppress(AttributeError, OSError):  # only Linux has huge pages, and not every Linux
         memory.madvise(mmap.MADV_HUGEPAGE)
+    return memoryview(memory)[:size_bytes]
+
+
+class MemoryFile(mmap.mmap):
+    """Memory that a plain connection sends with `sendfile`. Write it once: the kernel reads it later."""
+
+    _descriptor: int
+
+    def fileno(self) -> int:
+        return self._descriptor
+
+
+def file_buffer(size_bytes: int) -> memoryview:
+    """A `MemoryFile`, in huge pages if Linux allows. In small ones `sendfile` is dearer than a copy."""
+    descriptor, room_bytes = os.memfd_create("layerfold"), size_bytes + -size_bytes % HUGE_PAGE_BYTES
+    try:
+        os.ftruncate(descriptor, room_bytes)
+        memory = MemoryFile(descriptor, room_bytes)
+    except BaseException:
+        os.close(descriptor)
+        raise
+    memory._descriptor = descriptor
+    weakref.finalize(memory, os.close, descriptor)
+    for start in range(0, room_bytes, HUGE_PAGE_BYTES):  # One by one, since these calls hold the GIL.
+        memory[start] = 0
+        with contextlib.suppress(OSError):
+            memory.madvise(_MADV_COLLAPSE, start, HUGE_PAGE_BYTES)
     return memoryview(memory)[:size_bytes]
 
 

@@ -177,6 +177,7 @@ class Desk:
             max_layers=book.settings.max_layers,
             files_url=cdn_url or OWN_FILES,
             files_suffix=suffix,
+            sealed_url=self._settings.sealed_folder,
             recipe=book.settings.recipe,
             next_check_in_s=round(wait_s + self._rest_s(book.scheme.gap - 1), 3),
             compare=compare,

@@ -31,6 +31,7 @@ _KINDS = {
     b"PATCH /v1/updat": 2,
     b"GET /v1/updates": 2,
     b"GET /v1/files": 3,
+    b"GET /v1/sealed": 3,
     b"GET /v1/release": 4,
     b"GET /v1/version": 4,
     b"GET /v1/info": 4,
@@ -90,7 +91,10 @@ class Door:
         self._is_admitting, self._direct_s = False, 0.0
         self._make_protocol: Callable[[], asyncio.Protocol] = asyncio.Protocol
 
-    def listen(self, host: str, port: int, make_protocol: Callable[[], asyncio.Protocol]) -> None:
+    def listen(
+        self, host: str, port: int, make_protocol: Callable[[], asyncio.Protocol], is_plain: bool = False
+    ) -> None:
+        """A plain port has no TLS, and its connections say where they came from."""
         self._make_protocol = make_protocol
         self._use_credentials()
         for family, *_, address in set(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)):
@@ -98,7 +102,7 @@ class Door:
             listener.setblocking(False)
             listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)
-            self.greetings.native.listen(listener)
+            self.greetings.native.listen(listener, is_plain)
 
     def stop_listening(self) -> None:
         self.greetings.close()

@@ -1,13 +1,16 @@
 """Sends a file, or a range of it."""
 
 import re
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
+from layerfold.aggregator import metrics
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import WithHeaders
 from layerfold.aggregator.http.door import Door
 from layerfold.aggregator.http.file_cache import File, FileCache
+from layerfold.aggregator.http.sealed_cache import SealedCache
 from layerfold.protocol.names import CDN_SUFFIX
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.clock import now_s
@@ -53,12 +56,13 @@ def _headers_of(name: str) -> dict[str, str]:
 class Found(NamedTuple):
     """The answer to a request for a file."""
 
-    name: str
     status: int
     headers: dict[str, str]
     parts: Parts
     size_bytes: int
-    files: list[File]
+    may_stay: Callable[[], bool] = lambda: True
+    """Whether a slow download may go on holding these bytes."""
+    files: Sequence[File] = ()
     """The cache counts them for as long as they are referred to."""
 
     @property
@@ -66,32 +70,48 @@ class Found(NamedTuple):
         return self.size_bytes <= _SMALL_BYTES
 
 
+def _answer(name: str, parts: Parts, asked: Mapping[bytes, bytes]) -> Found:
+    headers = _headers_of(name)
+    size_bytes, tag = sum(map(len, parts)), headers["ETag"].encode()
+    if (known := asked.get(b"if-none-match")) and (known == b"*" or tag in known):
+        return Found(304, headers, [], 0)
+    if (span := _wanted(asked, size_bytes, tag)) is None:
+        return Found(200, headers, parts, size_bytes)
+    if not span:
+        whole = {"Content-Range": f"bytes */{size_bytes}"}
+        raise WithHeaders(Reason.BAD_RANGE, f"the file has {size_bytes} bytes", whole)
+    headers["Content-Range"] = f"bytes {span.start}-{span.stop - 1}/{size_bytes}"
+    return Found(206, headers, _cut(parts, span), len(span))
+
+
 class Downloads:
     def __init__(self, aggregator: Aggregator, door: Door) -> None:
         self._door, self._load = door, aggregator.load
         self._files, self._patience = FileCache(aggregator.tracker), aggregator.patience(Reason.OVERLOADED)
+        self._sealed = (
+            SealedCache(aggregator.tracker, self._files) if aggregator.settings.sealed_url else None
+        )
 
     async def find(self, name: str, asked: Mapping[bytes, bytes]) -> Found:
         """`asked` has the request's headers."""
         name = name.removesuffix(CDN_SUFFIX)
         files = await self._patience.run(self._files.get, name)
-        parts, headers = [file.data for file in files], _headers_of(name)
-        size_bytes, tag = sum(map(len, parts)), headers["ETag"].encode()
-        if (known := asked.get(b"if-none-match")) and (known == b"*" or tag in known):
-            return Found(name, 304, headers, [], 0, [])
-        if (span := _wanted(asked, size_bytes, tag)) is None:
-            return Found(name, 200, headers, parts, size_bytes, files)
-        if not span:
-            whole = {"Content-Range": f"bytes */{size_bytes}"}
-            raise WithHeaders(Reason.BAD_RANGE, f"the file has {size_bytes} bytes", whole)
-        headers["Content-Range"] = f"bytes {span.start}-{span.stop - 1}/{size_bytes}"
-        return Found(name, 206, headers, _cut(parts, span), len(span), files)
+        found = _answer(name, [file.data for file in files], asked)
+        return found._replace(may_stay=partial(self._files.may_stay, name), files=files)
+
+    async def find_sealed(self, hidden: str, asked: Mapping[bytes, bytes]) -> Found:
+        if not self._sealed:
+            raise Refusal(Reason.NOT_FOUND, "this server has no sealed_url")
+        hidden = hidden.removesuffix(CDN_SUFFIX)
+        found = _answer(hidden, await self._patience.run(self._sealed.get, hidden), asked)
+        metrics.sealed_bytes.inc(found.size_bytes)
+        return found._replace(may_stay=partial(self._sealed.may_stay, hidden))
 
     async def send(self, file: Found, connection: Connection, begin: Callable[[], Awaitable[object]]) -> None:
         """For one that is not small. `begin` writes the answer's head, once nothing can refuse it."""
 
         def may_go_on() -> bool:
-            return now_s() < grace_ends_s or self._files.may_stay(file.name)
+            return now_s() < grace_ends_s or file.may_stay()
 
         self.require_room()
         grace_ends_s = now_s() + self._door.idle_s

@@ -33,11 +33,11 @@ class File:
         self.data = data
 
 
-def _not_found() -> Refusal:
+def not_found() -> Refusal:
     return Refusal(Reason.NOT_FOUND, "no such file")
 
 
-def _bundled(state: State) -> list[str | None]:
+def bundled(state: State) -> list[str | None]:
     """The manifests whose bundles are served. No other is: each is as large as the model."""
     view = state.view
     compared = [view.comparison.candidate, view.comparison.against] if view.comparison else []
@@ -49,7 +49,7 @@ def _beside_layers(manifest: Manifest) -> list[FileRef]:
     return [*manifest.assets.values(), *filter(None, [manifest.frozen])]
 
 
-def _files(manifest: Manifest) -> set[str]:
+def files_of(manifest: Manifest) -> set[str]:
     weights = [file for layer in manifest.layers for file in layer.weights()]
     return {file.name for file in weights + _beside_layers(manifest)}
 
@@ -70,11 +70,11 @@ class FileCache:
         bundle, state = names.parse_bundle(name), self._tracker.state
         parsed = names.parse(bundle.manifest if bundle else name)
         if not (isinstance(parsed, names.VersionFileName) and parsed.kind in names.PUBLIC_KINDS):
-            raise _not_found()
+            raise not_found()
         # A refusal is final, and a CDN may keep it, so a server that may be behind asks the ledger first.
-        is_known = bundle is None or (state and bundle.manifest in _bundled(state))
-        if bundle and not is_known and bundle.manifest not in _bundled(await self._tracker.fresh_soon()):
-            raise _not_found()
+        is_known = bundle is None or (state and bundle.manifest in bundled(state))
+        if bundle and not is_known and bundle.manifest not in bundled(await self._tracker.fresh_soon()):
+            raise not_found()
         files = self._recent[name][0] if name in self._recent else await self._gather(name)
         self._keep(name, files)
         return files
@@ -93,8 +93,8 @@ class FileCache:
         """The bundled manifests, and their files as far as those are known."""
         if (state := self._tracker.state) is None:
             return set()
-        manifests = set(filter(None, _bundled(state)))
-        return manifests.union(_files(state.book.base), *(self._listed.get(one, ()) for one in manifests))
+        manifests = set(filter(None, bundled(state)))
+        return manifests.union(files_of(state.book.base), *(self._listed.get(one, ()) for one in manifests))
 
     def _is_current(self, name: str) -> bool:
         bundle = names.parse_bundle(name)
@@ -112,12 +112,12 @@ class FileCache:
         return sum(sizes.values()) > budget_bytes and older_bytes > _SPARE_BYTES
 
     async def _list_the_bundled(self) -> None:
-        manifests = list(filter(None, _bundled(state))) if (state := self._tracker.state) else []
+        manifests = list(filter(None, bundled(state))) if (state := self._tracker.state) else []
         self._listed = {name: files for name, files in self._listed.items() if name in manifests}
         for name in manifests:
             if name not in self._listed:
                 try:
-                    files = _files(decode_manifest((await self._fetch(name)).data))
+                    files = files_of(decode_manifest((await self._fetch(name)).data))
                 except Missing:  # As the version before a restore.
                     files = set()
                 self._listed[name] = files
@@ -141,7 +141,7 @@ class FileCache:
                 raise Refusal(
                     Reason.UNAVAILABLE, "this server has not seen the cluster's model yet"
                 ) from None
-            raise _not_found() from None
+            raise not_found() from None
         finally:
             self._fetching -= 1
         self._keep(name, files)  # for those who were told to ask again meanwhile

@@ -43,6 +43,10 @@ class PhoneRoutes:
         `connection` is None if the phone has gone. An upload takes it over, and it cannot be used again.
         """
         match call.method, *call.path.split("/"):
+            case "GET", "", "v1", "sealed", hidden if hidden:
+                return partial(self.downloads.find_sealed, hidden, call.headers)
+            case _ if connection and connection.is_from_plain_port:
+                return None
             case "POST", "", "v1", "check-in":
                 got = self._aggregator.desk.check_in(call.token, decoded(call.body, CheckIn))
                 return (
@@ -91,7 +95,8 @@ class PhoneRoutes:
         view = (await self._aggregator.tracker.fresh_soon()).view
         key, ring = signing_key(view.secrets), view.secrets.keyring
         info = ServerInfo(PROTOCOL_VERSION, tokens.public_hex(key), ring, *self._aggregator.settings.cdn)
-        info = replace(info, cluster=keyring.cluster_id(ring, view.secrets.first_key))
+        cluster = keyring.cluster_id(ring, view.secrets.first_key)
+        info = replace(info, cluster=cluster, sealed_url=self._aggregator.settings.sealed_folder)
         if ring and view.secrets.retired:
             info = replace(info, countersignature=key.sign(keyring.to_countersign(ring)).hex())
         return info
@@ -114,5 +119,5 @@ class PhoneRoutes:
         if target is None:
             raise Refusal(Reason.NOT_FOUND, "no version is released")
         release = await self._aggregator.notary.release(state.view, shipping.number, target, token)
-        cdn_url, suffix = self._aggregator.settings.cdn
-        return replace(release, files_url=cdn_url, files_suffix=suffix)
+        (cdn_url, suffix), sealed_url = self._aggregator.settings.cdn, self._aggregator.settings.sealed_folder
+        return replace(release, files_url=cdn_url, files_suffix=suffix, sealed_url=sealed_url)

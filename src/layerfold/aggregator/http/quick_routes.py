@@ -20,6 +20,7 @@ from layerfold.aggregator.http.download import Found
 from layerfold.aggregator.http.phone_routes import PhoneRoutes, Work
 from layerfold.aggregator.http.plain_requests import Unusual, parse
 from layerfold.protocol.messages import ComeBack
+from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import tick
 from layerfold.support.wire.connection import Connection
@@ -122,7 +123,9 @@ class _Caller(asyncio.Protocol):
         if routes.is_closed:
             return self._connection.close()
         try:
-            if routes.needs_certificate and not self._connection.has_peer_certificate:
+            if routes.needs_certificate and not (
+                self._connection.is_from_plain_port or self._connection.has_peer_certificate
+            ):
                 raise Unusual
             if (request := parse(self._unread)) is None:
                 return self._wait_for_the_rest()
@@ -204,6 +207,8 @@ class _Caller(asyncio.Protocol):
 
     def _hand_over(self) -> None:
         self._end_waiting()
-        if not self._connection.is_closing():
+        if self._connection.is_from_plain_port:
+            self._refuse(Refusal(Reason.NOT_FOUND, "this port serves only GET /v1/sealed/"), False)
+        elif not self._connection.is_closing():
             self._connection.attach(protocol := self._routes.make_full())
             protocol.data_received(self._unread)

@@ -44,6 +44,7 @@ def of_round(record: Record) -> Figures:
         "receipt_p99_seconds": percentile(waits, 0.99),
         "sent_gb": sum(one.sent_bytes for one in outcomes) / 1e9,
         "downloaded_gb": sum(one.downloaded_bytes for one in outcomes) / 1e9,
+        "downloaded_sealed_gb": sum(one.sealed_bytes for one in outcomes) / 1e9,
         "check_ins": sum(one.check_ins for one in record.generators),
         "results": dict(Counter(one.result for one in outcomes)),
         "generator": _of_generators(record.generators),

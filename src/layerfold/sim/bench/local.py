@@ -49,6 +49,7 @@ class Bench:
     timeout_s: float
     aggregator_cores: int = 0
     flood_per_s: float = 0
+    sealed_files: bool = False
 
 
 def round_settings(phones: int, speed: float | None, changes: Mapping[str, Any]) -> RoundSettings:
@@ -111,6 +112,7 @@ async def run(bench: Bench, say: Callable[[str], object]) -> figures.Figures:
                 ledger="etcd" if bench.storage_nodes > 1 else "sqlite",
                 aggregator_settings=bench.aggregator_settings,
                 tls=bench.tls,
+                sealed_files=bench.sealed_files,
                 placements=_set_cores_aside(bench),
             ) as cluster,
         ):
@@ -168,7 +170,12 @@ async def _round(
         finally:
             for task in killer, *others:
                 task.cancel()
-    result = figures.of_round(record) | used | probed | {"openssl": openssl.VERSION}
+    result = (
+        figures.of_round(record)
+        | used
+        | probed
+        | {"openssl": openssl.VERSION, "sealed_files": bench.sealed_files}
+    )
     result["server_core_seconds_per_gb"] = used["server_core_seconds"] / result["uploaded_gb"]
     result["close_seconds"] = await _close_seconds(cluster, record.manifest.version)
     if bench.load.fleet.speed:

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import re
+from collections.abc import Callable
 from urllib.parse import urljoin, urlsplit
 
 from layerfold.client.fetching import Source
@@ -36,19 +37,28 @@ class ColdDownload:
         self._bundle = FileRef(Bundle(ref.manifest, precision).name, sum(f.size_bytes for f in self._layers))
         self._left = [*([manifest.frozen] if manifest.frozen else []), self._bundle]
         self.size_bytes, self.received_bytes = sum(file.size_bytes for file in self._left), 0
+        self.sealed_bytes = 0
 
     async def run(self, source: Source) -> None:
         async def attempt(url: str) -> None:
-            self._give_up_on_a_begun_bundle()
-            folder = urljoin(url + "/", source.url)
-            async with asyncio.timeout(self._silence_s()) as deadline:
-                with await self._dialler.dial(folder) as line:
-                    while self._left and not self._stop.is_set():
-                        file = self._left[-1]
-                        await self._fetch(line, folder + file.name + source.suffix, file.size_bytes, deadline)
-                        self._left.pop()
+            await self._fetch_the_rest(lambda name: urljoin(url + "/", source.address(name)))
 
+        if source.sealed:
+            with source.sealed.trying():
+                await self._fetch_the_rest(source.sealed.address)
+            self.sealed_bytes = self.received_bytes
+            if not source.sealed.has_failed:
+                return
         await self._servers.persist(attempt, self._servers.timeouts.transfer_patience_s)
+
+    async def _fetch_the_rest(self, address: Callable[[str], str]) -> None:
+        self._give_up_on_a_begun_bundle()
+        async with asyncio.timeout(self._silence_s()) as deadline:
+            with await self._dialler.dial(address(self._bundle.name)) as line:
+                while self._left and not self._stop.is_set():
+                    file = self._left[-1]
+                    await self._fetch(line, address(file.name), file.size_bytes, deadline)
+                    self._left.pop()
 
     def _silence_s(self) -> float:
         return self._servers.limit_s(self._servers.timeouts.idle_s)

@@ -25,6 +25,8 @@ class Outcome(Struct, kw_only=True):
     sent_bytes: int = 0
     """Every attempt's bytes."""
     downloaded_bytes: int = 0
+    sealed_bytes: int = 0
+    """Those of them that came as sealed files."""
     on_time: bool = False
     """Its link and its training let it finish before the deadline in its invitation."""
     contradicted: bool = False

@@ -111,7 +111,7 @@ class Visit:
         training_s = self._rng.lognormvariate(math.log(_MEDIAN_TRAINING_S), 0.4)
         if download:
             await download.run(fetching.Source.of(self._invitation))
-            outcome.downloaded_bytes = download.received_bytes
+            outcome.downloaded_bytes, outcome.sealed_bytes = download.received_bytes, download.sealed_bytes
         if self._speed:
             await pause(training_s / self._speed, self._log.published)
         started = time.monotonic()

@@ -82,6 +82,10 @@ class Connection(asyncio.Transport):
         return self._is_closing or self._link.has_ended
 
     @property
+    def is_from_plain_port(self) -> bool:
+        return self._link.is_from_plain_port
+
+    @property
     def has_peer_certificate(self) -> bool:
         return openssl.has_peer_certificate(self._link)
 

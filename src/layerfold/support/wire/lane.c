@@ -17,7 +17,7 @@
 #include <sys/syscall.h>
 
 enum { MAX_THREADS = 256, MAX_KINDS = 8, MAX_OPENINGS = 16, EVENTS = 64, CROWD = 256 };
-enum { KICK = 1, LISTENER = 2 }; /* above the descriptor, in an event's data */
+enum { KICK = 1, LISTENER = 2, PLAIN_LISTENER = 3 }; /* above the descriptor, in an event's data */
 enum { STACK_BYTES = 1 << 20 };
 /* A link may have this part of what is left, so many come to equal shares. Downloads are fewer and want more. */
 enum { GATHERING_SHARES = 64, SENDING_SHARES = 16 };
@@ -157,7 +157,7 @@ static void drop(Link *link) {
 }
 
 /* Without the lock. The kernel gives out the lowest free descriptor, so all below a new one are in use. */
-static void accept_some(Lane *lane, int listener) {
+static void accept_some(Lane *lane, int listener, int mark) {
     for (int i = 0, fd; i < EVENTS; i++) {
         if ((fd = accept4(listener, NULL, NULL, SOCK_NONBLOCK | SOCK_CLOEXEC)) < 0) {
             if (errno != EAGAIN && errno != ECONNABORTED) usleep(10000); /* out of descriptors or memory */
@@ -168,12 +168,13 @@ static void accept_some(Lane *lane, int listener) {
         Link *link = has_room && make_room(lane, fd) ? link_new(fd) : NULL;
         if (link) {
             link->job = GREET, link->wanted = 1, link->rank_s = now_s(), link->deadline_s = link->rank_s + lane->greeting_s;
+            link->is_from_plain_port = mark == PLAIN_LISTENER;
             make_ready(lane, link, link->rank_s);
         } else lane->refused++;
         pthread_mutex_unlock(&lane->lock);
         if (!link) close(fd);
     }
-    watch(lane, listener, EPOLLIN | EPOLLONESHOT, LISTENER);
+    watch(lane, listener, EPOLLIN | EPOLLONESHOT, mark);
 }
 
 /* Lets go of the lock meanwhile. An event may be about a link that has left, and then costs at most a step. */
@@ -188,7 +189,7 @@ static void hear(Lane *lane, bool is_first, bool may_rest) {
     if (may_nap) usleep(1e6 * NAP_S), wait_s -= NAP_S;
     int count = epoll_wait(lane->poller, events, EVENTS, isinf(wait_s) ? -1 : (int)ceil(1000 * Py_MIN(wait_s, 3600)));
     for (int i = 0; i < count; i++)
-        if (events[i].data.u64 >> 32 == LISTENER) accept_some(lane, (int)events[i].data.u64);
+        if (events[i].data.u64 >> 32 >= LISTENER) accept_some(lane, (int)events[i].data.u64, events[i].data.u64 >> 32);
         /* A kick is for the first thread. It comes only once, so that thread would sleep through all later jobs. */
         else if (events[i].data.u64 >> 32 == KICK && !is_first) eventfd_write(lane->kick, 1);
     double at_s = now_s();
@@ -214,7 +215,7 @@ static void serve(Lane *lane, Link *link) {
     double began_s = now_s();
     bool is_greeting = link->job == GREET, is_new = is_greeting && !link->has_begun;
     bool is_shed = is_new && lane->ready_count > CROWD && began_s - link->ready_s > HANDSHAKE_WAIT_S;
-    void *context = lane->context;
+    void *context = link->is_from_plain_port ? NULL : lane->context;
     lane->gathering_bytes -= link_held_bytes(link);
     int shares = link->job == SEND ? SENDING_SHARES : GATHERING_SHARES;
     link->share_bytes = Py_MIN(QUEUE_BYTES, (lane->most_gathering_bytes - lane->gathering_bytes) / shares);
@@ -458,11 +459,13 @@ static PyObject *Lane_limit(Lane *lane, PyObject *rate) {
     Py_RETURN_NONE;
 }
 
-static PyObject *Lane_listen(Lane *lane, PyObject *listener) {
-    int fd = PyObject_AsFileDescriptor(listener);
-    if (fd < 0) return NULL;
+static PyObject *Lane_listen(Lane *lane, PyObject *args) {
+    PyObject *listener;
+    int is_plain, fd;
+    if (!PyArg_ParseTuple(args, "Op", &listener, &is_plain) || (fd = PyObject_AsFileDescriptor(listener)) < 0) return NULL;
     if (!lane->refusal) return PyErr_Format(PyExc_RuntimeError, "call expect() first");
-    return watch(lane, fd, EPOLLIN | EPOLLONESHOT, LISTENER) ? Py_NewRef(Py_None) : PyErr_SetFromErrno(PyExc_OSError);
+    int mark = is_plain ? PLAIN_LISTENER : LISTENER;
+    return watch(lane, fd, EPOLLIN | EPOLLONESHOT, mark) ? Py_NewRef(Py_None) : PyErr_SetFromErrno(PyExc_OSError);
 }
 
 static PyObject *Lane_figures(Lane *lane, PyObject *unused) {
@@ -488,7 +491,7 @@ PyTypeObject LaneType = {
         {"expect", (PyCFunction)Lane_expect, METH_VARARGS},
         {"use_context", (PyCFunction)Lane_use_context, METH_O},
         {"limit", (PyCFunction)Lane_limit, METH_O},
-        {"listen", (PyCFunction)Lane_listen, METH_O},
+        {"listen", (PyCFunction)Lane_listen, METH_VARARGS},
         {"take_greeted", (PyCFunction)Lane_take_greeted, METH_O},
         {"figures", (PyCFunction)Lane_figures, METH_NOARGS},
         {"fileno", (PyCFunction)Lane_fileno, METH_NOARGS},

@@ -16,6 +16,7 @@
 #include <poll.h>
 #include <pthread.h>
 #include <sys/ioctl.h>
+#include <sys/sendfile.h>
 #include <sys/socket.h>
 
 enum {
@@ -166,7 +167,9 @@ static Progress move_plainly(Link *link, Py_ssize_t until) {
     int flags = link->job == DISCARD ? MSG_TRUNC : 0;
     for (Py_ssize_t size, count; link->moved < until; link->moved += count, link->offset += count) {
         char *at = next_piece(link, &size);
-        count = link->job == SEND ? send(link->fd, at, size, MSG_NOSIGNAL) : recv(link->fd, at, size, flags);
+        Origin from = link->origins ? link->origins[link->part] : (Origin){0};
+        if (from.start) count = sendfile(link->fd, from.fd, &(off_t){at - from.start}, size);
+        else count = link->job == SEND ? send(link->fd, at, size, MSG_NOSIGNAL) : recv(link->fd, at, size, flags);
         if (would_block(count)) return link->job == SEND ? WANTS_WRITE : WANTS_READ;
         if (count <= 0) return end(link, count ? errno : 0);
     }
@@ -380,8 +383,20 @@ Py_ssize_t job_end(LinkObject *self) {
     REQUIRE(link->place == IDLE);
     while (link->part_count) PyBuffer_Release(&link->parts[--link->part_count]);
     PyMem_Free(link->parts);
+    PyMem_Free(link->origins), link->origins = NULL;
     link->parts = NULL, self->is_busy = false;
     return link->moved;
+}
+
+/* The part keeps its `pages.MemoryFile` alive, and so the descriptor open. False with an exception. */
+static bool find_origin(PyObject *part, Origin *origin) {
+    PyObject *file = PyMemoryView_Check(part) ? PyMemoryView_GET_BASE(part) : NULL;
+    if (!file || !PyObject_HasAttrString(file, "fileno")) return true;
+    Py_buffer whole;
+    if ((origin->fd = PyObject_AsFileDescriptor(file)) < 0 || PyObject_GetBuffer(file, &whole, PyBUF_SIMPLE)) return false;
+    origin->start = whole.buf;
+    PyBuffer_Release(&whole);
+    return true;
 }
 
 bool job_begin(LinkObject *self, Job job, PyObject *what) {
@@ -398,9 +413,11 @@ bool job_begin(LinkObject *self, Job job, PyObject *what) {
         Py_ssize_t count = PyTuple_GET_SIZE(what);
         int flags = job == SEND ? PyBUF_SIMPLE : PyBUF_WRITABLE;
         if (!(link->parts = PyMem_New(Py_buffer, count))) PyErr_NoMemory();
+        if (job == SEND && link->is_from_plain_port) link->origins = PyMem_Calloc(count, sizeof(Origin));
         for (Py_ssize_t i = 0; link->parts && i < count; i++) {
             if (PyObject_GetBuffer(PyTuple_GET_ITEM(what, i), &link->parts[i], flags)) break;
             link->part_count++, link->wanted += link->parts[i].len;
+            if (link->origins && !find_origin(PyTuple_GET_ITEM(what, i), &link->origins[i])) break;
         }
         Py_DECREF(what);
     }
@@ -492,6 +509,7 @@ static PyObject *Link_fd(LinkObject *self, void *unused) { return PyLong_FromLon
 static PyObject *Link_tls(LinkObject *self, void *unused) { return PyLong_FromVoidPtr(self->link->tls); }
 static PyObject *Link_has_ended(LinkObject *self, void *unused) { return PyBool_FromLong(self->link->has_ended); }
 static PyObject *Link_error(LinkObject *self, void *unused) { return PyLong_FromLong(self->link->error); }
+static PyObject *Link_is_from_plain_port(LinkObject *self, void *unused) { return PyBool_FromLong(self->link->is_from_plain_port); }
 static PyObject *Link_tls_error(LinkObject *self, void *unused) { return PyLong_FromUnsignedLong(self->link->tls_error); }
 
 PyTypeObject LinkType = {
@@ -510,6 +528,7 @@ PyTypeObject LinkType = {
         {"tls", (getter)Link_tls},
         {"has_ended", (getter)Link_has_ended},
         {"error", (getter)Link_error},
+        {"is_from_plain_port", (getter)Link_is_from_plain_port},
         {"tls_error", (getter)Link_tls_error},
         {NULL},
     },

@@ -41,6 +41,12 @@ enum { WAKE_BYTES = 1 << 20 };
 /* And for a lane's send it holds up to this much, which is all that `tcp_wmem` allows by default. */
 enum { QUEUE_BYTES = 4 << 20 };
 
+/* A part that lies in a mapped file is sent from that file, with no copy. `start` is NULL for any other. */
+typedef struct {
+    int fd;
+    char *start;
+} Origin;
+
 typedef struct Link {
     Place place;
     int fd;
@@ -60,13 +66,14 @@ typedef struct Link {
     Job job;
     Py_buffer *parts;
     Py_ssize_t part_count, part, offset;
+    Origin *origins;          /* by part, or NULL */
     Py_ssize_t moved, wanted; /* bytes: the job is finished when the first reaches the second */
     Py_ssize_t coming;        /* bytes that the peer has promised, counted as `moved` is */
     char *opening;            /* after GREET, the `moved` bytes that came first, and a zero */
 
     /* For a lane. */
     double rank_s, ready_s, waiting_s, deadline_s;
-    bool has_begun;
+    bool has_begun, is_from_plain_port;
     char *answer; /* to send before GREET goes on */
     Py_ssize_t answer_bytes;
     PyObject *owner, *token;
