@@ -4,6 +4,14 @@
 
 namespace layerfold {
 
+/// Aligned by hand. An allocator that is asked to align cannot use a freed buffer for the next one of its
+/// size.
+Floats::Floats(size_t size) : size_(size) {
+    constexpr size_t LINE_VALUES = 16;
+    std::shared_ptr<float[]> whole(new float[size + LINE_VALUES]);
+    data_ = {whole, whole.get() + -(reinterpret_cast<uintptr_t>(whole.get()) / 4) % LINE_VALUES};
+}
+
 VECTORISED void add(float* to, const float* values, size_t count) {
     for (size_t i = 0; i < count; i++) to[i] += values[i];
 }
@@ -33,9 +41,14 @@ VECTORISED void transpose(float* to, size_t to_step, const float* from, size_t f
             float* out = to + column * to_step + row;
             const float* in = from + row * from_step + column;
             if (row + LINE <= rows && column + LINE <= columns) {
-                for (size_t i = 0; i < LINE; i += 4)
-                    for (size_t j = 0; j < LINE; j += 4)
+                // Rows that are far apart may evict each other, so each of those is finished before the next.
+                for (size_t outer = 0; outer < LINE; outer += 4) {
+                    for (size_t inner = 0; inner < LINE; inner += 4) {
+                        size_t i = to_step > from_step ? inner : outer,
+                               j = to_step > from_step ? outer : inner;
                         transpose4(out + j * to_step + i, to_step, in + i * from_step + j, from_step);
+                    }
+                }
                 continue;
             }
             for (size_t i = 0; i < std::min(LINE, rows - row); i++)

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstddef>
 #include <memory>
-#include <new>
 
 #include "protocol/_vector.h"
 
@@ -16,8 +15,7 @@ constexpr size_t round_up(size_t size, size_t piece) { return pieces_of(size, pi
 class Floats {
   public:
     Floats() = default;
-    explicit Floats(size_t size)
-        : data_(new (LINE) float[size], [](float* data) { operator delete[](data, LINE); }), size_(size) {}
+    explicit Floats(size_t size);
     static Floats zeros(size_t size) {
         Floats made(size);
         std::fill_n(made.data(), size, 0.0f);
@@ -30,7 +28,6 @@ class Floats {
     float& operator[](size_t index) const { return data()[index]; }
 
   private:
-    static constexpr std::align_val_t LINE{64};
     std::shared_ptr<float> data_;
     size_t size_ = 0;
 };

@@ -42,8 +42,10 @@ Owned<T> Runtime::made(void (*release)(T*), Make make, Arguments... arguments) c
 Runtime::Runtime(const OrtApiBase* base)
     : api_(api_of(base)),
       environment_(made(api_.ReleaseEnv, api_.CreateEnv, ORT_LOGGING_LEVEL_FATAL, "layerfold")),
-      memory_(made(api_.ReleaseMemoryInfo, api_.CreateCpuMemoryInfo, OrtDeviceAllocator, OrtMemTypeDefault)) {
+      memory_(made(api_.ReleaseMemoryInfo, api_.CreateCpuMemoryInfo, OrtArenaAllocator, OrtMemTypeDefault)) {
     check(api_.DisableTelemetryEvents(environment_.get()));
+    // One arena for all graphs. If the app has registered its own, this fails, and that one serves.
+    api_.ReleaseStatus(api_.CreateAndRegisterAllocator(environment_.get(), memory_.get(), nullptr));
 }
 
 Session::Session(const Runtime& runtime, const std::string& model)
@@ -52,7 +54,7 @@ Session::Session(const Runtime& runtime, const std::string& model)
     const OrtApi& api = runtime.api_;
     auto options = runtime.made(api.ReleaseSessionOptions, api.CreateSessionOptions);
     runtime.check(api.SetIntraOpNumThreads(options.get(), 1));
-    runtime.check(api.DisableCpuMemArena(options.get()));  // Each session would keep its own largest need.
+    runtime.check(api.AddSessionConfigEntry(options.get(), "session.use_env_allocators", "1"));
     runtime.check(api.DisableMemPattern(options.get()));
     runtime.check(api.AddSessionConfigEntry(options.get(), "session.load_model_format", "ONNX"));
     OrtSession* session = nullptr;

@@ -17,10 +17,18 @@ from torch._decomp import core_aten_decompositions
 from torch.fx.experimental.proxy_tensor import make_fx
 
 from layerfold.kit.plan import Unsupported
+from layerfold.kit.tracing import aten
 
 _OPSET, _IR_VERSION = 20, 10
 OPERATORS = frozenset(resources.files(__package__).joinpath("operators.txt").read_text().split())
 """All that a phone will run. None loops, draws at random or touches a file."""
+
+
+_FASTER = {
+    aten.pow.Tensor_Scalar: lambda x, exponent: x.clone() if exponent == 1 else NotImplemented,
+    aten.threshold_backward.default: lambda gradient, x, threshold: gradient * (x > threshold).to(x.dtype),
+}
+"""The gradients of a square and of ReLU. The runtime takes their Pow and Where one value at a time."""
 
 
 class Piece(NamedTuple):
@@ -42,6 +50,7 @@ def export(pieces: Sequence[Piece]) -> dict[str, bytes]:
         return tuple(result for piece in pieces for result in _both_ways(piece, remaining))
 
     rules: Any = core_aten_decompositions()
+    rules.update(_FASTER)
     traced = make_fx(together, rules)(*arguments)
     program: Any = torch.onnx.export(traced.eval(), arguments, opset_version=_OPSET, verbose=False)
     whole = program.model_proto.graph

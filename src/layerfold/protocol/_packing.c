@@ -151,17 +151,23 @@ VECTORISED static int pack_groups(uint8_t *out, const float *values, ptrdiff_t c
     return bits == 4 ? pack_as(out, values, count, NULL, 4) : pack_as(out, values, count, &choice, 6);
 }
 
+/* Left to itself, GCC takes vectors of 16 bytes here on any processor, which is three times slower. */
+typedef int32_t Codes __attribute__((vector_size(32)));
+typedef float Values __attribute__((vector_size(32)));
+
 INLINE void unpack6_group(float *restrict values, const uint8_t *restrict group) {
     float step = read_bfloat16(group), least = read_bfloat16(group + 2);
-    int32_t bytes[48];
-    for (int j = 0; j < 48; j++) bytes[j] = group[4 + j];
-#pragma GCC unroll 1
-    for (int j = 0; j < 16; j++) {
-        int32_t a = bytes[j], b = bytes[16 + j], c = bytes[32 + j];
-        values[j] = least + (float)(a & 63) * step;
-        values[16 + j] = least + (float)(b & 63) * step;
-        values[32 + j] = least + (float)(c & 63) * step;
-        values[48 + j] = least + (float)(a >> 6 | b >> 6 << 2 | c >> 6 << 4) * step;
+    for (int j = 0; j < 16; j += 8) {
+        Codes codes[4];
+        for (int third = 0; third < 3; third++) {
+            const uint8_t *b = group + 4 + 16 * third + j;
+            codes[third] = (Codes){b[0], b[1], b[2], b[3], b[4], b[5], b[6], b[7]};
+        }
+        codes[3] = codes[0] >> 6 | codes[1] >> 6 << 2 | codes[2] >> 6 << 4;
+        for (int quarter = 0; quarter < 4; quarter++) {
+            Values eight = least + __builtin_convertvector(codes[quarter] & 63, Values) * step;
+            memcpy(values + 16 * quarter + j, &eight, sizeof eight);
+        }
     }
 }
 
