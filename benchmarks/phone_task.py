@@ -5,7 +5,7 @@ import importlib.util
 import json
 import os
 import subprocess
-from dataclasses import asdict, dataclass, field
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
@@ -36,7 +36,7 @@ class Task:
     profile: Profile
     batches: list
     held_out: list = field(default_factory=list)
-    gaps: Spelling = field(default_factory=Spelling)
+    spelling: Spelling = field(default_factory=Spelling)
     seed: int = 0
     spare_memory_bytes: int = 56 << 20
 
@@ -52,10 +52,20 @@ class Task:
             "reach": self.profile.reach,
             "batches": [each.tolist() for each in self.batches],
             "held_out": [each.tolist() for each in self.held_out],
-            "gaps": asdict(self.gaps) | {"unknown": [*self.gaps.unknown], "spaces": [*self.gaps.spaces]},
+            "texts": [],
+            "vocabulary": _vocabulary(self.spelling),
             "spare_memory_bytes": self.spare_memory_bytes,
             "luck": rng.gumbel(size=len(self.invitation.prices[self.profile.reach :])).tolist(),
         }
+
+
+def _vocabulary(spelling):
+    words, kinds = spelling.words, []
+    for token in range(max(*spelling.unknown, *spelling.spaces, len(words._pieces) if words else 0, 0) + 1):
+        in_words = (words._begins(token), words._goes_on(token)) if words else ()
+        marks = token in spelling.unknown, token in spelling.spaces, *in_words
+        kinds.append(sum(mark << bit for bit, mark in enumerate(marks)))
+    return {"kinds": kinds, "dropped_per_token": spelling.dropped_per_token, "start": []}
 
 
 class Outcome(NamedTuple):
@@ -137,7 +147,7 @@ class Version:
 
     def in_trainer(self, task):
         """The score, if any text is held out, and the deltas."""
-        scored = score(self.logits_of, task.held_out, task.gaps) if task.held_out else None
+        scored = score(self.logits_of, task.held_out, task.spelling) if task.held_out else None
         rng = np.random.default_rng(task.seed)
         return scored, self.trainer.follow(task.invitation, task.profile, task.batches, rng)
 

@@ -15,7 +15,9 @@ Batch::Batch(const lf_batch& given, const Plan& plan)
             throw Failure(LF_BAD_ARGUMENT, "a token is not from 0 to " + std::to_string(plan.words - 1) +
                                                ": the tokenizer is for another model");
         if (i % given.length < length) tokens[i / given.length * plan.window + i % given.length] = token;
-        if (i % given.length > 0) targets.push_back(token);
+        if (i % given.length == 0) continue;
+        targets.push_back(token);
+        if (given.word_lengths) word_lengths.push_back(given.word_lengths[i]);
     }
 }
 

@@ -20,7 +20,8 @@ struct Batch {
     size_t length;  ///< How many tokens of each sequence are read.
     std::vector<int64_t> tokens;
     std::vector<int32_t> targets;
-    std::vector<Floats> values;  ///< By slot.
+    std::vector<uint8_t> word_lengths;  ///< For each target, if they were given.
+    std::vector<Floats> values;         ///< By slot.
 };
 
 }  // namespace layerfold

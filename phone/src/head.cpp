@@ -15,11 +15,16 @@ constexpr float LEEWAY = 10;
 /// The sums of one panel of tokens over the words so far. A token's own word is left out of all but `target`,
 /// so that nothing cancels when it is nearly certain.
 struct Running {
-    float target[PANEL], reference[PANEL], best[3][PANEL];
+    using Best = float[3][PANEL];
+    float target[PANEL], reference[PANEL];
     double others[PANEL] = {}, unknown[PANEL] = {};  ///< Of exp(logit - reference).
+    Best known, beginning;                           ///< The largest logits, falling.
+    int32_t likeliest[PANEL] = {};
 
     Running() {
-        for (float* each : {target, reference, best[0], best[1], best[2]}) std::fill_n(each, PANEL, -FLT_MAX);
+        for (float* each :
+             {target, reference, known[0], known[1], known[2], beginning[0], beginning[1], beginning[2]})
+            std::fill_n(each, PANEL, -FLT_MAX);
     }
 };
 
@@ -37,29 +42,41 @@ VECTORISED void to_logits(float* z, const float* bias, size_t rows, float scale,
     }
 }
 
-/// Bit N of `unknown` marks row N, which is never suggested.
-VECTORISED void rank(Running& __restrict running, float* __restrict most, const float* __restrict z,
-                     size_t rows, uint64_t unknown) {
-    for (size_t row = 0; row < rows; row++, z += PANEL) {
-        for (size_t t = 0; t < PANEL; t++) most[t] = z[t] > most[t] ? z[t] : most[t];
-        if (unknown >> row & 1) continue;
+INLINE void enter(Running::Best& bests, const float* __restrict z) {
 #pragma GCC unroll 1
-        for (size_t t = 0; t < PANEL; t++) {
-            float value = z[t];
-            for (auto& best : running.best) {
-                float held = best[t];
-                best[t] = value > held ? value : held, value = value > held ? held : value;
-            }
+    for (size_t t = 0; t < PANEL; t++) {
+        float value = z[t];
+        for (auto& best : bests) {
+            float held = best[t];
+            best[t] = value > held ? value : held, value = value > held ? held : value;
         }
     }
 }
 
+VECTORISED void rank(Running& __restrict running, const float* __restrict z, size_t first, size_t rows,
+                     const uint8_t* kinds) {
+    for (size_t row = 0; row < rows; row++, z += PANEL) {
+        if (kinds[row] & LF_UNKNOWN) continue;  // A keyboard never suggests it.
+#pragma GCC unroll 1
+        for (size_t t = 0; t < PANEL; t++)
+            running.likeliest[t] = z[t] > running.known[0][t] ? int32_t(first + row) : running.likeliest[t];
+        enter(running.known, z);
+        if (kinds[row] & LF_BEGINS_WORD) enter(running.beginning, z);
+    }
+}
+
+VECTORISED void find_largest(float* __restrict most, const float* __restrict z, size_t rows) {
+    for (size_t row = 0; row < rows; row++, z += PANEL)
+#pragma GCC unroll 1
+        for (size_t t = 0; t < PANEL; t++) most[t] = z[t] > most[t] ? z[t] : most[t];
+}
+
 /// Leaves in `z` what each word's row weighs in the input's gradient.
-VECTORISED void exponentiate(Running& __restrict running, float* __restrict z, size_t rows, uint64_t unknown,
-                             float scale, float cap) {
+VECTORISED void exponentiate(Running& __restrict running, float* __restrict z, size_t rows,
+                             const uint8_t* kinds, float scale, float cap) {
     float sums[2][PANEL] = {};
     for (size_t row = 0; row < rows; row++, z += PANEL) {
-        float* sum = sums[unknown >> row & 1];
+        float* sum = sums[kinds && kinds[row] & LF_UNKNOWN];
 #pragma GCC unroll 1
         for (size_t t = 0; t < PANEL; t++) {
             float odds = exponential(z[t] - running.reference[t]);
@@ -76,9 +93,11 @@ VECTORISED void to_gradients(float* z, size_t count, float top, float factor, fl
 
 class Pass {
   public:
-    Pass(const Head& head, const Rows& inputs, const std::vector<int32_t>& targets, HeadGradients gradients)
+    Pass(const Head& head, const Rows& inputs, const std::vector<int32_t>& targets,
+         const std::vector<uint8_t>& kinds, HeadGradients gradients)
         : head_(head),
           targets_(targets),
+          kinds_(kinds),
           in_(inputs),
           running_(in_.count()),
           sums_(inputs.count, gradients == HeadGradients::none ? 0 : inputs.width) {
@@ -90,7 +109,8 @@ class Pass {
         result_.output_gradient = {Floats(inputs.count * words), inputs.count, words};
     }
 
-    void add(const Strip& strip, const float* bias, uint64_t unknown) {
+    void add(const Strip& strip, const float* bias) {
+        const uint8_t* kinds = kinds_.empty() ? nullptr : &kinds_[strip.first()];
         alignas(64) float z[STRIP_ROWS * PANEL];
         for (size_t panel = 0; panel < in_.count(); panel++) {
             size_t first = panel * PANEL, tokens = std::min(PANEL, targets_.size() - first);
@@ -105,8 +125,9 @@ class Pass {
                 if (sums_.features())
                     std::copy_n(strip.row(row), in_.features(), result_.input_gradient.row(first + t));
             }
-            follow_the_largest(panel, z, strip.rows(), unknown);
-            exponentiate(running_[panel], z, strip.rows(), unknown, head_.scale, head_.cap);
+            if (kinds) rank(running_[panel], z, strip.first(), strip.rows(), kinds);
+            follow_the_largest(panel, z, strip.rows());
+            exponentiate(running_[panel], z, strip.rows(), kinds, head_.scale, head_.cap);
             if (sums_.features()) strip.down(sums_.panel(panel), z);
         }
     }
@@ -114,13 +135,18 @@ class Pass {
     HeadResult finish() {
         for (size_t token = 0; token < targets_.size(); token++) {
             const Running& running = running_[token / PANEL];
-            size_t t = token % PANEL, rank = 0;
+            size_t t = token % PANEL;
             double target = running.target[t], top = std::max<double>(target, running.reference[t]);
             double rescaling = std::exp(running.reference[t] - top), others = running.others[t] * rescaling;
             double total = others + std::exp(target - top), factor = 1 / total / targets_.size();
-            for (const auto& best : running.best) rank += best[t] >= target;
-            result_.predictions.push_back(
-                {std::log(total) + top - target, rank, running.unknown[t] * rescaling / total});
+            Prediction prediction{std::log(total) + top - target, running.unknown[t] * rescaling / total, 0,
+                                  0, running.likeliest[t]};
+            for (size_t i = 0; i < 3; i++)
+                prediction.rank += running.known[i][t] >= target,
+                    prediction.word_rank += running.beginning[i][t] >= target;
+            if (!prediction.rank && !kinds_.empty() && !(kinds_[targets_[token]] & LF_UNKNOWN))
+                prediction.likeliest = targets_[token];
+            result_.predictions.push_back(prediction);
 
             float own = -others * factor * slope(target, head_.scale, head_.cap), rest = rescaling * factor;
             for (size_t i = 0; i < sums_.features(); i++) {
@@ -136,11 +162,11 @@ class Pass {
     }
 
   private:
-    void follow_the_largest(size_t panel, const float* z, size_t rows, uint64_t unknown) {
+    void follow_the_largest(size_t panel, const float* z, size_t rows) {
         Running& running = running_[panel];
         float most[PANEL];
         std::copy_n(running.reference, PANEL, most);
-        rank(running, most, z, rows, unknown);
+        find_largest(most, z, rows);
         for (size_t t = 0; t < PANEL; t++) {
             if (most[t] <= running.reference[t] + LEEWAY) continue;
             float factor = exponential(std::exchange(running.reference[t], most[t]) - most[t]);
@@ -151,6 +177,7 @@ class Pass {
 
     const Head& head_;
     const std::vector<int32_t>& targets_;
+    const std::vector<uint8_t>& kinds_;
     Panels in_;
     std::vector<Running> running_;
     Panels sums_;  ///< Of the other words' rows, each by its weight.
@@ -160,19 +187,12 @@ class Pass {
 }  // namespace
 
 HeadResult run_head(const Head& head, const Weights& weights, const Rows& inputs,
-                    const std::vector<int32_t>& targets, const std::vector<int32_t>& unknown,
+                    const std::vector<int32_t>& targets, const std::vector<uint8_t>& kinds,
                     HeadGradients gradients) {
-    static_assert(STRIP_ROWS <= 64, "a strip's unknown words are the bits of one number");
     Floats bias = Floats::zeros(head.linear.outputs());
     if (head.linear.bias) weights.read(*head.linear.bias, bias.data(), 0, bias.size());
-    Pass pass(head, inputs, targets, gradients);
-    auto word = unknown.begin();
-    for (Strip strip(weights, *head.linear.matrix); strip.next();) {
-        uint64_t marks = 0;
-        for (; word != unknown.end() && size_t(*word) < strip.first() + strip.rows(); word++)
-            marks |= uint64_t{1} << (*word - strip.first());
-        pass.add(strip, &bias[strip.first()], marks);
-    }
+    Pass pass(head, inputs, targets, kinds, gradients);
+    for (Strip strip(weights, *head.linear.matrix); strip.next();) pass.add(strip, &bias[strip.first()]);
     return pass.finish();
 }
 

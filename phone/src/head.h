@@ -9,8 +9,10 @@ namespace layerfold {
 /// How well one token was predicted.
 struct Prediction {
     double nats;
-    size_t rank;           ///< How many known words were at least as likely, up to 3.
-    double unknown_share;  ///< The chance that was given to the unknown words.
+    double unknown_share;  ///< The chance that was given to unknown tokens.
+    size_t rank;           ///< How many other known tokens were at least as likely, up to 3.
+    size_t word_rank;      ///< The same among those that begin a word.
+    int32_t likeliest;     ///< Of the known tokens.
 };
 
 struct HeadResult {
@@ -20,8 +22,9 @@ struct HeadResult {
 
 enum class HeadGradients { none, input, both };
 
-/// `inputs` has a row for each of `targets`. `unknown` is sorted. Only `both` takes memory for every word.
+/// `inputs` has a row for each of `targets`. Only the losses are given unless there are `kinds`, one for each
+/// word. Only `both` takes memory for every word.
 HeadResult run_head(const Head&, const Weights&, const Rows& inputs, const std::vector<int32_t>& targets,
-                    const std::vector<int32_t>& unknown, HeadGradients);
+                    const std::vector<uint8_t>& kinds, HeadGradients);
 
 }  // namespace layerfold

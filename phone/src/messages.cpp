@@ -54,6 +54,7 @@ Invitation::Invitation(const std::string& text) {
         const Json& recipe = optional(json, "recipe");
         if (recipe.contains("rate")) rate = real(recipe.at("rate"), DBL_MIN, 1000);
         if (recipe.contains("steps")) steps = whole(recipe.at("steps"), 1, SIZE_MAX);
+        if (recipe.contains("window")) window = whole(recipe.at("window"), 2, SIZE_MAX);
         wire = wire_of(recipe);
         for (const char* known : {"int6", "bfloat16"})
             if (optional(recipe, "precision") == known) precision = known;

@@ -13,7 +13,7 @@ enum class Wire { float32, bfloat16, int4, factored };
 struct Invitation {
     std::string manifest, precision = "float32";
     double rate = 3e-5;
-    size_t steps = 4, max_layers = 0;
+    size_t steps = 4, window = 128, max_layers = 0;
     Wire wire = Wire::float32;
     std::vector<double> prices, usual_norms;
     std::vector<size_t> private_layers;

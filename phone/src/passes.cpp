@@ -18,12 +18,12 @@ Passes::Passes(const Plan& plan, const Graphs& graphs, const Weights& weights)
 }
 
 std::vector<Prediction> Passes::predict(const std::vector<Batch*>& batches,
-                                        const std::vector<int32_t>& unknown) const {
+                                        const std::vector<uint8_t>& kinds) const {
     std::vector<int32_t> targets;
     for (const Batch* batch : batches)
         targets.insert(targets.end(), batch->targets.begin(), batch->targets.end());
     Rows inputs = forward_to_head(batches, std::vector<bool>(plan_.slots.size()));
-    return run_head(plan_.head, weights_, inputs, targets, unknown, HeadGradients::none).predictions;
+    return run_head(plan_.head, weights_, inputs, targets, kinds, HeadGradients::none).predictions;
 }
 
 void Passes::differentiate(Batch& batch, const std::vector<bool>& wanted, size_t memory_bytes,

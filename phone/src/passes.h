@@ -13,7 +13,7 @@ class Passes {
     Passes(const Plan&, const Graphs&, const Weights&);
 
     /// One for each target of each batch, in order.
-    std::vector<Prediction> predict(const std::vector<Batch*>&, const std::vector<int32_t>& unknown) const;
+    std::vector<Prediction> predict(const std::vector<Batch*>&, const std::vector<uint8_t>& kinds) const;
     /// Finds the gradients of the `wanted` layers, from the top down. `take` may unmark layers. Activations
     /// inside blocks are kept up to `memory_bytes`.
     void differentiate(Batch&, const std::vector<bool>& wanted, size_t memory_bytes, const Take& take) const;

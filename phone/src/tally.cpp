@@ -7,20 +7,8 @@ namespace {
 
 constexpr double WORST_NATS = 1e6, MOST_LOSS = 30;
 
-std::vector<int32_t> sorted(const int32_t* tokens, size_t count) {
-    require(tokens || !count, LF_BAD_ARGUMENT, "a list of gaps is NULL");
-    std::vector<int32_t> all(tokens, tokens + count);
-    std::sort(all.begin(), all.end());
-    require(all.empty() || all[0] >= 0, LF_BAD_ARGUMENT, "a token among the gaps is below 0");
-    return all;
-}
-
-bool has(const std::vector<int32_t>& tokens, int32_t token) {
-    return std::binary_search(tokens.begin(), tokens.end(), token);
-}
-
 /// Nine characters. printf would write a comma in some languages.
-std::string decimal(double value, double most) {
+std::string decimal(double value, double most = 1) {
     std::string digits =
         std::to_string(100'000'000 + std::lrint(1e6 * (value < most ? std::max(value, 0.0) : most)));
     return digits.substr(1, 2) + "." + digits.substr(3);
@@ -28,40 +16,70 @@ std::string decimal(double value, double most) {
 
 }  // namespace
 
-Tally::Tally(const lf_gaps& gaps, size_t words)
-    : unknown_(sorted(gaps.unknown, gaps.unknown_count)),
-      spaces_(sorted(gaps.spaces, gaps.space_count)),
-      dropped_per_token_(gaps.dropped_per_token),
-      blind_nats_(std::log(words)) {
+Tally::Tally(const lf_vocabulary& vocabulary, size_t words)
+    : kinds_(words), dropped_per_token_(vocabulary.dropped_per_token) {
     require(dropped_per_token_ >= 0 && std::isfinite(dropped_per_token_), LF_BAD_ARGUMENT,
             "dropped_per_token must be 0 or more");
+    std::copy_n(vocabulary.kinds, std::min(words, vocabulary.kind_count), kinds_.begin());
 }
 
 void Tally::add(const Batch& batch, const Prediction* predictions) {
-    auto is_unknown = [&](int32_t token) { return has(unknown_, token); };
-    for (auto run = batch.targets.begin(); run != batch.targets.end(); run += batch.length) {
-        for (size_t i = 0; i < batch.length; i++, predictions++) {
-            bool is_before_one = dropped_per_token_ > 0 ||
-                                 (i + 1 < batch.length ? is_unknown(run[i + 1])
-                                                       : std::any_of(run, run + batch.length, is_unknown));
-            unknown_count_ += is_unknown(run[i]) + dropped_per_token_;
-            if (is_unknown(run[i]) || (is_before_one && has(spaces_, run[i]))) continue;
-            bool is_finite = std::isfinite(predictions->nats);
-            double spared = -std::log1p(-predictions->unknown_share);
-            known_count_++, nats_ += is_finite ? predictions->nats : WORST_NATS,
-                spared_nats_ += std::isnan(spared) ? 0 : spared;
-            top1_ += is_finite && predictions->rank < 1, top3_ += is_finite && predictions->rank < 3;
-        }
+    for (size_t first = 0; first < batch.targets.size(); first += batch.length) {
+        add_tokens(&batch.targets[first], predictions + first, batch.length);
+        if (!batch.word_lengths.empty())
+            add_words(&batch.targets[first], predictions + first, &batch.word_lengths[first], batch.length);
     }
 }
 
-std::string Tally::text() const {
-    if (known_count_ + unknown_count_ == 0) return no_score();
-    double count = std::max(1.0, known_count_ + unknown_count_);
-    double each = std::max(blind_nats_, nats_ / std::max(1.0, known_count_)) + 1;
-    double nats = nats_ + each * unknown_count_ - std::min(spared_nats_, unknown_count_);
-    return decimal(nats / count, MOST_LOSS) + " " + decimal(top1_ / count, 1) + " " +
-           decimal(top3_ / count, 1);
+void Tally::add_tokens(const int32_t* targets, const Prediction* predictions, size_t count) {
+    bool has_unknown =
+        std::any_of(targets, targets + count, [&](int32_t token) { return is(token, LF_UNKNOWN); });
+    for (size_t i = 0; i < count; i++) {
+        bool is_before_one =
+            dropped_per_token_ > 0 || (i + 1 < count ? is(targets[i + 1], LF_UNKNOWN) : has_unknown);
+        unknown_ += is(targets[i], LF_UNKNOWN) + dropped_per_token_;
+        if (is(targets[i], LF_UNKNOWN) || (is_before_one && is(targets[i], LF_LONE_SPACE))) continue;
+        const Prediction& prediction = predictions[i];
+        bool is_finite = std::isfinite(prediction.nats);
+        double spared = -std::log1p(-prediction.unknown_share);
+        known_++, nats_ += is_finite ? prediction.nats : WORST_NATS,
+            spared_nats_ += std::isnan(spared) ? 0 : spared;
+        top1_ += is_finite && prediction.rank < 1, top3_ += is_finite && prediction.rank < 3;
+    }
+}
+
+/// A keyboard's strip takes the likeliest tokens that begin a word, and finishes each with the likeliest
+/// tokens.
+void Tally::add_words(const int32_t* targets, const Prediction* predictions, const uint8_t* lengths,
+                      size_t count) {
+    auto goes_on = [&](int32_t token) { return is(token, LF_CONTINUES_WORD); };
+    for (size_t start = 0; start < count; start++) {
+        words_ += dropped_per_token_;
+        if (!lengths[start]) continue;
+        if (is(targets[start], LF_UNKNOWN)) {
+            words_++;
+            continue;
+        }
+        size_t end = start + lengths[start];
+        if (end >= count || std::all_of(targets + end, targets + count, goes_on))
+            continue;  // Its end is out of sight.
+        bool is_shown = std::isfinite(predictions[start].nats) &&
+                        (predictions[end].likeliest == targets[end] || !goes_on(predictions[end].likeliest));
+        for (size_t i = start + 1; i < end; i++) is_shown &= predictions[i].likeliest == targets[i];
+        words_++, word_top1_ += is_shown && predictions[start].word_rank < 1,
+            word_top3_ += is_shown && predictions[start].word_rank < 3;
+    }
+}
+
+Metadata Tally::metadata(const std::string& suffix) const {
+    double count = std::max(1.0, known_ + unknown_);
+    double each_unknown = std::max(std::log(kinds_.size()), nats_ / std::max(1.0, known_)) + 1;
+    double nats = nats_ + each_unknown * unknown_ - std::min(spared_nats_, unknown_);
+    std::string tokens =
+        decimal(nats / count, MOST_LOSS) + " " + decimal(top1_ / count) + " " + decimal(top3_ / count);
+    std::string words = decimal(word_top1_ / words_) + " " + decimal(word_top3_ / words_);
+    return {{"score" + suffix, known_ + unknown_ ? tokens : std::string(tokens.size(), '-')},
+            {"words" + suffix, words_ ? words : std::string(words.size(), '-')}};
 }
 
 }  // namespace layerfold

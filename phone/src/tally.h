@@ -1,26 +1,30 @@
-// Turns predictions into a score, by the rule of layerfold/client/training_scores.py.
+// Turns predictions into scores, by the rules of layerfold/client/training_scores.py and training_words.py.
 #pragma once
 #include "batch.h"
+#include "body.h"
 #include "head.h"
 
 namespace layerfold {
 
 class Tally {
   public:
-    Tally(const lf_gaps&, size_t words);
+    Tally(const lf_vocabulary&, size_t words);
 
-    /// Sorted.
-    const std::vector<int32_t>& unknown() const { return unknown_; }
+    const std::vector<uint8_t>& kinds() const { return kinds_; }
     /// `predictions` has one for each of the batch's targets.
     void add(const Batch&, const Prediction* predictions);
-    /// As a body's metadata has it. Its length is the same with and without a score.
-    std::string text() const;
-    static std::string no_score() { return std::string(29, '-'); }
+    /// Each key ends in `suffix`. The values are as long with a score as without.
+    Metadata metadata(const std::string& suffix) const;
 
   private:
-    std::vector<int32_t> unknown_, spaces_;
-    double dropped_per_token_, blind_nats_;
-    double known_count_ = 0, unknown_count_ = 0, nats_ = 0, spared_nats_ = 0, top1_ = 0, top3_ = 0;
+    bool is(int32_t token, int kind) const { return kinds_[token] & kind; }
+    void add_tokens(const int32_t* targets, const Prediction*, size_t count);
+    void add_words(const int32_t* targets, const Prediction*, const uint8_t* lengths, size_t count);
+
+    std::vector<uint8_t> kinds_;
+    double dropped_per_token_;
+    double known_ = 0, unknown_ = 0, nats_ = 0, spared_nats_ = 0, top1_ = 0, top3_ = 0;
+    double words_ = 0, word_top1_ = 0, word_top3_ = 0;
 };
 
 }  // namespace layerfold

@@ -7,6 +7,7 @@
 #include "choice.h"
 #include "passes.h"
 #include "tally.h"
+#include "text.h"
 
 namespace layerfold {
 namespace {
@@ -34,7 +35,7 @@ class Training {
     Training(const lf_task& task, const OrtApiBase* runtime, const Cancellation& cancellation)
         : task_(task),
           invitation_(task.invitation),
-          steps_(std::min({task.batch_count, invitation_.steps, MOST_STEPS})),
+
           count_(invitation_.is_private() ? invitation_.private_layers.size()
                                           : std::min<size_t>(task.budget, invitation_.max_layers)),
           kit_(tensors_in(File::verified(task.folder, task.kit, cancellation))),
@@ -43,21 +44,24 @@ class Training {
                           invitation_.precision),
                  kit_, cancellation),
           plan_(plan_in(kit_), model_),
+          text_(task, std::max<size_t>(2, std::min(invitation_.window, plan_.window)),
+                std::min(invitation_.steps, MOST_STEPS), cancellation),
+          steps_(text_.batches().size()),
           runtime_(runtime),
           graphs_(runtime_, kit_, plan_, cancellation),
           weights_(model_, delta_memory_bytes(), task.body_path, cancellation),
           passes_(plan_, graphs_, weights_) {
         require(invitation_.prices.size() == layer_count(), LF_BAD_ARGUMENT,
                 "the invitation does not have a price for each layer");
-        for (size_t step = 0; step < steps_; step++) Batch(task.batches[step], plan_);  // Before any work.
+        for (const lf_batch& batch : text_.batches()) (void)Batch(batch, plan_);  // Before any work.
     }
 
     void run() {
-        Metadata metadata{{"examples", std::to_string(invitation_.is_private() ? 1 : steps_)},
-                          {"score", score()}};
+        Metadata metadata = score().metadata("");
+        metadata["examples"] = std::to_string(invitation_.is_private() ? 1 : steps_);
         if (invitation_.is_private())
             for (uint64_t version : invitation_.compared_versions)
-                metadata["score." + std::to_string(version)] = Tally::no_score();
+                metadata.merge(Tally({}, 1).metadata("." + std::to_string(version)));
         Scales scales = invitation_.is_private() ? train_privately() : choose_and_train();
         File::replace(task_.body_path, [&](File& file) {
             write_body(file, model_, weights_, scales, invitation_.wire, metadata);
@@ -78,20 +82,21 @@ class Training {
         return total;
     }
 
-    std::string score() const {
-        Tally tally(task_.gaps, plan_.head.linear.outputs());
-        for (size_t next = 0; next < task_.held_out_count;) {
+    Tally score() const {
+        const std::vector<lf_batch>& held_out = text_.held_out();
+        Tally tally(task_.vocabulary, plan_.head.linear.outputs());
+        for (size_t next = 0; next < held_out.size();) {
             std::vector<Batch> batches;
             std::vector<Batch*> together;
-            while (next < task_.held_out_count && batches.size() * plan_.places() < SCORED_PLACES)
-                batches.emplace_back(task_.held_out[next++], plan_);
+            while (next < held_out.size() && batches.size() * plan_.places() < SCORED_PLACES)
+                batches.emplace_back(held_out[next++], plan_);
             for (Batch& batch : batches) together.push_back(&batch);
-            std::vector<Prediction> predictions = passes_.predict(together, tally.unknown());
+            std::vector<Prediction> predictions = passes_.predict(together, tally.kinds());
             size_t done = 0;
             for (const Batch& batch : batches)
                 tally.add(batch, &predictions[std::exchange(done, done + batch.targets.size())]);
         }
-        return tally.text();
+        return tally;
     }
 
     /// No text, or text that makes the loss diverge, gives zeros. Staying away would tell of it.
@@ -108,7 +113,7 @@ class Training {
     }
 
     Scales choose_and_train() {
-        require(steps_ > 0, LF_BAD_ARGUMENT, "there is no batch to train on");
+        require(steps_ > 0, LF_BAD_ARGUMENT, "there is too little text to train on");
         require(task_.budget > 0 && task_.reach < layer_count(), LF_BAD_ARGUMENT,
                 "the budget must be 1 or more, and the reach below " + std::to_string(layer_count()));
         std::vector<Choice::Candidate> drawn = draw();
@@ -145,7 +150,7 @@ class Training {
     /// Ranks the layers as their gradients arrive, and takes the first step for those in the lead. With
     /// `trusts_bounds` it gives up, and leaves no delta, if a layer has no gradient.
     bool probe(Choice& choice, bool trusts_bounds) {
-        Batch batch(task_.batches[0], plan_);
+        Batch batch(text_.batches()[0], plan_);
         std::vector<bool> wanted = marked(choice.worth_measuring(), layer_count());
         bool holds = true;
         passes_.differentiate(batch, wanted, activation_bytes(), [&](size_t layer, const Gradient& gradient) {
@@ -165,7 +170,7 @@ class Training {
 
     void descend(size_t first_step, const std::vector<size_t>& layers) {
         for (size_t step = first_step; step < steps_; step++) {
-            Batch batch(task_.batches[step], plan_);
+            Batch batch(text_.batches()[step], plan_);
             passes_.differentiate(
                 batch, marked(layers, layer_count()), activation_bytes(),
                 [&](size_t, const Gradient& gradient) { gradient.descend(weights_, invitation_.rate); });
@@ -176,10 +181,12 @@ class Training {
 
     const lf_task& task_;
     Invitation invitation_;
-    size_t steps_, count_;
+    size_t count_;
     std::map<std::string, Stored> kit_;
     Model model_;
     Plan plan_;
+    Text text_;
+    size_t steps_;
     Runtime runtime_;
     Graphs graphs_;
     Weights weights_;
@@ -189,8 +196,12 @@ class Training {
 }  // namespace
 
 void train(const lf_task& task, const OrtApiBase* runtime, const Cancellation& cancellation) {
+    auto has = [](const void* list, size_t count) { return list || !count; };
+    const lf_vocabulary& vocabulary = task.vocabulary;
     require(task.folder && task.kit && task.invitation && task.body_path &&
-                (task.batches || !task.batch_count) && (task.held_out || !task.held_out_count),
+                has(task.texts, task.text_count) && has(task.batches, task.batch_count) &&
+                has(task.held_out, task.held_out_count) && has(vocabulary.kinds, vocabulary.kind_count) &&
+                has(vocabulary.start, vocabulary.start_count),
             LF_BAD_ARGUMENT, "a field of the task is NULL");
     Training(task, runtime, cancellation).run();
 }

@@ -15,18 +15,57 @@
 namespace {
 
 using Json = nlohmann::json;
-using Tokens = std::vector<int32_t>;
 
 lf_trainer* trainer;
 
-std::vector<lf_batch> batches_of(const Json& batches, std::list<Tokens>& storage) {
+/// What a task points to.
+template <class T>
+const T* kept(T value) {
+    static std::list<T> values;
+    return &values.emplace_back(std::move(value));
+}
+
+template <class T>
+const T* array_of(const Json& list) {
+    return list.empty() ? nullptr : kept<std::vector<T>>(list)->data();
+}
+
+const char* string_of(const Json& text) { return kept<std::string>(text)->c_str(); }
+
+const lf_batch* batches_of(const Json& batches) {
     std::vector<lf_batch> made;
     for (const Json& batch : batches) {
-        Tokens& tokens = storage.emplace_back();
+        Json tokens = Json::array();
         for (const Json& sequence : batch) tokens.insert(tokens.end(), sequence.begin(), sequence.end());
-        made.push_back({tokens.data(), batch.size(), batch.empty() ? 0 : tokens.size() / batch.size()});
+        made.push_back({array_of<int32_t>(tokens), batch.size(),
+                        batch.empty() ? 0 : tokens.size() / batch.size(), nullptr});
     }
-    return made;
+    return kept(made)->data();
+}
+
+const lf_text* texts_of(const Json& texts) {
+    std::vector<lf_text> made;
+    for (const Json& text : texts)
+        made.push_back({string_of(text.at("name")), array_of<int32_t>(text.at("tokens")),
+                        text.at("tokens").size(), array_of<uint8_t>(text.at("word_lengths"))});
+    return kept(made)->data();
+}
+
+lf_task task_of(const Json& given) {
+    const Json &vocabulary = given.at("vocabulary"), &kinds = vocabulary.at("kinds"),
+               &start = vocabulary.at("start");
+    lf_task task{};
+    task.folder = string_of(given.at("folder")), task.kit = string_of(given.at("kit"));
+    task.invitation = string_of(given.at("invitation")), task.body_path = string_of(given.at("body_path"));
+    task.budget = given.at("budget"), task.reach = given.at("reach");
+    task.vocabulary = {array_of<uint8_t>(kinds), kinds.size(), vocabulary.at("dropped_per_token"),
+                       array_of<int32_t>(start), start.size()};
+    task.texts = texts_of(given.at("texts")), task.text_count = given.at("texts").size();
+    task.batches = batches_of(given.at("batches")), task.batch_count = given.at("batches").size();
+    task.held_out = batches_of(given.at("held_out")), task.held_out_count = given.at("held_out").size();
+    task.spare_memory_bytes = given.at("spare_memory_bytes");
+    task.luck = array_of<double>(given.at("luck")), task.luck_count = given.at("luck").size();
+    return task;
 }
 
 double counted(const char* path, const std::string& name) {
@@ -34,27 +73,6 @@ double counted(const char* path, const std::string& name) {
     for (std::string line; getline(file, line);)
         if (line.rfind(name, 0) == 0) return std::stod(line.substr(name.size()));
     return 0;
-}
-
-lf_status run(const Json& given) {
-    std::list<Tokens> storage;
-    const std::string folder = given.at("folder"), kit = given.at("kit"), invitation = given.at("invitation"),
-                      body = given.at("body_path");
-    const auto batches = batches_of(given.at("batches"), storage),
-               held_out = batches_of(given.at("held_out"), storage);
-    const Tokens unknown = given.at("gaps").at("unknown"), spaces = given.at("gaps").at("spaces");
-    const std::vector<double> luck = given.at("luck");
-    lf_task task{};
-    task.folder = folder.c_str(), task.kit = kit.c_str(), task.invitation = invitation.c_str(),
-    task.body_path = body.c_str();
-    task.budget = given.at("budget"), task.reach = given.at("reach"),
-    task.spare_memory_bytes = given.at("spare_memory_bytes");
-    task.batches = batches.data(), task.batch_count = batches.size();
-    task.held_out = held_out.data(), task.held_out_count = held_out.size();
-    task.gaps = {unknown.data(), unknown.size(), spaces.data(), spaces.size(),
-                 given.at("gaps").at("dropped_per_token")};
-    task.luck = luck.empty() ? nullptr : luck.data(), task.luck_count = luck.size();
-    return lf_train(trainer, &task);
 }
 
 }  // namespace
@@ -69,7 +87,8 @@ int main(int count, char** arguments) try {
     trainer = lf_trainer_new(reinterpret_cast<const OrtApiBase* (*)()>(entry)());
     std::signal(SIGTERM, [](int) { lf_trainer_cancel(trainer); });
     std::signal(SIGXFSZ, SIG_IGN);
-    lf_status status = run(Json::parse(std::ifstream(arguments[2])));
+    lf_task task = task_of(Json::parse(std::ifstream(arguments[2])));
+    lf_status status = lf_train(trainer, &task);
     std::cout << Json{{"status", status},
                       {"message", lf_trainer_message(trainer)},
                       {"seconds",

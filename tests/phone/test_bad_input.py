@@ -71,7 +71,7 @@ def test_a_full_disk_is_an_error_and_the_earlier_body_stays(version, task, spare
 @pytest.mark.parametrize(
     ("change", "words"),
     [
-        ({"batches": []}, "no batch"),
+        ({"batches": []}, "too little text"),
         ({"batches": [[[1]]]}, "2 to 41 tokens"),
         ({"batches": [[[]]]}, "2 to 41 tokens"),
         ({"batches": [[[1] * (WINDOW + 2)]]}, "2 to 41 tokens"),

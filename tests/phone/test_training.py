@@ -14,7 +14,7 @@ import torch
 from benchmarks.phone_task import Spelling, Task, command, deltas_in, distance, outcome, run
 from layerfold.protocol import tensors
 from layerfold.protocol.messages import Compare, Profile, VersionRef
-from layerfold.protocol.scores import BASE
+from layerfold.protocol.scores import BASE, to_metadata
 from layerfold.protocol.update import UpdateFormat, encode_update
 from tests.kit.phones import LAYERS, WINDOW, WORDS, llama, needs_library, text, version_of
 
@@ -112,12 +112,12 @@ def foreseen(version, length):
 def test_it_scores_as_the_python_client_does(version, kind):
     held_out = [foreseen(version, length) for length in (WINDOW + 1, 2, 20)] * 6
     usual = torch.cat(held_out, 1).flatten().bincount().topk(8).indices.tolist()
-    gaps = {
+    spellings = {
         "none": Spelling(),
         "unknown": Spelling([*usual[:3], WORDS + 5], usual[3:]),
         "dropped": Spelling((), usual[:2], 0.25),
     }
-    task = Task(version.invitation(steps=1), Profile(1), BATCHES, held_out, gaps[kind])
+    task = Task(version.invitation(steps=1), Profile(1), BATCHES, held_out, spellings[kind])
     wanted, _ = version.in_trainer(task)
     got = UpdateFormat(version.layout, 1).parse(sent(version, task)).report[BASE]
     assert 0.05 < wanted.top1 < wanted.top3 < 0.9
@@ -136,7 +136,8 @@ def test_a_private_body_has_the_asked_layers_and_one_size_whatever_the_text(vers
     bodies = [sent(version, private(batches, **packed)) for batches in (BATCHES, BATCHES[1:2], [])]
     assert len({*map(len, bodies)}) == 1
     assert {tensors.view(body).metadata["examples"] for body in bodies} == {"1"}
-    assert tensors.view(bodies[0]).metadata["score.4"] == "-" * 29
+    nothing = to_metadata({BASE: None, 3: None, 4: None})
+    assert tensors.view(bodies[2]).metadata == {"examples": "1", **nothing}
     assert not any(each.any() for each in deltas_in(version.layout, bodies[2]).values())
 
 

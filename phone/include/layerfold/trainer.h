@@ -25,37 +25,59 @@ typedef enum {
     LF_RUNTIME = 8   /* ONNX Runtime failed. */
 } lf_status;
 
+/* What a token of the vocabulary is. Scores need these, and training does not. */
+enum {
+    LF_UNKNOWN = 1,       /* It stands for any word that the vocabulary lacks. */
+    LF_LONE_SPACE = 2,    /* It is the space that such a word leaves behind. */
+    LF_BEGINS_WORD = 4,   /* A space and a letter, and no other space. */
+    LF_CONTINUES_WORD = 8 /* It starts with a letter. */
+};
+
+typedef struct {
+    const uint8_t* kinds; /* By token, a sum of the above. Tokens past `kind_count` have none. */
+    size_t kind_count;
+    double dropped_per_token; /* How many words the tokenizer left out, for each token that it gave. */
+    const int32_t* start;     /* What the tokenizer puts before a text, if anything. */
+    size_t start_count;
+} lf_vocabulary;
+
+/* A message or a document, followed by the end-of-text token. As it grows, it must keep its name and its
+ * start. */
+typedef struct {
+    const char* name;
+    const int32_t* tokens;
+    size_t count;
+    /* NULL, or for scores of whole words: for each token, how many tokens the word that begins there has, or
+     * 0. */
+    const uint8_t* word_lengths;
+} lf_text;
+
 /* `sequences` runs of `length` tokens, end to end. Every token but a run's first is predicted. */
 typedef struct {
     const int32_t* tokens;
     size_t sequences, length;
+    const uint8_t* word_lengths; /* As in a text. */
 } lf_batch;
-
-/* What the tokenizer cannot spell. All zeros suits one that works on bytes. */
-typedef struct {
-    const int32_t* unknown; /* Tokens that stand for a word which the vocabulary lacks. */
-    size_t unknown_count;
-    const int32_t* spaces; /* Tokens that are only the space before such a word. */
-    size_t space_count;
-    double dropped_per_token; /* How many words the tokenizer left out, for each token that it gave. */
-} lf_gaps;
 
 typedef struct {
     /* Holds the kit, the manifest and the version's files under their own names, which end in their hashes.
      * Every hash is checked. The caller has checked the manifest's signature. */
     const char* folder;
-    const char* kit;         /* The kit's name. */
-    const char* invitation;  /* The JSON that the check-in gave. */
-    uint32_t budget, reach;  /* As in the check-in. */
-    const lf_batch* batches; /* One for each step. Those past the recipe's steps are left. */
-    size_t batch_count;
-    const lf_batch* held_out; /* Scored before the training. There may be none. */
-    size_t held_out_count;
-    lf_gaps gaps;
+    const char* kit;        /* The kit's name. */
+    const char* invitation; /* The JSON that the check-in gave. */
+    uint32_t budget, reach; /* As in the check-in. */
+    lf_vocabulary vocabulary;
+    /* About a tenth is scored, and is never trained on, in any round. Random windows of the rest are trained
+     * on. */
+    const lf_text* texts;
+    size_t text_count;
+    /* In place of texts, for an app that cuts its own: a batch for each step, and any to score. */
+    const lf_batch *batches, *held_out;
+    size_t batch_count, held_out_count;
     /* Where the body goes: whole and synced, or not at all. Scratch files go beside it, with no names. */
     const char* body_path;
     /* How much to spend on keeping deltas off the disk, and then on not computing blocks twice. The result is
-     * the same for any value. The runtime and the work itself take about 50 MB more. */
+     * the same for any value. The runtime and the work itself take 45 to 70 MB more. */
     size_t spare_memory_bytes;
     /* NULL, except to repeat a draw: a standard Gumbel number for each layer from `reach` up. */
     const double* luck;

@@ -51,8 +51,8 @@ def make_kit(
 
     trainer = Trainer(module.eval(), layout, loss, rate=1)
     trainer.load(tensors)
-    with torch.no_grad():
-        words = logits_of(torch.zeros(1, 1, dtype=torch.int64)).shape[-1]
+    with torch.no_grad(), _refusing(f"it does not run on {window} tokens"):
+        words = logits_of(torch.zeros(1, window, dtype=torch.int64)).shape[-1]
     rng = np.random.default_rng(0)
     tokens = torch.from_numpy(rng.integers(words, size=(sequences, window)))
     with _refusing("it could not be exported"):
