@@ -42,7 +42,7 @@ phone:
 test-phone-sanitized: setup
 	scripts/build-phone.sh phone-sanitized -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ -DLAYERFOLD_SANITIZE=ON
 	LAYERFOLD_PHONE_BUILD=phone-sanitized LAYERFOLD_FUZZ_RUNS=$(FUZZ_RUNS) .venv/bin/pytest -q --numprocesses auto \
-		--maxprocesses 8 --dist worksteal tests/phone/test_training.py tests/phone/test_bad_input.py tests/phone/test_fuzz.py
+		--maxprocesses 12 --dist worksteal tests/phone --ignore tests/phone/test_kit.py --ignore tests/phone/test_cluster.py
 
 test-phone-arm64: setup
 	scripts/test-phone-arm64.sh

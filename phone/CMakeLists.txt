@@ -42,6 +42,9 @@ target_compile_options(core PRIVATE -Wall -fno-math-errno -fno-trapping-math
 
 add_library(layerfold SHARED $<TARGET_OBJECTS:core>)
 target_include_directories(layerfold PUBLIC include)
+if(NOT APPLE)
+  target_link_options(layerfold PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+endif()
 
 add_executable(layerfold-train tools/train.cpp)
 target_link_libraries(layerfold-train layerfold ${CMAKE_DL_LIBS})

@@ -3,7 +3,9 @@
 namespace layerfold {
 namespace {
 
-constexpr size_t MOST_PLACES = 1 << 14, MOST_SLOTS = 1 << 16, MOST_SLOT_VALUES = 1 << 27;
+constexpr size_t MOST_PLACES = 1 << 14, MOST_SLOTS = 1 << 16, MOST_SLOT_VALUES = 1 << 29;
+/// Of a matrix, or of the activations that it multiplies. Padded buffers can then be counted in 32 bits.
+constexpr size_t LONGEST_SIDE = 1 << 22;
 
 class Reader {
   public:
@@ -68,6 +70,7 @@ class Reader {
     const Tensor* matrix(const Json& json) {
         const Tensor* found = tensor(json);
         expect(found->shape.size() == 2 && found->size(), found->name + " is not a matrix");
+        expect(std::max(found->shape[0], found->shape[1]) <= LONGEST_SIDE, found->name + " is too large");
         return found;
     }
 
@@ -94,7 +97,8 @@ class Reader {
     }
 
     void expect_size(size_t slot, uint64_t rows, uint64_t width) const {
-        expect(plan_.slots[slot] == rows * width, "it is for a model of another width");
+        expect(rows <= LONGEST_SIDE && plan_.slots[slot] == rows * width,
+               "it is for a model of another width");
     }
 
     Plan& plan_;
@@ -112,8 +116,9 @@ Plan::Plan(const std::string& text, const Model& model)
         expect(json.at("format") == 1, "its format is not 1, so the app may need an update");
         sequences = whole(json.at("sequences"), 1, MOST_PLACES);
         window = whole(json.at("window"), 1, MOST_PLACES / sequences);
+        size_t room = MOST_SLOT_VALUES;
         for (const Json& each : list(json.at("slots"), MOST_SLOTS))
-            slots.push_back(whole(each, 1, MOST_SLOT_VALUES));
+            room -= slots.emplace_back(whole(each, 1, room));
         expect(!slots.empty(), "it has no slot");
         Reader reader(*this, model);
         const auto& blocks = list(json.at("blocks"), MOST_SLOTS);

@@ -12,6 +12,7 @@ namespace layerfold {
 namespace {
 
 constexpr uint32_t OLDEST_API = 20;
+constexpr size_t MOST_ARENA_BYTES = 1 << 30;
 
 const OrtApi& api_of(const OrtApiBase* base) {
     require(base, LF_BAD_ARGUMENT, "the trainer was given no runtime");
@@ -45,7 +46,8 @@ Runtime::Runtime(const OrtApiBase* base)
       memory_(made(api_.ReleaseMemoryInfo, api_.CreateCpuMemoryInfo, OrtArenaAllocator, OrtMemTypeDefault)) {
     check(api_.DisableTelemetryEvents(environment_.get()));
     // One arena for all graphs. If the app has registered its own, this fails, and that one serves.
-    api_.ReleaseStatus(api_.CreateAndRegisterAllocator(environment_.get(), memory_.get(), nullptr));
+    auto arena = made(api_.ReleaseArenaCfg, api_.CreateArenaCfg, MOST_ARENA_BYTES, -1, -1, -1);
+    api_.ReleaseStatus(api_.CreateAndRegisterAllocator(environment_.get(), memory_.get(), arena.get()));
 }
 
 Session::Session(const Runtime& runtime, const std::string& model)
@@ -56,6 +58,9 @@ Session::Session(const Runtime& runtime, const std::string& model)
     runtime.check(api.SetIntraOpNumThreads(options.get(), 1));
     runtime.check(api.AddSessionConfigEntry(options.get(), "session.use_env_allocators", "1"));
     runtime.check(api.DisableMemPattern(options.get()));
+    // It would compute outside the arena, and the export has done it.
+    runtime.check(api.AddSessionConfigEntry(options.get(), "optimization.disable_specified_optimizers",
+                                            "ConstantFolding"));
     runtime.check(api.AddSessionConfigEntry(options.get(), "session.load_model_format", "ONNX"));
     OrtSession* session = nullptr;
     runtime.check(api.CreateSessionFromArray(runtime.environment_.get(), model.data(), model.size(),

@@ -135,3 +135,21 @@ def test_a_graph_that_reads_a_file_or_loops_is_refused(version, task):
         "never have",
     )
     refused(with_graph(lambda graph: graph.node[0].ClearField("input")), "unusable", "ONNX Runtime")
+
+
+@pytest.mark.parametrize(("operator", "words"), [("Expand", "memory"), ("Div", "zero"), ("Mod", "zero")])
+def test_a_graph_that_asks_for_32_gb_or_divides_by_zero_is_an_error(version, task, operator, words):
+    graph = (model := onnx.load_from_string(version.kit.graphs["forward/0"])).graph
+    for name, value in ("seven", 7), ("other", 2**32 if operator == "Expand" else 0):
+        graph.initializer.append(onnx.numpy_helper.from_array(np.array([value]), name))
+    last, make = graph.node.pop(), onnx.helper.make_node
+    graph.node.extend(
+        [
+            make(operator, ["seven", "other"], ["many"]),
+            make("ReduceMax", ["many"], ["one"]),
+            make("Cast", ["one"], ["real"], to=onnx.TensorProto.FLOAT),
+            make("Add", [last.input[0], "real"], last.output),
+        ]
+    )
+    done = run(with_kit(version, task, graphs={**version.kit.graphs, "forward/0": model.SerializeToString()}))
+    assert done.status in ("runtime", "unusable") and words in done.message and done.costs["peak_bytes"] < 1e9

@@ -7,9 +7,11 @@ import subprocess
 
 import msgspec
 import numpy as np
+import onnx
 import pytest
 
 from benchmarks.phone_task import BUILD, Task, run
+from layerfold.kit.graphs import OPERATORS
 from layerfold.models import tensor_files
 from layerfold.protocol import tensors
 from layerfold.protocol.messages import Profile
@@ -50,6 +52,30 @@ def with_header_mutated(data, rng):
     return len(header).to_bytes(8, "little") + header + data[end:]
 
 
+def with_graph_mutated(data, rng):
+    """Another operator, input, attribute or constant."""
+    graph = (model := onnx.load_from_string(data)).graph
+    node, numbers = rng.choice(graph.node), [-1, 0, 1, 2, 7, 2**20, 2**31, -(2**63)]
+    way, whole = (
+        rng.random(),
+        [each for each in graph.initializer if each.data_type == onnx.TensorProto.INT64],
+    )
+    if way < 0.25 and whole:
+        values = onnx.numpy_helper.to_array(constant := rng.choice(whole)).copy()
+        values.flat[rng.randrange(values.size)] = rng.choice(numbers)
+        constant.raw_data = values.tobytes()
+    elif way < 0.5 and node.attribute:
+        attribute = rng.choice(node.attribute)
+        attribute.i, attribute.ints[:] = rng.choice(numbers), [rng.choice(numbers) for _ in attribute.ints]
+    elif way < 0.75 and node.input:
+        node.input[rng.randrange(len(node.input))] = rng.choice(
+            [x for each in graph.node for x in each.input]
+        )
+    else:
+        node.op_type = rng.choice(sorted(OPERATORS))
+    return model.SerializeToString()
+
+
 def changed(version, described, part, rng):
     def with_manifest(data):
         return {
@@ -71,11 +97,14 @@ def changed(version, described, part, rng):
     if part == "kit":
         return {"kit": version.add("kit", with_header_mutated(version.kit.encode(), rng))}
     parts = tensor_files.decode(version.kit.encode())
-    plan = np.frombuffer(mutated(parts["plan"].tobytes(), rng), np.uint8)
-    return {"kit": version.add("kit", tensor_files.encode(parts | {"plan": plan}))}
+    name, change = (
+        (rng.choice([*version.kit.graphs]), with_graph_mutated) if part == "graph" else ("plan", mutated)
+    )
+    parts[name] = np.frombuffer(change(parts[name].tobytes(), rng), np.uint8)
+    return {"kit": version.add("kit", tensor_files.encode(parts))}
 
 
-@pytest.mark.parametrize("part", ["invitation", "manifest", "weights", "kit", "plan", "plan again"])
+@pytest.mark.parametrize("part", ["invitation", "manifest", "weights", "kit", "plan", "graph"])
 def test_one_changed_value_gives_a_refusal_or_a_body_and_never_a_crash(version, part):
     task = Task(
         version.invitation(usual_norms=[1e-4] * LAYERS, steps=2, wire="int4", factors=True),
@@ -90,7 +119,7 @@ def test_one_changed_value_gives_a_refusal_or_a_body_and_never_a_crash(version, 
         done = run(described | changed(version, described, part, random.Random(f"{part} {seed}")))
         assert tensors.view(done.body).tensors if done.status == "ok" else done.message and not done.body
         seen.add(done.status)
-    assert {"ok"} != seen <= {"ok", "unusable", "damaged", "bad_argument", "diverged"}
+    assert {"ok"} != seen <= {"ok", "unusable", "damaged", "bad_argument", "diverged", "runtime"}
 
 
 @pytest.mark.skipif(not (BUILD / "fuzz-parsers").exists(), reason="only the sanitized build has the fuzzer")
