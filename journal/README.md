@@ -91,6 +91,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Scoring versions on the phones](scores-on-phones.md)
 - [Text as it was typed, and words that the vocabulary lacks](text-as-typed.md)
 - [Scoring whole words](whole-words.md)
+- [The main job, while a node is replaced under its own name](replaced-while-training.md)
 - [One watch on the loss](one-watch-on-the-loss.md)
 - [Learning for thousands of rounds](long-runs.md)
 - [One maker could steer the rate](steering-by-one-maker.md)

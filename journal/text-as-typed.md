@@ -40,9 +40,10 @@ NFC was there for files that a program had decomposed. It also splits U+09DF in 
 | Compose, and never split or reorder | Vietnamese keyboards type tones as marks. |
 | Compose a word if that gives fewer tokens | The same, with any byte-level vocabulary. |
 | Compose only a file that is wholly NFD | One typed Bengali letter keeps a decomposed `café` broken. |
-| **For each script that is wholly NFD, unless the vocabulary prefers the word as it stands** | Chosen. |
+| For each script that is wholly NFD in the file | Built first. It left one pasted line decomposed, which release 0.4.0 had mended. |
+| **For each script that is wholly NFD in a line, unless the file has a word in it that is neither NFC nor NFD, or the vocabulary prefers the word as it stands** | Chosen. |
 
-Marathi with र and a separate dot is wholly NFD as typed, so that dot is never joined. A short text that happens to be NFD is still ambiguous, and is composed.
+Marathi with र and a separate dot is wholly NFD as typed, so that dot is never joined. A short line that happens to be NFD is still ambiguous, and is composed. No-break spaces and spaces at a line's end are typed too, and stay.
 `strip()` also took the ideographic space that opens a Japanese paragraph. And for some model types `AutoTokenizer` rebuilds a team's own tokenizer as the stock one, so `evaluate` now loads the class that was saved.
 
 ## A tenth of short messages

@@ -28,4 +28,4 @@ BitNet's files that keep the trainable weights are taken, and so is an adapter f
 | `load` | Two float32 copies of each tensor. With Gemma 3's embedding, 1,617 MiB against a plan of 800. | PyTorch reads the download's own bytes: 337 MiB. |
 | A step on a bfloat16 head | PyTorch widened whole operands, inside `add` and `sub_`. | A million values at a time. |
 | Fused experts | Putting a change back in the file's order takes about 30 bytes a value. | The plan counts it. |
-| The 6-bit check | Weights, errors and gradients of every block, and two copies of the embedding. | Each gradient is weighed as it arrives, and the vocabulary is cut to 65,536 tokens. |
+| The 6-bit check | Weights, errors and gradients of every block, and two copies of the embedding. For Gemma 3 270M's shape, 3,372 MiB with PyTorch's 348. | Each gradient is weighed as it arrives, and the vocabulary is cut to 65,536 tokens: 1,416 MiB. |

@@ -1,6 +1,6 @@
 """distilgpt2 trains through five servers with TLS, while a storage node is replaced under its own name.
 
-    PYTHONPATH=benchmarks:examples/distilgpt2 python journal/experiments/replaced_while_training.py FOLDER
+    PYTHONPATH=.:examples/distilgpt2 python journal/experiments/replaced_while_training.py FOLDER
 
 The phones are those of examples/distilgpt2. The export is scored without the cluster, beside the hub's model.
 """
@@ -14,9 +14,9 @@ import time
 from pathlib import Path
 
 import phones
-from text_study import corpora
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
+from benchmarks.study import corpora
 from layerfold.client.training_scores import score
 from layerfold.client.training_text import Text
 from layerfold.local import LocalCluster

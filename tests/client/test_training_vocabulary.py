@@ -95,7 +95,8 @@ def test_learning_to_expect_unknown_words_changes_no_score():
         "\u095bरूर ल\u095cकी",
         "दुसर\u093c्या",
         "مر\u0651\u064eة",
-        "Viê\u0323t Nam co\u0301",
+        "Viê\u0323t Nam\nco\u0301",
+        "tôi co\u0301",
         "\u3000\uf900と\u00a0",
         "5 \u2126 και\u037e",
     ],
@@ -108,8 +109,8 @@ def test_typed_text_gets_the_tokenizers_own_tokens(tmp_path, typed):
 def test_only_a_decomposed_script_is_mended_and_only_if_the_vocabulary_agrees(tmp_path):
     clean = "café 한국 がっこう সম\u09df ne\u0301e"
     tokenizer = trained(models.WordLevel(unk_token="<unk>"), clean, "split")
-    saved = unicodedata.normalize("NFD", clean).replace("\u09af\u09bc", "\u09df")
-    assert text_of(tmp_path, saved, tokenizer).tokens.tolist() == tokenizer(clean).input_ids
+    saved = unicodedata.normalize("NFD", clean).replace("\u09af\u09bc", "\u09df") + "\ncafé"
+    assert text_of(tmp_path, saved, tokenizer).tokens.tolist() == tokenizer(f"{clean} café").input_ids
 
 
 @pytest.mark.parametrize(("model", "setting"), [(models.BPE, "dropout"), (models.Unigram, "alpha")])

@@ -5,9 +5,9 @@ import re
 import unicodedata
 from collections.abc import Collection
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cache, cached_property
 from itertools import islice
-from typing import Any
+from typing import Any, Literal
 
 from torch import Tensor
 
@@ -18,6 +18,7 @@ _STRANGE = "\U00010980", "\U00016a50"
 """Letters of Meroitic and Mro, which a vocabulary has only as bytes."""
 _SPACES = " ▁Ġ"
 """As SentencePiece and byte-level vocabularies write one."""
+_WORD = re.compile(r"\w\S*")
 _NUKTA = "\u093c"
 """Hindi and Marathi are typed with this dot apart, and are otherwise the same when decomposed."""
 _TRIAL_CHARACTERS, _TRIAL_WORDS = 4096, 200
@@ -116,21 +117,28 @@ class Vocabulary:
             return False
 
     def _composed(self, text: str) -> str:
-        """Mends a file that a program has decomposed, and leaves typed text as it is.
+        """Mends what a program has decomposed, and leaves typed text as it is.
 
         NFC alone would also split letters and reorder marks that keyboards type. So a word is composed only
-        if all of its script is decomposed here, and if the vocabulary does not prefer it as it stands.
+        if its line has all of its script decomposed, if the file has no spelling in that script which only a
+        keyboard gives, and if the vocabulary does not prefer the word as it stands.
         """
         if unicodedata.is_normalized("NFC", text):
             return text
-        words = set(re.findall(r"\w\S*", text))
-        typed = _scripts("".join(word for word in words if not unicodedata.is_normalized("NFD", word)))
-        mended = {}
-        for word in words:
+        typed = _scripts_not_in(text, "NFC", "NFD")
+
+        @cache
+        def better(word: str) -> str:
             whole = _NUKTA.join(unicodedata.normalize("NFC", part) for part in word.split(_NUKTA))
-            if whole != word and not _scripts(word) & typed and self._cost(whole) <= self._cost(word):
-                mended[word] = whole
-        return re.sub(r"\w\S*", lambda found: mended.get(found[0], found[0]), text)
+            return whole if whole != word and self._cost(whole) <= self._cost(word) else word
+
+        def mended(line: str) -> str:
+            kept = typed | _scripts_not_in(line, "NFD")
+            return _WORD.sub(lambda word: word[0] if _scripts(word[0]) & kept else better(word[0]), line)
+
+        return "\n".join(
+            line if unicodedata.is_normalized("NFC", line) else mended(line) for line in text.split("\n")
+        )
 
     def _cost(self, word: str) -> tuple[int, int]:
         tokens = self._tried(f" {word}")
@@ -139,6 +147,14 @@ class Vocabulary:
 
 def _scripts(text: str) -> set[str]:
     return {unicodedata.name(each, "").partition(" ")[0] for each in set(text) if each.isalpha()}
+
+
+def _scripts_not_in(text: str, *forms: Literal["NFC", "NFD"]) -> set[str]:
+    """Of the words that are in none of these normal forms."""
+    words = set(_WORD.findall(text))
+    return _scripts(
+        "".join(each for each in words if not any(unicodedata.is_normalized(form, each) for form in forms))
+    )
 
 
 def _without_sampling(tokenizer: Any) -> Any:

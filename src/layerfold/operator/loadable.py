@@ -30,7 +30,7 @@ def checked(checkpoint: Checkpoint, may_freeze: bool) -> tuple[Checkpoint, list[
     except LayerfoldError as error:
         raise LayerfoldError(f"the weights do not fit their own config: {error}") from None
     except Exception as error:  # PyTorch is optional, and transformers may be older than the model.
-        return checkpoint, [f"Not checked against its config: {error}"]
+        return checkpoint, [f"Not checked against its config: {' '.join(str(error).split())}"]
     optional = [*(module._keys_to_ignore_on_load_missing or ()), "pooler", "masked_spec_embed", "mask_token"]
     for name in binding.unfilled():
         if not any(re.search(pattern, name) for pattern in optional):
