@@ -54,6 +54,8 @@ Recording the verdict was rejected: a new leader may seal on old counts, and wou
 
 **A wrong guess.** We first kept the old period through a withheld round under another budget. A restore that counts lost rounds assumes that every change begins a period, and could then have paid too little. It now also tries the open round as withheld, and takes the dearer case.
 
+**Under faults.** Chaos runs and the audit declare their phones simulated, so they never meet this rule. 108 simulated storms with a least round of six, and an operator who ends and reverts rounds, released no thin round and paid for none.
+
 **Not covered.** Phones that send zeros count, since noticing them would leak. The scores' share is paid with each turn, even where no maker has enough phones for a figure.
 
 ## Trials

@@ -1,18 +1,20 @@
 """No budget is spent on a round, or a layer, that its noise would drown."""
 
 import asyncio
+from collections import Counter
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from layerfold.aggregator.reports import diagnosis
-from layerfold.privacy import noised_scores
+from layerfold.privacy import noised_scores, worth
 from layerfold.protocol import records
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.support.clock import now_s
-from tests.simulation.world import counted, simulated, why_late
+from tests.simulation.storm import EndingStorm
+from tests.simulation.world import World, counted, simulate, simulated, why_late
 
 BUDGET = BudgetSettings(epsilon=50, rounds=4, turns=1, layers=2)
 LEAST, QUORUM = 20, 5
@@ -107,3 +109,23 @@ async def test_a_withheld_round_under_another_budget_ends_the_period(world):
     world.configure(ended_round=2)
     after = (await world.published(2)).privacy
     assert (after.rho, after.rounds, after.period.first_version) == (first.privacy.rho, 0, 2)
+
+
+def test_no_storm_releases_a_thin_round_or_pays_for_one(seeds=range(12), least=6):
+    worlds, real_start, seen = [], World.start, Counter()
+
+    async def start_public(world, **settings):
+        servers = await real_start(world, **settings)
+        world.configure(is_public=True)
+        worlds.append(world)
+        return servers
+
+    with (
+        mock.patch.object(World, "start", start_public),
+        mock.patch.object(worth, "least_phones", lambda _: least),
+    ):
+        for seed in seeds:
+            simulate(lambda world: EndingStorm(world, private=True).run(), seed)
+    for record in filter(None, (one.round for world in worlds for one in world.history.manifests.values())):
+        seen[record.phones >= least, any(layer.total_hash for layer in record.layers)] += 1
+    assert seen[True, True] and seen[False, False] and not seen[False, True], seen
