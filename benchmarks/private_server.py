@@ -12,6 +12,7 @@ from layerfold.privacy import gaussian
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol.messages import Manifest, Receipt
 from layerfold.protocol.privacy import Budget
+from layerfold.protocol.receipt_table import Table
 from layerfold.trust.seal import SealKey
 
 
@@ -32,7 +33,7 @@ class PrivateServer(Server):
 
     def close(self, receipts: Sequence[Receipt], each: Callable = map) -> None:
         private, counts = self.private, Counter(one.layer for receipt in receipts for one in receipt.layers)
-        spent, blobs = private.spending([])
+        spent, blobs = private.spending(Table.of([]))
 
         def step(index: int):
             noise = private.noise(self._key, spent.noise_id, index) / math.sqrt(gaussian.VARIANCE)

@@ -225,7 +225,7 @@ class Training:
         cells = np.nonzero(trained.weights)
         norms, agreements = (np.nan_to_num(each[cells].astype(float), posinf=0) for each in trained[2:])
         cosines = np.rint(probe.ONE * np.clip(agreements / np.maximum(norms, 1e-30), -1, 1)).astype(int)
-        columns = cells[1], norms, trained.weights[cells], cosines
+        columns = cells[1], norms, trained.weights[cells].astype(int), cosines
         counted = [
             CountedLayer(a, b, c, 0.0, 0, d)
             for a, b, c, d in zip(*(x.tolist() for x in columns), strict=True)
