@@ -220,6 +220,8 @@ async def test_ranges_and_conditions_on_a_download(phones):
         answer = await get(Range=f"bytes={text}")
         assert (answer.status, answer.body) == (206, whole[start:end])
         assert answer.headers["Content-Range"] == f"bytes {start}-{end - 1}/{size}"
+    for spelling in ("bytes=9- \t", "Bytes=9-"):
+        assert (await get(Range=spelling))[::2] == (206, whole[9:])
     assert (await get(Range=f"bytes={size}-")).reason == "bad_range"
     for unreadable in ("lines=1-2", "bytes=5-1", "bytes=0-1,4-5"):
         assert (await get(Range=unreadable))[::2] == (200, whole)

@@ -19,7 +19,7 @@ from layerfold.support.wire.lanes import Parts
 
 _SMALL_BYTES = 128 << 10
 """A file as small as a manifest is sent from the loop, however many downloads there are."""
-_RANGE = re.compile(rb"bytes=([0-9]{0,30})-([0-9]{0,30})")
+_RANGE = re.compile(rb"bytes=([0-9]{0,30})-([0-9]{0,30})", re.IGNORECASE)
 
 
 def _wanted(headers: Mapping[bytes, bytes], size_bytes: int, tag: bytes) -> range | None:

@@ -42,7 +42,8 @@ def parse(data: bytes) -> Call | None:
         raise Unusual from None
     if heard.offers_upgrade or heard.messages_begun > 1:
         raise Unusual
-    names, body = {name.lower(): value for name, value in heard.headers.items()}, b"".join(heard.body_pieces)
+    names = {name.lower(): value.rstrip(b" \t") for name, value in heard.headers.items()}
+    body = b"".join(heard.body_pieces)
     head_bytes, expected = len(data) - len(body), names.get(b"expect")
     if head_bytes > _MOST_BYTES or b"transfer-encoding" in names:
         raise Unusual
