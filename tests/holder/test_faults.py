@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import time
 
 import numpy as np
 import pytest
@@ -224,9 +225,9 @@ async def test_keys_are_changed_and_a_holder_is_replaced_while_a_round_is_open(t
         later = await played(three)
         assert later.round.terms.holders[0].box_key != operator.round.terms.holders[0].box_key
         assert later.round.terms.holders[0].life == operator.round.terms.holders[0].life
-        later.round.require_safe(three.parties.pins, "v6")
+        later.round.require_safe(three.parties.pins, "v6", time.time())
         old_pin = tokens.public_hex(keys.load_key(tmp_path / "h0" / "identity.key"))
-        later.round.require_safe(three.parties.pins | {"h0": [old_pin]}, "v6")
+        later.round.require_safe(three.parties.pins | {"h0": [old_pin]}, "v6", time.time())
         async with three.connect() as holders:
             await opens_whole(holders, operator)
             await opens_whole(holders, later)

@@ -1,6 +1,7 @@
 """What phones, servers and holders each refuse, and the plan."""
 
 import random
+import time
 
 import numpy as np
 import pytest
@@ -46,19 +47,22 @@ def changed(**changes):
 
 
 def test_a_phone_refuses_terms_that_would_let_the_operator_read_it():
-    ROUND.require_safe(PARTIES.pins, "v6")
+    ROUND.require_safe(PARTIES.pins, "v6", time.time())
     real, impostor = ROUND.terms.holders, Parties().offers()[0]
+    old = [replace(each, date_s=0).signed([PARTIES.identities[each.holder]]) for each in real]
+    changed(holders=(*old[:2], *real[2:])).require_safe(PARTIES.pins, "v6", time.time())
     small_order = replace(real[0], box_key="0" * 64).signed([PARTIES.identities["h0"]])
     for words, round in [
         ("holder h0", changed(holders=(impostor, *real[1:]))),
         ("holder h0", changed(holders=(replace(real[0], box_key=impostor.box_key), *real[1:]))),
         ("holder h0", changed(holders=(small_order, *real[1:]))),
+        ("3 holders' offers", changed(holders=(*old[:3], *real[3:]))),
         ("has 8 holders", changed(holders=real[1:])),
         ("buckets of 3", changed(least_phones=3)),
         ("another version", changed(base="a dead model")),
     ]:
         with pytest.raises(NotMasked, match=words):
-            round.require_safe(PARTIES.pins, "v6")
+            round.require_safe(PARTIES.pins, "v6", time.time())
     with pytest.raises(ValueError, match="two offers"):
         changed(holders=real[:1] * 9)
     with pytest.raises(NotMasked, match="scales"):

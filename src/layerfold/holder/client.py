@@ -228,7 +228,7 @@ class Holders:
         for name, greeting in list(found.items()):
             if greeting.offer.holder != name or not greeting.offer.is_sound(self.pins):
                 self._links[name].note("its offer is not signed by a key that is listed for it")
-            elif cluster not in greeting.clusters:
+            elif greeting.clusters and cluster not in greeting.clusters:
                 self._links[name].note(f"its `clusters` do not have {cluster}")
             else:
                 continue

@@ -93,7 +93,7 @@ class Holder:
 
     def _accept(self, round: Round) -> None:
         terms, settings = round.terms, self.trust.settings
-        if terms.cluster not in settings.clusters:
+        if settings.clusters and terms.cluster not in settings.clusters:
             raise Refusal(Reason.FORBIDDEN, f"this holder's `clusters` do not have {terms.cluster}")
         if self._name not in round.positions:
             raise Refusal(Reason.FORBIDDEN, f"the terms give {self._name} no seat")

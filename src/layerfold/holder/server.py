@@ -7,7 +7,7 @@ import math
 import ssl
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TypeVar
 from urllib.parse import urlsplit
 
 import msgspec
@@ -123,29 +123,6 @@ def _application(holder: Holder, supervisor: Supervisor) -> web.Application:
     return application
 
 
-class _ServerContext(ssl.SSLContext):
-    """Each new connection gets the certificate and authority that are now on disk."""
-
-    files: tls.Following[ssl.SSLContext]
-
-    def wrap_bio(self, *args: Any, **options: Any) -> ssl.SSLObject:
-        return self.files.current().wrap_bio(*args, **options)
-
-
-def _load_tls(identity: tls.Identity) -> ssl.SSLContext:
-    def refuse() -> bytes:
-        raise tls.cannot_load(identity, tls.HAS_PASSPHRASE)
-
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.verify_mode = ssl.CERT_OPTIONAL  # Its maker's monitoring has none.
-    try:
-        context.load_verify_locations(identity.ca)
-        context.load_cert_chain(identity.cert, identity.key, refuse)
-    except OSError as error:
-        raise tls.cannot_load(identity, error) from None
-    return context
-
-
 def _address(settings: HolderSettings) -> tuple[str, int, ssl.SSLContext | None]:
     try:
         where = urlsplit(f"//{settings.listen}")
@@ -160,9 +137,7 @@ def _address(settings: HolderSettings) -> tuple[str, int, ssl.SSLContext | None]
         raise LayerfoldError(
             "a holder needs tls.cert, tls.key and tls.ca, unless it has no TLS and is on loopback"
         )
-    context = _ServerContext(ssl.PROTOCOL_TLS_SERVER)
-    context.files = tls.Following(settings.tls, _load_tls)
-    return host, port, context
+    return host, port, tls.server_context(settings.tls)
 
 
 async def _tend(holder: Holder) -> None:

@@ -25,7 +25,8 @@ class HolderSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
     identity_keys: Annotated[tuple[str, ...], Meta(min_length=1, max_length=MOST_IDENTITIES)]
     """Files of Ed25519 keys, from the settings' folder. It signs with all, so pins can move in any order."""
-    clusters: Annotated[tuple[Name, ...], Meta(min_length=1)]
+    clusters: tuple[Name, ...] = ()
+    """The only ones that it serves, if any are listed."""
     holders: dict[Name, Keys]
     """The public identity keys of every seat, its own included."""
     makers: dict[Name, Keys]

@@ -150,7 +150,7 @@ class Opener:
         return one.fate in ("no_key", "too_long") or lacks_size
 
     def _kept(self, bucket: Bucket, portion: Portion, energy: float) -> float:
-        if self._round.terms.budget:  # Whatever is done to a noised sum must not depend on its phones.
+        if self._round.terms.budget:  # The next round takes part of this noise back, so it must stay whole.
             return 1.0
         weights = bucket.weights
         expected = expected_energy(portion, sum(weights) ** 2, sum(each * each for each in weights))

@@ -21,7 +21,8 @@ FIRST_PHONES = 64
 _FIRST_STRETCH = 1.3
 _LEAST_LENGTH, _MOST_LENGTH = 2.0**-14, 8.0
 _AFTER_SPOILED = 1.5
-_MOST_JUMP = 8.0
+_MOST_RISE, _MOST_FALL = 3.0, 64.0
+"""In one round, on the word of figures that no opened sum bears out."""
 _SPARE_PHONES = 1.1
 _MOST_SAMPLES = 512
 
@@ -113,9 +114,9 @@ def observe(
             own *= min(math.sqrt(expected / energy), _AFTER_SPOILED**2)
         length = math.sqrt(own)
     elif 2 * sum(one.fate == "too_long" for one in seen) >= len(seen) - len(measured):
-        length = max(_AFTER_SPOILED * portion.length, min(math.sqrt(own), _MOST_JUMP * portion.length))
+        length = max(_AFTER_SPOILED * portion.length, min(math.sqrt(own), _MOST_RISE * portion.length))
     else:
-        length = max(portion.length / _MOST_JUMP**2, min(math.sqrt(own), portion.length))
+        length = max(portion.length / _MOST_FALL, min(math.sqrt(own), portion.length))
         coherence /= 4
     if portion.fills:
         return Size(norm / rate, _FIRST_STRETCH * length, coherence)

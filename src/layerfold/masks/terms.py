@@ -24,6 +24,7 @@ from layerfold.protocol.recipe import Recipe
 FORMAT = 1
 MOST_BYTES = 4 << 20
 LEAST_PHONES = 10
+OLDEST_OFFER_S = 7 * 86_400
 SCORES, WORDS, COMPARED, COMPARED_WORDS = -1, -2, -3, -4
 """A *slot* is a layer's index, or one of these. They have buckets of their own, with figures and no key.
 
@@ -151,7 +152,12 @@ class Round:
         return arithmetic.Frame(self.digest, index, layout.layers[index], gains, self.terms.bits)
 
     def require_safe(
-        self, pins: Pins, base: str, least_holders: int | None = None, least_phones: int = LEAST_PHONES
+        self,
+        pins: Pins,
+        base: str,
+        date_s: float,
+        least_holders: int | None = None,
+        least_phones: int = LEAST_PHONES,
     ) -> None:
         """A phone's rule. `base` is the manifest that it trains from. By default all pinned holders must sit.
 
@@ -162,6 +168,10 @@ class Round:
             raise NotMasked(f"no key that this app pins signed a usable offer of the holder {unknown[0]}")
         if len(terms.holders) < least_holders:
             raise NotMasked(f"the round has {len(terms.holders)} holders, and this app needs {least_holders}")
+        # The operator could gather old offers whose keys have leaked since. One that is down has one too.
+        old = sum(abs(date_s - offer.date_s) > OLDEST_OFFER_S for offer in terms.holders)
+        if old > self.thresholds.holders - self.thresholds.votes:
+            raise NotMasked(f"{old} holders' offers are over a week from this phone's date")
         if terms.least_phones < least_phones:
             raise NotMasked(
                 f"buckets of {terms.least_phones} would be opened, and this app needs {least_phones}"

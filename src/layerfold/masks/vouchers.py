@@ -69,11 +69,11 @@ def sign(
 def verify(voucher: bytes, makers: MakerKeys, cluster: str, date_s: float) -> Vouched:
     try:
         text = voucher.decode()
-        key_id = str(jwt.get_unverified_header(text).get("kid"))
+        key_id = tokens.key_named_in(text.partition(".")[0])
         public = next((keys[key_id] for keys in makers.values() if key_id in keys), None)
         if public is None:
             raise jwt.InvalidKeyError("it was signed with an unknown or revoked key")
-        key = jwt.Key.load(Ed25519PublicKey.from_public_bytes(bytes.fromhex(public)), "EdDSA")
+        key = tokens.loaded(public)
         decoded = jwt.decode(
             text,
             key,

@@ -69,13 +69,13 @@ def shared_keys(
 
 
 @functools.lru_cache(256)
-def _key_named_in(header: str) -> str:
+def key_named_in(header: str) -> str:
     """All of a key's tokens begin alike. This only says which key to try: PyJWT then judges the whole."""
     return str(jwt.get_unverified_header(header + "..").get("kid"))
 
 
 @functools.lru_cache(256)
-def _loaded(public_key_hex: str) -> jwt.Key:
+def loaded(public_key_hex: str) -> jwt.Key:
     return jwt.Key.load(Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key_hex)), "EdDSA")
 
 
@@ -83,13 +83,13 @@ def verify(
     token: str, makers: Mapping[str, Mapping[str, str]], operators: Mapping[str, str], cluster: str = ""
 ) -> Caller:
     try:
-        kid = _key_named_in(token.partition(".")[0])
+        kid = key_named_in(token.partition(".")[0])
         public = next((keys[kid] for keys in (*makers.values(), operators) if kid in keys), None)
         if public is None:
             raise jwt.InvalidKeyError(_UNKNOWN_KEY)
         claims = jwt.decode(
             token,
-            _loaded(public),
+            loaded(public),
             ["EdDSA"],
             {"verify_iat": False, "verify_exp": False, "verify_nbf": False, "verify_aud": False},
         )

@@ -116,7 +116,7 @@ def _require_in_date(identity: Identity) -> None:
         raise cannot_load(identity, f"the certificate is valid only from {begins} to {ends}")
 
 
-class _ClientContext(ssl.SSLContext):
+class _FollowingContext(ssl.SSLContext):
     """Each new connection gets the certificate and authority that are now on disk."""
 
     files: Following[ssl.SSLContext]
@@ -128,11 +128,12 @@ class _ClientContext(ssl.SSLContext):
         return self.files.current().wrap_bio(*args, **options)
 
 
-def _load_client(identity: Identity) -> ssl.SSLContext:
+def _load(identity: Identity, is_server: bool = False) -> ssl.SSLContext:
     def refuse() -> bytes:  # or OpenSSL would ask at the terminal, and wait
         raise cannot_load(identity, HAS_PASSPHRASE)
 
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    context.verify_mode = ssl.CERT_OPTIONAL if is_server else ssl.CERT_REQUIRED
     try:
         if identity.ca:
             context.load_verify_locations(identity.ca)
@@ -146,8 +147,15 @@ def _load_client(identity: Identity) -> ssl.SSLContext:
 
 def client_context(identity: Identity) -> ssl.SSLContext:
     """For Python's own TLS. It only wraps connections: its own options and certificates are not used."""
-    context = _ClientContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.files = Following(identity, _load_client)
+    context = _FollowingContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.files = Following(identity, _load)
+    return context
+
+
+def server_context(identity: Identity) -> ssl.SSLContext:
+    """The same for a server. It lets a caller without a certificate in, so look at each one's `peercert`."""
+    context = _FollowingContext(ssl.PROTOCOL_TLS_SERVER)
+    context.files = Following(identity, lambda files: _load(files, is_server=True))
     return context
 
 
