@@ -22,6 +22,10 @@ def certs(
     aggregator: Annotated[
         list[str] | None, typer.Option(metavar="HOST[:PORT],...", help="Aggregator hosts to add (port 8443).")
     ] = None,
+    holder: Annotated[  # Hidden until aggregators run masked rounds: see journal/masks.md.
+        list[str] | None,
+        typer.Option(metavar="HOST[:PORT],...", help="Key holders' hosts to add (port 7500).", hidden=True),
+    ] = None,
     public_name: Annotated[
         list[str] | None,
         typer.Option(metavar="NAME,...", help="Other names by which phones reach the aggregators."),
@@ -46,6 +50,7 @@ def certs(
         storage=storage or (),
         ledger=ledger or (),
         aggregators=aggregator or (),
+        holders=holder or (),
         public_names=public_name or (),
         forget=forget or (),
         data_dir=data_dir,

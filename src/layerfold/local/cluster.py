@@ -16,18 +16,20 @@ import tomli_w
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from layerfold.errors import LayerfoldError
+from layerfold.holder.client import Seat
 from layerfold.local.node import START_S, Node
 from layerfold.local.ports import Ports
 from layerfold.models import Checkpoint
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.initialise import first_config, initialise
 from layerfold.operator.settings import FILE_NAME, OperatorSettings
+from layerfold.protocol import tokens
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.operator import Status
 from layerfold.protocol.settings import RoundSettings
 from layerfold.storage import connect, roles
 from layerfold.storage.node.etcd.child import find_etcd
-from layerfold.support import config
+from layerfold.support import config, files
 from layerfold.support.tls import Identity, client_context, is_loopback
 from layerfold.trust import keys, seal
 from layerfold.trust.authority import Authority
@@ -54,6 +56,7 @@ class Plan(msgspec.Struct, kw_only=True):
     ledger: LedgerKind
     storage_nodes: int
     ledger_nodes: int = 0
+    holders: int = 0
     tls: bool
     ports: dict[str, int] = {}
 
@@ -79,6 +82,7 @@ class LocalCluster:
         tls: bool | None = None,
         *,
         ledger_nodes: int | None = None,
+        holders: int | None = None,
         placements: Mapping[str, Placement] | None = None,
         module: str = "layerfold",
         sealed_files: bool = False,
@@ -87,6 +91,9 @@ class LocalCluster:
         self.aggregators: list[Node] = []
         self.storage: list[Node] = []
         self.ledger_nodes: list[Node] = []
+        self.holders: list[Node] = []
+        self.seats: dict[str, Seat] = {}
+        """Of those holders, in order. Each has a maker's name, while the makers last."""
         self.placements = dict(placements or {})
         """By node name: storage-0, ledger-0, aggregator-0 and so on."""
         self._aggregator_count, self._makers, self._module = aggregators, tuple(makers), module
@@ -94,6 +101,7 @@ class LocalCluster:
         self._settings = {"aggregator": aggregator_settings or {}, "storage": storage_settings or {}}
         own = roles.usual_ledger_nodes(storage_nodes) if ledger_nodes is None else ledger_nodes
         self.plan = _choose_plan(self.directory / "cluster.json", storage_nodes, own, ledger, tls)
+        self.plan.holders = self.plan.holders if holders is None else holders
         self._ports = Ports()
         self._cleanup = AsyncExitStack()
         self.identity: Identity | None = None
@@ -111,7 +119,7 @@ class LocalCluster:
 
     @property
     def nodes(self) -> list[Node]:
-        return self.storage + self.ledger_nodes + self.aggregators
+        return self.storage + self.ledger_nodes + self.holders + self.aggregators
 
     @property
     def ledger_kind(self) -> LedgerKind:
@@ -131,7 +139,7 @@ class LocalCluster:
             for node in self.nodes:
                 await node.start(wait=False)
             await asyncio.gather(
-                *(node.ready() for node in self.storage + self.ledger_nodes),
+                *(node.ready() for node in self.storage + self.ledger_nodes + self.holders),
                 *(node.start() for node in self.aggregators),
             )
             self._cleanup = cleanup.pop_all()
@@ -204,9 +212,30 @@ class LocalCluster:
         self.storage = [self._node("storage", index) for index in range(self.plan.storage_nodes)]
         self.ledger_nodes = [self._node("ledger", index) for index in range(self.plan.ledger_nodes)]
         self.aggregators = [self._node("aggregator", index) for index in range(self._aggregator_count)]
+        self._lay_out_holders()
         self.operator_token = self._write_settings(
             self.storage + self.ledger_nodes, self.aggregators
         ).operator_token(valid_s=365 * 86_400)
+
+    def _lay_out_holders(self) -> None:
+        self.holders = [self._node("holder", index) for index in range(self.plan.holders)]
+        names = (*self._makers, *(node.name for node in self.holders[len(self._makers) :]))
+        nodes = dict(zip(names, self.holders, strict=False))
+        pins = {name: (tokens.public_hex(self._key(f"{node.name}.pem")),) for name, node in nodes.items()}
+        self.seats = {name: Seat(node.url, pins[name]) for name, node in nodes.items()}
+        for name, node in nodes.items():
+            place = self._placement(node.name)
+            values: dict[str, Any] = {
+                "name": name,
+                "listen": node.url.partition("://")[2],
+                "data_dir": str(node.data_dir),
+                "identity_keys": [str(self.directory / "keys" / f"{node.name}.pem")],
+                "holders": pins,
+                "makers": {maker: [tokens.public_hex(key)] for maker, key in self.maker_keys.items()},
+            }
+            if self.identity and (own := self._certificate(node.name, place.host, for_phones=True)):
+                values["tls"] = {"cert": own.cert, "key": own.key, "ca": self.identity.ca}
+            files.write(node.config_path, tomli_w.dumps(config.merged(values, place.settings)).encode())
 
     def _key(self, name: str) -> Ed25519PrivateKey:
         path = self.directory / "keys" / name
@@ -278,7 +307,7 @@ class LocalCluster:
 
     async def _stop(self) -> None:
         # Aggregators need storage to drain.
-        for nodes in (self.aggregators, self.storage + self.ledger_nodes):
+        for nodes in (self.aggregators, self.storage + self.ledger_nodes + self.holders):
             await asyncio.gather(*(node.stop(grace_s=20) for node in nodes))
 
 

@@ -54,7 +54,10 @@ def write(folder: Path, hosts: Hosts, new_authority: bool = False) -> Written:
     try:
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         places = {host: _place(folder, host) for host in hosts.storage | hosts.ledger | hosts.aggregators}
-        before = {place: _contents(place) for place in (*places.values(), folder / "operator")}
+        holders = {host: folder / "holders" / node_name(host) for host in hosts.holders}
+        before = {
+            place: _contents(place) for place in (*places.values(), *holders.values(), folder / "operator")
+        }
         old = read_hosts(folder, _APPLIED_FILE if (folder / _APPLIED_FILE).exists() else HOSTS_FILE)
         seal_key = _seal_key(folder, hosts)
         authority = (Authority.replace if new_authority else Authority.open_or_create)(folder / "authority")
@@ -64,6 +67,8 @@ def write(folder: Path, hosts: Hosts, new_authority: bool = False) -> Written:
         for host, place in places.items():
             _write_host(place, host, old, hosts, authority)
             notes += _give_seal_key(place, seal_key) if host in hosts.aggregators else _take_keys(place, host)
+        for host, place in holders.items():
+            notes += _write_holder(place, host, old, hosts, authority)
         _write_operator(folder / "operator", old, hosts, authority)
         _write_hosts(folder / _APPLIED_FILE, hosts)
         notes += [f"{path} is yours to renew or replace, with its key." for path in _foreign(folder, hosts)]
@@ -81,12 +86,13 @@ def left_to_replace(folder: Path) -> list[str]:
     return [
         *(f"Replace {path} and its key yourself." for path in _foreign(folder, hosts)),
         *_authorities_elsewhere(folder),
+        *(f"Give the holder {host} the new ca.crt, holder.crt and holder.key." for host in hosts.holders),
         *(f"Put {seal_key} where the settings of {host} name it." for host in elsewhere),
     ]
 
 
 def _authorities_elsewhere(folder: Path) -> list[str]:
-    places = (*folder.glob("hosts/*"), folder / "operator")
+    places = (*folder.glob("hosts/*"), *folder.glob("holders/*"), folder / "operator")
     links = filter(is_elsewhere, (place / CA_FILE for place in places))
     return [f"The file that {link} leads to must hold {folder / 'authority' / CA_FILE}." for link in links]
 
@@ -104,7 +110,8 @@ def _place(folder: Path, host: str) -> Path:
 
 
 def _write_hosts(path: Path, hosts: Hosts) -> None:
-    files.write(path, tomli_w.dumps(msgspec.to_builtins(hosts)).encode())
+    listed = {role: own for role, own in msgspec.to_builtins(hosts).items() if own or role != "holders"}
+    files.write(path, tomli_w.dumps(listed).encode())
 
 
 def _write_host(place: Path, host: str, old: Hosts, hosts: Hosts, authority: Authority) -> None:
@@ -142,6 +149,30 @@ def _write_host(place: Path, host: str, old: Hosts, hosts: Hosts, authority: Aut
             "cluster_tls": cluster_tls,
         }
         _write_settings(place / _AGGREGATOR_FILE, first, of_an_aggregator, old, hosts)
+
+
+def _write_holder(place: Path, host: str, old: Hosts, hosts: Hosts, authority: Authority) -> list[str]:
+    """Its certificate can only serve. Its identity and its pins are its maker's, so none are written here."""
+
+    def of_a_holder(listed: Hosts) -> Table:
+        return {"listen": listen_address(host, listed.holders[host])} if host in listed.holders else {}
+
+    path, tls = (
+        place / "holder.toml",
+        _relative(authority.issue("holder", [host], folder=place, for_phones=True)),
+    )
+    is_new = not path.exists()
+    first = {
+        "data_dir": "/var/lib/layerfold-holder",
+        "identity_keys": ["identity.key"],
+        "tls": tls | {"ca": CA_FILE},
+    }
+    _write_settings(path, first, of_a_holder, old, hosts)
+    note = (
+        f"Give {place} to the maker that runs {host}. It makes identity.key with `layerfold keys generate`, "
+        "and adds its `name`, and the keys of `holders` and `makers`, which it must get from them directly."
+    )
+    return [note] if is_new else []
 
 
 def _data_folder(hosts: Hosts, role: str, name: str) -> str:

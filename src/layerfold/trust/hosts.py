@@ -16,6 +16,7 @@ from layerfold.support import paths
 
 STORAGE_PORT = 7400
 AGGREGATOR_PORT = 8443
+HOLDER_PORT = 7500
 STORAGE_PORT_COUNT = 3  # The blob server, then etcd's client and peer ports.
 
 _LABEL = r"[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?"
@@ -31,6 +32,8 @@ class Hosts(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     ledger: Ports = {}
     """The ledger's own machines, if it has any."""
     aggregators: Ports = {}
+    holders: Ports = {}
+    """Makers' machines, which are no part of the cluster."""
     public_names: list[str] = []
     """Other names by which phones reach the aggregators, such as a load balancer's."""
     data_dir: str = "/var/lib/layerfold"
@@ -41,34 +44,43 @@ class Hosts(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         storage: Iterable[str] = (),
         ledger: Iterable[str] = (),
         aggregators: Iterable[str] = (),
+        holders: Iterable[str] = (),
         public_names: Iterable[str] = (),
         forget: Iterable[str] = (),
         data_dir: str | None = None,
     ) -> "Hosts":
         gone = {_parse(text)[0] for text in _split(forget)}
-        if unknown := gone - {*self.storage, *self.ledger, *self.aggregators, *self.public_names}:
+        if unknown := gone.difference(self._all()):
             raise LayerfoldError(f"cannot forget {', '.join(sorted(unknown))}: not in the list of hosts")
         names = {*self.public_names, *(_parse(text)[0] for text in _split(public_names))}
         hosts = Hosts(
             storage=_changed(self.storage, storage, gone, STORAGE_PORT),
             ledger=_changed(self.ledger, ledger, gone, STORAGE_PORT),
             aggregators=_changed(self.aggregators, aggregators, gone, AGGREGATOR_PORT),
+            holders=_changed(self.holders, holders, gone, HOLDER_PORT),
             public_names=sorted(names - gone),
             data_dir=data_dir or self.data_dir,
         )
         hosts._check()
         return hosts
 
+    def _all(self) -> tuple[str, ...]:
+        return *self.storage, *self.ledger, *self.aggregators, *self.holders, *self.public_names
+
     def _check(self) -> None:
         if not (self.storage and self.aggregators):
             raise LayerfoldError("a cluster needs at least one --storage host and one --aggregator host")
-        for host in (*self.storage, *self.ledger, *self.aggregators, *self.public_names):
+        for host in self._all():
             _checked(host)
         if both := sorted(self.storage.keys() & self.ledger.keys()):
             raise LayerfoldError(f"{both[0]} cannot be both a --storage host and a --ledger host")
         paths.refuse_url(self.data_dir, "--data-dir")
         servers = self.storage | self.ledger | self.aggregators
-        if twice := [name for name, count in Counter(map(node_name, servers)).items() if count > 1]:
+        if both := sorted(self.holders.keys() & servers.keys()):
+            raise LayerfoldError(f"{both[0]} is a host of the cluster, and a holder must be its maker's own")
+        if twice := [
+            name for name, count in Counter(map(node_name, servers | self.holders)).items() if count > 1
+        ]:
             raise LayerfoldError(f"two hosts would both be called {twice[0]}")
         users: dict[tuple[str, int], str] = {}
         for host, user, ports in self._ports():
