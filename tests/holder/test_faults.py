@@ -120,6 +120,19 @@ async def test_a_holder_that_lies_while_another_is_down_spoils_nothing(nine, mon
     assert {one.dissenters for one in operator.open(0, shares)["acme"].buckets} == {frozenset([int(liar[1])])}
 
 
+async def test_envelopes_that_cannot_be_read_yet_make_the_round_wait(nine):
+    operator = await played(nine)
+
+    async def fail(_):
+        raise Unavailable("storage is slow")
+
+    async with nine.connect() as holders:
+        votes = await holders.certify(operator.round, operator.plan().digest, LONG_S)
+        with pytest.raises(Unavailable, match="storage is slow"):
+            await holders.shares(operator.round, operator.plan(), 0, votes, fail)
+        await opens_whole(holders, operator, votes, slots=[0])
+
+
 async def test_a_hostile_phones_bucket_is_dropped_with_two_holders_down(nine):
     operator = await played(nine)
     operator.count(

@@ -1,9 +1,11 @@
 """One real holder: who may ask, its limits, its disk and its settings."""
 
 import asyncio
+import contextlib
 import os
 import shutil
 import sqlite3
+import ssl
 import subprocess
 import time
 
@@ -15,6 +17,8 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.holder import client, core, disk, messages
 from layerfold.holder.settings import HolderSettings
+from layerfold.masks.committee import Vote
+from layerfold.masks.plan import digest_of_rolls, digest_of_slots
 from layerfold.masks.terms import Round
 from layerfold.protocol.reasons import Refusal
 from layerfold.support import config, tls
@@ -30,6 +34,8 @@ async def one(tmp_path):
 
 
 async def test_only_the_operator_may_ask_and_requests_are_bounded(one, tmp_path):
+    trusting = ssl.create_default_context(cafile=one.authority.ca)
+    silent, kept_open = await asyncio.open_connection(*one.listen["h0"].split(":"), ssl=trusting)
     for method, path in ("GET", "/v1/offer"), ("POST", "/v1/vote"), ("POST", "/v1//release"):
         assert (await one.get("h0", path, method=method))[0] == 403
     rival = tls.Identity(str(tmp_path / "h0/tls.crt"), str(tmp_path / "h0/tls.key"), one.authority.ca)
@@ -60,6 +66,9 @@ async def test_only_the_operator_may_ask_and_requests_are_bounded(one, tmp_path)
     for answer, writer in calls:
         answer.cancel()
         writer.transport.abort()
+    with contextlib.suppress(ConnectionError):
+        assert await asyncio.wait_for(silent.read(), 50) == b""
+    kept_open.transport.abort()
     await one.processes["h0"].stop(60)
     assert one.processes["h0"].returncode == 0 and "Traceback" not in one.log("h0")
 
@@ -248,3 +257,24 @@ async def test_other_buckets_than_the_plans_get_no_share(holder):
     ):
         with pytest.raises(Refusal, match="forbidden"):
             await holder.release(wrong)
+
+
+async def test_a_holder_that_gave_shares_without_a_vote_is_bound_by_them(holder):
+    holder, operator = holder
+    round, plan = operator.round, operator.play("acme", 10).plan()
+    votes = [Vote("h0", True).signed(round.digest, plan.digest, holder.trust.identities)]
+    given = {"digests": plan.digests, "votes": votes, "slot": 0, "rolls": plan.rolls(0), "wanted": [0]}
+    await holder.release(messages.Release(terms_digest=round.digest, terms=round.data, **given))
+    with pytest.raises(Refusal, match="conflict"):
+        await holder.vote(asking(round, b"b"))
+
+
+async def test_a_plan_with_a_phone_in_two_buckets_gets_no_share_though_it_passed(holder):
+    holder, operator = holder
+    round = operator.round
+    rolls = operator.play("acme", 11).plan().rolls(0) + operator.plan(["p0"]).rolls(0)
+    digests = {0: digest_of_rolls(0, rolls)}
+    ask = messages.AskVote(terms_digest=round.digest, terms=round.data, plan=digest_of_slots(digests))
+    given = {"digests": digests, "votes": [await holder.vote(ask)], "slot": 0, "rolls": rolls, "wanted": [1]}
+    with pytest.raises(Refusal, match="twice"):
+        await holder.release(messages.Release(terms_digest=round.digest, terms=round.data, **given))

@@ -2,41 +2,32 @@
 
 import asyncio
 import contextlib
-import io
-import logging
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 import aiohttp
-import msgspec
 from msgspec import Struct
 from yarl import URL
 
-from layerfold.errors import LayerfoldError, Unavailable, describe
+from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.holder import messages
+from layerfold.holder.link import Answer, Fetch, Link
 from layerfold.masks import committee, sharing
 from layerfold.masks.envelope import MARK_BYTES, Head
 from layerfold.masks.opening import Shares, Shut
 from layerfold.masks.plan import Plan, Roll
 from layerfold.masks.terms import Round
 from layerfold.protocol.names import Bytes
-from layerfold.protocol.reasons import Problem, Reason, Refusal
-from layerfold.support import logs, tls
+from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.support import tls
 
-logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
-Fetch = Callable[[Sequence[bytes]], Awaitable[Iterable[Bytes]]]
-"""Reads the stored envelopes that have these marks. It is given at most 256 at a time."""
-
-_CALL_S, _GREETING_S, _RETRY_S = 30.0, 2.0, 0.25
+_CALL_S, _GREETING_S = 30.0, 2.0
 _GRACE_S, _PATIENCE_S = 0.25, 2.0
 """How long the rest are waited for once enough holders have answered: as a rule, and for a shut bucket."""
 _SPARES_AFTER_S, _OLD_OFFER_S = 5.0, 60
-_LINGER_S, _MOST_ATTEMPTS = 5.0, 5
-_MOST_WAITING_BYTES, _MOST_BATCH_BYTES = 32 << 20, 4 << 20
-_REASONS = {reason.value: reason for reason in Reason}
 
 
 class Seat(Struct, frozen=True, forbid_unknown_fields=True):
@@ -46,140 +37,6 @@ class Seat(Struct, frozen=True, forbid_unknown_fields=True):
 
 class SecondPlan(LayerfoldError):
     """Holders have voted for another plan, so this one can never pass. Only new terms can go on."""
-
-
-class _Answer(NamedTuple):
-    has_key: bool
-    shares: Sequence[bytes | None]
-
-
-class _Link:
-    """To one holder."""
-
-    def __init__(self, name: str, url: str, session: aiohttp.ClientSession) -> None:
-        self.name, self._url, self._session = name, url.rstrip("/"), session
-        self.trouble: str | None = None
-        self._waiting: deque[tuple[Round, bytes]] = deque()
-        self._waiting_bytes = 0
-        self.is_due = asyncio.Event()
-
-    def note(self, trouble: str | None) -> None:
-        if trouble and not self.trouble:
-            logs.event(logger, "holder_failed", logging.WARNING, holder=self.name, why=trouble)
-        self.trouble = trouble
-
-    async def call(self, path: str, request: messages.Request | None, kind: type[T]) -> T:
-        method, body = ("POST", msgspec.msgpack.encode(request)) if request else ("GET", None)
-        try:
-            async with self._session.request(
-                method, f"{self._url}/v1/{path}", data=body and io.BytesIO(body), allow_redirects=False
-            ) as response:
-                if response.content_length is None or response.content_length > messages.MOST_BYTES:
-                    raise aiohttp.ClientPayloadError("the answer has no length, or is too long")
-                answer = await response.read()
-            if response.status == 200:
-                found = msgspec.msgpack.decode(answer, type=kind)
-                self.note(None)
-                return found
-            problem = msgspec.json.decode(answer, type=Problem)
-        except (aiohttp.ClientError, OSError, ValueError, RecursionError, msgspec.DecodeError) as error:
-            problem = Problem("unavailable", describe(error) or type(error).__name__, False, None)
-        refusal = Refusal(_REASONS.get(problem.reason, Reason.UNAVAILABLE), problem.message[:300])
-        if refusal.reason is not Reason.NOT_FOUND:
-            self.note(str(refusal))
-        raise refusal
-
-    async def ask(self, round: Round, path: str, request: messages.Request, kind: type[T]) -> T:
-        """Until it answers, or refuses for good. The caller bounds the time."""
-        while True:
-            try:
-                return await self.call(path, request, kind)
-            except Refusal as refusal:
-                if refusal.reason is Reason.NOT_FOUND and not request.terms:
-                    request = msgspec.structs.replace(request, terms=round.data)
-                elif refusal.reason.final:
-                    raise
-                else:
-                    await asyncio.sleep(_RETRY_S)
-
-    async def hear(self, round: Round, parts: list[bytes]) -> set[int]:
-        """Returns the places of those that it refused."""
-        request = messages.Hear(terms_digest=round.digest, parts=parts)
-        refused = (await self.ask(round, "hear", request, messages.Heard)).refused
-        if refused:
-            why = next(iter(refused.values()))[:300]
-            logs.event(
-                logger, "envelopes_refused", logging.WARNING, holder=self.name, count=len(refused), why=why
-            )
-        return set(refused)
-
-    def tell(self, round: Round, part: bytes) -> None:
-        if self._waiting_bytes < _MOST_WAITING_BYTES:
-            self._waiting.append((round, part))
-            self._waiting_bytes += len(part)
-        if len(self._waiting) >= messages.MOST_PARTS:
-            self.is_due.set()
-
-    def forget(self, round: Round) -> None:
-        self._waiting = deque(each for each in self._waiting if each[0].digest != round.digest)
-        self._waiting_bytes = sum(len(part) for _, part in self._waiting)
-
-    async def keep_telling(self) -> None:
-        """In batches, since a request costs as much as a few envelopes. What fails is sent in the close."""
-        while True:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_LINGER_S):
-                    await self.is_due.wait()
-            self.is_due.clear()
-            rounds: dict[Round, list[bytes]] = {}
-            for round, part in self._waiting:
-                rounds.setdefault(round, []).append(part)
-            self._waiting, self._waiting_bytes = deque(), 0
-            for round, parts in rounds.items():
-                with contextlib.suppress(Refusal, TimeoutError):
-                    for batch in _batches(parts):
-                        async with asyncio.timeout(_LINGER_S):
-                            await self.hear(round, batch)
-
-    async def shares(self, round: Round, request: messages.Release, fetch: Fetch) -> _Answer:
-        """Sends it the envelopes that it lacks. It has answered once it lacks only those that it refuses."""
-        position, hopeless = round.positions[self.name], set[bytes]()
-        for attempt in range(_MOST_ATTEMPTS):
-            answer = await self.ask(round, "release", request, messages.Released)
-            asked = (mark for at in request.wanted for mark in _marks(request.rolls[at].marks))
-            lacking = (
-                sorted(set(_marks(answer.unheard)).intersection(asked) - hopeless) if answer.unheard else []
-            )
-            if not lacking:
-                return _Answer(answer.has_key, answer.shares)
-            if not attempt:  # Other aggregators' last batches may be on their way.
-                await asyncio.sleep(_RETRY_S)
-                continue
-            for at in range(0, len(lacking), messages.MOST_PARTS):
-                wanted = lacking[at : at + messages.MOST_PARTS]
-                heads = [(Head(round, each), each) for each in await fetch(wanted)]
-                parts = {head.part(each, position): head.mark for head, each in heads}
-                hopeless |= set(wanted) - set(parts.values())
-                for batch in _batches(parts):
-                    refused = await self.hear(round, batch)
-                    hopeless |= {parts[part] for place, part in enumerate(batch) if place in refused}
-        self.note("it keeps losing the envelopes that it is sent")
-        raise Refusal(Reason.UNAVAILABLE, "it keeps losing the envelopes that it is sent")
-
-
-def _marks(joined: bytes) -> list[bytes]:
-    return [joined[at : at + MARK_BYTES] for at in range(0, len(joined), MARK_BYTES)]
-
-
-def _batches(parts: Iterable[bytes]) -> list[list[bytes]]:
-    batches, size_bytes = list[list[bytes]](), 0
-    for part in parts:
-        if not batches or len(batches[-1]) == messages.MOST_PARTS or size_bytes > _MOST_BATCH_BYTES:
-            batches.append([])
-            size_bytes = 0
-        batches[-1].append(part)
-        size_bytes += len(part)
-    return batches
 
 
 async def _gather(
@@ -207,7 +64,7 @@ async def _gather(
 
 class Holders:
     def __init__(self, seats: Mapping[str, Seat], session: aiohttp.ClientSession) -> None:
-        self._links = {name: _Link(name, seat.url, session) for name, seat in seats.items()}
+        self._links = {name: Link(name, seat.url, session) for name, seat in seats.items()}
         self.pins = {name: seat.keys for name, seat in seats.items()}
 
     @property
@@ -215,7 +72,7 @@ class Holders:
         """For `status`: what went wrong in the last call to each holder."""
         return {name: link.trouble for name, link in self._links.items() if link.trouble}
 
-    def _seated(self, round: Round) -> dict[str, _Link]:
+    def _seated(self, round: Round) -> dict[str, Link]:
         return {name: link for name, link in self._links.items() if name in round.positions}
 
     def _waiting_for(self, names: Iterable[str]) -> str:
@@ -250,11 +107,10 @@ class Holders:
         """The votes that let the plan be opened. Safe to repeat, from any aggregator."""
         request = messages.AskVote(terms_digest=round.digest, terms=round.data, plan=plan)
 
-        async def vote_of(link: _Link) -> committee.Vote:
+        async def vote_of(link: Link) -> committee.Vote:
             vote = await link.ask(round, "vote", request, committee.Vote)
             if vote.holder != link.name or not vote.is_for(round.digest, plan, self.pins):
-                link.note("its vote is not signed by a key that is listed for it")
-                raise Refusal(Reason.BAD_TOKEN, "the vote is not signed")
+                raise link.failed("its vote is not signed by a key that is listed for it")
             return vote
 
         def suffice(votes: Mapping[str, committee.Vote]) -> bool:
@@ -311,7 +167,7 @@ class Holders:
             voters = first & {vote.holder for vote in votes}
             return len(voters - keyless - self.troubles.keys()) < needed.shares
 
-        async def ask(name: str) -> _Answer:
+        async def ask(name: str) -> Answer:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_SPARES_AFTER_S):
                     while name not in first and not are_spares_needed():
@@ -320,7 +176,7 @@ class Holders:
             keyless.update([] if answer.has_key else [name])
             return answer
 
-        def more_s(answers: Mapping[str, _Answer]) -> float:
+        def more_s(answers: Mapping[str, Answer]) -> float:
             if len(answers.keys() - keyless) < needed.shares:
                 return within_s
             return 0 if first <= answers.keys() else _PATIENCE_S if shut else _GRACE_S
@@ -359,7 +215,7 @@ def first_asked(round: Round) -> set[str]:
 
 
 def _by_bucket(
-    round: Round, slot: int, rolls: Sequence[Roll], answers: Mapping[str, _Answer]
+    round: Round, slot: int, rolls: Sequence[Roll], answers: Mapping[str, Answer]
 ) -> dict[bytes, dict[int, bytes]]:
     rows: dict[bytes, dict[int, bytes]] = {roll.marks[:MARK_BYTES]: {} for roll in rolls}
     for name, answer in answers.items():
@@ -370,7 +226,7 @@ def _by_bucket(
 
 
 def usable_keys(greetings: Iterable[messages.Greeting], needed: int) -> set[tuple[str, str]]:
-    """The makers and key ids that `needed` holders pin. Any other key's phones would never be opened."""
+    """The makers and key ids that `needed` holders pin. Give the votes' threshold, as some may be down."""
     pinned = Counter(
         (maker, key_id) for each in greetings for maker, own in each.maker_keys.items() for key_id in set(own)
     )

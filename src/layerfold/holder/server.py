@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import math
 import ssl
@@ -27,7 +28,7 @@ from layerfold.support.supervisor import Supervisor
 logger = logging.getLogger(__name__)
 R = TypeVar("R", bound=messages.Request)
 
-_BODY_S, _IDLE_S, _DRAIN_S = 60.0, 75.0, 5.0
+_BODY_S, _IDLE_S, _DRAIN_S, _STRANGER_S = 60.0, 75.0, 5.0, 3.0
 _TEND_EVERY_S, _DISK_S, _LOOK_EVERY_S = 5.0, 20.0, 2.0
 _NEED_A_RESTART = ("name", "data_dir", "listen", "tls", "memory_mb")
 
@@ -149,6 +150,22 @@ async def _tend(holder: Holder) -> None:
         await asyncio.sleep(min(_TEND_EVERY_S, holder.trust.settings.key_life_s))
 
 
+async def _close_on_strangers(server: web.Server) -> None:
+    """A caller without a certificate gets time to read the metrics, and cannot hold descriptors for ever."""
+    known: set[asyncio.Transport] = set()
+    while True:
+        await asyncio.sleep(_STRANGER_S)
+        open_now = filter(None, (each.transport for each in server.connections))
+        strangers = {
+            each
+            for each in open_now
+            if each.get_extra_info("sslcontext") and not each.get_extra_info("peercert")
+        }
+        for transport in strangers & known:
+            transport.abort()
+        known = strangers
+
+
 async def _follow(holder: Holder, read: Callable[[], Trust]) -> None:
     """Without a restart, which would make its votes in the open rounds count for less."""
     while True:
@@ -193,7 +210,10 @@ async def serve(read_settings: Callable[[], HolderSettings], folder: Path) -> No
         except OSError as error:
             raise LayerfoldError(f"cannot listen on {trust.settings.listen}: {error}") from None
         logs.event(logger, "holder_started", holder=trust.settings.name, listen=trust.settings.listen)
+        assert runner.server
+        strangers = functools.partial(_close_on_strangers, runner.server)
         jobs = [
+            asyncio.ensure_future(supervisor.keep("Closing on strangers", strangers)),
             asyncio.ensure_future(stop.wait()),
             asyncio.ensure_future(supervisor.keep("The disk", lambda: _tend(holder), is_vital=True)),
             asyncio.ensure_future(supervisor.keep("Reading the settings", lambda: _follow(holder, read))),

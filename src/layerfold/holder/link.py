@@ -1,0 +1,171 @@
+"""An aggregator's calls to one holder."""
+
+import asyncio
+import contextlib
+import io
+import logging
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from typing import NamedTuple, TypeVar
+
+import aiohttp
+import msgspec
+
+from layerfold.errors import Unavailable, describe
+from layerfold.holder import messages
+from layerfold.masks.envelope import MARK_BYTES, Head
+from layerfold.masks.terms import Round
+from layerfold.protocol.names import Bytes
+from layerfold.protocol.reasons import Problem, Reason, Refusal
+from layerfold.support import logs
+
+logger = logging.getLogger(__name__)
+T = TypeVar("T")
+
+Fetch = Callable[[Sequence[bytes]], Awaitable[Iterable[Bytes]]]
+"""Reads the stored envelopes that have these marks. It is given at most 256 at a time.
+
+One that it leaves out is lost for good. If storage is only slow, it raises `Unavailable`.
+"""
+
+_RETRY_S, _LINGER_S, _MOST_ATTEMPTS = 0.25, 5.0, 5
+_MOST_WAITING_BYTES, _MOST_BATCH_BYTES = 32 << 20, 4 << 20
+_REASONS = {reason.value: reason for reason in Reason}
+
+
+class Answer(NamedTuple):
+    has_key: bool
+    shares: Sequence[bytes | None]
+
+
+class Link:
+    def __init__(self, name: str, url: str, session: aiohttp.ClientSession) -> None:
+        self.name, self._url, self._session = name, url.rstrip("/"), session
+        self.trouble: str | None = None
+        self._waiting: deque[tuple[Round, bytes]] = deque()
+        self._waiting_bytes = 0
+        self.is_due = asyncio.Event()
+
+    def note(self, trouble: str | None) -> None:
+        if trouble and not self.trouble:
+            logs.event(logger, "holder_failed", logging.WARNING, holder=self.name, why=trouble)
+        self.trouble = trouble
+
+    def failed(self, trouble: str) -> Refusal:
+        self.note(trouble)
+        return Refusal(Reason.UNAVAILABLE, trouble)
+
+    async def call(self, path: str, request: messages.Request | None, kind: type[T]) -> T:
+        method, body = ("POST", msgspec.msgpack.encode(request)) if request else ("GET", None)
+        try:
+            async with self._session.request(
+                method, f"{self._url}/v1/{path}", data=body and io.BytesIO(body), allow_redirects=False
+            ) as response:
+                if response.content_length is None or response.content_length > messages.MOST_BYTES:
+                    raise aiohttp.ClientPayloadError("the answer has no length, or is too long")
+                answer = await response.read()
+            if response.status == 200:
+                found = msgspec.msgpack.decode(answer, type=kind)
+                self.note(None)
+                return found
+            problem = msgspec.json.decode(answer, type=Problem)
+        except (aiohttp.ClientError, OSError, ValueError, RecursionError, msgspec.DecodeError) as error:
+            problem = Problem("unavailable", describe(error) or type(error).__name__, False, None)
+        refusal = Refusal(_REASONS.get(problem.reason, Reason.UNAVAILABLE), problem.message[:300])
+        if refusal.reason is not Reason.NOT_FOUND:
+            self.note(str(refusal))
+        raise refusal
+
+    async def ask(self, round: Round, path: str, request: messages.Request, kind: type[T]) -> T:
+        """Until it answers, or refuses for good. The caller bounds the time."""
+        while True:
+            try:
+                return await self.call(path, request, kind)
+            except Refusal as refusal:
+                if refusal.reason is Reason.NOT_FOUND and not request.terms:
+                    request = msgspec.structs.replace(request, terms=round.data)
+                elif refusal.reason.final:
+                    raise
+                else:
+                    await asyncio.sleep(_RETRY_S)
+
+    async def hear(self, round: Round, parts: list[bytes]) -> set[int]:
+        """Returns the places of those that it refused."""
+        request = messages.Hear(terms_digest=round.digest, parts=parts)
+        refused = (await self.ask(round, "hear", request, messages.Heard)).refused
+        if refused:
+            why = next(iter(refused.values()))[:300]
+            logs.event(
+                logger, "envelopes_refused", logging.WARNING, holder=self.name, count=len(refused), why=why
+            )
+        return set(refused)
+
+    def tell(self, round: Round, part: bytes) -> None:
+        if self._waiting_bytes < _MOST_WAITING_BYTES:
+            self._waiting.append((round, part))
+            self._waiting_bytes += len(part)
+        if len(self._waiting) >= messages.MOST_PARTS:
+            self.is_due.set()
+
+    def forget(self, round: Round) -> None:
+        self._waiting = deque(each for each in self._waiting if each[0].digest != round.digest)
+        self._waiting_bytes = sum(len(part) for _, part in self._waiting)
+
+    async def keep_telling(self) -> None:
+        """In batches, since a request costs as much as a few envelopes. What fails is sent in the close."""
+        while True:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_LINGER_S):
+                    await self.is_due.wait()
+            self.is_due.clear()
+            rounds: dict[Round, list[bytes]] = {}
+            for round, part in self._waiting:
+                rounds.setdefault(round, []).append(part)
+            self._waiting, self._waiting_bytes = deque(), 0
+            for round, parts in rounds.items():
+                with contextlib.suppress(Refusal, TimeoutError):
+                    for batch in _batches(parts):
+                        async with asyncio.timeout(_LINGER_S):
+                            await self.hear(round, batch)
+
+    async def shares(self, round: Round, request: messages.Release, fetch: Fetch) -> Answer:
+        """Sends it the envelopes that it lacks. It has answered once it lacks only those that it refuses."""
+        position, hopeless = round.positions[self.name], set[bytes]()
+        for attempt in range(_MOST_ATTEMPTS):
+            answer = await self.ask(round, "release", request, messages.Released)
+            asked = (mark for at in request.wanted for mark in _marks(request.rolls[at].marks))
+            lacking = (
+                sorted(set(_marks(answer.unheard)).intersection(asked) - hopeless) if answer.unheard else []
+            )
+            if not lacking:
+                return Answer(answer.has_key, answer.shares)
+            if not attempt:  # Other aggregators' last batches may be on their way.
+                await asyncio.sleep(_RETRY_S)
+                continue
+            for at in range(0, len(lacking), messages.MOST_PARTS):
+                wanted = lacking[at : at + messages.MOST_PARTS]
+                try:
+                    heads = [(Head(round, each), each) for each in await fetch(wanted)]
+                except Unavailable as error:  # The other holders may do without.
+                    raise self.failed(f"the envelopes that it lacks cannot be read: {error}") from None
+                parts = {head.part(each, position): head.mark for head, each in heads}
+                hopeless |= set(wanted) - set(parts.values())
+                for batch in _batches(parts):
+                    refused = await self.hear(round, batch)
+                    hopeless |= {parts[part] for place, part in enumerate(batch) if place in refused}
+        raise self.failed("it keeps losing the envelopes that it is sent")
+
+
+def _marks(joined: bytes) -> list[bytes]:
+    return [joined[at : at + MARK_BYTES] for at in range(0, len(joined), MARK_BYTES)]
+
+
+def _batches(parts: Iterable[bytes]) -> list[list[bytes]]:
+    batches, size_bytes = list[list[bytes]](), 0
+    for part in parts:
+        if not batches or len(batches[-1]) == messages.MOST_PARTS or size_bytes > _MOST_BATCH_BYTES:
+            batches.append([])
+            size_bytes = 0
+        batches[-1].append(part)
+        size_bytes += len(part)
+    return batches
