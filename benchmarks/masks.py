@@ -190,8 +190,8 @@ async def whole_round(phones, aggregators, folder):
         for slot, shares in found.items():
             for bucket in (each for each in made.buckets[slot] if slot >= 0 and not each.flaw):
                 (only,) = sharing.candidates(shares.of(bucket), 5)
-                key = sum(keys[member.phone].astype("i4") for member in bucket.members)
-                assert np.array_equal(round.packing.unpack(only.row, len(bucket.members)), key)
+                key = sum(keys[phone].astype("i4") for phone in bucket.roll.phones)
+                assert np.array_equal(round.packing.unpack(only.row, bucket.size), key)
         print(f"every key is right. Envelopes that were sent again: {len(resent)}")
 
 

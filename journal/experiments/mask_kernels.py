@@ -1,4 +1,4 @@
-"""Takes each change out of the masks' C alone, and times all builds in turns: python -m journal.experiments.mask_kernels"""
+"""Takes each change out of the masks' C alone, and times all builds in turns."""
 
 import ctypes
 import statistics
@@ -17,7 +17,10 @@ VARIANTS = {
     "no prefetch": [("__builtin_prefetch((const void *)((uintptr_t)base + bytes));", "")],
     "Q as a constant": [("quotient * ring->modulus", "quotient * Q")],
     "a product by %": [
-        ("return (int32_t)((uint32_t)x * (uint32_t)factor - quotient * ring->modulus);", "return (int64_t)x * factor % Q;")
+        (
+            "return (int32_t)((uint32_t)x * (uint32_t)factor - quotient * ring->modulus);",
+            "return (int64_t)x * factor % Q;",
+        )
     ],
     "masks that the compiler sees": [("volatile int top = 31", "int top = 31")],
     "256-bit vectors": [('"avx512f", "avx2"', '"avx2"')],
@@ -46,7 +49,10 @@ def aligned(size):
 kept = [aligned(size) for size in (90_000, 4 * COUNT + 65_536, 4 * COUNT, 8 * COUNT, COUNT, 216 * COUNT)]
 (ring, a, plain, random, codes, cells), count = (each for each, _ in kept), ctypes.c_size_t(COUNT)
 values = np.random.randn(COUNT).astype("f4")
-libraries, found = {name: built(*each) for name, each in zip(VARIANTS, enumerate(VARIANTS.values()), strict=True)}, defaultdict(list)
+libraries, found = (
+    {name: built(*each) for name, each in zip(VARIANTS, enumerate(VARIANTS.values()), strict=True)},
+    defaultdict(list),
+)
 for _ in range(31):
     for name, c in libraries.items():
         c.lf_set_key(ring, random)
@@ -62,4 +68,7 @@ for _ in range(31):
             found[name, what].append((time.thread_time() - began_s) * 1e3)
 for name in VARIANTS:
     each = {what: sorted(times) for (own, what), times in found.items() if own == name}
-    print(name, *(f"| {what} {statistics.median(t):.3f} ({t[0]:.3f} to {t[-1]:.2f})" for what, t in each.items()))
+    print(
+        name,
+        *(f"| {what} {statistics.median(t):.3f} ({t[0]:.3f} to {t[-1]:.2f})" for what, t in each.items()),
+    )

@@ -1,7 +1,9 @@
-"""The narrow study through the real steps, scales, plan and opening: python -m journal.experiments.masked_learning bits=8
+"""The narrow study through the real steps, scales, plan and opening.
 
-Each phone's delta is really prepared. A bucket is masked once, with the other phones' cuts as Gaussian noise.
-The policy still sees single phones' norms, so this measures the wire alone. `bits=0` is the same run in float32.
+    python -m journal.experiments.masked_learning bits=8 [most=74] [scaled=0] [rounds=300]
+
+Each phone's delta is really prepared. A bucket is masked once, with its other phones' cuts as Gaussian noise.
+The policy still sees single phones' norms, so this measures the wire alone. `bits=0` is float32.
 """
 
 import json
@@ -93,36 +95,52 @@ class Masked(Training):
             opener, codes = self._opener(layer, buckets)
             total, weight = self.engine.by_layer(trained.total)[layer], 0
             for maker in sorted({bucket.maker for bucket in buckets}):
-                opened = opener.open([each for each in buckets if each.maker == maker], lambda b, c=codes: c[b.maker, b.cells])
+                opened = opener.open(
+                    [each for each in buckets if each.maker == maker], lambda b, c=codes: c[b.maker, b.cells]
+                )
                 given = round.terms.layers[layer], round.terms.makers[maker][layer], PHONE_RATE
-                self.sizes[maker, layer] = sizes.observe(self.sizes.get((maker, layer)), *given, opened.buckets)
+                self.sizes[maker, layer] = sizes.observe(
+                    self.sizes.get((maker, layer)), *given, opened.buckets
+                )
                 for one in opened.buckets:
-                    self.fates[period][one.fate] += len(one.bucket.members)
+                    self.fates[period][one.fate] += one.bucket.size
                 if opened.phones:
                     total += opened.total
                     weight += opened.weight
             total *= trained.weights[:, layer].sum() / max(1, weight)
             if weight:
-                self.errors[period].append(np.sum((total - self.exact[layer]) ** 2) / np.sum(self.exact[layer] ** 2))
+                self.errors[period].append(
+                    np.sum((total - self.exact[layer]) ** 2) / np.sum(self.exact[layer] ** 2)
+                )
             if self.is_scaled:
-                self.energies[layer] = scales.observe(self.engine.layout.layers[layer], self.energies[layer], total, number)
+                self.energies[layer] = scales.observe(
+                    self.engine.layout.layers[layer], self.energies[layer], total, number
+                )
         return trained
 
     def _opener(self, layer, buckets):
         round, rows, codes = self.terms, {}, {}
         for bucket in (each for each in buckets if not each.flaw):
-            plain, sums = map(sum, zip(*(self.sums[layer, bucket.maker, name] for name in bucket.cells), strict=True))
-            cuts = math.sqrt(arithmetic.cut_variance(len(bucket.members) - 1, round.terms.bits))
-            plain += self.rng.normal(0, cuts * arithmetic.MODULUS / 2**round.terms.bits, len(plain)).round().astype(int)
+            plain, sums = map(
+                sum, zip(*(self.sums[layer, bucket.maker, name] for name in bucket.cells), strict=True)
+            )
+            cuts = math.sqrt(arithmetic.cut_variance(bucket.size - 1, round.terms.bits))
+            plain += (
+                self.rng.normal(0, cuts * arithmetic.MODULUS / 2**round.terms.bits, len(plain))
+                .round()
+                .astype(int)
+            )
             into = codes[bucket.maker, bucket.cells] = memoryview(bytearray(round.code_bytes(layer)))
             key = self.frames[layer].mask(into, (plain % arithmetic.MODULUS).astype("i4"), self.rng.bytes(32))
             row = np.append(round.packing.pack(key), sharing.elements(sums.tolist()))
-            rows[bucket.members[0].mark] = {0: row.tobytes()}
+            rows[bucket.mark] = {0: row.tobytes()}
         return opening.Opener(round, layer, self.frames[layer], opening.Shares(rows, frozenset(rows))), codes
 
 
 _receipts = Training._receipts
-Training._receipts = lambda self, kinds, one: _receipts(self, kinds, one._replace(weights=one.weights.astype(int)))
+Training._receipts = lambda self, kinds, one: _receipts(
+    self, kinds, one._replace(weights=one.weights.astype(int))
+)
 
 if __name__ == "__main__":
     given = {name: json.loads(value) for name, value in (each.split("=") for each in sys.argv[1:])}

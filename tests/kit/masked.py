@@ -188,9 +188,10 @@ class Operator:
     def error(self, index, opened):
         """Of one maker's total, squared, over that of the true sum of all its phones' clipped deltas."""
         clip, true = self.round.terms.layers[index].clip, 0
-        for phone, mark, weight in (member for one in opened.buckets for member in one.bucket.members):
-            if phone != envelope.NOISE:
-                delta = self.sent[mark].deltas[index].astype(float)
+        for mark in envelope.split_marks(b"".join(one.bucket.roll.marks for one in opened.buckets)):
+            if (sent := self.sent[mark]).phone != envelope.NOISE:
+                delta, head = sent.deltas[index].astype(float), sent.upload.head
+                weight = self.round.weight(sent.maker, index, head.device_class, head.examples)
                 true += weight * delta * min(1, clip / np.linalg.norm(delta))
         return np.sum((opened.total - true) ** 2) / np.sum(true**2)
 

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from layerfold.errors import Unavailable
-from layerfold.masks import body, envelope, opening, plan, sharing, sizes
+from layerfold.masks import body, envelope, opening, sharing, sizes
 from layerfold.masks.opening import Shares
 from layerfold.masks.terms import COMPARED, SCORES
 from layerfold.protocol.privacy import Bound
@@ -162,7 +162,7 @@ def test_with_a_budget_no_holder_helps_to_open_a_bucket_without_its_makers_noise
     parties = Parties(makers=("h0",))
     operator = Operator(parties, parties.round(budget=Bound(8, 1e-7))).play("h0", 25, layers=[0])
     (bare,) = operator.plan().buckets[0]
-    assert bare.flaw == "no_noise" and operator.shelf(3).release(0, [bare.roll()], parties.makers).shares == [
+    assert bare.flaw == "no_noise" and operator.shelf(3).release(0, [bare.roll], parties.makers).shares == [
         None
     ]
 
@@ -174,7 +174,6 @@ def test_with_a_budget_no_holder_helps_to_open_a_bucket_without_its_makers_noise
     operator.count("h0", envelope.NOISE, body.encode(operator.round, real, {0: content}))
     opened = operator.open(0)["h0"]
     assert (opened.phones, opened.buckets[0].norms) == (25, None) and operator.error(0, opened) > 0.1
-    assert plan.flaw_of(operator.round.terms, 0, opened.buckets[0].bucket.members) is None
 
 
 def rounds_of(schedule, coherence):

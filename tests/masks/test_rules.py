@@ -206,8 +206,8 @@ def test_a_plan_has_each_cell_once_in_any_order_and_drops_only_what_it_must(coun
     assert plan.Plan(ROUND, shuffled).digest == made.digest
     buckets = made.buckets[0]
     assert sorted(name for bucket in buckets for name in bucket.cells) == sorted(cell.name for cell in cells)
-    assert sum(len(bucket.members) for bucket in buckets) == sum(counts)
-    assert all(len(bucket.members) <= plan.cell_phones(ROUND.terms, "acme", 0) + 20 for bucket in buckets)
+    assert sum(bucket.size for bucket in buckets) == sum(counts)
+    assert all(bucket.size <= plan.cell_phones(ROUND.terms, "acme", 0) + 20 for bucket in buckets)
     assert any(bucket.flaw for bucket in buckets) == (sum(counts) < 10)
 
 

@@ -13,7 +13,7 @@ import msgspec
 
 from layerfold.errors import Unavailable, describe
 from layerfold.holder import messages
-from layerfold.masks.envelope import MARK_BYTES, Head
+from layerfold.masks.envelope import Head, split_marks
 from layerfold.masks.terms import Round
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Problem, Reason, Refusal
@@ -133,9 +133,11 @@ class Link:
         position, hopeless = round.positions[self.name], set[bytes]()
         for attempt in range(_MOST_ATTEMPTS):
             answer = await self.ask(round, "release", request, messages.Released)
-            asked = (mark for at in request.wanted for mark in _marks(request.rolls[at].marks))
+            asked = (mark for at in request.wanted for mark in split_marks(request.rolls[at].marks))
             lacking = (
-                sorted(set(_marks(answer.unheard)).intersection(asked) - hopeless) if answer.unheard else []
+                sorted(set(split_marks(answer.unheard)).intersection(asked) - hopeless)
+                if answer.unheard
+                else []
             )
             if not lacking:
                 return Answer(answer.has_key, answer.shares)
@@ -154,10 +156,6 @@ class Link:
                     refused = await self.hear(round, batch)
                     hopeless |= {parts[part] for place, part in enumerate(batch) if place in refused}
         raise self.failed("it keeps losing the envelopes that it is sent")
-
-
-def _marks(joined: bytes) -> list[bytes]:
-    return [joined[at : at + MARK_BYTES] for at in range(0, len(joined), MARK_BYTES)]
 
 
 def _batches(parts: Iterable[bytes]) -> list[list[bytes]]:

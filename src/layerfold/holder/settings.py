@@ -34,7 +34,7 @@ class HolderSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     least_phones: Annotated[int, Meta(ge=3)] = LEAST_PHONES
 
     memory_mb: Annotated[int, Meta(ge=16)] = 2048
-    """For shares. A phone with four layers takes 4 kB."""
+    """For shares. A phone with four layers takes 5 kB."""
     key_life_s: Annotated[float, Meta(ge=1)] = 86_400
     """It then offers a new box key, as it does when `identity_keys` change."""
     kept_keys: Annotated[int, Meta(ge=2, le=1000)] = 14

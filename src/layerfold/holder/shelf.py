@@ -3,97 +3,90 @@
 It is only a cache: aggregators keep every envelope until its round is published, and send it again.
 """
 
-import bisect
-import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
-from typing import NamedTuple
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from layerfold.holder.messages import Released
 from layerfold.masks import committee, plan, sharing, vouchers
-from layerfold.masks.envelope import MARK_BYTES, NOISE, Head
+from layerfold.masks.envelope import MARK_BYTES, Head, split_marks
 from layerfold.masks.terms import Round
 from layerfold.protocol.reasons import Reason, Refusal
 
-_ENTRY_BYTES, _TERMS_GROWTH = 700, 12
-"""What Python's objects take, beside an envelope's shares, and over the terms' own bytes."""
+_ENVELOPE_BYTES, _ROW_BYTES, _TERMS_GROWTH = 250, 220, 12
+"""What Python's objects take: for an envelope, beside each of its rows, and over the terms' own bytes."""
 _ROUNDS_A_MODEL = 3
 
-
-class _Entry(NamedTuple):
-    maker: str
-    phone: str
-    key_id: str
-    slots: tuple[int, ...]
-    weights: tuple[int, ...]
-    shares: bytes | None
-    """Or their seed."""
+_Entry = tuple[tuple[str, str | None], str, int, int, bytes]
+"""The maker with its key's id, the phone, its weight, the row's place, and its share or seed or nothing."""
 
 
 class Shelf:
-    """Of one round."""
+    """Of one round. All that can be done as envelopes come is, so that a close only looks rows up."""
 
     def __init__(self, round: Round, position: int, key: X25519PrivateKey | None) -> None:
         self.round, self._position, self._key = round, position, key
-        self._entries: dict[bytes, _Entry] = {}
+        self._heard: set[bytes] = set()
+        self._slots: dict[int, dict[bytes, _Entry]] = defaultdict(dict)
+        self._signers: dict[tuple[str, str | None], tuple[str, str | None]] = {}
         self.size_bytes = _TERMS_GROWTH * len(round.data)
 
     def hear(self, part: bytes, makers: vouchers.MakerKeys, holders: committee.Pins) -> None:
-        head = Head(self.round, part)
-        if self._key is None or head.mark in self._entries:
+        round, head = self.round, Head(self.round, part)
+        if self._key is None or head.mark in self._heard:
             return
         maker, phone, _, key_id = head.sender(makers, holders)
-        shares = head.unseal(memoryview(part)[head.signed_bytes :], self._position, self._key)
-        weights = tuple(
-            self.round.weight(maker, slot, head.device_class, head.examples) for slot in head.slots
-        )
-        self._entries[head.mark] = _Entry(
-            sys.intern(maker), phone, sys.intern(key_id), head.slots, weights, shares
-        )
-        self.size_bytes += _ENTRY_BYTES + len(shares or b"")
+        signer = self._signers.setdefault((maker, key_id or None), (maker, key_id or None))
+        shares, at = head.unseal(memoryview(part)[head.signed_bytes :], self._position, self._key) or b"", 0
+        for place, slot in enumerate(head.slots):
+            end = at + sharing.WORD_BYTES * round.row_words(slot)
+            row, at = shares if len(shares) == sharing.SEED_BYTES else shares[at:end], end
+            weight = round.weight(maker, slot, head.device_class, head.examples)
+            self._slots[slot][head.mark] = signer, phone, weight, place, row
+        self._heard.add(head.mark)
+        self.size_bytes += _ENVELOPE_BYTES + _ROW_BYTES * len(head.slots) + len(shares)
 
     def release(self, slot: int, rolls: Sequence[plan.Roll], makers: vouchers.MakerKeys) -> Released:
         """Only for the rolls of a certified plan. One that breaks a rule costs the others nothing."""
         if self._key is None:
             return Released(has_key=False)
-        shares, unheard = [], []
+        shares, unheard = list[bytes | None](), list[bytes]()
         for roll in rolls:
-            marks = [roll.marks[at : at + MARK_BYTES] for at in range(0, len(roll.marks), MARK_BYTES)]
-            unheard += (lacking := [mark for mark in marks if mark not in self._entries])
-            shares.append(None if lacking else self._share(slot, roll, marks, makers))
+            marks = split_marks(roll.marks)
+            entries = list(filter(None, map(self._slots[slot].get, marks)))
+            if entries and len(entries) == len(marks):
+                shares.append(self._share(slot, roll, entries, makers))
+            else:
+                shares.append(None)
+                unheard += (mark for mark in marks if mark not in self._heard)
         return Released(True, shares, b"".join(unheard))
 
     def _share(
-        self, slot: int, roll: plan.Roll, marks: list[bytes], makers: vouchers.MakerKeys
+        self, slot: int, roll: plan.Roll, entries: list[_Entry], makers: vouchers.MakerKeys
     ) -> bytes | None:
-        round, pinned = self.round, makers.get(roll.maker, {})
-        words, score_words = round.row_words(slot), round.row_words(-1)
-        members, rows = [], list[bytes | memoryview]()
-        for name, mark in zip(roll.phones, marks, strict=True):
-            maker, phone, key_id, slots, weights, shares = self._entries[mark]
-            if maker != roll.maker or phone != name or slot not in slots or shares is None:
-                return None
-            if key_id not in pinned and phone != NOISE:  # It was revoked since.
-                return None
-            place = slots.index(slot)
-            members.append(plan.Member(phone, mark, weights[place]))
-            if len(shares) == sharing.SEED_BYTES:
-                rows.append(sharing.expand(shares, place, words))
-            else:
-                scores = bisect.bisect_left(slots, min(slot, 0))
-                at = sharing.WORD_BYTES * (scores * score_words + (place - scores) * words)
-                rows.append(shares[at : at + sharing.WORD_BYTES * words])
-        return None if plan.flaw_of(round.terms, slot, members) else sharing.add(rows, words)
+        signers, phones, weights, places, rows = zip(*entries, strict=True)
+        pinned = {(roll.maker, key_id) for key_id in (None, *makers.get(roll.maker, ()))}  # None signs noise.
+        if not pinned.issuperset(signers) or phones != roll.phones or not all(rows):
+            return None
+        if plan.flaw_of(self.round.terms, slot, phones, weights):
+            return None
+        words = self.round.row_words(slot)
+        whole = [
+            sharing.expand(row, place, words) if len(row) == sharing.SEED_BYTES else row
+            for place, row in zip(places, rows, strict=True)
+        ]
+        return sharing.add(whole, words)
 
 
 def require_apart(rolls: Sequence[plan.Roll]) -> None:
     """By name, so that this holds also of envelopes that a holder was never shown."""
-    if any(len(roll.marks) != MARK_BYTES * len(roll.phones) for roll in rolls):
-        raise Refusal(Reason.BAD_REQUEST, "a bucket needs one mark for each phone")
-    named = {(roll.maker, phone) for roll in rolls for phone in roll.phones}
-    if len(named) < sum(len(roll.phones) for roll in rolls):
+    named: dict[str, list[str]] = defaultdict(list)
+    for roll in rolls:
+        if len(roll.marks) != MARK_BYTES * len(roll.phones):
+            raise Refusal(Reason.BAD_REQUEST, "a bucket needs one mark for each phone")
+        named[roll.maker] += roll.phones
+    if any(len(set(phones)) < len(phones) for phones in named.values()):
         raise Refusal(Reason.FORBIDDEN, "a phone is in the plan twice for one slot")
 
 

@@ -16,6 +16,7 @@ import struct
 from collections.abc import Mapping
 from typing import NamedTuple
 
+import numpy as np
 from blake3 import blake3
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives import hpke
@@ -42,6 +43,11 @@ class Sender(NamedTuple):
     key: Ed25519PrivateKey
     device_class: int = 0
     examples: int = 1
+
+
+def split_marks(joined: bytes) -> list[bytes]:
+    marks: list[bytes] = np.frombuffer(joined, f"V{MARK_BYTES}", len(joined) // MARK_BYTES).tolist()
+    return marks
 
 
 def _seeded(round: Round, context: bytes) -> list[int]:

@@ -36,7 +36,7 @@ class Shares(NamedTuple):
     """The buckets for which so many holders answered that, if they stay shut, it is their phones' doing."""
 
     def of(self, bucket: Bucket) -> dict[int, bytes]:
-        return self.rows.get(bucket.members[0].mark, {})
+        return self.rows.get(bucket.mark, {})
 
 
 class Shut(Unavailable):
@@ -89,7 +89,7 @@ def _is_borne_out(candidate: sharing.Candidate, shares: Mapping[int, bytes], nee
 
 
 def _require_settled(shares: Shares, buckets: Iterable[Bucket]) -> None:
-    if marks := {bucket.members[0].mark for bucket in buckets} - shares.settled:
+    if marks := {bucket.mark for bucket in buckets} - shares.settled:
         raise Shut(shares, marks)
 
 
@@ -97,7 +97,7 @@ def open_scores(round: Round, bucket: Bucket, shares: Shares) -> figures.Scores 
     own, needed = shares.of(bucket), round.thresholds.shares
     best = None if bucket.flaw else next(_ranked(own, needed), None)
     if best and _is_borne_out(best, own, needed):
-        return figures.scores(sharing.signed(best.row).tolist(), len(bucket.members))
+        return figures.scores(sharing.signed(best.row).tolist(), bucket.size)
     _require_settled(shares, [] if bucket.flaw else [bucket])
     return None
 
@@ -158,7 +158,7 @@ class Opener:
 
     def _judge(self, bucket: Bucket, codes: Bytes, portion: Portion) -> Judged:
         """Leaves the bucket's sum in `_plain` if it is applied."""
-        round, phones, shares = self._round, len(bucket.members), self._shares.of(bucket)
+        round, phones, shares = self._round, bucket.size, self._shares.of(bucket)
         shut, tried = Judged(bucket, "no_key"), set[bytes]()
         for candidate in _ranked(shares, round.thresholds.shares):
             if (key := round.packing.unpack(candidate.row, phones)) is None or key.tobytes() in tried:

@@ -3,6 +3,8 @@
 Aggregators fold before they know the plan, so a bucket is made of whole *cells*: sums that were kept apart.
 """
 
+import itertools
+import operator
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import Literal, NamedTuple
@@ -12,7 +14,7 @@ from blake3 import blake3
 from msgspec import Struct
 
 from layerfold.errors import LayerfoldError
-from layerfold.masks.envelope import NOISE
+from layerfold.masks.envelope import MARK_BYTES, NOISE
 from layerfold.masks.terms import Round, Terms
 
 Flaw = Literal["too_small", "too_large", "lopsided", "no_noise"]
@@ -22,6 +24,9 @@ class Member(NamedTuple):
     phone: str
     mark: bytes
     weight: int
+
+
+_PHONE, _MARK, _WEIGHT = map(operator.itemgetter, range(3))
 
 
 class Cell(NamedTuple):
@@ -43,35 +48,45 @@ class Roll(Struct, frozen=True, array_like=True):
 
 
 class Bucket(NamedTuple):
-    maker: str
+    roll: Roll
     cells: tuple[str, ...]
-    members: tuple[Member, ...]
+    weights: tuple[int, ...]
+    """Of its phones, without its maker's noise."""
     flaw: Flaw | None
     """With one it is counted, and no holder is asked for it."""
 
     @property
-    def weights(self) -> list[int]:
-        return _weights(self.members)
+    def maker(self) -> str:
+        return self.roll.maker
 
-    def roll(self) -> Roll:
-        phones, marks, _ = zip(*self.members, strict=True)
-        return Roll(self.maker, phones, b"".join(marks))
+    @property
+    def size(self) -> int:
+        return len(self.roll.phones)
+
+    @property
+    def mark(self) -> bytes:
+        """Its first phone's, which tells it from its slot's other buckets."""
+        return self.roll.marks[:MARK_BYTES]
 
 
-def _weights(members: Iterable[Member]) -> list[int]:
-    return [weight for phone, _, weight in members if phone != NOISE]
+def _without_noise(phones: Sequence[str], weights: Sequence[int]) -> Sequence[int]:
+    return (
+        [w for phone, w in zip(phones, weights, strict=True) if phone != NOISE]
+        if NOISE in phones
+        else weights
+    )
 
 
-def flaw_of(terms: Terms, slot: int, members: Sequence[Member]) -> Flaw | None:
+def flaw_of(terms: Terms, slot: int, phones: Sequence[str], weights: Sequence[int]) -> Flaw | None:
     """Holders apply this too."""
-    weights = _weights(members)
+    weights = _without_noise(phones, weights)
     if len(weights) < terms.least_phones:
         return "too_small"
-    if slot >= 0 and len(members) > terms.most_phones:
+    if slot >= 0 and len(phones) > terms.most_phones:
         return "too_large"
     if 3 * max(weights) > sum(weights):
         return "lopsided"
-    return "no_noise" if terms.budget and len(weights) == len(members) else None
+    return "no_noise" if terms.budget and len(weights) == len(phones) else None
 
 
 def cell_phones(terms: Terms, maker: str, layer: int) -> int:
@@ -104,7 +119,7 @@ class Plan:
 
     def rolls(self, slot: int) -> list[Roll]:
         """Of the buckets without a flaw, in order."""
-        return [bucket.roll() for bucket in self.buckets[slot] if not bucket.flaw]
+        return [bucket.roll for bucket in self.buckets[slot] if not bucket.flaw]
 
 
 def _buckets(terms: Terms, cells: list[Cell]) -> list[Bucket]:
@@ -113,30 +128,34 @@ def _buckets(terms: Terms, cells: list[Cell]) -> list[Bucket]:
     if len(set(phones)) < len(phones) or len({cell.name for cell in cells}) < len(cells):
         raise LayerfoldError(f"a phone or a cell of {maker} is listed twice for slot {slot}")
 
-    def joined(parts: Sequence[Cell] | Sequence[Bucket], names: Iterable[str]) -> Bucket:
-        members = tuple(sorted(member for part in parts for member in part.members))
-        return Bucket(maker, tuple(sorted(names)), members, flaw_of(terms, slot, members))
+    members_of = {cell.name: cell.members for cell in cells}
+
+    def joined(names: Iterable[str]) -> Bucket:
+        names = tuple(sorted(names))
+        members = sorted(itertools.chain.from_iterable(map(members_of.__getitem__, names)), key=_PHONE)
+        own, weights = tuple(map(_PHONE, members)), tuple(map(_WEIGHT, members))
+        roll = Roll(maker, own, b"".join(map(_MARK, members)))
+        return Bucket(roll, names, tuple(_without_noise(own, weights)), flaw_of(terms, slot, own, weights))
 
     # Scores have no step to suit, and a maker adds its noise once.
     room = len(phones) if slot < 0 or terms.budget else cell_phones(terms, maker, slot)
-    buckets = [joined(each, (cell.name for cell in each)) for each in _packed(cells, room)]
-    for flawed in sorted((each for each in buckets if each.flaw), key=_by_size):
-        if flawed not in buckets:
-            continue
+    made = (joined(cell.name for cell in each) for each in _packed(cells, room))
+    buckets = {bucket.cells: bucket for bucket in made}
+    for flawed in sorted((each for each in buckets.values() if each.flaw), key=_by_size):
         # Into the smallest that it leaves no worse. A step has room for some phones more than its plan.
-        most = min(terms.most_phones, room + 2 * terms.least_phones) - len(flawed.members)
-        for other in sorted((each for each in buckets if each is not flawed), key=_by_size):
-            if len(other.members) > most:
-                break
-            both = joined([flawed, other], flawed.cells + other.cells)
+        most = min(terms.most_phones, room + 2 * terms.least_phones) - flawed.size
+        others = (each for each in buckets.values() if each is not flawed and each.size <= most)
+        for other in sorted(others, key=_by_size) if flawed.cells in buckets else ():
+            both = joined(flawed.cells + other.cells)
             if other.flaw or not both.flaw:
-                buckets = [both, *(each for each in buckets if each is not flawed and each is not other)]
+                del buckets[flawed.cells], buckets[other.cells]
+                buckets[both.cells] = both
                 break
-    return sorted(buckets, key=lambda bucket: bucket.cells)
+    return [buckets[names] for names in sorted(buckets)]
 
 
 def _by_size(bucket: Bucket) -> tuple[int, tuple[str, ...]]:
-    return len(bucket.members), bucket.cells
+    return bucket.size, bucket.cells
 
 
 def _packed(cells: list[Cell], room: int) -> list[list[Cell]]:
