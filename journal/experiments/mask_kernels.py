@@ -31,8 +31,9 @@ folder = Path(scratch.name)
 
 
 def built(number, changes):
-    for path in native_sources()[0].parent.iterdir():
-        text = path.read_text()
+    native = native_sources()[0].parent
+    for path in *native.iterdir(), native / "../../protocol/_vector.h":
+        text = path.read_text().replace("../../protocol/", "")
         for old, new in changes:
             text = text.replace(old, new)
         (folder / path.name).write_text(text)

@@ -1,14 +1,6 @@
 /* What the three files share. The loops are plain, and shaped so that compilers make vector code of them. */
-#include <string.h>
-
+#include "../../protocol/_vector.h"
 #include "masks.h"
-
-#if defined(__x86_64__) && defined(__GLIBC__) && !defined(VECTORISED)
-#define VECTORISED __attribute__((target_clones("avx512f", "avx2", "default")))
-#elif !defined(VECTORISED)
-#define VECTORISED
-#endif
-#define INLINE static inline __attribute__((always_inline))
 
 #if defined(__clang__)
 #define INDEPENDENT

@@ -1,12 +1,6 @@
 /* Clips, scales and rotates a delta, so that all its values have about one size and few bits hold them. */
 #include "loops.h"
 
-INLINE float float_of(uint32_t word) {
-    float value;
-    memcpy(&value, &word, 4);
-    return value;
-}
-
 INLINE double double_of(uint64_t word) {
     double value;
     memcpy(&value, &word, 8);
