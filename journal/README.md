@@ -117,6 +117,10 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [One pinned key, which no server holds](replaceable-keys.md)
 - [Signing receipts without storing anything](signed-receipts.md)
 - [Privacy after a restore or a rescue](privacy-after-a-loss.md)
+- [Masks: the formats, the key holder, and what they cost](masks.md)
+- [One plan for each round, whatever happens to holders' disks](masks-one-plan.md)
+- [The masks' arithmetic, against its roofline](masks-arithmetic.md)
+- [Choosing a masked bucket's step before its phones are known](masks-steps.md)
 - [Tickets that a backup cannot forge](private-tickets.md)
 - [Refusing a budget that cannot teach](useless-budgets.md)
 
