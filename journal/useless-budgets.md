@@ -54,6 +54,10 @@ Recording the verdict was rejected: a new leader may seal on old counts, and wou
 
 **A wrong guess.** We first kept the old period through a withheld round under another budget. A restore that counts lost rounds assumes that every change begins a period, and could then have paid too little. It now also tries the open round as withheld, and takes the dearer case.
 
+**A second wrong guess: that a thin round should never move the period.** Turns are counted in the period's rounds. A model testing the rule gave 120 phones a goal of 60 and a gap of three, which the guard accepts: after two rounds all were resting, for good.
+The manual's own plan would meet that unless nearly every phone came. So once `fleet` less the resting phones is under the least round, a thin round ends at its deadline and is accounted as an empty one. That is allowed only after a third of a gap, when the worst phone's last turn has mostly faded from the account.
+Jumping straight to the next turn was rejected, because a restore counts one round of the period for each lost version. So was any rule that ignores `fleet`, since an outage would then use the period up. If fewer phones come than `fleet` says, the round waits, and `status` gives the number to set.
+
 **Under faults.** Chaos runs and the audit declare their phones simulated, so they never meet this rule. 108 simulated storms with a least round of six, and an operator who ends and reverts rounds, released no thin round and paid for none.
 
 **Not covered.** Phones that send zeros count, since noticing them would leak. The scores' share is paid with each turn, even where no maker has enough phones for a figure.

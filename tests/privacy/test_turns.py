@@ -12,6 +12,7 @@ def test_a_phone_waits_exactly_its_gap_and_old_files_go(gap):
         turns, phones = Turns(files, data, gap, place), [f"acme/{index}" for index in range(120)]
         waits = {phone: turns.rounds_to_wait(phone) for phone in phones}
         assert waits == {phone: max(0, last.get(phone, -gap) + gap - place) for phone in phones}
+        assert turns.resting() == sum(map(bool, waits.values()))
         free = [phone for phone in phones if not waits[phone]]
         counted = rng.sample(free, min(len(free), rng.choice([0, 1, 4])))
         last |= dict.fromkeys(counted, place)

@@ -106,7 +106,8 @@ class History:
             counted,
             lambda of, i: decode_layer(of.layout.layers[i], self._file(of.layers[i].float32.name)),
             ended=self._config.ended_round == old.number
-            or (manifest.is_private and not manifest.privacy.period),
+            or (manifest.is_private and not manifest.privacy.period)
+            or self._is_idle(old.settings, before, manifest),
             reverted_to=self.manifests[revert.target.version]
             if revert and revert.round == old.number
             else None,
@@ -150,8 +151,19 @@ class History:
         assert all(one.digest for one in found), "a receipt hides no digest that was sent"
         return found
 
+    def _is_idle(self, settings, before, after):
+        """A period moves on without a total only while most of the fleet rests."""
+        if not (settings.fleet and after.is_private) or any(one.total_hash for one in after.round.layers):
+            return False
+        rested = [self.manifests.get(after.version - back) for back in range(1, after.privacy.period.gap)]
+        resting = sum(one.round.phones for one in rested if one and one.round)
+        return 2 * resting > settings.fleet and after.privacy.rounds > before.privacy.rounds
+
     def _check_privacy(self, settings, before, after, counted):
         budget, receipts = msgspec.to_builtins(settings.budget), [receipt for receipt, _ in counted]
+        if self._is_idle(settings, before, after):
+            assert list(self._privacy.problems(before, after, budget, [])) == []
+            return [None] * len(after.layers)
         if self._config.is_public and not any(layer.total_hash for layer in after.round.layers):
             assert after.privacy.rho == (before.privacy.rho if before.privacy else 0), "paid for nothing"
             return [None] * len(after.layers)

@@ -111,6 +111,29 @@ async def test_a_withheld_round_under_another_budget_ends_the_period(world):
     assert (after.rho, after.rounds, after.period.first_version) == (first.privacy.rho, 0, 2)
 
 
+@pytest.mark.parametrize("fleet", [60, 1000], ids=["as stated", "corrected"])
+@simulated
+async def test_a_fleet_that_has_used_its_turns_idles_until_they_are_back(world, fleet):
+    """Two rounds use up the 60 phones, and each counts once in four."""
+    server, _ = await start(world, goal=30, fleet=fleet, privacy=replace(BUDGET, rounds=8, turns=2))
+    with mock.patch.object(worth, "least_phones", lambda _: LEAST):
+        for number, name in enumerate("ab", 1):
+            await send(world, server, name, 30)
+            await world.published(number)
+        if fleet != 60:
+            await asyncio.sleep(300)
+            assert "60 phones rest" in await why_late(server)
+            world.configure(settings=replace(world.config.settings, fleet=60), ended_round=3)
+            await world.published(3)
+        await send(world, server, "straggler", 1)
+        assert "pass idle" in await why_late(server)
+        idle = await world.published(world.history.round.number + 1, within_s=90)
+        assert idle.privacy.rounds == 4 and idle.layers == world.history.manifests[2].layers
+        await asyncio.sleep(300)
+        await send(world, server, "straggler", 1)
+        assert (await full_round(world, server, "a")).privacy.rounds == 5
+
+
 def test_no_storm_releases_a_thin_round_or_pays_for_one(seeds=range(12), least=6):
     worlds, real_start, seen = [], World.start, Counter()
 

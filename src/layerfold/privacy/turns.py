@@ -39,6 +39,14 @@ class Turns:
                 return max(0, file.first + int(offset) + self._gap - self._place)
         return 0
 
+    def resting(self) -> int:
+        """How many phones have no turn in this round. Only the oldest file can hold any that have."""
+        count = 0
+        for file, entries in self._entries.items():
+            freed = self._place - self._gap - file.first
+            count += len(entries) if freed < 0 else int((entries & (1 << _ROUND_BITS) - 1 > freed).sum())
+        return count
+
     def after(self, phones: Collection[str], version: int) -> tuple[tuple[TurnFile, ...], dict[str, bytes]]:
         """The next round's files once these phones are counted, and the bytes of the new one."""
         offset = self._place % self._span

@@ -24,6 +24,14 @@ def layer_quorum(phones: int, layers: int) -> int:
     return math.ceil(phones / layers / 2)
 
 
+def is_out_of_turns(period: Period, place: int, fleet: int, resting: int) -> bool:
+    """No round can fill before the period moves on, which late in a gap costs next to nothing.
+
+    A fleet that the guard accepts lasts half a gap. Sooner than that, `fleet` must be too low.
+    """
+    return 0 < fleet < resting + least_phones(period) and 3 * (place % period.gap) >= period.gap
+
+
 def _delta_for(fleet: int) -> float:
     """The default, or else the largest power of ten below one over the fleet."""
     return min(DEFAULT_DELTA, float(f"1e-{len(str(fleet))}"))

@@ -29,7 +29,7 @@ def hold(view: View, book: Book, due_for_s: float | None) -> Hold | None:
     if due_for_s is None:
         return "phones"
     if book.lacking:
-        return "thin"
+        return None if book.is_idle else "thin"
     if starved == len(book.open_layers):
         return "any_quorum"
     if starved and due_for_s < book.settings.quorum_wait_s:

@@ -109,6 +109,11 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
             )
         case "phones" | "thin" | "any_quorum" if not view.config.makers:
             return "No maker has a key, so no phone can check in. Admit one with `layerfold makers add`."
+        case "phones" if book.is_idle:
+            return (
+                f"{book.scheme.resting:,} of the fleet's {settings.fleet:,} phones rest between turns, which "
+                "leaves too few for the privacy budget. Rounds pass idle until their turns are back."
+            )
         case "phones":
             full = [maker for maker in sorted(book.by_maker) if book.maker_is_full(maker, now_s)]
             why = "Overloaded, so phones are held back" if limits.warnings(view) else "Waiting for phones"
@@ -122,7 +127,10 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
                 f"fewer than {book.least_phones:,}, so it stays open and spends nothing. If that many cannot "
                 "come, enrol more phones, or lower `privacy.rounds` to suit the fleet and run "
                 "`layerfold end-round`, which drops these updates at no cost."
-            )
+            ) + (
+                f" {book.scheme.resting:,} phones rest between turns. If those are all that come, set "
+                "`fleet` to that and end this round: rounds then pass idle until their turns are back."
+            ) * bool(book.scheme.resting)
         case "any_quorum" if book.scheme.gap > 1 and book.base.is_private:
             return (
                 f"No layer has its quorum of {book.quorum} phones, so the round stays open. For privacy "

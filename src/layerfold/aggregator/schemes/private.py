@@ -37,7 +37,10 @@ class PrivateScheme(IntegerScheme):
         super().__init__(start)
         self.round, self._key = PrivateRound(budget, self.base, self.learning, turns), key
         self.layers, self.is_spent = self.round.layers, self.round.period is None
-        self.gap = self.round.period.gap if self.round.period else 1
+        if period := self.round.period:
+            self.gap, self.resting = period.gap, self.round.turns.resting()
+            fleet, place = self.settings.fleet, self.round.place
+            self.is_out_of_turns = worth.is_out_of_turns(period, place, fleet, self.resting)
 
     def follow(self, view: View) -> None:
         """A trial may waste its budget, until real phones can reach it."""
@@ -105,9 +108,10 @@ class PrivateScheme(IntegerScheme):
         return self.round.advance({})
 
     def spending(self, sealed: Sealed) -> tuple[Spending, dict[str, bytes]]:
-        if sealed.is_withheld:
+        if sealed.is_withheld and not self.is_out_of_turns:
             return self.round.unspent(), {}
-        return self.round.spending(sealed.receipts.whole(), sealed.view.seal or "")
+        took_turns = Table.joined(self.number, []) if sealed.is_withheld else sealed.receipts.whole()
+        return self.round.spending(took_turns, sealed.view.seal or "")
 
     def spent(self) -> Spending | None:
         """In the terms of this round's budget: at its delta, and with the rounds of its period."""

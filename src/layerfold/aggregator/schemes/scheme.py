@@ -129,8 +129,10 @@ class Scheme(ABC, Generic[TotalT]):
         """The round takes no update, until its settings change."""
         self.least_phones = 0
         """With fewer it waits, and if it is ended it is withheld."""
-        self.gap = 1
-        """A phone counts once in so many rounds."""
+        self.gap, self.resting = 1, 0
+        """A phone counts once in so many rounds, and so many phones have no turn in this one."""
+        self.is_out_of_turns = False
+        """Too few are left. A thin round then ends at its deadline, so that turns come back."""
 
     def follow(self, view: View) -> None:
         """Each view of its round, in order, before anything acts on it. It must not wait."""

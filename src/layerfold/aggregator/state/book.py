@@ -154,13 +154,18 @@ class Book:
         return max(0, self.least_phones - self.counted)
 
     @property
+    def is_idle(self) -> bool:
+        """It is thin, and only passes the time until phones have a turn again."""
+        return bool(self.lacking) and self.scheme.is_out_of_turns
+
+    @property
     def is_enough(self) -> bool:
         """A close now would change some layer."""
         return not self.lacking and max(self.by_layer) >= self.quorum
 
     @property
     def is_withheld(self) -> bool:
-        """Of a sealed round: it releases no total and no score, so it costs no budget and no turn."""
+        """Of a sealed round: it releases no total and no score, and uses no phone's turn."""
         return self._is_dropped or bool(self.least_phones and not self.is_enough)
 
     def shortfalls(self) -> dict[int, int]:
