@@ -2,23 +2,20 @@
 
 import asyncio
 import errno
-import ssl
 import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import Any, ParamSpec, TypeVar
-from weakref import WeakSet
 
-import aiohttp
 import msgspec
-from aiohttp.connector import Connection
 
 from layerfold.errors import LayerfoldError, Unavailable, describe
 from layerfold.protocol.records import StorageMap
 from layerfold.storage import listing, messages
+from layerfold.storage.client.calls import Calls
 from layerfold.storage.client.identity import chosen_cluster, is_stranger
 from layerfold.storage.client.peer import Peer
 from layerfold.storage.client.transfer import Link
-from layerfold.storage.settings import checked_url, origin
+from layerfold.storage.settings import checked_url
 from layerfold.support import tls
 from layerfold.support.sharing import spawn
 from layerfold.support.wire.credentials import Credentials
@@ -28,8 +25,6 @@ T = TypeVar("T")
 
 INFO_S = 2.0
 VOUCH_S = 5.0
-IDLE_S = 50.0
-"""Less than a node keeps an idle connection. A new one costs four round trips."""
 SOUND_EVERY_S = 30.0
 SOUND_SILENT_EVERY_S = 5.0
 
@@ -48,26 +43,6 @@ class Down(Unavailable):
 
 class Stranger(Down):
     """Another cluster's node listens there, or one of ours that is listed at another address."""
-
-
-class _Connector(aiohttp.TCPConnector):
-    """Lends a connection only once `vouch` has said whose it is."""
-
-    def __init__(self, context: ssl.SSLContext | None, vouch: Callable[[str], Awaitable[bool]]) -> None:
-        super().__init__(ssl=context or True, limit=0, keepalive_timeout=IDLE_S)
-        self._vouch = vouch
-        self._vouched: WeakSet[object] = WeakSet()
-
-    async def connect(self, req: aiohttp.ClientRequest, *args: Any, **kwargs: Any) -> Connection:
-        connection, url = await super().connect(req, *args, **kwargs), req.url
-        if connection.protocol not in self._vouched and url.path != messages.NODE:
-            try:
-                if await self._vouch(origin(url.scheme, url.host or "", url.port or 0)):
-                    self._vouched.add(connection.protocol)
-            except BaseException:
-                connection.close()
-                raise
-        return connection
 
 
 class Peers:
@@ -109,11 +84,7 @@ class Peers:
         self._sounding: asyncio.Future[Any] | None = None
         self._choosing: asyncio.Task[None] | None = None
         self._sound_at_s = self._sound_all_at_s = 0.0
-        self._session = aiohttp.ClientSession(
-            connector=_Connector(tls.client_context(identity) if identity else None, self._vouch),
-            cookie_jar=aiohttp.DummyCookieJar(),
-            skip_auto_headers=("Accept-Encoding", "User-Agent"),
-        )
+        self._calls = Calls(self._credentials, self._vouch)
 
     def use(self, storage: StorageMap) -> None:
         self.map = storage
@@ -163,22 +134,17 @@ class Peers:
         return self._peers[url]
 
     async def call(
-        self, url: str, body: Any, reply: type[T], timeout_s: float, headers: Mapping[str, str] | None = None
+        self, url: str, body: Any, reply: type[T], timeout_s: float, headers: Mapping[str, str] = {}
     ) -> T:
         """One JSON exchange: a POST, or a GET if `body` is None."""
-        method, data = ("GET", None) if body is None else ("POST", msgspec.json.encode(body))
+        data, headers = None if body is None else msgspec.json.encode(body), {**self._headers(), **headers}
         try:
-            async with (
-                asyncio.timeout(timeout_s),
-                self._session.request(
-                    method, url, data=data, headers={**self._headers(), **(headers or {})}
-                ) as response,
-            ):
-                answer = await response.read()
-            if response.status != 200:
-                raise Rejected(response.status, answer[:300].decode(errors="replace").strip())
+            async with asyncio.timeout(timeout_s):
+                status, answer = await self._calls.ask(url, data, headers, not url.endswith(messages.NODE))
+            if status != 200:
+                raise Rejected(status, answer[:300].decode(errors="replace").strip())
             return msgspec.json.decode(answer, type=reply, strict=False)
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+        except (OSError, msgspec.DecodeError) as error:
             refused = isinstance(error, OSError) and error.errno == errno.ECONNREFUSED
             raise (Down if refused else Unavailable)(describe(error) or "no answer") from None
 
@@ -230,7 +196,7 @@ class Peers:
         await asyncio.gather(*chores, return_exceptions=True)
         for peer in self._peers.values():
             peer.link.close()
-        await self._session.close()
+        self._calls.close()
 
     def _headers(self) -> dict[str, str]:
         return {messages.CLUSTER_HEADER: self.cluster}

@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Awaitable, Callable, Collection, Iterable
+from typing import TypeVar
 
 from layerfold.errors import Unavailable
 from layerfold.storage import gateway
 from layerfold.storage.interfaces import Snapshot
-from layerfold.support.sharing import wait_for_event
+
+T = TypeVar("T")
 
 RETRY_S = 0.1
 _DIFFERS = "its records differ from another member's"
@@ -47,49 +49,72 @@ class SecondOpinion:
         self, urls: Iterable[str], count: int, reads: gateway.Request, limit_s: float
     ) -> dict[str, Snapshot]:
         """What at least `count` of them have now, with no damaged record."""
-        found = await self._gather(urls, count, reads, lambda reply: bool(reply.snapshot()), limit_s)
-        return {url: reply.snapshot() for url, reply in found.items()}
+        return await self._gather(urls, count, reads, gateway.Reply.snapshot, limit_s)
 
     async def _gather(
         self,
         urls: Iterable[str],
         count: int,
         reads: gateway.Request,
-        fits: Callable[[gateway.Reply], bool],
+        taken: Callable[[gateway.Reply], T | None],
         limit_s: float,
-    ) -> dict[str, gateway.Reply]:
-        ordered = sorted(urls, key=lambda url: -self._answered_at_s.get(url, 0.0))
-        found, differs, has_failed = dict[str, gateway.Reply](), set[str](), asyncio.Event()
+    ) -> dict[str, T]:
+        """`taken` gives nothing for a reply that differs. After any failure, all the members are asked."""
+        unasked = sorted(urls, key=lambda url: -self._answered_at_s.get(url, 0.0))
+        found, differs, members = dict[str, T](), set[str](), len(unasked)
+        loop, tasks = asyncio.get_running_loop(), list[asyncio.Task[None]]()
+        over: asyncio.Future[None] = loop.create_future()
 
-        async def ask(url: str, turn: int) -> None:
-            if turn > 0:
-                await wait_for_event(has_failed, turn * self._stagger_s())
-            while url not in differs:
-                with contextlib.suppress(Unavailable):
-                    reply = await self._call(url, reads)
-                    with contextlib.suppress(gateway.Damaged):
-                        if fits(reply):
-                            found[url], self._answered_at_s[url] = reply, time.monotonic()
-                            return
-                    differs.add(url)
-                self.forget(url)
-                has_failed.set()
-                await asyncio.sleep(0 if url in differs else RETRY_S)
+        def end(error: Exception | None = None) -> None:
+            if not over.done():
+                over.set_exception(error) if error else over.set_result(None)
 
-        tasks = [asyncio.create_task(ask(url, place + 1 - count)) for place, url in enumerate(ordered)]
-        try:
-            pending, deadline = set(tasks), time.monotonic() + limit_s
-            while len(found) < count <= len(ordered) - len(differs) and time.monotonic() < deadline:
-                done, pending = await asyncio.wait(
-                    pending, timeout=deadline - time.monotonic(), return_when=asyncio.FIRST_COMPLETED
-                )
-                for task in done:
-                    task.result()
-        finally:
-            for task in tasks:
-                task.cancel()
-            await asyncio.gather(*tasks, return_exceptions=True)
+        def ask_more(most: int) -> None:
+            while unasked and not over.done() and (most := most - 1) >= 0:
+                tasks.append(loop.create_task(ask(unasked.pop(0))))
+
+        async def ask(url: str) -> None:
+            try:
+                while not await settle(url):
+                    await asyncio.sleep(RETRY_S)
+            except Exception as error:
+                end(error)
+            if not len(found) < count <= members - len(differs):
+                end()
+
+        async def settle(url: str) -> bool:
+            with contextlib.suppress(Unavailable):
+                reply = await self._call(url, reads)
+                with contextlib.suppress(gateway.Damaged):
+                    if result := taken(reply):
+                        found[url], self._answered_at_s[url] = result, time.monotonic()
+                        return True
+                differs.add(url)
+            self.forget(url)
+            ask_more(members)
+            return url in differs
+
+        timer: asyncio.TimerHandle
+
+        def look() -> None:
+            nonlocal timer
+            if loop.time() >= deadline_s:
+                return end()
+            ask_more(1)
+            timer = loop.call_at(min(deadline_s, loop.time() + stagger_s), look)
+
+        if 0 < count <= members and limit_s > 0:
+            stagger_s, deadline_s = self._stagger_s(), loop.time() + limit_s
+            timer = loop.call_later(min(stagger_s, limit_s), look)
+            try:
+                ask_more(count)
+                await over
+            finally:
+                timer.cancel()
+                if unfinished := [task for task in tasks if task.cancel()]:
+                    await asyncio.gather(*unfinished, return_exceptions=True)
         if len(found) < count:
             raise gateway.Damaged(_DIFFERS) if differs else Unavailable("too few other members confirm it")
-        await asyncio.gather(*map(self._doubt, differs))
+        if differs:
+            await asyncio.gather(*map(self._doubt, differs))
         return found

@@ -12,6 +12,8 @@ class Link:
     tls: int
     """The address of OpenSSL's connection, or 0."""
     has_ended: bool
+    awaits_handshake: bool
+    """A send can go on only once the peer has spoken, however much room there is."""
     error: int
     """An errno. It is 0 if the peer only finished sending."""
     is_from_plain_port: bool
@@ -20,6 +22,8 @@ class Link:
     def receive(self, parts: Sequence[WriteableBuffer], least_bytes: int, silence_s: float, /) -> int: ...
     def send(self, parts: Sequence[ReadableBuffer], silence_s: float, /) -> int:
         """After a short count, the next call must go on with the same bytes."""
+    def move_bare(self, parts: Sequence[ReadableBuffer], is_send: bool, silence_s: float, /) -> int:
+        """Past TLS, so neither secret nor authentic. After a short count, the link is of no more use."""
     def say_goodbye(self) -> None: ...
 
 class Lane:

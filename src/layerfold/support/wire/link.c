@@ -328,7 +328,7 @@ static Progress move_securely(Link *link, Py_ssize_t until) {
 }
 
 static Progress move(Link *link, Py_ssize_t until) {
-    return link->tls && link->job != DISCARD ? move_securely(link, until) : move_plainly(link, until);
+    return link->tls && link->job != DISCARD && !link->is_bare ? move_securely(link, until) : move_plainly(link, until);
 }
 
 /* Takes a whole record, so that the loop need not call OpenSSL for a short request, nor miss a part left in it. */
@@ -353,7 +353,7 @@ Progress link_step(Link *link) {
     if (link->moved >= link->wanted) return FINISHED;
     if (why == WANTS_WRITE && link->queue_bytes) tell_limit(link, link->queue_bytes / 2); /* for fewer, longer steps */
     if (why == WANTS_READ && link->is_open) {
-        Py_ssize_t slack = link->tls ? RECORD_BYTES : 0;
+        Py_ssize_t slack = link->tls && !link->is_bare ? RECORD_BYTES : 0;
         wake_at(link, Py_MIN(link->wanted + slack, link->coming - slack) - link->moved);
     }
     return why;
@@ -384,7 +384,7 @@ Py_ssize_t job_end(LinkObject *self) {
     while (link->part_count) PyBuffer_Release(&link->parts[--link->part_count]);
     PyMem_Free(link->parts);
     PyMem_Free(link->origins), link->origins = NULL;
-    link->parts = NULL, self->is_busy = false;
+    link->parts = NULL, link->is_bare = self->is_busy = false;
     return link->moved;
 }
 
@@ -473,6 +473,19 @@ static PyObject *Link_send(LinkObject *self, PyObject *args) {
     return run(self, silence_s);
 }
 
+/* Between two whole records, and only for one job, so that nothing can pass by TLS unless it asks to. */
+static PyObject *Link_move_bare(LinkObject *self, PyObject *args) {
+    PyObject *parts;
+    int is_send;
+    double silence_s;
+    if (!PyArg_ParseTuple(args, "Opd", &parts, &is_send, &silence_s)) return NULL;
+    if (!job_begin(self, is_send ? SEND : RECEIVE, parts)) return NULL;
+    Link *link = self->link;
+    if (!link->is_open || link->unsent || (link->tls && ssl.pending(link->tls))) end(link, EPROTO);
+    link->is_bare = true;
+    return run(self, silence_s);
+}
+
 static PyObject *Link_say_goodbye(LinkObject *self, PyObject *unused) {
     Link *link = self->link;
     if (self->is_busy || !link->tls || !link->is_open || link->has_ended || link->unsent) Py_RETURN_NONE;
@@ -508,6 +521,9 @@ static void Link_dealloc(LinkObject *self) {
 static PyObject *Link_fd(LinkObject *self, void *unused) { return PyLong_FromLong(self->link->fd); }
 static PyObject *Link_tls(LinkObject *self, void *unused) { return PyLong_FromVoidPtr(self->link->tls); }
 static PyObject *Link_has_ended(LinkObject *self, void *unused) { return PyBool_FromLong(self->link->has_ended); }
+static PyObject *Link_awaits_handshake(LinkObject *self, void *unused) {
+    return PyBool_FromLong(!self->link->is_open && !self->link->unsent);
+}
 static PyObject *Link_error(LinkObject *self, void *unused) { return PyLong_FromLong(self->link->error); }
 static PyObject *Link_is_from_plain_port(LinkObject *self, void *unused) { return PyBool_FromLong(self->link->is_from_plain_port); }
 static PyObject *Link_tls_error(LinkObject *self, void *unused) { return PyLong_FromUnsignedLong(self->link->tls_error); }
@@ -520,6 +536,7 @@ PyTypeObject LinkType = {
     .tp_methods = (PyMethodDef[]){
         {"receive", (PyCFunction)Link_receive, METH_VARARGS},
         {"send", (PyCFunction)Link_send, METH_VARARGS},
+        {"move_bare", (PyCFunction)Link_move_bare, METH_VARARGS},
         {"say_goodbye", (PyCFunction)Link_say_goodbye, METH_NOARGS},
         {NULL},
     },
@@ -527,6 +544,7 @@ PyTypeObject LinkType = {
         {"fd", (getter)Link_fd},
         {"tls", (getter)Link_tls},
         {"has_ended", (getter)Link_has_ended},
+        {"awaits_handshake", (getter)Link_awaits_handshake},
         {"error", (getter)Link_error},
         {"is_from_plain_port", (getter)Link_is_from_plain_port},
         {"tls_error", (getter)Link_tls_error},

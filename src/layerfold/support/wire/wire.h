@@ -6,7 +6,7 @@
  *
  *   Place     Holder             Goes to   When                              The Connection
  *   --------  -----------------  --------  --------------------------------  ------------------------------------
- *   IDLE      Python             CALLED    Link.receive or Link.send         The loop reads for a protocol, or if
+ *   IDLE      Python             CALLED    Link.receive, .send, .move_bare   The loop reads for a protocol, or if
  *                                READY     Lane.start or .answer, or accept  `_is_taken` a handler starts jobs. Once
  *                                DONE      Lane.start on a stopped lane      `_is_closing`, it ends `_flushing`, then
  *                                (freed)   its last reference goes           lingers if asked, then frees the socket.
@@ -64,6 +64,7 @@ typedef struct Link {
     Py_ssize_t unsent_bytes, unsent_plain_bytes;
 
     Job job;
+    bool is_bare; /* it passes by TLS */
     Py_buffer *parts;
     Py_ssize_t part_count, part, offset;
     Origin *origins;          /* by part, or NULL */
