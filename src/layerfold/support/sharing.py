@@ -32,9 +32,13 @@ def next_tick_s(period_s: float) -> float:
     return (math.floor((asyncio.get_running_loop().time() + _TICK_S) / period_s) + 1) * period_s
 
 
+def until_tick_s(period_s: float) -> float:
+    return period_s and next_tick_s(period_s) - asyncio.get_running_loop().time()
+
+
 async def tick(period_s: float) -> None:
     """The first may come sooner than the period."""
-    await asyncio.sleep(next_tick_s(period_s) - asyncio.get_running_loop().time())
+    await asyncio.sleep(until_tick_s(period_s))
 
 
 class Gathering:

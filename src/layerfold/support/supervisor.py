@@ -45,6 +45,8 @@ class Supervisor:
         """`fatal` errors pass through, since they are meant to end the process."""
         self._fatal, self._but_not = fatal, but_not
         self._failures: dict[str, _Failure] = {}
+        self.has_noted = asyncio.Event()
+        """Set at each failure, for one watcher to clear."""
 
     @property
     def failing(self) -> list[str]:
@@ -94,3 +96,4 @@ class Supervisor:
             logged_s = _now_s()
             logger.error("job_failed", exc_info=error, extra={"fields": {"job": name}})
         self._failures[name] = _Failure(words, _now_s(), logged_s, is_vital)
+        self.has_noted.set()

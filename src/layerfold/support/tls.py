@@ -1,6 +1,7 @@
 """TLS settings, and the rule that nothing leaves loopback in the clear by accident."""
 
 import contextlib
+import functools
 import ipaddress
 import itertools
 import logging
@@ -167,19 +168,20 @@ def _stamps(identity: Identity) -> list[tuple[int, int, int]]:
     return [(stat.st_ino, stat.st_ctime_ns, stat.st_size) for stat in found]
 
 
-def expires_at(*identities: Identity | None) -> float | None:
-    """When the first certificate in use runs out, in Unix seconds. An authority file's last one counts."""
+@functools.lru_cache(16)
+def _ends(pem: bytes) -> tuple[float, ...]:
     from cryptography import x509
 
-    def ends(pem: bytes) -> list[float]:
-        found = x509.load_pem_x509_certificates(pem)
-        return [certificate.not_valid_after_utc.timestamp() for certificate in found]
+    return tuple(one.not_valid_after_utc.timestamp() for one in x509.load_pem_x509_certificates(pem))
 
+
+def expires_at(*identities: Identity | None) -> float | None:
+    """When the first certificate in use runs out, in Unix seconds. An authority file's last one counts."""
     known: list[float] = []
     for chain, authorities in itertools.chain.from_iterable(map(_in_use, filter(None, identities))):
         with contextlib.suppress(ValueError):  # They are being replaced.
-            known += ends(chain)
-            known += [max(ends(authorities))] if authorities else []
+            known += _ends(chain)
+            known += [max(_ends(authorities))] if authorities else []
     return min(known, default=None)
 
 

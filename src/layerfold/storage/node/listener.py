@@ -70,7 +70,7 @@ class Listener:
     def close(self) -> None:
         self._is_closing = True
         with contextlib.suppress(OSError):
-            self._socket.shutdown(socket.SHUT_RDWR)  # On Linux this wakes the thread at once.
+            self._socket.shutdown(socket.SHUT_RDWR)  # This wakes the thread.
         self._thread.join()
         for connection in (self._socket, *self._silent):
             connection.close()
@@ -89,7 +89,7 @@ class Listener:
                     time.sleep(RETRY_S)
 
     def _turn(self) -> None:
-        ready = {key.fileobj for key, _ in self._selector.select(LOOK_S)}
+        ready = {key.fileobj for key, _ in self._selector.select(LOOK_S if self._silent else None)}
         for connection in ready - {self._socket}:
             assert isinstance(connection, socket.socket)
             self._start(connection)

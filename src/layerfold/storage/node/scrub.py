@@ -27,11 +27,15 @@ async def scrub(state: NodeState) -> None:
 
 async def probe(state: NodeState) -> None:
     """Write now and then, so that an idle node knows whether it can. Old spare files go with that."""
+
+    def write() -> None:
+        state.disk.probe()
+        state.disk.drop_old_spares()
+
     while True:
         state.probe_began_s = time.monotonic()
         try:
-            await asyncio.to_thread(state.disk.probe)
-            await asyncio.to_thread(state.disk.drop_old_spares)
+            await asyncio.to_thread(write)
         except OSError as error:
             state.disk_failed(error)
         state.probe_began_s = None

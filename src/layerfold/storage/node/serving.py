@@ -5,6 +5,7 @@ import contextlib
 import logging
 import secrets
 import sqlite3
+import threading
 from collections.abc import Awaitable, Callable
 from functools import partial
 
@@ -28,6 +29,7 @@ from layerfold.storage.node.state import NodeState
 from layerfold.storage.settings import StorageSettings
 from layerfold.support import descriptors, heap, logs
 from layerfold.support.supervisor import Supervisor
+from layerfold.support.threads import Pool
 
 log = logging.getLogger(__name__)
 
@@ -56,11 +58,23 @@ def _as_listed(settings: StorageSettings, listed: StorageMap) -> StorageSettings
 
 async def _until_outdated(state: NodeState) -> None:
     """Return once all that the node knows is of another disk or another name. A start makes any safe."""
-    while await asyncio.to_thread(state.disk.is_in_place):
-        if (name := _as_listed(state.settings, state.map).name) != state.settings.name:
-            return logs.event(log, "renamed", node=state.settings.name, to=name)
-        await asyncio.sleep(WATCH_S)
-    logs.event(log, "data_dir_changed", logging.WARNING, node=state.settings.name)
+    is_over = threading.Event()
+
+    def watch() -> None:
+        """It stays in its thread, since a trip from the loop and back costs many times a look."""
+        while state.disk.is_in_place():
+            if (name := _as_listed(state.settings, state.map).name) != state.settings.name:
+                return logs.event(log, "renamed", node=state.settings.name, to=name)
+            if is_over.wait(WATCH_S):
+                return None
+        logs.event(log, "data_dir_changed", logging.WARNING, node=state.settings.name)
+
+    thread = Pool(1, "data-dir")
+    try:
+        await asyncio.wrap_future(thread.submit(watch))
+    finally:
+        is_over.set()
+        thread.shutdown(wait=False)
 
 
 def _frozen_members(loop: asyncio.AbstractEventLoop, peers: Peers, settings: StorageSettings) -> list[str]:
@@ -118,8 +132,9 @@ async def _supervise(state: NodeState, loops: Loops) -> None:
 
     async def show_trouble() -> None:
         while True:
-            state.say("loops", supervisor.trouble or "")
-            await asyncio.sleep(WATCH_S)
+            supervisor.has_noted.clear()
+            state.say("loops", trouble := supervisor.trouble or "")
+            await (asyncio.sleep(WATCH_S) if trouble else supervisor.has_noted.wait())
 
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(supervisor.keep(*named, is_vital=True)) for named in loops.items()]

@@ -17,6 +17,7 @@ from layerfold.storage.node.etcd.inspection import Finding, Inspection
 from layerfold.storage.node.etcd.states import Launch, Survey
 from layerfold.storage.node.state import NodeState
 from layerfold.support import logs, tls
+from layerfold.support.sharing import tick
 
 log = logging.getLogger(__name__)
 
@@ -159,7 +160,8 @@ class Hands:
         try:
             while (contents := self._tls.current()).ca == copies.contents.ca:
                 copies.fill(contents)
-                await asyncio.sleep(tls.LOOK_EVERY_S)
+                await tick(tls.LOOK_EVERY_S)
+                self._tls.catch_up()
         except OSError as error:
             return Ending(str(error))
         return Ending("the cluster has a new certificate authority")

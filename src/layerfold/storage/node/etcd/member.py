@@ -8,10 +8,11 @@ from layerfold.errors import LayerfoldError
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin
 from layerfold.storage.node.etcd.hands import Hands
-from layerfold.storage.node.etcd.states import Next, Record, Running, State, Stopped
+from layerfold.storage.node.etcd.states import Next, Record, Running, State, Stopped, Voting
 from layerfold.storage.node.etcd.step import step
 from layerfold.storage.node.etcd.turn import Answer, Call, Me
 from layerfold.storage.node.state import NodeState
+from layerfold.support.sharing import until_tick_s
 
 
 class Member:
@@ -27,6 +28,8 @@ class Member:
         try:
             while True:
                 state, pause_s = await self._turn_or_ending(state)
+                if isinstance(state, Voting):  # It shares a wake-up with the node's other chores.
+                    pause_s = until_tick_s(pause_s)
                 if ending := self._hands.ending:
                     await asyncio.wait([ending], timeout=pause_s)
                 else:

@@ -21,8 +21,8 @@ from layerfold.storage.node.state import NodeState
 JOINING_S, WATCH_S, SETTLED_WATCH_S = 0.1, 0.5, 2.0
 CATCH_UP_S = 60.0
 """A member that can call a working cluster, and takes in nothing for this long, is replaced."""
-GLANCE_EVERY_S = 10.0
-"""Between comparisons of the live keys with one other member's."""
+GLANCE_EVERY_S = 9.9
+"""Between comparisons of the live keys with one other member's. Just under five looks."""
 RECOMPARE_S = 3.0
 """The least time between comparisons of the whole ledger that end badly or that others ask for."""
 CATCHING_UP = "catching up with the ledger"

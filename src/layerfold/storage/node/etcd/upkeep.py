@@ -12,6 +12,7 @@ from layerfold.storage.node.etcd import folder, space
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.etcd.states import Survey
 from layerfold.storage.node.state import NodeState
+from layerfold.support.sharing import tick
 
 POLL_S, SETTLED_POLL_S = 0.5, 2.0
 REACH_S, REACHED_ALL_S = 60.0, 600.0
@@ -29,7 +30,7 @@ async def keep_up(state: NodeState, peers: Peers) -> None:
                 if tidied_epoch != (epoch := state.epoch):
                     await _remove_retired(own)
                     tidied_epoch = epoch
-            if time.monotonic() >= space_due_s:
+            if time.monotonic() + POLL_S >= space_due_s:  # or it would just miss this tick
                 with contextlib.suppress(Unavailable):
                     space_due_s = await space.make_room(state, own) + time.monotonic()
             if time.monotonic() >= reach_due_s:
@@ -39,7 +40,7 @@ async def keep_up(state: NodeState, peers: Peers) -> None:
             if time.monotonic() - scrubbed_s > state.settings.scrub_interval_s:
                 await _scrub_log(state, life)
                 scrubbed_s = time.monotonic()
-        await asyncio.sleep(SETTLED_POLL_S if state.is_settled else POLL_S)
+        await tick(SETTLED_POLL_S if state.is_settled else POLL_S)
 
 
 async def _scrub_log(state: NodeState, life: str) -> None:
