@@ -150,6 +150,9 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [The floor under a download, and its memory](download-floor.md)
 - [Why the lean round does not reach 0.55](floor-of-a-round.md)
 - [What holds a flat-out round back](flat-out.md)
+- [Sealed pieces outside TLS](bare-pieces.md)
+- [A thin client of the ledger](thin-ledger-client.md)
+- [What an idle cluster costs, and why not a third](idle-cluster.md)
 
 ## Checking
 

@@ -13,6 +13,7 @@ from layerfold.protocol import records
 from layerfold.protocol.messages import VersionRef
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot, Transaction
+from layerfold.trust.seal import new_salt
 
 _ATTEMPTS = 20
 
@@ -64,6 +65,7 @@ class FirstRound:
                 maker_count=max(1, len(config.makers)),
                 opened_at=now,
                 service_age_s=age_s,
+                seal_salt=new_salt(),
             ),
             records.CONFIG: config,
             records.SECRETS: self.secrets,

@@ -28,6 +28,7 @@ from layerfold.storage import Cluster, listing, membership, paging, salvage, sco
 from layerfold.storage.garbage import number_in
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 from layerfold.trust.keys import trusted
+from layerfold.trust.seal import new_salt
 
 _ATTEMPTS = 10
 _PATIENCE_S = 120.0
@@ -231,6 +232,7 @@ def _round_after(entry: records.VersionEntry, opened: records.Round, config: rec
         maker_count=opened.maker_count,
         opened_at=time.time(),
         service_age_s=opened.service_age_s,
+        seal_salt=new_salt(),
     )
 
 

@@ -118,6 +118,8 @@ class Round(Struct, frozen=True, kw_only=True):
     """A date for people. No decision rests on it."""
     service_age_s: float = 0.0
     """The length of all earlier rounds on monotonic clocks. A jump of the date cannot age receipts."""
+    seal_salt: str = ""
+    """Random, and part of the key of its logs and sums. It must never leave TLS, or go into a backup."""
     reducers: tuple[str, ...] = ()
     """Set by the seal: the incarnations that share out the layers, the fastest first."""
     unsettled: tuple[str, ...] = ()

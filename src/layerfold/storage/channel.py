@@ -7,6 +7,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from layerfold.protocol.names import Bytes
+from layerfold.storage import bare
 from layerfold.support.heard import Heard, NotHttp
 from layerfold.support.wire.stream import Stream
 
@@ -41,6 +42,7 @@ class Channel:
         """Moved either way, so far."""
         self._early = b""
         """What came with the last head, and follows it."""
+        self._tags: bare.Tags | None = None
 
     def send(self, first_line: str, headers: Mapping[str, object], *body: Bytes) -> None:
         head = "".join([first_line, *(f"\r\n{name}: {value}" for name, value in headers.items())]).encode()
@@ -49,6 +51,18 @@ class Channel:
             self.stream.sendall(b"".join([head, _END_OF_HEAD, *body]))
         else:
             self.stream.send_each([head + _END_OF_HEAD, *body])
+
+    def send_bare(self, first_line: str, headers: Mapping[str, object], *body: memoryview) -> None:
+        """Anyone on the way can read the body. Only the head is in TLS, and it vouches for the body."""
+        self.send(first_line, {**headers, bare.HEADER: bare.header_for(body)})
+        self.body_bytes += sum(map(len, body))
+        self.stream.move_bare(body, is_send=True)
+
+    def expect_bare(self, header: str) -> None:
+        """Until the next head, each `fill` must be of one of the sender's chunks."""
+        if self._early or not self.stream.has_peer_certificate:
+            raise ValueError(f"{bare.HEADER} needs a cluster certificate, and a body outside TLS")
+        self._tags = bare.Tags(header)
 
     def read_head(self, is_request: bool) -> Head:
         data, searched = bytearray(self._early), 0
@@ -60,10 +74,13 @@ class Channel:
                 raise ConnectionResetError("the connection ended")
             data += more
         end += len(_END_OF_HEAD)
-        self._early = bytes(data[end:])
+        self._early, self._tags = bytes(data[end:]), None
         return _parse(bytes(data[:end]), is_request)
 
     def fill(self, view: memoryview) -> None:
+        if self._tags:
+            self.stream.move_bare([view], is_send=False)
+            return self._tags.require(view)
         self.body_bytes += len(view)
         count = min(len(view), len(self._early))
         view[:count], self._early = self._early[:count], self._early[count:]

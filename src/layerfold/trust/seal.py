@@ -4,6 +4,7 @@ Aggregators and the operator hold the key, in a file. The ledger holds only its 
 """
 
 import contextlib
+import operator
 import os
 import secrets
 from pathlib import Path
@@ -15,7 +16,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from layerfold.errors import LayerfoldError, Lost
 from layerfold.protocol.names import Bytes
 from layerfold.support import files
-from layerfold.support.pages import recycled_buffer
+from layerfold.support.pages import for_ciphertext, recycled_buffer
 
 FILE_NAME = "seal.key"
 
@@ -23,6 +24,11 @@ _KEY_BYTES, _NONCE_BYTES, _TAG_BYTES = 32, 12, 16
 _OVERHEAD_BYTES = _NONCE_BYTES + _TAG_BYTES
 _PIECE_BYTES = 1 << 30
 """The library takes less than 2 GiB at a time."""
+_MASK_CONTEXT = "layerfold: masks of a log's lengths"
+
+
+def new_salt() -> str:
+    return os.urandom(16).hex()
 
 
 def sealed_bytes(plain_bytes: int) -> int:
@@ -32,8 +38,27 @@ def sealed_bytes(plain_bytes: int) -> int:
 class Seal:
     """AES-256-GCM under one round's key. Both calls free the GIL."""
 
-    def __init__(self, key: bytes) -> None:
-        self._cipher = AESGCM(key)
+    def __init__(self, key: bytes, is_salted: bool = False) -> None:
+        self._key, self._cipher, self._is_salted = key, AESGCM(key), is_salted
+
+    def salted(self, salt: str) -> "Seal":
+        """For logs and sums, with the round's salt. A round that an earlier release opened has none.
+
+        The salt travels only in TLS, so a seal key that leaks opens no traffic that was recorded before.
+        """
+        return Seal(blake3(f"salt {salt}".encode(), key=self._key).digest(), True) if salt else self
+
+    def room(self, memory: memoryview) -> memoryview:
+        """Memory that only `close` and `masked` will fill. With a salt, it needs no second encryption."""
+        return for_ciphertext(memory) if self._is_salted else memory
+
+    def masked(self, short: Bytes, beside: Bytes) -> bytes:
+        """Hides a few bytes, or shows them again. The sealed bytes `beside` them lend their nonce, once."""
+        if not self._is_salted:
+            return bytes(short)
+        nonce = bytes(beside[:_NONCE_BYTES])
+        mask = blake3(self._key + nonce, derive_key_context=_MASK_CONTEXT).digest(len(short))
+        return bytes(map(operator.xor, short, mask))
 
     def close(self, plain: Bytes, into: memoryview) -> None:
         """`into` must be `sealed_bytes(len(plain))` long."""

@@ -155,7 +155,8 @@ class Closer:
         async with self._opening_shares:
             if self._shares is None or self._shares.book is not state.book:
                 counted = await holdings.counted_by_owner(self._tracker.ledger, state.book)
-                seal, own = self._key.for_round(state.book.number), self._own_sums(state)
+                seal = self._key.for_round(state.book.number).salted(state.book.seal_salt)
+                own = self._own_sums(state)
                 reaching = self._exchange, self.replayer, seal, self._settings
                 self._shares = Shares(self._tracker, self._me, state, counted, own, *reaching)
                 self._is_storing_replays = False

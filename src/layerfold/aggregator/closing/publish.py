@@ -32,6 +32,7 @@ from layerfold.protocol.weights import decode_manifest, first_version, sign_mani
 from layerfold.storage import paging, transactions
 from layerfold.support import logs
 from layerfold.support.clock import now_s
+from layerfold.trust.seal import new_salt
 
 logger = logging.getLogger(__name__)
 
@@ -167,6 +168,7 @@ async def publish(
         maker_count=len(book.by_maker) or max(1, len(view.config.makers)),
         opened_at=date_s,
         service_age_s=age_s,
+        seal_salt=new_salt(),
     )
     if await tracker.ledger.write(transactions.publish(view, entry, next_round)):
         carried = sorted(book.shortfalls())

@@ -86,7 +86,8 @@ class Replayer:
         at_once: int = _LOGS_AT_ONCE,
     ) -> Replayed:
         """What these commits' logs add to the stored shares of these layers."""
-        seal, turn, lost = self._key.for_round(book.number), asyncio.Lock(), dict[int, Lost]()
+        seal = self._key.for_round(book.number).salted(book.seal_salt)
+        turn, lost = asyncio.Lock(), dict[int, Lost]()
         sums = Sums(self._me, book.scheme, seal)
 
         async def fold(blob: tuple[int, str]) -> None:

@@ -23,7 +23,7 @@ class Book:
         self.check, self.open_layers = scheme.check, scheme.layers
         self.least_phones, self._is_dropped = 0, False
         """With fewer, the round is not worth its part of a privacy budget."""
-        self.first_seen_s = now_s
+        self.first_seen_s, self.seal_salt = now_s, opened.seal_salt
         self.clock = RoundClock(age_s, now_s)
         self.due_at_s = math.inf
         """When the round became due, by its clock."""

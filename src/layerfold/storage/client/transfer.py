@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import socket
 import struct
+import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from concurrent.futures import Future
 from typing import Any, NamedTuple, TypeVar
@@ -28,6 +29,10 @@ MAX_IDLE = 12
 CONNECTION_BYTES = 64 << 30
 """It is not used again after this. TLS allows one AES-GCM key 389 GB, and OpenSSL never changes it."""
 LARGE_BYTES = 1 << 20
+BARE_BYTES = 64 << 10
+"""Less goes in TLS even if it is sealed, since a key and tags would cost more than they save."""
+IN_TLS_S, IN_TLS_GROWTH, LONGEST_IN_TLS_S = 10.0, 30, 86_400.0
+"""After a write outside TLS breaks, none is tried for a while: a firewall may pass nothing but TLS."""
 _REASON_BYTES = 4096
 
 
@@ -64,6 +69,7 @@ class Link:
         self._credentials = credentials if url.startswith("https:") else None
         self._idle: list[Channel] = []
         self._threads = Pool(MAX_TRANSFERS, "blob-link")
+        self._bare_from_s, self._next_in_tls_s = 0.0, IN_TLS_S
 
     async def put(self, blobs: Mapping[str, memoryview], doomed: Sequence[str]) -> None:
         def send(channel: Channel) -> None:
@@ -76,12 +82,24 @@ class Link:
                 }
                 if doomed and not start:
                     described[messages.DELETE_HEADER] = ",".join(doomed)
-                # A node that refuses hangs up at once. Its reason is still there to read.
-                with contextlib.suppress(ConnectionError):
-                    self._ask(channel, f"POST {messages.BLOBS}", described, *(blobs[name] for name in sizes))
-                _words(channel, _accepted(channel, channel.read_head(is_request=False)))
+                self._store(channel, described, [blobs[name] for name in sizes])
 
         await self._run(send)
+
+    def _store(self, channel: Channel, described: Mapping[str, object], body: Sequence[memoryview]) -> None:
+        is_bare = bool(self._credentials) and time.monotonic() >= self._bare_from_s and _is_ciphertext(body)
+        try:
+            # A node that refuses hangs up at once. Its reason is still there to read.
+            with contextlib.suppress(ConnectionError):
+                self._ask(channel, f"POST {messages.BLOBS}", described, *body, is_bare=is_bare)
+            _words(channel, _accepted(channel, channel.read_head(is_request=False)))
+        except OSError:
+            if is_bare and (now_s := time.monotonic()) >= self._bare_from_s:
+                self._bare_from_s = now_s + self._next_in_tls_s
+                self._next_in_tls_s = min(IN_TLS_GROWTH * self._next_in_tls_s, LONGEST_IN_TLS_S)
+            raise
+        if is_bare:
+            self._next_in_tls_s = IN_TLS_S
 
     async def get(
         self, blob: str, may_be_whole: bool, on_listing: Callable[[dict[str, int]], None]
@@ -117,8 +135,16 @@ class Link:
         while self._idle:
             self._idle.pop().stream.close()
 
-    def _ask(self, channel: Channel, what: str, headers: Mapping[str, object], *body: memoryview) -> None:
-        channel.send(f"{what} HTTP/1.1", {"Host": self._host, **self._headers(), **headers}, *body)
+    def _ask(
+        self,
+        channel: Channel,
+        what: str,
+        headers: Mapping[str, object],
+        *body: memoryview,
+        is_bare: bool = False,
+    ) -> None:
+        send = channel.send_bare if is_bare else channel.send
+        send(f"{what} HTTP/1.1", {"Host": self._host, **self._headers(), **headers}, *body)
 
     async def _run(self, exchange: Callable[[Channel], T]) -> T:
         if self._idle:
@@ -176,6 +202,14 @@ class Link:
 
 class _Broken(Unavailable):
     pass
+
+
+def _is_ciphertext(body: Sequence[memoryview]) -> bool:
+    if sum(map(len, body)) < BARE_BYTES:
+        return False
+    from layerfold.support.pages import is_ciphertext  # NumPy is slow to import.
+
+    return all(map(is_ciphertext, body))
 
 
 def _body(channel: Channel, size_bytes: int) -> names.Bytes:
