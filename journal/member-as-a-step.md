@@ -53,6 +53,10 @@ Today's step passes each of these. These larger bounds hold too, with logs of up
 | 3 | A new cluster | 2 | 3 | 244,940 |
 | 4 | Disks forget | 2 | 3 | 301,500 |
 | 5 | Disks forget | 1 | 3 | 195,282 |
+| 6 | After a full stop | 1 | 2 | 83,112 |
+| 4 | One is being added, or retired | 2 | 3 | 231,497, 88,736 |
+
+Five nodes with two terms had not ended after 30 minutes on a shared core. So the fence is checked against candidates of the barrier's own term, and for higher ones it rests on [its argument](start-up-rule.md#a-fence-in-place-of-a-new-identity).
 
 **It found one bug at once.** Our fix for renames covered the order in the report. With the names exchanged the ledger still stopped, and that had passed every test on real nodes.
 

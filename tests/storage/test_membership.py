@@ -96,7 +96,7 @@ async def run_killed_at_each_step(monkeypatch, rig, command, after_each=None):
 
     async def remove_and_die(admin, member):
         await remove(admin, member)
-        if member.name not in removed:
+        if admin._peers is rig.peers and member.name not in removed:  # and not a node in this process
             removed.add(member.name)
             raise Killed
 
