@@ -72,6 +72,8 @@ new key for its seat, and an empty machine votes. Settings are reloaded without 
 process. Holders affect each other only through the two moments at which the plans pass, so their histories combine freely. It finds exactly V - c for every n up to 9.
 `test_faults.py` does it with nine processes, and signs the colluders' votes itself. `test_server.py` reads the order of `fsync` and the answer from `strace`.
 
+`experiments/holder_storm.py` closed 30 rounds, each with four holders failing at random moments: 30 kills, 32 freezes, 24 empty disks and 34 old ones. Every phone landed. A second plan then got 35 honest votes in all, and no answer to a release.
+
 ## What I got wrong
 
 - **The model found a hole in the second row.** Restart a holder, and then empty its file in place. It has its key in memory, and neither memory nor disk has its vote. I had checked only

@@ -104,8 +104,11 @@ async def test_four_wiped_before_the_vote_or_after_it_lose_nothing_even_if_the_r
 async def test_a_holder_that_lies_while_another_is_down_spoils_nothing(nine, monkeypatch):
     operator = await played(nine)
     liar, down, *_ = sorted(client.first_asked(operator.round))
-    nine.processes[down].signal(signal.SIGSTOP)
     async with nine.connect() as holders:
+        # Spares are asked at once if voters are missing, and might then answer before the liar.
+        while len(votes := await holders.certify(operator.round, operator.plan().digest, LONG_S)) < 9:
+            pass
+        nine.processes[down].signal(signal.SIGSTOP)
         honest = holders._links[liar].shares
 
         async def lie(*given):
@@ -114,7 +117,7 @@ async def test_a_holder_that_lies_while_another_is_down_spoils_nothing(nine, mon
 
         monkeypatch.setattr(holders._links[liar], "shares", lie)
         try:
-            shares = await opens_whole(holders, operator, slots=[0])
+            shares = await opens_whole(holders, operator, votes, slots=[0])
         finally:
             nine.processes[down].signal(signal.SIGCONT)
     assert {one.dissenters for one in operator.open(0, shares)["acme"].buckets} == {frozenset([int(liar[1])])}
