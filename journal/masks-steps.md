@@ -22,9 +22,14 @@ A bucket that is no louder than the cut is dropped, since Muon would make a whol
 | Wire | Loss at 100 | 200 | 300 | Gain kept | A total's squared error: round 1, and after 10 |
 |---|---|---|---|---|---|
 | float32 | 4.3907 | 4.3193 | 4.2775 | | |
+| Today's lean recipe, which also rounds downloads to 6 bits | 4.3966 | 4.3323 | 4.2930 | 97.9% | |
 | 8 bits | 4.3965 | 4.3266 | 4.2851 | 98.9% | 3.7%, 1.9% |
+| 8 bits, in buckets of 64 and not 246 | 4.3943 | 4.3223 | 4.2807 | 99.6% | 3.7%, 0.87% |
 | 10 bits | 4.3925 | 4.3235 | 4.2819 | 99.4% | 2.6%, 0.14% |
 
 No honest bucket was too long or too faint in any round, the first included. Buckets under ten phones held 0.35% of contributions, and those that were clipped under 0.1% after round 10.
 
-**8 bits missed the aim of 0.005 nats**, by 0.0076. Ten bits met it narrowly, at 0.0044.
+**8 bits missed the aim of 0.005 nats**: they ended 0.0076 behind. Ten bits ended 0.0044 behind, and smaller buckets at 8 bits 0.0032. A gap moves by about 0.003 from one scoring to the next, so those two are alike.
+
+Smaller buckets are the cheap way to precision. The cut's error grows with a maker's phones however they are divided, but the step shrinks with the bucket. They cost no bytes on the wire. They cost more cells in an aggregator's memory, and
+each phone hides among fewer. A first round's error is mostly that of sending unit vectors, and so hardly falls with the bits.

@@ -1,4 +1,4 @@
-"""Closes rounds on nine real holders while four are killed, frozen, emptied or put back old at random moments.
+"""Closes rounds on nine real holders, while four are killed, frozen, emptied or put back old at random.
 
 After each close the operator presses a second plan on them, with the votes of two colluders.
 """
