@@ -2,8 +2,8 @@
 
 ## The problem
 
-Logs and sums are sealed with AES-GCM, cut into pieces, and were then encrypted again by TLS: about 45 GB in a lean round, each byte at both ends.
-`python -m benchmarks.storage logs` replays that round's 800 commits. It cost 79 core-s, of a round's 308. A prototype had saved 17 with GMAC tags and `splice`.
+Logs and sums are sealed with AES-GCM, cut into pieces, and were then encrypted again by TLS: each byte at both ends.
+`python -m benchmarks.storage logs` imitates a lean round's 800 commits, which make 45 GB of pieces. It cost 79 core-s, of a round's 308. A prototype had saved 17 with GMAC tags and `splice`.
 
 All figures are from two cores of a Zen 5 virtual machine at a load of 30 to 40, with the arms side by side.
 
@@ -34,6 +34,9 @@ Core-s for 800 commits, sender + nodes, in four runs:
 It is also unsafe as it stands. The kernel reads lent pages until the peer has them, even after a close. By then a write that was given up has returned its buffer to the pool, and the next
 user may be a phone's decrypted upload. The tag would have the node refuse it, but it would have crossed the wire. That needs a pool that only ever holds ciphertext, and so one more model's worth of memory.
 
+As it shipped, with [cheaper calls](thin-ledger-client.md) and [quieter nodes](idle-cluster.md) too, the benchmark took 64, 62 and 58 beside 0.4.0's 91, 87 and 85.
+In a real lean round of 200 phones, every write of a log or a sum left TLS, and none of the version's files did.
+
 What is left above the 16 is not the wire: the sender's coding and its proof, the disk, and Python waking cold for five requests a commit.
 
 ## The design
@@ -54,7 +57,7 @@ The body follows on the same socket, between two TLS records. The answer is in T
 | Wants a body to leave TLS, or to go unchecked | The sender chooses, and says so in TLS. A caller without a certificate never gets as far. |
 
 A chunk is checked before it is written, and all are before a file gets its name, a deletion is made or an answer is sent. The XXH3 in a name stops no forger, so
-`tests/storage/test_bare.py` gives each blob the name of the bytes that its proxy will deliver. Only the tag can then refuse them.
+`tests/storage/test_bare.py` gives each blob the name of the bytes that its proxy will deliver. Only the tag can then refuse them, and those tests fail without its check.
 
 ## Why nothing can be read
 
@@ -65,7 +68,7 @@ The prototype sent whatever was named `log-` or `sum-`. Reading it against [the 
 | **Forward secrecy.** The seal key lives for years. Recorded traffic and a key that leaks later would open every update ever sent, which TLS had prevented. | Each round has a random salt in its ledger record, which is part of the key of its logs and sums. The ledger travels only in TLS, and no backup has the record. |
 | A log had each update's two lengths in the clear, which show its layers. | They are masked by a keyed hash of the record's nonce, at no cost in bytes. |
 | A name says nothing of the bytes. Sums of 0.1.0 are not sealed, and an upgraded open round has no salt. | Only memory that a salted seal has marked may leave TLS (`pages.for_ciphertext`). Slices keep the mark, and parity gets it from its blob. A copy loses it, and goes in TLS. |
-| A node writes new blobs over deleted sums' files. One who is still reading the sum may be sent the start of a model's weights. | **Reads stay in TLS.** Nothing is lost: a round without a crash reads no log and no sum. |
+| A node writes new blobs over deleted sums' files. One who is still reading the sum may be sent the start of a model's weights. | **Reads stay in TLS.** Nothing is lost: a round without a fault reads no log and no sum. |
 
 We considered hiding only the nonces inside TLS, which needs no new record. But one block of known text, such as a log's padding, gives the nonce to anyone with the key.
 

@@ -8,7 +8,7 @@ Five nodes and two aggregators, with TLS, a model and no phone, took 49 core-s i
 ## The roofline
 
 The work is nothing, and the cost is waking with cold caches: 0.27 ms for a Python thread that makes four `stat` calls, and about 0.14 ms for each of etcd's 300 wake-ups a second.
-Fencing within 2.5 s needs a confirmed write from each aggregator every 1.5 s. `/readyz` within 12 s needs its look at the nodes every 3 s. With etcd as it is, that puts the floor near 32.
+Fencing within 2.5 s needs a confirmed write from each aggregator every 1.5 s. `/readyz` within 12 s needs its look at the nodes every 3 s. With etcd as it is, we estimate a floor near 32.
 
 ## What each change gained
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-With five members, one call to the ledger is three HTTP exchanges: the call, and two confirmations. A busy aggregator makes about six a second, and an idle one two, besides its looks at the nodes.
+With five members, one call to the ledger is three HTTP exchanges: the call, and two confirmations. A busy aggregator makes about six exchanges a second, and an idle one two, besides its looks at the nodes.
 Each went through aiohttp's session, request and response, and asyncio's TLS, which is Python too. Three quarters of an idle aggregator's profile was the interpreter.
 
 The floor is the wake-ups. On this machine a thread that wakes cold, makes four `stat` calls and sleeps again takes 0.27 ms. A confirmed call wakes the loop for two or three answers, so it cannot cost much under 0.7 ms.

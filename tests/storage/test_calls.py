@@ -6,9 +6,12 @@ import ssl
 
 import pytest
 
+from layerfold.storage import messages
 from layerfold.storage.client import calls as module
+from layerfold.storage.client.peers import Rejected
 from layerfold.trust.authority import Authority
 from tests.kit.answering import answer, answering
+from tests.storage.rig import Rig
 
 
 @pytest.fixture(params=["plain", "tls"])
@@ -104,3 +107,9 @@ async def test_a_server_with_another_hosts_certificate_is_told_nothing(tmp_path,
         with pytest.raises(ssl.SSLError, match="mismatch"):
             await calls.ask(url, b"secret", {}, False)
     assert not seen
+
+
+async def test_a_node_that_hangs_up_on_a_long_request_is_heard(identity, tmp_path):
+    async with Rig(tmp_path, 1, identity, ledger="sqlite") as rig:
+        with pytest.raises(Rejected, match="too large"):
+            await rig.peers.call(rig.nodes[0].url + messages.HELD, ["x" * (30 << 20)], list[str], 60)
