@@ -39,6 +39,7 @@ The old decisions are in `model_plants.py`, as patches to today's step.
 | Any guide will do | 1 of 3 | A sound log is given up. |
 | No fence | 5 | One freezes, and another restarts and waits. |
 | A fence that writes nothing | 5 | Two leaders in one term. |
+| A fence in the barrier's own term, with the vote spent | 5 | A candidate of the next term overwrites a commit. |
 
 Today's step passes each of these. These larger bounds hold too, with logs of up to three entries:
 
@@ -53,10 +54,11 @@ Today's step passes each of these. These larger bounds hold too, with logs of up
 | 3 | A new cluster | 2 | 3 | 244,940 |
 | 4 | Disks forget | 2 | 3 | 301,500 |
 | 5 | Disks forget | 1 | 3 | 195,282 |
+| 5 | It begins with a candidate of a higher term | 1 | 3 | 190,430 |
 | 6 | After a full stop | 1 | 2 | 83,112 |
 | 4 | One is being added, or retired | 2 | 3 | 231,497, 88,736 |
 
-Five nodes with two terms had not ended after 30 minutes on a shared core. So the fence is checked against candidates of the barrier's own term, and for higher ones it rests on [its argument](start-up-rule.md#a-fence-in-place-of-a-new-identity).
+Five nodes with two terms had not ended after 30 minutes on a shared core. So the fence is checked against candidates that stood before it. For elections that begin after one fence and outlast another, it rests on [its argument](start-up-rule.md#a-fence-in-place-of-a-new-identity).
 
 **It found one bug at once.** Our fix for renames covered the order in the report. With the names exchanged the ledger still stopped, and that had passed every test on real nodes.
 

@@ -131,6 +131,8 @@ class Model(NamedTuple):
     """So many nodes have got back their disks from when they were the whole cluster."""
     old_settings: bool = False
     """And their settings, with which they may have run on for long."""
+    has_rival: bool = False
+    """It begins with a leader, and a candidate of the next term."""
     mishap: str = ""
     """Once, a member is "frozen", or its database is "damaged"."""
 
@@ -142,9 +144,13 @@ class Model(NamedTuple):
     @property
     def takes_steps(self):
         """The other rules are rivals of the product's, and are written out below."""
-        return self.rule in ("ours", *PLANTS)
+        return self.rule in ("ours", "a spent vote", *PLANTS)
 
     def first_state(self):
+        if self.has_rival:
+            node = Node(((1, 0),), term=1, voted=True)
+            leader, rival = node._replace(campaign=(1, 0), leads=True), node._replace(term=2, campaign=(2, 0))
+            return State((leader, rival, *[node] * (self.size - 2)), node.log)
         if self.renames:
             node = Node(noted=OLD, heard=OLD, serving=True)
             return State((node,) * (self.size - 1) + (node._replace(role="leaver"),))
@@ -285,6 +291,8 @@ class Model(NamedTuple):
             return changed(state, i, blank=False) if "start" in deeds else state
         leader = state.nodes[lead]
         state = changed(state, i, cluster=leader.cluster) if state.nodes[i].blank else state
+        if "fence" in deeds and self.rule == "a spent vote":  # in the barrier's own term
+            return changed(state, i, term=max(node.term, leader.term), voted=True)
         if "fence" in deeds:
             return changed(
                 state, i, term=max(node.term + 1, leader.term + FENCE * len(leader.log)), voted=False
@@ -594,6 +602,7 @@ SOUND = [
     Model(terms=3, entries=4, restarts=5),
     Model(new_cluster=True, restarts=4),
     Model(size=5, terms=1, restarts=5),
+    # Fences multiply the terms, and with them these two have not been run to their end.
     Model(size=5, terms=2, restarts=2),
     Model(size=5, terms=2, entries=2, restarts=3),
     Model(size=2, terms=3, entries=4, restarts=5),
@@ -608,6 +617,7 @@ SOUND = [
     Model(terms=1, restarts=2, grown_from=1, old_settings=True),
     Model(size=5, terms=1, entries=3, restarts=0, grown_from=2),
     Model(size=5, terms=1, restarts=2, mishap="frozen"),
+    Model(size=5, terms=1, restarts=3, has_rival=True),
 ]
 
 if __name__ == "__main__":

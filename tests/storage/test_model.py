@@ -63,8 +63,19 @@ def test_the_model_breaks_weaker_rules(model):
         (Model(terms=1, restarts=1, grown_from=1, old_settings=True), "any guide", "a sound log is given up"),
         (Model(size=5, terms=1, restarts=1, mishap="frozen"), "no fence", "wait for each other"),
         (Model(size=5, terms=1, restarts=1), "an idle fence", "a second leader"),
+        (Model(size=5, terms=1, restarts=2, has_rival=True), "a spent vote", "overwrites a committed entry"),
     ],
-    ids=["two", "three", "damage", "a damaged leader", "an old disk", "old settings", "frozen", "the fence"],
+    ids=[
+        "two",
+        "three",
+        "damage",
+        "a damaged leader",
+        "an old disk",
+        "old settings",
+        "frozen",
+        "fence",
+        "rival",
+    ],
 )
 def test_the_steps_hold_where_earlier_decisions_failed(model, planted, how_it_fails):
     assert model.check()[1] is None
