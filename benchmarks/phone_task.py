@@ -16,8 +16,11 @@ import torch
 from layerfold.client.training import Trainer
 from layerfold.client.training_scores import score
 from layerfold.client.training_vocabulary import Spelling
+from layerfold.kit.hub import plain_logits
 from layerfold.kit.making import make_kit
 from layerfold.models import tensor_files
+from layerfold.models.layers import Patterns
+from layerfold.models.sources import open_checkpoint
 from layerfold.operator.initialise import write_version_0
 from layerfold.protocol import codes, names, tensors, weights
 from layerfold.protocol.messages import Invitation, Profile, VersionRef
@@ -150,6 +153,13 @@ class Version:
         scored = score(self.logits_of, task.held_out, task.spelling) if task.held_out else None
         rng = np.random.default_rng(task.seed)
         return scored, self.trainer.follow(task.invitation, task.profile, task.batches, rng)
+
+
+def hub_version(module, folder, **options):
+    module.save_pretrained(folder / "saved")
+    checkpoint = open_checkpoint(str(folder / "saved"), Patterns(), {})
+    module = module.float()
+    return Version(folder / "phone", checkpoint, module, plain_logits(module), **options)
 
 
 def deltas_in(layout, body):

@@ -1,13 +1,12 @@
 """Tiny models with their kits, as the phone library finds them."""
 
+from functools import partial
+
 import pytest
 import torch
 import transformers
 
-from benchmarks.phone_task import PROGRAM, Version
-from layerfold.kit.hub import plain_logits
-from layerfold.models.layers import Patterns
-from layerfold.models.sources import open_checkpoint
+from benchmarks.phone_task import PROGRAM, hub_version
 
 needs_library = pytest.mark.skipif(not PROGRAM.exists(), reason="`make phone` builds the library")
 WORDS, WINDOW, LAYERS = 150, 40, 7
@@ -21,11 +20,7 @@ def llama(**changes):
     return transformers.LlamaForCausalLM(transformers.LlamaConfig(**sizes | changes))
 
 
-def version_of(module, folder, window=WINDOW, **options):
-    module.save_pretrained(folder / "saved")
-    checkpoint = open_checkpoint(str(folder / "saved"), Patterns(), {})
-    module = module.float()
-    return Version(folder / "phone", checkpoint, module, plain_logits(module), window=window, **options)
+version_of = partial(hub_version, window=WINDOW)
 
 
 def text(*lengths, seed=0, sequences=1, words=WORDS):

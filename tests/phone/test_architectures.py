@@ -5,6 +5,7 @@ import pytest
 import torch
 
 from benchmarks import architectures
+from benchmarks.phone_architectures import error_of
 from benchmarks.phone_task import Task, Version, deltas_in, distance
 from layerfold.protocol.messages import Profile
 from layerfold.sim.standin import model as standin
@@ -26,10 +27,7 @@ def assert_every_layer_trains_alike(version, batches, held_out):
 @pytest.mark.parametrize("kind", KINDS.split())
 def test_an_architecture_trains_as_in_the_trainer(kind, tmp_path, monkeypatch):
     monkeypatch.setitem(architectures.SMALL, 5, "sliding_window")  # Shorter than the text, so that it bites.
-    torch.manual_seed(0)
-    batches = text(13, 5, 2, 13, words=architectures.WORDS)
-    module = architectures.build(kind, tmp_path / "built", batches[0])
-    assert_every_layer_trains_alike(version_of(module, tmp_path, window=12), batches, batches[:1])
+    assert error_of(kind, tmp_path) < 1e-3
 
 
 def test_the_stand_in_trains_on_several_sequences_at_once(tmp_path):

@@ -81,3 +81,19 @@ def test_the_module_is_left_with_the_weights_that_it_was_given():
     make_kit(module, module, checkpoint.layout, checkpoint.tensors, window=2)
     for name, tensor in module.state_dict().items():
         np.testing.assert_array_equal(tensor, checkpoint.tensors[name])
+
+
+def test_a_tiny_epsilon_is_not_taken_for_zero():
+    def normalised(_, stream):
+        nothing = stream - stream.detach().clone()
+        return stream + 1e-6 * nothing * (nothing.square().mean(-1, keepdim=True) + 1e-9).rsqrt()
+
+    assert made(before=in_a_block(normalised)).error < 1e-5
+
+
+def test_triangular_solves_and_searches_are_rewritten():
+    def mixed(_, stream):
+        solved = torch.linalg.solve_triangular(stream @ stream.mT, stream, upper=False, unitriangular=True)
+        return solved + torch.searchsorted(torch.linspace(-1, 1, 5), stream.detach(), right=True)
+
+    assert made(before=in_a_block(mixed)).error < 1e-4

@@ -12,23 +12,17 @@ from typing import Any, NamedTuple
 import onnx
 import torch
 from onnx import helper
+from onnxscript import optimizer
 from torch import Tensor, fx
 from torch._decomp import core_aten_decompositions
 from torch.fx.experimental.proxy_tensor import make_fx
 
+from layerfold.kit import rewrites
 from layerfold.kit.plan import Unsupported
-from layerfold.kit.tracing import aten
 
 _OPSET, _IR_VERSION = 20, 10
 OPERATORS = frozenset(resources.files(__package__).joinpath("operators.txt").read_text().split())
 """All that a phone will run. None loops, draws at random or touches a file."""
-
-
-_FASTER = {
-    aten.pow.Tensor_Scalar: lambda x, exponent: x.clone() if exponent == 1 else NotImplemented,
-    aten.threshold_backward.default: lambda gradient, x, threshold: gradient * (x > threshold).to(x.dtype),
-}
-"""The gradients of a square and of ReLU. The runtime takes their Pow and Where one value at a time."""
 
 
 class Piece(NamedTuple):
@@ -50,10 +44,9 @@ def export(pieces: Sequence[Piece]) -> dict[str, bytes]:
         return tuple(result for piece in pieces for result in _both_ways(piece, remaining))
 
     rules: Any = core_aten_decompositions()
-    rules.update(_FASTER)
+    rules.update(rewrites.FASTER)
     traced = make_fx(together, rules)(*arguments)
-    program: Any = torch.onnx.export(traced.eval(), arguments, opset_version=_OPSET, verbose=False)
-    whole = program.model_proto.graph
+    whole = _exported(traced, arguments)
     takes, gives, models = iter(whole.input), iter(whole.output), {}
     for number, (piece, given) in enumerate(zip(pieces, cotangents, strict=True)):
         inputs = {f"i{n}": next(takes) for n in range(len(piece.inputs))}
@@ -62,6 +55,16 @@ def export(pieces: Sequence[Piece]) -> dict[str, bytes]:
         if piece.wanted:
             models[f"backward/{number}"] = _part(whole, inputs, {f"g{n}": next(gives) for n in piece.wanted})
     return models
+
+
+def _exported(traced: fx.GraphModule, arguments: tuple[Tensor, ...]) -> onnx.GraphProto:
+    """The exporter's own optimiser takes 1e-8 for 0, and so drops the epsilon of some norms."""
+    program: Any = torch.onnx.export(
+        traced.eval(), arguments, opset_version=_OPSET, optimize=False, verbose=False
+    )
+    optimizer.inline(program.model)
+    optimizer.fold_constants(program.model, onnx_shape_inference=True)
+    return program.model_proto.graph
 
 
 def _both_ways(piece: Piece, values: Iterator[Tensor]) -> list[Tensor]:

@@ -10,6 +10,7 @@ from torch.nn.utils.stateless import _reparametrize_module
 
 from layerfold.client.training import Trainer
 from layerfold.client.training_names import as_tensor
+from layerfold.kit import rewrites
 from layerfold.kit.plan import BASE_PREFIX
 from layerfold.models import tensor_files
 
@@ -108,10 +109,9 @@ def _record(
     hooks += [block.register_forward_hook(lambda *_: _cut()) for block in blocks[-1:]]
     # PyTorch makes one plain product of a batch's only if the weight wants a gradient.
     arguments = tokens, *(each.requires_grad_() for each in weights.values())
-    rules = {aten.convolution.default: _convolution}
     try:
         with torch.no_grad(), binding.as_stored():
-            first = make_fx(run, rules, _error_on_data_dependent_ops=False)(*arguments)
+            first = make_fx(run, rewrites.EXPORTABLE, _error_on_data_dependent_ops=False)(*arguments)
             pure = torch.func.functionalize(first)
             return make_fx(pure, _error_on_data_dependent_ops=False)(*arguments), weights
     finally:
@@ -123,19 +123,6 @@ def _cut() -> None:
     """Leaves itself in the graph that is being traced."""
     if mode := get_proxy_mode():
         mode.tracer.graph.call_function(_cut)
-
-
-def _convolution(x: Tensor, weight: Tensor, bias: Tensor | None, *options: Any) -> Any:
-    """A short convolution over time as shifted products, since the exporter has no gradient for one."""
-    stride, padding, dilation, transposed, _, groups = options
-    if x.dim() != 3 or transposed or stride != [1]:
-        return NotImplemented
-    x = torch.unflatten(nn.functional.pad(x, (padding[0], padding[0])), 1, (groups, -1))
-    weight, taps = torch.unflatten(weight, 0, (groups, -1)), weight.shape[-1]
-    length = x.shape[-1] - dilation[0] * (taps - 1)
-    first, *rest = (weight[..., k] @ x.narrow(-1, k * dilation[0], length) for k in range(taps))
-    total = sum(rest, first).flatten(1, 2)
-    return total if bias is None else total + bias[:, None]
 
 
 class _Runner(fx.Interpreter):
