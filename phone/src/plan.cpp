@@ -127,6 +127,8 @@ Plan::Plan(const std::string& text, const Model& model)
                 steps.push_back(reader.step(each, block));
         head = reader.head(json.at("head"));
         reader.finish();
+        for (const Json& name : list(json.at("constants"), MOST_SLOTS))
+            if (const Tensor* found = model.find(name); found && found->layer) constants.push_back(found);
     });
 }
 

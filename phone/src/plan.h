@@ -43,6 +43,8 @@ struct Plan {
     /// For each layer that has a use, the first step that reads it. The head counts as the step after the
     /// last.
     std::vector<std::optional<size_t>> first_uses;
+    /// Tensors of layers that are not weights to the model.
+    std::vector<const Tensor*> constants;
     /// Tokens are below this.
     size_t words;
 

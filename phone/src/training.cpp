@@ -35,7 +35,6 @@ class Training {
     Training(const lf_task& task, const OrtApiBase* runtime, const Cancellation& cancellation)
         : task_(task),
           invitation_(task.invitation),
-
           count_(invitation_.is_private() ? invitation_.private_layers.size()
                                           : std::min<size_t>(task.budget, invitation_.max_layers)),
           kit_(tensors_in(File::verified(task.folder, task.kit, cancellation))),
@@ -103,6 +102,11 @@ class Training {
     Scales train_privately() {
         Scales scales;
         for (size_t layer : invitation_.private_layers) scales[layer] = 1;
+        for (const Tensor* each : plan_.constants)
+            require(!scales.count(*each->layer), LF_UNUSABLE,
+                    each->name +
+                        " is not a weight, and a private round would add noise to it: give it to --freeze at "
+                        "`init`");
         try {
             descend(0, invitation_.private_layers);
         } catch (const Failure& failure) {

@@ -51,3 +51,13 @@ def test_frozen_tensors_of_16_bits_and_the_other_downloads_are_read(dtype, preci
     assert_every_layer_trains_alike(
         version_of(module.to(dtype), tmp_path, precision=precision), text(41, 9), []
     )
+
+
+def test_a_buffer_that_init_put_in_a_layer_stays_put_and_bars_private_rounds(tmp_path):
+    module = standin.StandIn(standin.Shape(width=16, blocks=2, words=150, context=8))
+    checkpoint, norm = standin.checkpoint(module), module.blocks[1].mlp_norm
+    norm.register_buffer("weight", norm._parameters.pop("weight").detach())
+    version = Version(tmp_path, checkpoint, module, module, window=8)
+    assert_every_layer_trains_alike(version, text(9, 9), [])
+    done = version.in_library(Task(version.invitation(private_layers=(1,)), Profile(1), text(9)))
+    assert done.status == "unusable" and "blocks.1.mlp_norm.weight is not a weight" in done.message

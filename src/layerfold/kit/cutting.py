@@ -31,6 +31,7 @@ def cut(trace: Trace) -> Kit:
         slots=tuple(trace.values[node].numel() for node in cutter.slots),
         blocks=tuple(map(tuple, blocks.values())),
         head=Head(trace.names[head.matrix], bias, cutter.slots[head.input], scale, cap),
+        constants=trace.misplaced,
     )
     base = {
         name: trace.values[node].numpy() for node, name in trace.names.items() if name.startswith(BASE_PREFIX)

@@ -67,6 +67,8 @@ class Plan(Struct, frozen=True, kw_only=True):
     blocks: tuple[tuple[Step, ...], ...]
     """A phone keeps the slots that pass between blocks, and may compute the others again."""
     head: Head
+    constants: tuple[str, ...] = ()
+    """Tensors of layers that are not weights to the model. A private round must not add noise to them."""
 
 
 @dataclass(frozen=True)

@@ -48,6 +48,10 @@ class Trace:
         self.names = dict(zip(weight_nodes, weights, strict=True))
         in_layers = {spec.name for layer in trainer.layout.layers for spec in layer.tensors}
         self.trained = {node for node, name in self.names.items() if name in in_layers}
+        lacking = (
+            layer for layer, own in zip(trainer.layout.layers, trainer.parameters, strict=True) if not own
+        )
+        self.misplaced = (*trainer._binding.buffers, *(layer.tensors[0].name for layer in lacking))
         runner = _Runner(whole, garbage_collect_values=False)
         with torch.no_grad():
             runner.run(tokens, *(each.detach() for each in weights.values()))
