@@ -3,6 +3,7 @@
 import asyncio
 import json
 import sys
+from asyncio.subprocess import PIPE
 from pathlib import Path
 
 import msgspec
@@ -13,16 +14,37 @@ from benchmarks.phone_task import Task, run
 from layerfold.client import Client
 from layerfold.models.layers import Patterns
 from layerfold.models.sources import open_checkpoint
-from layerfold.protocol import tokens
+from layerfold.protocol import names, tokens
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.recipe import RecipeSettings
 from layerfold.protocol.scores import BASE
 from layerfold.protocol.update import UpdateFormat
+from layerfold.sim.standin import model as standin
 from tests.kit.phones import WORDS, llama, needs_library, text
 
-pytestmark = needs_library
+
+async def kit_command(cluster, folder):
+    """What it printed, as JSON if it succeeded."""
+    command = ["-m", "layerfold", "kit", folder, "--config", cluster.config_path, "--json"]
+    process = await asyncio.create_subprocess_exec(sys.executable, *command, stdout=PIPE, stderr=PIPE)
+    out, errors = await process.communicate()
+    return errors.decode() if process.returncode else json.loads(out)
 
 
+async def test_the_stand_ins_kit_is_named_by_its_hash(start_cluster, tmp_path):
+    module = standin.StandIn(standin.Shape(width=16, blocks=2, words=40, context=12))
+    made = await kit_command(await start_cluster(checkpoint=standin.checkpoint(module)), tmp_path / "new")
+    [path] = (tmp_path / "new").iterdir()
+    assert (made["path"], made["window"]) == (str(path), 12)
+    assert path.name == f"kit.{names.digest(path.read_bytes())}"
+
+
+async def test_a_model_that_cannot_be_built_gets_a_sentence_and_no_file(start_cluster, tmp_path):
+    said = await kit_command(await start_cluster(), tmp_path / "new")
+    assert said.startswith("layerfold: the model has no usable config") and not (tmp_path / "new").exists()
+
+
+@needs_library
 async def test_bodies_from_the_library_get_receipts_and_lower_the_loss(
     start_cluster, tiny_settings, tmp_path
 ):
@@ -34,9 +56,7 @@ async def test_bodies_from_the_library_get_receipts_and_lower_the_loss(
     )
     cluster = await start_cluster(settings, open_checkpoint(str(tmp_path / "model"), Patterns(), {}))
 
-    command = ["-m", "layerfold", "kit", tmp_path / "phone", "--config", cluster.config_path, "--json"]
-    process = await asyncio.create_subprocess_exec(sys.executable, *command, stdout=asyncio.subprocess.PIPE)
-    made = json.loads((await process.communicate())[0])
+    made = await kit_command(cluster, tmp_path / "phone")
     kit, operator, batches, losses = Path(made["path"]), cluster.operator, text(32, 20), {}
     assert made["window"] == 32
 
