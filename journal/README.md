@@ -105,6 +105,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Matching a file's names to a module's](module-names.md)
 - [What `init` can know of a model that it does not run](what-init-can-know.md)
 - [A probe that fits in a phone](probe-memory.md)
+- [A trainer that fits in a phone](phone-trainer.md)
 - [A second client, from the protocol alone](second-client.md)
 
 ## Privacy and trust

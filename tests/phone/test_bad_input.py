@@ -134,7 +134,7 @@ def test_a_graph_that_reads_a_file_or_loops_is_refused(version, task):
         "unusable",
         "never have",
     )
-    refused(with_graph(lambda graph: graph.node[0].ClearField("input")), "unusable", "ONNX Runtime")
+    refused(with_graph(lambda graph: graph.node[-1].ClearField("input")), "unusable", "ONNX Runtime")
 
 
 @pytest.mark.parametrize(("operator", "words"), [("Expand", "memory"), ("Div", "zero"), ("Mod", "zero")])

@@ -77,7 +77,8 @@ typedef struct {
     /* Where the body goes: whole and synced, or not at all. Scratch files go beside it, with no names. */
     const char* body_path;
     /* How much to spend on keeping deltas off the disk, and then on not computing blocks twice. The result is
-     * the same for any value. The runtime and the work itself take about 60 MB more, so 56 MiB keeps a turn near 120 MB. */
+     * the same for any value. The runtime and the work itself take about 60 MB more, so 56 MiB keeps a turn
+     * near 120 MB. */
     size_t spare_memory_bytes;
     /* NULL, except to repeat a draw: a standard Gumbel number for each layer from `reach` up. */
     const double* luck;
