@@ -207,6 +207,15 @@ def check(kind):
     return kind, "right", ""
 
 
+def report(results, out):
+    if out:
+        whole = {"transformers": transformers.__version__, "results": results}
+        out.write_text(json.dumps(whole, indent=1, sort_keys=True) + "\n")
+    counts = Counter(result.partition(":")[0] for result in results.values())
+    print(json.dumps(counts))
+    raise SystemExit(any("WRONG" in verdict for verdict in counts))
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("kinds", nargs="*", default=sorted(MODEL_FOR_CAUSAL_LM_MAPPING_NAMES))
@@ -218,12 +227,7 @@ def main():
             results[kind] = f"{verdict}: {cause}" if cause else verdict
             if cause:
                 print(kind, results[kind], flush=True)
-    if options.out:
-        whole = {"transformers": transformers.__version__, "results": results}
-        options.out.write_text(json.dumps(whole, indent=1, sort_keys=True) + "\n")
-    counts = Counter(result.partition(":")[0] for result in results.values())
-    print(json.dumps(counts))
-    raise SystemExit(any("WRONG" in verdict for verdict in counts))
+    report(results, options.out)
 
 
 if __name__ == "__main__":

@@ -4,12 +4,10 @@ python -m benchmarks.phone_architectures [--workers 4] [--seconds 120] [--out re
 """
 
 import argparse
-import json
 import multiprocessing
 import signal
 import tempfile
 import warnings
-from collections import Counter
 from functools import partial
 from pathlib import Path
 
@@ -63,7 +61,7 @@ def check(seconds, kind):
             return kind, f"{'right' if error <= MOST_ERROR else 'WRONG'}: {error:.0e}"
         except (Exception, OutOfTime) as error:
             verdicts = {OutOfTime: "out of time", NotImplementedError: "not built", Unsupported: "refused"}
-            return kind, f"{verdicts.get(type(error), 'FAILED')}: {' '.join(str(error).split()):.200}"
+            return kind, f"{verdicts.get(type(error), 'WRONG, failed')}: {' '.join(str(error).split()):.200}"
         finally:
             signal.alarm(0)
 
@@ -79,12 +77,7 @@ def main():
         for kind, result in pool.imap_unordered(partial(check, options.seconds), options.kinds):
             results[kind] = result
             print(kind, results[kind], flush=True)
-    if options.out:
-        whole = {"transformers": transformers.__version__, "results": results}
-        options.out.write_text(json.dumps(whole, indent=1, sort_keys=True) + "\n")
-    counts = Counter(result.partition(":")[0] for result in results.values())
-    print(json.dumps(counts))
-    raise SystemExit(any(verdict.isupper() for verdict in counts))
+    architectures.report(results, options.out)
 
 
 if __name__ == "__main__":

@@ -43,7 +43,7 @@ def _search_sorted(rising: Tensor, values: Tensor, **options: Any) -> Any:
     return before.sum(-1).reshape(values.shape).to(torch.int32 if options.get("out_int32") else torch.int64)
 
 
-EXPORTABLE = {
+EXPORTABLE: dict[Any, Any] = {
     aten.convolution.default: _convolution,
     aten.linalg_solve_triangular.default: _solve_triangular,
     aten.searchsorted.Tensor: _search_sorted,
