@@ -20,6 +20,7 @@ Nothing has run on a phone.
 | distilgpt2 | 3.8, 3.1, 3.2 | 6.8, 5.9, 5.7 | 0.55, 0.53, 0.56 | 116 | 1.6e-3 | 1,803/141 |
 | SmolLM2 | 4.4, 4.8, 4.4 | 8.2, 11.0, 9.1 | 0.53, 0.44, 0.48 | 111 | 4.6e-4 | 1,424/12 |
 
+A second set, at a load of 30, gave ratios of 0.56 to 0.65, 0.51 to 0.59 and 0.50 to 0.55.
 The ratio flatters the library in one way. PyTorch's products reach only 70 to 86 GFLOP/s on this processor, so on another it would be higher. Only the library's time includes starting, hashing and loading.
 The first version missed: 142 MB on distilgpt2 with 72 MiB to spare, and ratios of 1.04, 0.75 and 0.76 on the stand-in.
 
@@ -88,7 +89,7 @@ What failed:
 
 ## The roofline
 
-A turn needs 66, 293 and 435 GFLOP of products if no block is computed twice. At 208 GFLOP/s that is 0.32, 1.41 and 2.09 s. The best runs took 0.69, 2.6 and 3.9 s, which is **46%, 54% and 54% of the roofline**.
+A turn needs 66, 293 and 435 GFLOP of products if no block is computed twice. At 208 GFLOP/s that is 0.32, 1.41 and 2.09 s. The best runs took 0.69, 2.5 and 3.7 s, which is **46%, 56% and 56% of the roofline**.
 Under the load, bare multiply-adds themselves fell as low as 144 GFLOP/s.
 
 | Share of the profile | Stand-in | distilgpt2 | SmolLM2 |
@@ -118,10 +119,12 @@ Nine are refused, seven ran out of time, and none is wrong.
 - The check found a fault in the exporter. Its optimiser takes `x + 1e-8` for `x`, so Helium's norm gave NaN on the padding token's zeros. Only constant folding is run now. My first guess was the zeros that products leave in padded rows.
 - Triangular solves are rewritten as block inversions, which brings in the Qwen 3.5 family. Sorted searches are rewritten as comparisons.
 
+**pythia-70m is refused, probably wrongly.** Its first block is off by 0.59%, but PyTorch in float32 is itself up to 0.57% from float64 on its blocks. The limit was left as it is. A fair check would allow for the `Trainer`'s own rounding.
+
 A real mixture of experts would not fit yet. Its experts run in a graph that copies their matrices for each token.
 
 ## Hostile files
 
 Every file is hashed, every size in a plan is checked once against the model, and a graph may hold only the fields and operators that the export writes. Files are read by offset, since a mapped file that shrinks kills the app.
-Under ASan and UBSan, 75,000 inputs from libFuzzer and 600 turns with one value changed found nothing. Nor did 800 turns with a changed graph, without sanitizers. By reading I found that the runtime folds constants outside its arena, at any size, so that is switched off and the arena ends at 1 GiB.
+Under ASan and UBSan, 75,000 inputs from libFuzzer and 600 turns with one value changed found nothing. Nor did 800 more with a changed graph, without sanitizers. By reading I found that the runtime folds constants outside its arena, at any size, so that is switched off and the arena ends at 1 GiB.
 The runtime itself is not built with sanitizers, so a kit must come from the operator.

@@ -99,9 +99,9 @@ def test_the_same_runs_are_scored_and_the_same_are_trained_on(fluent, has_start,
 
 def test_each_turn_takes_the_recipes_steps_on_other_windows(fluent, tmp_path):
     texts = [prose(np.random.default_rng(2), 200)]
-    _, described = both(fluent, tmp_path, texts, tokenizer_of(False), window=1000, steps=2)
+    _, described = both(fluent, tmp_path, texts, tokenizer_of(False), window=1000, steps=6)
     sent = [tensors.view(run(described).body) for _ in range(4)]
-    assert {each.metadata["examples"] for each in sent} == {"2"}
+    assert {each.metadata["examples"] for each in sent} == {"6"}
     assert len({each.tensors["lm_head.weight"].data.tobytes() for each in sent}) == 4
 
 

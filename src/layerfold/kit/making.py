@@ -22,7 +22,7 @@ from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Profile
 
 MOST_ERROR = 3e-3
-"""As a share of a layer's gradient. Rounding alone gives up to half of this (`journal/phone-trainer.md`)."""
+"""As a share of a layer's gradient. Rounding gives half of it on distilgpt2 (`journal/phone-trainer.md`)."""
 _NUDGE = 0.02
 Tensors = Mapping[str, tensor_files.Tensor]
 
@@ -102,7 +102,8 @@ def _compare(trainer: Trainer[Tensor], reference: Reference, batch: Tensor) -> f
         if not error <= MOST_ERROR:
             raise Unsupported(
                 f"on other tokens and weights than it was traced with, {what} is off by {error:.2%}, and "
-                f"{MOST_ERROR:.1%} is allowed. Its code may branch on them, or look at later tokens"
+                f"{MOST_ERROR:.1%} is allowed. Its code may branch on them, look at later tokens, or "
+                "magnify rounding"
             )
     return max(errors.values())
 
