@@ -59,7 +59,8 @@ class Worker:
     def __init__(self, name, text):
         subject = subjects.load(name)
         module = subject.module.to(subject.dtype)
-        self.texts = [subjects.tokens(name, source) for source, *_ in corpora.sources(text)]
+        makers = ([subjects.tokens(name, source) for source in maker] for maker in corpora.sources(text))
+        self.texts = [[np.concatenate(parts) for parts in zip(*maker, strict=True)] for maker in makers]
         self.trainer = Trainer(
             module, checkpoint(name).layout, lambda batch: module(batch, labels=batch).loss
         )

@@ -31,8 +31,12 @@ RESULTS = Path(__file__).with_name("results") / "full_size.jsonl"
 SETTLED, LAST = 300, 200
 """In rounds: after which no maker's loss should rise, and over which the loss should still fall."""
 _SIZE = {"text": "large", "rounds": 1000, "threads": 4, "score_every": 50, "scored_windows": 512}
+EQUAL_UPLOADS = 164
+"""Full-model phones that send as many layers as 1,024 do that choose."""
 RUNS = {"ours": _SIZE | {"codes": True}} | {
-    f"fedadam_{rate}": _SIZE | FEDADAM | {"fixed_rate": rate} for rate in (0.0005, 0.001, 0.002, 0.004)
+    f"{name}_{rate}": _SIZE | FEDADAM | {"fixed_rate": rate, "phones": phones}
+    for name, phones in (("fedadam", 1024), ("equal", EQUAL_UPLOADS))
+    for rate in (0.0005, 0.001, 0.002, 0.004)
 }
 
 
@@ -60,16 +64,16 @@ def summary(found: Mapping[str, tuple[Run, Curve]]) -> dict[str, dict]:
         if end >= SETTLED + LAST:
             figures[name] |= {"last_gain": curve.gain(end - LAST), "worst_rise": curve.rises(SETTLED).max()}
             figures[name]["fewest_phones"] = np.min(curve.fewest[2:])
-    faded = {
-        name: run.rounds
-        for name, (run, curve) in found.items()
-        if run.fade and curve.rounds[-1] == run.rounds
-    }
+    faded = {name: run for name, (run, curve) in found.items() if run.fade and curve.rounds[-1] == run.rounds}
     for name, (run, curve) in found.items():
-        if not run.fade and (
-            rivals := [figures[each]["loss"] for each in faded if faded[each] == curve.rounds[-1]]
-        ):
-            figures[name]["share_of_fedadam_gain"] = curve.gain() / (curve.overall[0] - min(rivals))
+        for key, phones in ("share_of_fedadam_gain", run.phones), ("gain_over_equal_uploads", EQUAL_UPLOADS):
+            rivals = [
+                each for each, its in faded.items() if (its.phones, its.rounds) == (phones, curve.rounds[-1])
+            ]
+            if rivals and not run.fade:
+                figures[name][key] = curve.gain() / (
+                    curve.overall[0] - min(figures[each]["loss"] for each in rivals)
+                )
     return {
         name: {key: round(float(value), 4) for key, value in each.items()} for name, each in figures.items()
     }

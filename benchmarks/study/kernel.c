@@ -3,7 +3,7 @@
  *
  * A vector holds one feature of 16 tokens, and a window has one or two such PARTS. Products take bfloat16
  * inputs, as phones' do. A matrix's gradient stays as its two factors until the phone has chosen its layers.
- * journal/full-size.md has the roofline. */
+ * journal/one-study.md has the roofline. */
 #include <math.h>
 #include <stdint.h>
 #include <string.h>

@@ -1,0 +1,43 @@
+# Taking each mechanism out
+
+The rule has grown by one repair at a time, and a much plainer one had tied with it in an easy setting. So we took each mechanism out alone, to delete whatever changes nothing.
+**Nothing went.** Feedback after the first search came closest.
+
+The model has width 16, with 1,280 phones on the third text. Figures are gains in held-out nats a token, one run each on the same phones and text, and gaps under 0.005 are ties.
+[`learning_variants.py`](experiments/learning_variants.py) runs them.
+
+- *Limited*: 800 rounds in which no phone recomputes, with 60% of makers' labels shuffled. The rise is the most that a maker's loss stood above its best after round 300.
+- *Long*: 2,000 rounds, and up to 5.4 passes over a maker's text. The rise is after round 600.
+- *Hostile*: 200 rounds in which a tenth of the phones push against the trace with 3% of the clip, or along it with all of it. The figure is the others' gain, over what today's rule gives them in peace.
+
+| Without | 200 rounds | Limited | Rise | Long | Rise | Against | Along |
+|---|---|---|---|---|---|---|---|
+| Nothing | 0.585 | 0.665 | 0.033 | 0.785 | 0.032 | 100% | 89% |
+| Importance | 0.588 | 0.666 | 0.030 | 0.777 | 0.025 | 100% | 90% |
+| Prices | 0.576 | 0.671 | 0.026 | **0.746** | 0.037 | 99% | 87% |
+| Weights' factors for coverage | **0.572** | 0.662 | 0.037 | **0.770** | 0.022 | 97% | 90% |
+| Those, and the cuts of makers | 0.572 | 0.662 | 0.037 | | | **69%** | **-316%** |
+| Floors | 0.572 | **0.592** | 0.008 | | | 97% | 91% |
+| The limit by reach | 0.586 | **0.225** | **0.281** | | | 100% | 90% |
+| Feedback after step 50 | 0.583 | 0.668 | 0.039 | 0.781 | 0.021 | 100% | 98% |
+| All feedback | **0.414** | **0.583** | 0.066 | | | 70% | 69% |
+
+We left out the long run for those that had already earned their place. Without feedback a rate is its anchor or its floor, whichever is higher, and the anchor is the first rate if there was no search.
+
+- **Prices** cost nothing to lose under limited reach, by the loss. But eight layers then fell below the quorum, there and in the long run, down to one or two phones.
+- **Importance** ties twice and leads by 0.008 in the long run, which one seed cannot tell from luck. The product is asked to rank by it, so it stays.
+- **Feedback after step 50** changes no gain here, and without it a push along the trace costs 2% and not 11%. It stays for now: it also holds the [limit on swings](swings.md), which only wide models have needed, and it is what follows a change of text.
+  At [full size](full-size.md) most rates sit on their floors, though. Before deleting it, run it there, with `change_at`, and on SmolLM2. The trace must stay either way, for the leans.
+
+Today's rule misses two of its own aims at this size, which were set at 5,000 phones: a rise of at most 0.02, and 90% under a push.
+
+## Other ways to choose
+
+[These](experiments/choice_rivals.py) had been compared only on generated text. They have the product's weights and step, for the same 200 rounds.
+
+| Phones take | Gain |
+|---|---|
+| What prices and importance say | 0.585 |
+| Their largest gradients, less a penalty for differing from the others | 0.480 |
+| The top layers | 0.444 |
+| Their largest gradients | 0.406 |

@@ -1,0 +1,193 @@
+"""The learning rule with one mechanism taken out, or with another step. journal/ablations.md and
+journal/full-size.md have the results.
+
+    python -m journal.experiments.learning_variants OUT.jsonl SETTING/VARIANT[+VARIANT][/NAME=VALUE...] ...
+
+With $STATES set, a run keeps its state in that folder and goes on from it. With $START, it branches off
+from the state in that file.
+"""
+
+import math
+import os
+import statistics
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+from unittest import mock
+
+os.environ["OMP_NUM_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from benchmarks import full_size
+from benchmarks.study import checkpoint, suite
+from benchmarks.study.rounds import Training
+from benchmarks.study.run import Run
+from layerfold.learning import optimiser, rates, weighting
+from layerfold.protocol.weights import split
+from layerfold.support import config
+
+_NARROW = suite.NARROW | {"phones": 1280, "scored_windows": 512}
+SETTINGS = {
+    "long": _NARROW | {"rounds": 2000, "score_every": 100},
+    "limited": _NARROW | {"rounds": 800, "recomputing": 0, "shuffled": 0.6},
+    "calm": _NARROW | {"rounds": 200, "score_every": 200},
+    "against": _NARROW | {"rounds": 200, "score_every": 200, "push": -0.03},
+    "along": _NARROW | {"rounds": 200, "score_every": 200, "push": 1},
+    "step": _NARROW | {"width": 32, "text": "large", "rounds": 400, "score_every": 100},
+    "full": full_size.RUNS["ours"],
+    "quick": full_size.RUNS["ours"] | {"choice": "priced", "codes": False, "threads": 1},
+    "pythia": {"model": "pythia-70m", "text": "second", "phones": 64, "rounds": 100, "score_every": 25},
+}
+_after, _direction, _borne_out = rates.Rule.after, optimiser._direction, optimiser._borne_out
+
+
+def _without_feedback(since):
+    """From that step on, a rate is its floor or its anchor, whichever is higher, within its limits."""
+
+    def after(rule, agreement, swing):
+        pace = rule.pace
+        if pace.steps < since:
+            return _after(rule, agreement, swing)
+        anchor = pace.anchor or pace.rate
+        return replace(pace, rate=rule._bounded(anchor), steps=pace.steps + 1, anchor=anchor)
+
+    return [mock.patch.object(rates.Rule, "after", after)]
+
+
+def _stepping(direction):
+    def keeping_the_rest(layer, mean, state):
+        return {**state, **_borne_out(layer, mean, state)}
+
+    return [mock.patch.multiple(optimiser, _direction=direction, _borne_out=keeping_the_rest)]
+
+
+def _powers(spread, *powers):
+    """Of a covariance that is scaled to a mean eigenvalue of 1, or of its diagonal."""
+    values, vectors = (spread, None) if spread.ndim == 1 else np.linalg.eigh(spread)
+    values = values.clip(0) / values.mean() + 1e-3
+    return [values**p if vectors is None else (vectors * values**p) @ vectors.T for p in powers]
+
+
+def _from_left(side, matrix):
+    return side[:, None] * matrix if side.ndim == 1 else side @ matrix
+
+
+def _whitened(power=0.75, kinds=("block", "head"), decay=0.95, longest=512):
+    """KL-Shampoo: each side's covariance is taken after whitening the other. As long as today's step."""
+
+    def direction(settings, layer, mean, state, steps):
+        moved, kept = _direction(settings, layer, mean, state, steps)
+        if layer.kind not in kinds:
+            return moved, kept
+        keep = optimiser._muon_momentum(steps) if layer.kind == "block" else 1
+        aheads, fresh = (
+            split(layer, keep * kept["momentum"] + (1 - keep) * mean),
+            max(1 - decay, 2 / (steps + 2)),
+        )
+        for (name, step), new in zip(split(layer, moved).items(), split(layer, mean).values(), strict=True):
+            if new.ndim < 2 or not new.any():
+                continue
+            ahead, new = aheads[name] / np.abs(aheads[name]).max(), new * np.float32(1e5)
+            for side, other in ("rows", "columns"), ("columns", "rows"):
+                root = state.get(f"{name} {other} root")
+                x = new.T if root is None else _from_left(root, new.T)
+                seen = x.T @ x if len(new) <= longest else np.einsum("ij,ij->j", x, x)
+                spread = kept[f"{name} {side}"] = fresh * seen + (1 - fresh) * state.get(
+                    f"{name} {side}", seen
+                )
+                kept[f"{name} {side} root"], whitener = _powers(spread, -0.5, -power)
+                ahead, new = _from_left(whitener, ahead).T, new.T
+            step[:] = ahead * (np.linalg.norm(step) / np.linalg.norm(ahead))
+        return moved, kept
+
+    return _stepping(direction)
+
+
+def _with_slow_memory(share, decay):
+    """As AdEMAMix does: a second, longer momentum uses old rounds' gradients again."""
+
+    def direction(settings, layer, mean, state, steps):
+        moved, kept = _direction(settings, layer, mean, state, steps)
+        if layer.kind == "block" and steps >= rates.SEARCH_STEPS:
+            slow = kept["slow"] = optimiser._blend(state.get("slow"), mean, decay)
+            moved = optimiser._blend(kept["momentum"], mean, optimiser._muon_momentum(steps)) + share * slow
+            for strip in optimiser.strips(layer, moved):
+                optimiser._orthogonalise_evenly(strip)
+        return moved, kept
+
+    return _stepping(direction)
+
+
+def _balanced(power, most=4.0):
+    """Within a block, a matrix with a larger gradient takes a shorter step."""
+
+    def direction(settings, layer, mean, state, steps):
+        moved, kept = _direction(settings, layer, mean, state, steps)
+        if layer.kind == "block":
+            momenta = split(layer, kept["momentum"])
+            logs = {name: math.log(np.linalg.norm(each)) for name, each in momenta.items() if each.ndim == 2}
+            for name, log in logs.items():
+                factor = math.exp(power * (statistics.fmean(logs.values()) - log))
+                split(layer, moved)[name] *= min(most, max(1 / most, factor))
+        return moved, kept
+
+    return _stepping(direction)
+
+
+def _floors(multiple):
+    floor = rates.floor
+    return [mock.patch.object(rates, "floor", lambda *arguments: multiple * floor(*arguments))]
+
+
+VARIANTS = {
+    "today": {},
+    "no_importance": {"choice": "priced"},
+    "no_prices": {"learning": {"steering_gain": 0}},
+    "no_factors": lambda: [mock.patch.object(weighting, "factors", lambda *_, **__: {})],
+    "no_weights": {"learning": {"weights": "examples"}},
+    "no_floors": lambda: _floors(0),
+    "no_reach_limit": {"learning": {"reach_power": 0}},
+    "no_late_feedback": lambda: _without_feedback(rates.SEARCH_STEPS),
+    "no_feedback": lambda: _without_feedback(0),
+    "triple_floors": lambda: _floors(3),
+    "half_floors": lambda: _floors(0.5),
+    "same_phones": {"choice": "all", "phones": full_size.EQUAL_UPLOADS},
+    "slope_2": {"learning": {"coverage_slope": 2}},
+    "whitened": _whitened,
+    "balanced": lambda: _balanced(1),
+    "half_balanced": lambda: _balanced(0.5),
+    "slow_memory": lambda: _with_slow_memory(2, 0.99),
+}
+"""Changes to the fields of `Run`, or what gives the patches."""
+
+
+def train(job):
+    setting, variants, *pairs = job.split("/")
+    values, saved = SETTINGS[setting], None
+    if "STATES" in os.environ:
+        saved = Path(os.environ["STATES"], f"{job.replace('/', ' ')}.npz")
+    with ExitStack() as patches:
+        for variant in map(VARIANTS.get, variants.split("+")):
+            if callable(variant):
+                for patch in variant():
+                    patches.enter_context(patch)
+            else:
+                values = config.merged(values, variant)
+        run = config.convert(config.merged(values, config.assignments(pairs)), Run, job)
+        training = Training(run)
+        if start := os.environ.get("START"):
+            training.progress = checkpoint.restore(
+                Path(start), checkpoint.so_far(Path(start))[0], training.server
+            )
+        return run, training.train(job, saved)
+
+
+if __name__ == "__main__":
+    for job in sys.argv[2:]:
+        run, curve = train(job)
+        with open(sys.argv[1], "ab") as file:
+            file.write(msgspec.json.encode((job, run, curve)) + b"\n")
+        print(job, f"{curve.overall[-1]:.4f}", flush=True)
