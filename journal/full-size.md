@@ -7,7 +7,7 @@ Figures are held-out nats a token, of the averaged weights, one run each. `bench
 
 ## Text that is read once
 
-1,000 rounds of 1,024 phones read 33M tokens, and the first text has 17M. Its smallest makers' would have been read seven times or so.
+1,000 rounds of 1,024 phones read 33M tokens, and the first text has 17M. Some makers' would have been read four times.
 We thought that we would need manuals and source code. But joining NLTK's corpora by language and kind, with FrameNet's 6M tokens of sentences, gives 39M from one pinned package.
 Windows are dealt without replacement, and no maker got through more than 95% of its text.
 

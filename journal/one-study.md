@@ -21,7 +21,7 @@ A phone has 32 tokens, and the stand-in's matrices have 19.9M weights.
 | **A phone of FedAdam** | 3.8 | 8.9 | **11.2** |
 
 Those are the best of three passes over 64 phones, beside seven busy processes. They are 65% and 79% of the roofline, which leaves out attention, norms and memory.
-With the product's close and 6-bit download, a round takes about 14 core-seconds for either method. That is 2.7 times as fast as before, and ours now also does importance and both codes.
+With the product's close and 6-bit download, a round takes about 14 core-seconds for either method. That is 2.7 times as fast as the 38 on record, which we did not time again on this processor, and ours now also does importance and both codes.
 The rest of the headroom is worth about an hour of one core in a run, so we started the runs and left it.
 
 ## What makes it fast
