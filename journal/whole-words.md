@@ -32,7 +32,7 @@ No figure is better than a wrong one for scripts without spaces, and for tokeniz
 | **A key of their own, and figures with their own count, which needs Q too** | Chosen. |
 
 A median or an overall mean has words only if every maker in it has, so that all of its figures are of the same makers.
-A sealed report keeps its 20-byte entries, and the words are further ones, so a round that is open in an upgrade needs no migration.
+A sealed report keeps its 20-byte entries, and the words are further ones, so a round that is open in an upgrade needs no migration. A private one that is already sealed [gets no scores](bugs/an-upgrade-noised-scores-twice.md).
 
 ## Under privacy
 

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import re
 from collections import Counter
+from functools import partial
 from unittest import mock
 
 import msgspec
@@ -11,7 +12,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from layerfold.aggregator.closing.summarise import summarise
+from layerfold.aggregator.closing.summarise import stored, summarise
 from layerfold.aggregator.http import operator_routes
 from layerfold.aggregator.peers import messages
 from layerfold.aggregator.state.notary import Notary
@@ -278,6 +279,41 @@ def test_a_publisher_that_cannot_read_the_last_scores_releases_none(is_found):
 
     with mock.patch.object(worlds.History, "_check_scores"):
         simulate(main)
+
+
+def on_upgrade(history, old, new):
+    """The one write of a round that keeps its phase. The history checks all later ones as usual."""
+    assert (new.format, new.base, new.phase) == (old.format + 1, old.base, old.phase)
+    history.round = new
+    del history._on_round
+
+
+@pytest.mark.parametrize("phase", ["closing", "sealed"])
+@simulated
+async def test_a_round_that_an_earlier_release_sealed_gets_no_second_noised_scores(world, phase):
+    """That release may have stored its own, from other sums. The trends go on all the same."""
+    [old] = await world.start(servers=1, goal=1, privacy=BUDGET)
+    figures = Figures(99, *[Estimate(1.0, 0.1)] * 3)
+    with mock.patch.object(noised_scores, "figures", return_value=[figures]) as release:
+        await play(world, old, "a")
+        await asyncio.sleep(5)
+        reached = asyncio.Event()
+        world.ledger.watchers.append(lambda _: world.history.round.phase == phase and reached.set())
+        sending = asyncio.create_task(old.upload(world.update("b"), patience_s=1))
+        await reached.wait()
+        old.crash()
+        await asyncio.wait([sending, asyncio.create_task(asyncio.sleep(5))])
+        assert (world.history.round.number, world.history.round.phase) == (2, phase)
+        release.reset_mock()
+        with mock.patch.object(records, "LEDGER_FORMAT", records.LEDGER_FORMAT + 1):
+            world.history._on_round = partial(on_upgrade, world.history)
+            new = world.new_server(0)
+            upgraded = await world.published(2)
+            assert upgraded.round.layers[0].total_hash and release.called == (phase != "sealed")
+            assert "acme" in (await stored(new.core.tracker.blobs, upgraded.round)).trends
+            release.reset_mock()
+            await play(world, new, "c")
+            assert release.called
 
 
 def lengths_between_aggregators(values, count, owner_dies):

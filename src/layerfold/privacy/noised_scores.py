@@ -22,6 +22,7 @@ _WEIGHTS = np.sqrt([0.16, 0.56, 0.04, 0.04, 0.04, 0.04, 0.12, 0.08])
 """Of a count, the five scores, the loss's square, and a count of phones without word scores.
 
 Each is within 1 of 0. The last is 0 unless both word scores are, so the norm is at most 1.
+Other rows get other noise, so a change needs a new `LEDGER_FORMAT`: see `PrivateScheme.figures`.
 """
 _UNIT = 1 << 16
 _LOSS_REACH = 3.0

@@ -132,6 +132,8 @@ class Round(Struct, frozen=True, kw_only=True):
     """Only formats 3 and 4 wrote this, for `opened_in=2`."""
     opened_in: int = 0
     """The format that it was opened in, if it has been upgraded since. Its claims keep that one's keys."""
+    was_sealed_at_upgrade: bool = False
+    """An earlier release may then have stored files of its version."""
 
     @property
     def number(self) -> int:

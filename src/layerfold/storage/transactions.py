@@ -89,9 +89,8 @@ def together(first: Transaction, rider: Transaction) -> Transaction:
 
 def upgrade(seen: Seen, opened: records.Round) -> Transaction:
     """An older aggregator exits when it reads the new format. What it committed stays."""
-    puts = {
-        records.ROUND: encode(replace(opened, format=records.LEDGER_FORMAT, opened_in=opened.first_format))
-    }
+    raised = replace(opened, format=records.LEDGER_FORMAT, opened_in=opened.first_format)
+    puts = {records.ROUND: encode(replace(raised, was_sealed_at_upgrade=opened.phase == "sealed"))}
     deletes = [under(records.MEMBER), under(records.BEAT), under(records.REDUCED)]
     return Transaction("upgrade", unchanged(seen, records.ROUND), puts | _NEW_ROSTER, deletes, records.ROUND)
 

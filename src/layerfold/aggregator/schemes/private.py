@@ -91,6 +91,8 @@ class PrivateScheme(IntegerScheme):
     ) -> dict[str, list[Figures | None]] | None:
         if trends is None:  # Another publisher may find them, use other ranges, and the budget pay twice.
             return None
+        if sealed.view.round.was_sealed_at_upgrade:  # That release may have noised other sums of them.
+            return {}
         # If the round ran before with other phones, equal figures would show that those had no scores.
         loss, comparison = sealed.view.config.loss, sealed.view.comparison
         is_again = loss and not choice.is_about_choice(loss)
