@@ -55,7 +55,9 @@ Recording the verdict was rejected: a new leader may seal on old counts, and wou
 **A wrong guess.** We first kept the old period through a withheld round under another budget. A restore that counts lost rounds assumes that every change begins a period, and could then have paid too little. It now also tries the open round as withheld, and takes the dearer case.
 
 **A second wrong guess: that a thin round should never move the period.** Turns are counted in the period's rounds. A model testing the rule gave 120 phones a goal of 60 and a gap of three, which the guard accepts: after two rounds all were resting, for good.
-The manual's own plan would meet that unless nearly every phone came. So once `fleet` less the resting phones is under the least round, a thin round ends at its deadline and is accounted as an empty one. That is allowed only after a third of a gap, when the worst phone's last turn has mostly faded from the account.
+The manual's own plan would meet that unless nearly every phone came. So once `fleet` less the resting phones is under the least round, a thin round ends at its deadline and is accounted as an empty one. That is allowed only while some phone rests, and after a third of the period's first gap, before which `fleet` must be too low. `status` advises on `fleet` only then.
+We first forbade it in the first third of every gap, where an idle round costs most, since the account there begins the worst phone's next turn. The same model showed that this stops a period for good: its first round had 34 phones where 33 were needed, five of them left, and all others were resting when the second gap began.
+Waiting saved nothing, since the next round to move the period pays the same. Nor can idling run away: it frees the resting phones, so it ends within a gap.
 Jumping straight to the next turn was rejected, because a restore counts one round of the period for each lost version. So was any rule that ignores `fleet`, since an outage would then use the period up. If fewer phones come than `fleet` says, the round waits, and `status` gives the number to set.
 
 **Under faults.** Chaos runs and the audit declare their phones simulated, so they never meet this rule. 108 simulated storms with a least round of six, and an operator who ends and reverts rounds, released no thin round and paid for none.

@@ -134,6 +134,31 @@ async def test_a_fleet_that_has_used_its_turns_idles_until_they_are_back(world, 
         assert (await full_round(world, server, "a")).privacy.rounds == 5
 
 
+@simulated
+async def test_a_fleet_that_is_out_of_turns_as_a_later_gap_begins_idles_too(world):
+    """Only the first round's phones have a turn in the fourth, and one of them is gone."""
+    server, _ = await start(world, goal=30, fleet=79, privacy=replace(BUDGET, rounds=6, turns=2))
+    with mock.patch.object(worth, "least_phones", lambda _: LEAST):
+        for number, (name, count) in enumerate((("a", LEAST), ("b", 30), ("c", 30)), 1):
+            await send(world, server, name, count)
+            await world.published(number)
+        await send(world, server, "a", LEAST - 1)
+        idle = await world.published(4)
+        assert idle.privacy.rounds == 4 and idle.layers == world.history.manifests[3].layers
+        assert (await full_round(world, server, "b")).privacy.rounds == 5
+
+
+@pytest.mark.parametrize(("rounds", "turns"), [(8, 2), (4, 4)], ids=["early in the first gap", "none rests"])
+@simulated
+async def test_too_low_a_fleet_neither_idles_nor_is_advised(world, rounds, turns):
+    server, _ = await start(world, fleet=LEAST - 1, privacy=replace(BUDGET, rounds=rounds, turns=turns))
+    with mock.patch.object(worth, "least_phones", lambda _: LEAST):
+        await full_round(world, server, "a")
+        await asyncio.sleep(300)
+        assert world.history.round.number == 2
+        assert "spends nothing" in (words := await why_late(server)) and "idle" not in words
+
+
 def test_no_storm_releases_a_thin_round_or_pays_for_one(seeds=range(12), least=6):
     worlds, real_start, seen = [], World.start, Counter()
 

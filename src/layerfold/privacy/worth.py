@@ -24,12 +24,14 @@ def layer_quorum(phones: int, layers: int) -> int:
     return math.ceil(phones / layers / 2)
 
 
-def is_out_of_turns(period: Period, place: int, fleet: int, resting: int) -> bool:
-    """No round can fill before the period moves on, which late in a gap costs next to nothing.
+def may_idle(period: Period, place: int, resting: int) -> bool:
+    """A fleet that the guard accepts lasts half of the first gap. Sooner, `fleet` must be too low."""
+    return resting > 0 and 3 * place >= period.gap
 
-    A fleet that the guard accepts lasts half a gap. Sooner than that, `fleet` must be too low.
-    """
-    return 0 < fleet < resting + least_phones(period) and 3 * (place % period.gap) >= period.gap
+
+def is_out_of_turns(period: Period, place: int, fleet: int, resting: int) -> bool:
+    """No round can fill before the period moves on."""
+    return 0 < fleet < resting + least_phones(period) and may_idle(period, place, resting)
 
 
 def _delta_for(fleet: int) -> float:

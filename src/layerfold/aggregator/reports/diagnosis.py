@@ -130,7 +130,7 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
             ) + (
                 f" {book.scheme.resting:,} phones rest between turns. If those are all that come, set "
                 "`fleet` to that and end this round: rounds then pass idle until their turns are back."
-            ) * bool(book.scheme.resting)
+            ) * book.scheme.may_idle
         case "any_quorum" if book.scheme.gap > 1 and book.base.is_private:
             return (
                 f"No layer has its quorum of {book.quorum} phones, so the round stays open. For privacy "

@@ -40,6 +40,7 @@ class PrivateScheme(IntegerScheme):
         if period := self.round.period:
             self.gap, self.resting = period.gap, self.round.turns.resting()
             fleet, place = self.settings.fleet, self.round.place
+            self.may_idle = worth.may_idle(period, place, self.resting)
             self.is_out_of_turns = worth.is_out_of_turns(period, place, fleet, self.resting)
 
     def follow(self, view: View) -> None:

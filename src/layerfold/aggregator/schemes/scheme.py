@@ -131,6 +131,8 @@ class Scheme(ABC, Generic[TotalT]):
         """With fewer it waits, and if it is ended it is withheld."""
         self.gap, self.resting = 1, 0
         """A phone counts once in so many rounds, and so many phones have no turn in this one."""
+        self.may_idle = False
+        """It would be out of turns if those were the whole fleet."""
         self.is_out_of_turns = False
         """Too few are left. A thin round then ends at its deadline, so that turns come back."""
 
