@@ -16,14 +16,17 @@ from msgspec.structs import replace
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.protocol.records import StorageMap
-from layerfold.storage import gateway
+from layerfold.storage import gateway, membership
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.interfaces import Transaction, under
+from layerfold.storage.listing import Listing
 from layerfold.storage.messages import Position, Report
 from layerfold.storage.node.datadir import DataDir, Memory
-from layerfold.storage.node.etcd import child, database, folder, joining, running, startup, wal
+from layerfold.storage.node.etcd import child, database, folder, hearing, joining, running, startup, wal
 from layerfold.storage.node.etcd.admin import EtcdAdmin, own_member
+from layerfold.storage.node.etcd.hands import Hands
 from layerfold.storage.node.serving import serve
+from layerfold.storage.node.state import NodeState
 from layerfold.storage.settings import StorageSettings
 from layerfold.support.config import load
 from tests.storage.rig import Rig, until
@@ -414,3 +417,66 @@ def test_a_member_that_joins_anew_does_not_make_an_allowed_loss_a_rescue():
     assert not startup.may_go_back(5, [waiting(9), waiting(5), learner, EMPTY, EMPTY])
     assert startup.may_go_back(5, [waiting(9), EMPTY, learner, EMPTY, EMPTY])
     assert startup.may_go_back(5, [waiting(9), waiting(5), EMPTY, EMPTY, EMPTY])
+
+
+async def etcd_voters(rig):
+    members = await EtcdAdmin(rig.peers, (await rig.nodes[0].info()).ledger_url).members()
+    return {member.name for member in members if not member.is_learner}
+
+
+def never_serves(monkeypatch):
+    monkeypatch.setattr(Hands, "compare", AsyncMock(side_effect=Unavailable("held")))
+
+
+async def test_a_node_that_joins_again_while_it_is_retired_takes_no_vote_with_it(tmp_path, monkeypatch):
+    remove, removed = EtcdAdmin.remove, []
+
+    async def votes_again():
+        return "s1" in await etcd_voters(rig) and not (await rig.nodes[1].info()).learner
+
+    async def remove_and_stall(admin, member):
+        if admin._peers is not rig.peers:  # Only the command's removals count.
+            raise Unavailable("held")
+        await remove(admin, member)
+        if not removed:
+            removed.append(member)
+            await until(votes_again)
+
+    async with Rig(tmp_path, 2) as rig:
+        stays, leaves = rig.nodes
+        write = rig.ledger.write
+
+        async def write_and_check(transaction):
+            revision = await write(transaction)
+            if revision and b"s1" not in transaction.puts[records.STORAGE]:
+                assert await etcd_voters(rig) == {"s0"}  # or a crash of s1 would now stop the ledger
+            return revision
+
+        async with one_node_in_this_process(rig, leaves):
+            await rig.ready()
+            with monkeypatch.context() as slow:
+                never_serves(slow)
+                slow.setattr(EtcdAdmin, "remove", remove_and_stall)
+                slow.setattr(rig.ledger, "write", write_and_check)
+                await membership.retire(rig.cluster, "s1", 90)
+                await leaves.says("not in the cluster")
+        assert removed
+        stays.kill()
+        await rig.start(stays)
+
+
+async def test_a_retired_member_that_does_not_serve_gives_up_its_vote_before_it_stops(tmp_path, monkeypatch):
+    async with Rig(tmp_path, 2) as rig:
+        stays, leaves = rig.nodes
+        never_serves(monkeypatch)
+        stays.kill()
+        leaves.kill()
+        # Neither serves, so neither's upkeep removes a member.
+        async with one_node_in_this_process(rig, stays), one_node_in_this_process(rig, leaves):
+            ledger_url = (await until(stays.info)).ledger_url
+            await rig.put_unchecked(ledger_url, {records.STORAGE: encode(StorageMap({"s0": stays.url}))})
+            heard = Listing.read(await EtcdAdmin(rig.peers, ledger_url).barrier())
+            monkeypatch.setattr(hearing, "_learn", lambda turn, _: turn.node(NodeState.learn_nodes, heard))
+            await leaves.says("not in the cluster")
+            assert await etcd_voters(rig) == {"s0"}
+            await until(lambda: EtcdAdmin(rig.peers, ledger_url).voters())

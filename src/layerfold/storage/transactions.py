@@ -382,6 +382,12 @@ def epoch(seen: Seen, storage: records.StorageMap, name: str, starts: Sequence[f
     return Transaction("epoch", unchanged(seen, records.STORAGE), puts)
 
 
+def claim_place(seen: Snapshot) -> Transaction:
+    """Changes only the revision of the lists, which guards `reshape`."""
+    puts = {records.STORAGE: seen.entries[records.STORAGE].value}
+    return Transaction("vote", unchanged(seen, records.STORAGE), puts)
+
+
 def started(name: str, starts: Sequence[float]) -> Transaction:
     """For a ledger node, whose start says nothing about blobs."""
     return Transaction("start", {}, {records.STARTS + name: encode(starts)})

@@ -94,6 +94,25 @@ class EtcdAdmin:
         mark = transactions.rescue(rescue_id, last.number if last else 0, others)
         await self._call(gateway.TXN, gateway.write_request(mark), gateway.Reply)
 
+    async def claim_place(self, url: str) -> None:
+        """Before a learner gets a vote. Raises unless its node is listed.
+
+        A change of the lists that has not seen this member now fails its write, and begins again.
+        """
+        rescue = await self._read(records.RESCUE)
+        seen = await self._read(records.STORAGE)
+        if listing.may_be_old(rescue) or records.STORAGE not in seen.entries:
+            return
+        if url not in seen.required(records.STORAGE, records.StorageMap).voters.values():
+            raise Unavailable("this node was retired")
+        claim = transactions.claim_place(seen)
+        try:
+            if not (await self._call(gateway.TXN, gateway.write_request(claim), gateway.Reply)).succeeded:
+                raise Unavailable("the lists have just been written")
+        except Rejected as error:
+            if "space exceeded" not in str(error):  # A full ledger refuses that change too.
+                raise
+
     # A member whose file is over its quota refuses every transaction, so the other calls use none.
 
     async def barrier(self) -> Snapshot:

@@ -11,7 +11,7 @@ from layerfold.storage import listing
 from layerfold.storage.client.identity import is_stranger
 from layerfold.storage.messages import Obstacle, majority
 from layerfold.storage.node.etcd import folder, hearing, startup
-from layerfold.storage.node.etcd.admin import EtcdAdmin, own_member
+from layerfold.storage.node.etcd.admin import EtcdAdmin, EtcdMember, own_member
 from layerfold.storage.node.etcd.hands import Hands
 from layerfold.storage.node.etcd.hearing import listed
 from layerfold.storage.node.etcd.states import Joining, Next, Record, Running, Stop, Stopping, Survey, Voting
@@ -65,7 +65,9 @@ class _Watch:
             raise _MustStop("the ledger lost its majority, and every member starts again")
         # A retired voter runs on until etcd drops it, since that may need its vote.
         if not self._me.is_voter and not self._me.serving:
-            raise _MustStop("this node was retired")
+            if self._has_left():
+                raise _MustStop("this node was retired")
+            return Next(self.state, WATCH_S)
         with contextlib.suppress(Unavailable, OSError):
             if isinstance(self.state, Joining):
                 if self._join(self.state, hearing.survey(self._turn)):
@@ -82,6 +84,23 @@ class _Watch:
                 self._glance()
         me = self._me
         return Next(self.state, SETTLED_WATCH_S if me.is_settled else WATCH_S if me.serving else JOINING_S)
+
+    def _has_left(self) -> bool:
+        """Have etcd drop this member, even as a learner, whose promotion may be under way."""
+        turn, me = self._turn, self._me
+        # One that is renamed starts again at once, and a rescue that loses its quorum begins anew.
+        if me.settings.url in me.voters.values() or me.memory.in_rescue:
+            return True
+        for info in hearing.ask(turn, me.voters).values():
+            if info.running and not is_stranger(info, me.memory.cluster):
+                with contextlib.suppress(Unavailable):
+                    turn.etcd(info.ledger_url, EtcdAdmin.ping)  # Its list of members is then up to date.
+                    if not (own := own_member(turn.etcd(info.ledger_url, EtcdAdmin.members), self._peer_url)):
+                        return True
+                    if me.settings.url not in turn.etcd(info.ledger_url, EtcdAdmin.voters).values():
+                        turn.etcd(info.ledger_url, EtcdAdmin.remove, own)
+                        return True
+        return False
 
     def _join(self, state: Joining, others: Survey) -> bool:
         """Whether the member has a vote and can read the ledger."""
@@ -106,13 +125,22 @@ class _Watch:
                 turn.node(NodeState.become_guest, is_learner=True)  # A member froze just as it started.
             url = max(me.shuffled(voting), key=lambda info: info.serving).ledger_url
             if (own := own_member(turn.etcd(url, EtcdAdmin.members), self._peer_url)) and own.is_learner:
-                turn.etcd(url, EtcdAdmin.promote, own)
+                self._ask_for_vote(url, own)
         turn.etcd(self._url, EtcdAdmin.ping)  # A learner fails this. The guide's list may be old.
         turn.remember(learner=False)
         turn.node(NodeState.amend_report, learner=False, is_spared=False)
         if state.must_mark:
             self._mark_rescue(state, others)
         return not memory.in_rescue or self._has_rescuers()
+
+    def _ask_for_vote(self, url: str, own: EtcdMember) -> None:
+        assert isinstance(self.state, Joining)
+        if not (self.state.has_claimed or self._me.memory.in_rescue):
+            if not own.name:  # A change of the lists would overlook it.
+                return
+            self._turn.etcd(url, EtcdAdmin.claim_place, self._me.settings.url)
+            self.state = replace(self.state, has_claimed=True)
+        self._turn.etcd(url, EtcdAdmin.promote, own)
 
     def _is_only_waiting(self, others: Survey) -> bool:
         if self._me.memory.in_rescue:  # If it has lost its quorum, it must begin anew.

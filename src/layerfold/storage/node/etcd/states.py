@@ -127,6 +127,8 @@ class Joining:
     progress: int = 0
     must_mark: bool = False
     """It begins a rescue."""
+    has_claimed: bool = False
+    """See `EtcdAdmin.claim_place`."""
 
 
 @dataclass(frozen=True)
