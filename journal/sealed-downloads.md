@@ -32,8 +32,17 @@ The price is that an honest `overloaded` also moves a phone to TLS, which costs 
 with a wait that it can believe, so the load on the link is not raised, and only those phones pay for TLS.
 
 A cut attempt's bytes are kept, since a large file on a poor link might otherwise never arrive. If they were forged, the
-file fails its hash once and starts afresh, exactly as with a damaged cache. The test has ten kinds of failure, for manifests and
+file fails its hash once and starts afresh, exactly as with a damaged cache. The test has thirteen kinds of failure, for manifests and
 for weights, against a single aggregator, where there is the least room to try again.
+
+## What a review found
+
+A model reviewing the design found three faults in the first version, before any release:
+
+- **A refusal gave the key away.** With storage down, the 503 said "no storage node gave v0-weights.HASH". That is the price of making the name
+  the secret: names had always been free to appear in messages. Every refusal of a sealed request now has fixed words.
+- A place that sent five bytes a second was never left, since only silence had a limit.
+- A forged refusal of deeply nested JSON raised `RecursionError` in the app. The phone had been told to believe no refusal, and still parsed it.
 
 ## The port
 
@@ -57,3 +66,17 @@ machine with a load of about 40 on 32 cores, so only the order counts:
 I expected a memory file to be as good as any. It is the worst: Linux gives it 4 KB pages unless an administrator says otherwise, and
 taking a reference to each costs more than copying it. `MADV_COLLAPSE` (Linux 6.1) overrides that setting. A file on
 disk is as fast, but a stalled scratch disk would then stop the threads that also send everyone else's downloads.
+
+## What it gains
+
+`layerfold bench --phones 1000 --paced --speed 5 --tls --lean --seed 1`, which is a fifth of the customer's round at the same rate, with an aggregator killed halfway. Three runs each, in turns,
+on 16 of 32 cores of an AMD EPYC whose other half ran another benchmark. About 39 GB were downloaded, and every total verified.
+
+| Core-seconds | The servers in all | Download threads | The loop | Receipts' p99, s |
+|---|---|---|---|---|
+| 0.4.0 | 138, 130, 134 | 34.1, 31.3, 30.4 | 33, 33, 38 | 1.90, 1.95, 1.84 |
+| This tree, by TLS | 123, 123, 138 | 29.7, 30.6, 32.6 | 31, 32, 38 | 2.06, 2.15, 1.82 |
+| This tree, **with sealed files** | 97, 100, 104 | 4.3, 3.9, 4.0 | 31, 33, 34 | 1.79, 2.11, 1.85 |
+
+So a GB costs 0.10 core-seconds in place of 0.78, and the round 0.75 of 0.4.0's. Up to 1% of the bytes went by TLS after all, from the killed aggregator's phones. The tree did not yet have
+[pieces outside TLS](bare-pieces.md). The loop and the aggregators' working threads, at about 30 each, are now the largest items. A plain `send` from huge pages was not tried on the quiet machine.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 from urllib.parse import urlsplit
 
@@ -130,7 +131,19 @@ async def test_the_plain_port_gives_nothing_readable_and_nothing_else(start_clus
                 assert answer.status == 404
 
 
+async def test_a_refusal_does_not_name_the_file(start_cluster, checkpoint):
+    cluster = await start_cluster(checkpoint=checkpoint, sealed_files=True)
+    async with phone_of(cluster, []) as phone:
+        invitation = await phone.check_in(Profile(2))
+        name = (await phone.manifest(invitation)).layers[0].float32.name
+    await cluster.storage[0].kill()
+    async with aiohttp.request("GET", invitation.sealed_url + sealed_files.hidden(name)) as answer:
+        assert answer.status == 503
+        assert name.rpartition(".")[2] not in await answer.text()
+
+
 FAULTS = ["shut", "silent", "busy", "final", "page", "redirect", "flipped", "cut", "forged and cut", "long"]
+FAULTS += ["nested", "trickling", "trickling its head"]
 
 
 @pytest.mark.parametrize("spoiled", ["manifest", "weights"])
@@ -151,6 +164,13 @@ async def test_a_phone_falls_back_on_any_failure(start_cluster, checkpoint, spoi
                 Refusal(Reason.OVERLOADED, "", 3600) if fault == "busy" else Refusal(Reason.NOT_FOUND, "")
             )
             return web.Response(status=refusal.reason.status, body=msgspec.json.encode(refusal.problem))
+        if fault == "nested":
+            return web.Response(status=404, text='{"a":' + "[" * 200_000)
+        if fault.startswith("trickling"):
+            start = b"HTTP/1.1 200 OK\r\n" + (b"A: " if fault.endswith("head") else b"\r\n")
+            for piece in itertools.chain([start], itertools.repeat(b"a")):
+                request.transport.write(piece)
+                await asyncio.sleep(0.1)
         if fault == "redirect":
             raise web.HTTPFound("/stray")
         if fault.endswith("cut"):

@@ -3,7 +3,8 @@
 import asyncio
 import logging
 import re
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 from typing import NamedTuple
@@ -78,11 +79,36 @@ class Begun(NamedTuple):
     held_bytes: int
 
 
-def _timeout(servers: Servers) -> aiohttp.ClientTimeout:
-    longest = servers.timeouts
-    return aiohttp.ClientTimeout(
-        connect=servers.limit_s(longest.answer_s), sock_read=servers.limit_s(longest.idle_s)
-    )
+async def _ask(
+    servers: Servers, address: str, headers: dict[str, str], is_sealed: bool
+) -> aiohttp.ClientResponse:
+    """A sealed place must answer promptly and with the file. Nothing else that it says is read."""
+    answer_s, idle_s = servers.limit_s(servers.timeouts.answer_s), servers.limit_s(servers.timeouts.idle_s)
+    async with asyncio.timeout(answer_s + idle_s if is_sealed else None):
+        response = await servers.session.get(
+            address,
+            headers=headers,
+            timeout=aiohttp.ClientTimeout(connect=answer_s, sock_read=idle_s),
+            auto_decompress=not headers,
+            allow_redirects=not is_sealed,
+        )
+    if is_sealed and response.status not in (200, 206):
+        response.close()
+        raise Setback(f"HTTP status {response.status}")
+    return response
+
+
+async def _chunks(
+    servers: Servers, response: aiohttp.ClientResponse, is_sealed: bool
+) -> AsyncIterator[bytes]:
+    """A sealed place may not trickle either, since there is somewhere better to go."""
+    since_s, count = time.monotonic(), 0
+    async for chunk in response.content.iter_any():
+        if (count := count + len(chunk)) >= PROGRESS_BYTES:
+            since_s, count = time.monotonic(), 0
+        elif is_sealed and time.monotonic() > since_s + servers.limit_s(servers.timeouts.idle_s):
+            raise TimeoutError
+        yield chunk
 
 
 class _Download:
@@ -154,14 +180,7 @@ class _Download:
     async def _get_the_rest(self, address: str, is_sealed: bool = False) -> bool:
         """Whether the answer said that it reached the file's end. One with no length looks whole when cut."""
         headers = {"Range": f"bytes={self.held_bytes}-"} if self.held_bytes else {}
-        timeout = _timeout(self._servers)
-        async with self._servers.session.get(
-            address,
-            headers=headers,
-            timeout=timeout,
-            auto_decompress=not headers,
-            allow_redirects=not is_sealed,
-        ) as response:
+        async with await _ask(self._servers, address, headers, is_sealed) as response:
             if response.status == 416:
                 self.held_bytes = 0
                 raise Setback("the part already held is longer than the file")
@@ -177,7 +196,7 @@ class _Download:
             self.held_bytes = start
             self.saver.rewind(start)
             opener = sealed_files.cipher(self._name, start) if is_sealed else None
-            async for chunk, _ in response.content.iter_chunks():
+            async for chunk in _chunks(self._servers, response, is_sealed):
                 end = self.held_bytes + len(chunk)
                 if end > len(self.buffer):
                     self.held_bytes = 0
@@ -255,21 +274,19 @@ async def begin_all(
                 raise
 
     async def read(address: str, is_sealed: bool) -> None:
-        async with servers.session.get(
-            address, timeout=_timeout(servers), allow_redirects=not is_sealed
-        ) as response:
+        async with await _ask(servers, address, {}, is_sealed) as response:
             if response.status != 200:
                 problem = await read_problem(response)
                 if problem and problem.retry_after_s is not None:
                     raise judge(response.status, problem)
                 return
-            chunk = memoryview(b"")
+            chunk, chunks = memoryview(b""), _chunks(servers, response, is_sealed)
             for part in parts:
                 buffer, held_bytes, saver = uncleared_buffer(part.size_bytes), 0, Saver(cache, part.name)
                 opener = sealed_files.cipher(part.name) if is_sealed else None
                 try:
                     while held_bytes < len(buffer) and (
-                        chunk := chunk or memoryview(await response.content.readany())
+                        chunk := chunk or memoryview(await anext(chunks, b""))
                     ):
                         count = min(len(chunk), len(buffer) - held_bytes)
                         _put(chunk[:count], buffer[held_bytes : held_bytes + count], opener)

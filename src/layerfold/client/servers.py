@@ -103,7 +103,7 @@ async def _read(response: aiohttp.ClientResponse) -> bytearray:
 async def read_problem(response: aiohttp.ClientResponse) -> Problem | None:
     try:
         return msgspec.json.decode(await _read(response), type=Problem)
-    except msgspec.DecodeError:
+    except (msgspec.DecodeError, RecursionError):
         return None
 
 

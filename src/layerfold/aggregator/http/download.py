@@ -7,10 +7,11 @@ from typing import NamedTuple
 
 from layerfold.aggregator import metrics
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.http.answers import WithHeaders
+from layerfold.aggregator.http.answers import WithHeaders, as_refusal
 from layerfold.aggregator.http.door import Door
 from layerfold.aggregator.http.file_cache import File, FileCache
 from layerfold.aggregator.http.sealed_cache import SealedCache
+from layerfold.errors import Unavailable
 from layerfold.protocol.names import CDN_SUFFIX
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.clock import now_s
@@ -103,7 +104,14 @@ class Downloads:
         if not self._sealed:
             raise Refusal(Reason.NOT_FOUND, "this server has no sealed_url")
         hidden = hidden.removesuffix(CDN_SUFFIX)
-        found = _answer(hidden, await self._patience.run(self._sealed.get, hidden), asked)
+        try:
+            parts = await self._patience.run(self._sealed.get, hidden)
+        except (Refusal, Unavailable) as error:  # Its words may hold a file's name, which is that file's key.
+            problem = as_refusal(error).problem
+            raise Refusal(
+                Reason(problem.reason), "it cannot be served sealed", problem.retry_after_s
+            ) from None
+        found = _answer(hidden, parts, asked)
         metrics.sealed_bytes.inc(found.size_bytes)
         return found._replace(may_stay=partial(self._sealed.may_stay, hidden))
 
