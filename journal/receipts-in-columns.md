@@ -32,7 +32,7 @@ counted under both.
 
 ## Receipts
 
-A commit was a JSON list of receipts, about 550 bytes each. Compressing it would have saved the bytes and none of the time, which went into making and walking
+A commit was a JSON list of receipts, about 660 bytes each. Compressing it would have saved the bytes and none of the time, which went into making and walking
 objects. In columns a receipt takes 166 bytes, a bookkeeper holds the columns as they came, and the rules are NumPy over them. Only an answer to one phone makes a `Receipt`.
 
 Each phone's scores were sealed apart, which at the close meant 200,000 calls of AES-GCM on 20 bytes. They are now sealed together for each commit, by maker. That also
@@ -46,29 +46,40 @@ Catching up waited for a poll after every 256 commits. It now reads on at once.
 
 ## Figures
 
-`python -m benchmarks.large_book 200000`, single runs on a machine with a load of 27 to 45 on 32 cores, in seconds:
+Medians and ranges of three runs, in turns with 0.4.0, on 16 of 32 cores of an AMD EPYC whose other half ran another benchmark. Each run sent 200,000
+real uploads of a tiny model to four aggregators and three nodes, from 900 phones at a time.
 
-| | Plain | Private |
+| | 0.4.0 | Format 5 |
 |---|---|---|
-| All storage nodes ready again | 22.1 | 22.1 |
-| A bookkeeper catches up | 1.57 | 1.47 |
-| The rules | 0.82 | 0.15 |
-| The archive, its hashes, the scores and the learning state | 1.36 | 1.27 |
-| Turns | | 0.34 |
-| Sweeping the claims | 17 | 17 |
+| First receipt after killing everything, s | 58 (54 to 63) | 15.0 (14.6 to 16.2) |
+| The close, s | 5.5 (5.5 to 6.3) | 2.6 (2.3 to 2.7) |
+| etcd's file, and its memory, MB | 170 and 702 | 76 and 406 |
+| etcd, core-s | 85 (79 to 88) | 56 (56 to 59) |
+| Aggregators, core-s | 441 (421 to 447) | 414 (412 to 427) |
+| A bookkeeper's memory, MB | 414 | 252 |
+| The archive | 110 MB in 401 files | 31 MB in 101 |
+| The largest maker's receipts, s | 4.2 | 3.3 |
+| **Sending them all, s** | 141 (136 to 145) | **282 (279 to 285)**: see below |
 
-With real uploads, one run on the same machine, before the scores were arrays:
+What each half gains alone, by `python -m benchmarks.large_book 200000` and its two switches, in the same runs:
 
-| | 0.4.0, by the study | Format 5 |
-|---|---|---|
-| First receipt after killing everything | 89 and 117 s | 13.1 s |
-| Seal to published | 6.9 to 10.5 s | 2.7 s |
-| etcd's file, and its memory | 170 and 800 MB | 76 and 380 MB |
-| A bookkeeper's memory | 400 MB | 229 MB |
-| Sweeping old claims, which is paced | 111 s | 85 s |
+| Medians | Both | Receipts as JSON | Claims without buckets |
+|---|---|---|---|
+| Bytes of a commit, for each receipt | 166 | 662 | 166 |
+| Every storage node ready again, s | 20.1 | 24.0 | 44.1 |
+| A bookkeeper catches up, s | 1.7 | 3.7 | 1.6 |
+| The rules, s | 0.8 | 0.8 | 0.7 |
+| The archive, its hashes, the scores and the learning state, s | 1.5 | 2.3 | 1.5 |
+| Of which the scores | 0.2 | 1.1 | 0.2 |
+| Sweeping the claims flat out, s | 16 | 17 | 30 |
+
+The JSON column understates the old cost, since its receipts become columns as they are read. A private round's rules took 0.15 s and its turns 0.34 s, in one run on a loaded machine.
 
 ## What went wrong
 
+- **Smaller receipts halved the intake.** A commit does not wait for its interval once its list nears the ledger's limit. With JSON that came at about 400 updates, which nobody had
+  chosen, and it was what kept a crowd's receipts quick. In columns it came at about 1,300, so the median wait rose from 0.8 to 2.1 s. My one earlier run had shown the same 280 s, and I put it down to a loaded machine.
+  The 400 is now a rule of its own. With 50,000 uploads, side by side on a loaded machine, once: 48 s and a median wait of 0.9 s with it, 68 and 1.8 without.
 - The audit searches every disk for a private update's digest, as hex. Digests are now stored as bytes, so that search would have passed whatever was stored. It now looks for
-  both. A change of format can blind a test without failing it.
+  both, and a second reader found that my first mend still missed a digest with a salt behind it. A change of format can blind a test without failing it.
 - A column of whole numbers refused the float weights of the learning study, which JSON had taken without a word.
