@@ -15,7 +15,10 @@ from blake3 import blake3
 
 from layerfold.local import Node
 from layerfold.operator import settings
+from layerfold.operator.client import OperatorClient
 from layerfold.protocol.messages import Receipt
+from layerfold.protocol.operator import Evaluation
+from layerfold.protocol.scores import Score
 from layerfold.storage.node.etcd.child import find_etcd
 from layerfold.support.tls import client_context
 from tests.aggregator import twin
@@ -117,13 +120,15 @@ async def test_an_upgrade_keeps_the_open_round_and_the_old_phones(old_env, tmp_p
         for phone in "abc":
             assert await train(phone) == [2]
 
+        in_flight = asyncio.create_task(train(*"de"))
         await first.kill()
         await asyncio.gather(*(node.stop() for node in (second, *storage)))
         for node in (*storage, first, second):
             node.env = new_env
             await node.start(wait=False)
         await asyncio.gather(first.ready(), second.ready())
-        assert await train(*"def") == [2] * 3
+        assert await in_flight == [2] * 2
+        assert await train("f") == [2]
         assert await train(*"abcdef") == [3] * 6
 
         status = json.loads(await python(new_env, "-m", "layerfold", "status", "--json", "--config", config))
@@ -131,3 +136,12 @@ async def test_an_upgrade_keeps_the_open_round_and_the_old_phones(old_env, tmp_p
             (1, [6] * 3),
             (2, [6] * 3),
         ]
+
+        # Makers are other companies, and upgrade when they like.
+        score, token = Score(3, 0.2, 0.3, 0.1, 0.25), operator.operator_token()
+        client = OperatorClient(operator.aggregators, token, operator.ssl_context())
+        await client.record_evaluation(Evaluation(1, score, {"maker-0": score}))
+        figures = "-m", "layerfold", "figures", "--maker", "maker-0", "--json", "--config", config
+        old, new = [json.loads(await python(env, *figures))["history"][1] for env in (old_env, new_env)]
+        assert old["score"] == new["score"] == {"loss": 3, "top1": 0.2, "top3": 0.3}
+        assert new["words"] == [0.1, 0.25]

@@ -11,8 +11,10 @@ class MakerRound(Struct, frozen=True):
     """None if the version was not trained, or its receipts are past retention."""
     by_layer: list[int] | None
     score: Score | None
-    """From `layerfold evaluate`."""
+    """From `layerfold evaluate`, for tokens."""
     on_phones: Figures | None = None
+    words: tuple[float, float] | None = None
+    """Its top-1 and top-3 for whole words. Makers' programs may refuse a new field inside `score`."""
 
 
 class MakerFigures(Struct, frozen=True):

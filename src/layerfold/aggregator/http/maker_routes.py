@@ -19,6 +19,7 @@ from layerfold.protocol.messages import Receipt
 from layerfold.protocol.operator import Evaluation
 from layerfold.protocol.reasons import Reason, Refusal, whole_number
 from layerfold.protocol.receipts import Proof, statement
+from layerfold.protocol.scores import Score
 from layerfold.protocol.weights import decode_manifest
 
 _ROUNDS_SHOWN = 10
@@ -117,7 +118,8 @@ class MakerRoutes:
             except Refusal:  # It was not trained, or its receipts are past retention.
                 phones, by_layer = None, None
             version = entry.ref.version
-            history.append(MakerRound(version, phones, by_layer, score, on_phones.get(version)))
+            of_tokens, of_words = (Score(*score.tokens), score.words) if score else (None, None)
+            history.append(MakerRound(version, phones, by_layer, of_tokens, on_phones.get(version), of_words))
         rise = next((each for each in (await self._scores.alerts(state)).rises if each.maker == maker), None)
         compared = await self._scores.comparison(state)
         keys = sorted(view.config.makers[maker])
