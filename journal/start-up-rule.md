@@ -47,8 +47,8 @@ The rule that stands:
 | 3 | 3 | 4 | 5 | 2,668,842 | safe |
 | 3, from empty disks | 2 | 3 | 4 | 681,166 | safe |
 | 5 | 1 | 3 | 5 | 369,264 | safe |
-| 5 | 2 | 3 | 2 | 1,278,250 | safe |
-| 5 | 2 | 2 | 3 | 4,681,574 | safe |
+| 5 | 2 | 3 | 2 | 1,278,250 | safe, before the later term replaced joining anew. Not run to its end since. |
+| 5 | 2 | 2 | 3 | 4,681,574 | The same |
 
 That model had only odd sizes and sound disks, and did not ask whether nodes ever start. Four bugs lay in what it left out. It now has even sizes, a node that is
 being added or retired, learners and disks that cannot be read. From every state it also looks for a way to a running quorum with no command.

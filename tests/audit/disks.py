@@ -85,9 +85,9 @@ class Disks:
             with contextlib.suppress(OSError):
                 if not re.match(r"v\d+-(weights|state)", path.name):
                     found.update(re.findall(rb"[0-9a-f]{32,64}", data := path.read_bytes()))
-                    # Receipts hold them as MessagePack's strings of 16 or 32 bytes.
-                    raw = re.findall(rb"\xc4(?=\x10(.{16})|\x20(.{32}))", data, re.S)
-                    found.update(b"".join(one).hex().encode() for one in raw)
+                    # Receipts hold them as MessagePack's strings of 16 or 32 bytes, or longer with a salt.
+                    raw = re.findall(rb"\xc4(?=\x10(.{16})|[\x20\x28\x30](.{32}))", data, re.S)
+                    found.update(b"".join(one)[:size].hex().encode() for one in raw for size in (16, 32))
         self.record.add("searched", found=[digest for digest in digests if digest.encode() in found])
         lines = [
             line for path in logs for line in path.read_text().splitlines() if '"event": "replayed"' in line

@@ -1,6 +1,7 @@
 """Watches the ledger, the disks and every answer, and holds them against the promises and the twin."""
 
 import asyncio
+import math
 from collections import Counter, defaultdict
 from statistics import fmean
 
@@ -8,6 +9,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from layerfold.privacy import worth
 from layerfold.protocol import receipt_table, records
 from layerfold.protocol.messages import Unhonoured
 from layerfold.protocol.recipe import Recipe
@@ -83,10 +85,17 @@ class History:
         assert new.settings == self._config.settings, "the round opened with old settings"
         manifest = parsed_manifest(self._file(new.base.manifest))
         assert manifest.previous == old.base.manifest
-        may_be_raised = old.settings.budget and self._config.is_public
-        assert manifest.round.quorum == old.settings.quorum or (
-            may_be_raised and manifest.round.quorum > old.settings.quorum
-        )
+        quorums = {old.settings.quorum}
+        if old.settings.budget and self._config.is_public:
+            if any(layer.total_hash for layer in manifest.round.layers):
+                least, counts = (
+                    worth.least_phones(manifest.privacy.period),
+                    range(1, len(manifest.layers) + 1),
+                )
+                quorums |= {max(old.settings.quorum, math.ceil(least / count / 2)) for count in counts}
+            else:  # It released nothing, and need not state its period.
+                quorums.add(max(old.settings.quorum, manifest.round.quorum))
+        assert manifest.round.quorum in quorums
         shards = (receipt_table.decode(self._file(f.name)) for f in manifest.round.receipts)
         stored = [receipt for shard in shards for receipt in shard]
         receipts = self._unblinded(old.number, stored) if old.settings.budget else stored
@@ -161,6 +170,7 @@ class History:
 
     def _check_privacy(self, settings, before, after, counted):
         budget, receipts = msgspec.to_builtins(settings.budget), [receipt for receipt, _ in counted]
+        assert list(self._privacy.leaks(before, receipts)) == []
         if self._is_idle(settings, before, after):
             assert list(self._privacy.problems(before, after, budget, [])) == []
             return [None] * len(after.layers)

@@ -109,9 +109,7 @@ class Privacy:
             yield "states less than was spent before"
         if spent.epsilon < least_epsilon(spent.rho, spent.delta) or spent.delta != budget["delta"]:
             yield f"states an epsilon of {spent.epsilon}, which its rho does not give"
-        salt = before.salt + (earlier.salt if earlier else "")
-        if any(receipt.blinded[64:] != salt for receipt in receipts):
-            yield "has a receipt that is not blinded with its base's salt"
+        yield from self.leaks(before, receipts)
         if spent.period:
             yield from self._account(earlier, spent, spent.period, budget)
             yield from self._turns(spent, spent.period, receipts)
@@ -140,6 +138,13 @@ class Privacy:
             if spent.rounds < self._last_turns.get(phone, -period.gap) + period.gap:
                 yield f"counted {receipt.maker}/{receipt.phone} again too soon"
             self._last_turns[phone] = spent.rounds
+
+    def leaks(self, before: Manifest, receipts: Sequence[Receipt]) -> Iterator[str]:
+        """These hold even of a round that releases nothing."""
+        salt = before.salt + (before.privacy.salt if before.privacy else "")
+        if any(receipt.blinded[64:] != salt for receipt in receipts):
+            yield "has a receipt that is not blinded with its base's salt"
+        for receipt in receipts:
             plain = [CountedLayer(one.layer, 0.0, 1, 0.0, 0) for one in receipt.layers]
             if list(receipt.layers) != plain or receipt.examples != 1 or not receipt.blinded:
                 yield f"has a receipt that tells of the text of {receipt.maker}/{receipt.phone}"
