@@ -19,11 +19,11 @@ The rule is that of 0.4.0, with importance and both codes. The pre-trained model
 |---|---|---|---|---|---|---|---|---|---|
 | Layerfold | 4.470 | 4.299 | 4.209 | 4.151 | 4.061 | 4.001 | 3.917 | 3.855 | 3.808 |
 | Its weights before averaging | 4.470 | 4.308 | 4.216 | 4.160 | 4.083 | 4.029 | 3.950 | 3.899 | 3.849 |
-| FedAdam, fading from 0.002 over 1,000 | 4.682 | 4.332 | 4.176 | 4.050 | 3.882 | | | | |
-| That on 164 phones, from 0.001 | 4.897 | 4.547 | 4.425 | 4.354 | 4.243 | 4.159 | | | |
+| FedAdam, fading from 0.002 over 1,000 | 4.682 | 4.332 | 4.176 | 4.050 | 3.882 | 3.766 | 3.623 | | |
+| That on 164 phones, from 0.001 | 4.897 | 4.547 | 4.425 | 4.354 | 4.243 | 4.159 | 4.033 | | |
 
 Every maker's loss fell at every scoring. After round 50 no layer had fewer than 29 phones.
-We lead until about round 125. By round 300 we have 86% of FedAdam's gain, before its fade has paid, and we need 710 rounds for its loss there. On equal uploads we are far ahead so far.
+We lead until about round 125. By round 300 we have 86% of FedAdam's gain, before its fade has paid, and we need 710 rounds for its loss there. At round 600 we have 81%, and FedAdam passed our final loss before round 400. On equal uploads we lead by 0.12 at round 600.
 Each doubling of the rounds gives us 0.15, where FedAdam got 0.29 from round 150 to 300. So the 92% that 300 rounds had shown on the first text was no guide to a longer run.
 
 From round 150 most rates sit on or near their floors. The bottom 15 blocks have 51 phones each, rates near 0.001, and move a tenth as far as the busiest. In effect we train the top third.
