@@ -109,7 +109,7 @@ class Downloads:
         except (Refusal, Unavailable) as error:  # Its words may hold a file's name, which is that file's key.
             problem = as_refusal(error).problem
             raise Refusal(
-                Reason(problem.reason), "it cannot be served sealed", problem.retry_after_s
+                Reason(problem.reason), "it cannot be served sealed", problem.retry_after_s or 0
             ) from None
         found = _answer(hidden, parts, asked)
         metrics.sealed_bytes.inc(found.size_bytes)
