@@ -301,6 +301,25 @@ async def test_a_trial_that_is_opened_to_phones_waits_for_a_useful_choice(
     assert status.privacy.rho == 0, "a private round of one phone is withheld"
 
 
+async def test_resume_outwaits_a_close_that_waits_for_a_stopped_aggregators_phones(
+    cli, start_cluster, off_loopback
+):
+    slow = {"commit_interval_s": 0.05, "poll_s": 0.1, "flush_s": 12}
+    cli.use(cluster := await start_cluster(checkpoint=None, aggregators=2, aggregator_settings=slow))
+    await cli.text(*off_loopback)
+    await cluster.ready()
+    async with phone_of(cluster, "a") as client:
+        await invited(client)
+    await asyncio.sleep(1)  # for each aggregator to hear the other's beat
+    await (public := cluster.aggregators[1]).stop()
+    public.config_path.write_text("proxy_ends_tls = true\n" + public.config_path.read_text())
+    await public.start()
+    await cluster.ready()
+    await cli.text("settings", *SET_BUDGET, "--set=fleet=100000")
+    await cli.text("resume")
+    assert (await cluster.status()).round.number == 2
+
+
 @pytest.mark.parametrize("first", [["--settings=saved.toml"], ["--set=privacy=off"]])
 async def test_only_the_last_choice_before_resume_counts_and_a_saved_file_is_none(
     cli, start_cluster, off_loopback, first

@@ -17,7 +17,7 @@ from layerfold.cli._operator import (
     without_saved_off,
 )
 from layerfold.cli._options import ConfigOption, JsonOption, YesOption
-from layerfold.errors import LayerfoldError
+from layerfold.errors import LayerfoldError, Unavailable
 
 if TYPE_CHECKING:
     from layerfold.operator.client import OperatorClient
@@ -67,7 +67,12 @@ def resume(
     async def work(client: "OperatorClient") -> None:
         if paid:
             await published(client, paid.round)
-        await client.resume()
+        try:
+            await client.resume()
+        except Unavailable:  # A round that opened under other terms must close first, which can take longer.
+            if (ending := (await client.status(history=0)).round).phase != "open":
+                await published(client, ending.number)
+            await client.resume()
 
     with_aggregators(config, work)
     cost = (
