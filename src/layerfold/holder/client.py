@@ -7,7 +7,6 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mappin
 from typing import TypeVar
 
 import aiohttp
-from msgspec import Struct
 from yarl import URL
 
 from layerfold.errors import LayerfoldError, Unavailable
@@ -18,6 +17,7 @@ from layerfold.masks.envelope import MARK_BYTES, Head
 from layerfold.masks.opening import Shares, Shut
 from layerfold.masks.plan import Plan, Roll
 from layerfold.masks.terms import Round
+from layerfold.protocol.masking import Seat
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support import tls
@@ -28,11 +28,6 @@ _CALL_S, _GREETING_S = 30.0, 2.0
 _GRACE_S, _PATIENCE_S = 0.25, 2.0
 """How long the rest are waited for once enough holders have answered: as a rule, and for a shut bucket."""
 _SPARES_AFTER_S, _OLD_OFFER_S = 5.0, 60
-
-
-class Seat(Struct, frozen=True, forbid_unknown_fields=True):
-    url: str
-    keys: tuple[committee.Hex32, ...]
 
 
 class SecondPlan(LayerfoldError):

@@ -4,8 +4,9 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from layerfold.masks.committee import MOST_HOLDERS, Offer, Vote
+from layerfold.masks.committee import Offer, Vote
 from layerfold.masks.plan import Roll
+from layerfold.protocol.masking import MOST_HOLDERS
 
 MOST_BYTES = 32 << 20
 """Of a request or an answer. One slot of 250,000 phones with the longest names fits."""

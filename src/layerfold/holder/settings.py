@@ -4,9 +4,9 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from layerfold.masks.committee import MOST_IDENTITIES, Hex32, Name
-from layerfold.masks.terms import LEAST_PHONES
+from layerfold.masks.committee import Name
 from layerfold.protocol import tokens
+from layerfold.protocol.masking import LEAST_PHONES, MOST_IDENTITIES, Hex32
 from layerfold.support.tls import Identity
 
 Keys = Annotated[tuple[Hex32, ...], Meta(min_length=1, max_length=8)]

@@ -24,7 +24,7 @@ def blocks(size: int) -> Iterator[slice]:
     return (slice(start, start + _BLOCK) for start in range(0, size, _BLOCK))
 
 
-Dtype = Literal["<i4", "<i8"]
+Dtype = Literal["<i4", "<i8", "cells"]
 
 
 class SumPart(NamedTuple):

@@ -16,7 +16,6 @@ import tomli_w
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from layerfold.errors import LayerfoldError
-from layerfold.holder.client import Seat
 from layerfold.local.node import START_S, Node
 from layerfold.local.ports import Ports
 from layerfold.models import Checkpoint
@@ -24,6 +23,7 @@ from layerfold.operator.client import OperatorClient
 from layerfold.operator.initialise import first_config, initialise
 from layerfold.operator.settings import FILE_NAME, OperatorSettings
 from layerfold.protocol import tokens
+from layerfold.protocol.masking import Seat
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.operator import Status
 from layerfold.protocol.settings import RoundSettings

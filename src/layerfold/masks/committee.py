@@ -10,11 +10,9 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from msgspec import Meta, Struct, structs
 
 from layerfold.protocol import tokens
-
-MOST_HOLDERS, MOST_IDENTITIES = 15, 4
+from layerfold.protocol.masking import MOST_IDENTITIES, Hex32
 
 Name = Annotated[str, Meta(pattern=rf"^{tokens.NAME.pattern}\Z")]
-Hex32 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 Signatures = Annotated[
     tuple[Annotated[str, Meta(pattern=r"^[0-9a-f]{128}\Z")], ...], Meta(max_length=MOST_IDENTITIES)
 ]

@@ -13,17 +13,17 @@ from msgspec import Meta, Struct
 
 from layerfold.errors import LayerfoldError
 from layerfold.masks import arithmetic, sharing
-from layerfold.masks.committee import MOST_HOLDERS, Hex32, Name, Offer, Pins, Thresholds
+from layerfold.masks.committee import Name, Offer, Pins, Thresholds
 from layerfold.protocol import formats
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.learning_settings import MAX_CLIP, MAX_WEIGHT, MIN_CLIP
+from layerfold.protocol.masking import LEAST_PHONES, MOST_HOLDERS, Hex32
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.privacy import Bound
 from layerfold.protocol.recipe import Recipe
 
 FORMAT = 1
 MOST_BYTES = 4 << 20
-LEAST_PHONES = 10
 OLDEST_OFFER_S = 7 * 86_400
 SCORES, WORDS, COMPARED, COMPARED_WORDS = -1, -2, -3, -4
 """A *slot* is a layer's index, or one of these. They have buckets of their own, with figures and no key.

@@ -3,9 +3,10 @@
 import hashlib
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct, field, structs
+from msgspec import UNSET, Meta, Struct, UnsetType, field, structs
 
 from layerfold.protocol.layout import Layout
+from layerfold.protocol.masking import Dropped
 from layerfold.protocol.privacy import Bound, Spending
 from layerfold.protocol.recipe import Precision as Precision
 from layerfold.protocol.recipe import Recipe
@@ -30,6 +31,8 @@ class Profile(Struct, frozen=True, gc=False):
 class CheckIn(Struct, frozen=True):
     profile: Profile
     seen_version: Annotated[int, Meta(ge=0)] = 0
+    masks: bool = False
+    """It can take part in a masked round."""
 
 
 class VersionRef(Struct, frozen=True):
@@ -84,6 +87,8 @@ class Invitation(Struct, frozen=True, tag_field="status", tag="invited"):
     """Asks for gradient importance. By layer: the norm of a usual delta of this maker, or 0 if unknown."""
     sealed_url: str = ""
     """Where to try first for a file, in the form of `sealed_files`. Empty if there is no such place."""
+    terms: str = ""
+    """In a masked round: the name of the file of its terms."""
 
 
 class CountedLayer(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -96,6 +101,8 @@ class CountedLayer(Struct, frozen=True, omit_defaults=True, gc=False):
     shift: int
     agreement: int = 0
     """How far it points along the layer's earlier steps, from -10,000 to 10,000. 0 in a private round."""
+    cell: int = 0
+    """In a masked round: which of its maker's sums of that layer it went into."""
 
 
 class Receipt(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -112,6 +119,9 @@ class Receipt(Struct, frozen=True, omit_defaults=True, gc=False):
     """In a private round this is stored and signed in place of the digest."""
     scores: bytes = b""
     """The phone's packed report, on its way to a commit. No answer has it."""
+    envelope: bytes = b""
+    mark: bytes = b""
+    """The same of a masked update: its sealed keys, and what a plan must know of them."""
 
 
 class FileRef(Struct, frozen=True):
@@ -134,9 +144,11 @@ class LayerFiles(Struct, frozen=True):
     """None if release 0.1.0 stored the layer."""
     average: FileRef | None = None
     """The recent mean of the weights, in float32, which is what to ship. None while that is `float32`."""
+    scales: FileRef | UnsetType = UNSET
+    """The gains under which phones mask this layer, if a masked round made it."""
 
     def weights(self) -> list[FileRef]:
-        return [file for file in (self.float32, self.bfloat16, self.int6, self.average) if file]
+        return [file for file in (self.float32, self.bfloat16, self.int6, self.average, self.scales) if file]
 
     def file(self, precision: Precision) -> FileRef:
         if precision == "average":
@@ -166,6 +178,9 @@ class LayerOutcome(Struct, frozen=True):
     """What it first scaled its state by. It is under 1 when `recipe.rate` has fallen since the last step."""
     rising: float = 1.0
     """The most that Adam's spread was then scaled by. It is over 1 for a time after that rate has risen."""
+    opened: int | UnsetType = UNSET
+    """In a masked round: the phones whose buckets were opened and found sound. Q counts these."""
+    dropped: tuple[Dropped, ...] | UnsetType = UNSET
 
 
 class Unhonoured(Struct, frozen=True):

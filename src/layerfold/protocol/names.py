@@ -16,11 +16,21 @@ from layerfold.protocol.messages import FileRef, Precision
 
 Bytes = bytes | bytearray | memoryview
 Kind = Literal[
-    "weights", "asset", "manifest", "state", "learning", "receipts", "scores", "turns", "published"
+    "weights",
+    "asset",
+    "manifest",
+    "state",
+    "learning",
+    "receipts",
+    "scores",
+    "turns",
+    "published",
+    "terms",
+    "scales",
 ]
 """A "published" blob holds a `VersionRef`. It lets disks alone tell which manifest won."""
 
-PUBLIC_KINDS = ("weights", "asset", "manifest")
+PUBLIC_KINDS = ("weights", "asset", "manifest", "terms", "scales")
 CDN_SUFFIX = ".bin"
 """A public file is also served with this after its name, because some CDNs cache only known extensions."""
 

@@ -9,11 +9,11 @@ import itertools
 import struct
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 from numpy.typing import NDArray
 
 from layerfold.protocol import formats
@@ -40,6 +40,8 @@ class _Stored(msgspec.Struct, omit_defaults=True):
     rows: bytes
     cells: bytes
     scores: bytes = b""
+    sums: bytes = b""
+    marks: bytes = b""
 
 
 @dataclass(frozen=True, eq=False)
@@ -58,6 +60,10 @@ class Table:
     """Only in a commit: each maker's reports, sealed together."""
     single_scores: Sequence[tuple[str, bytes]] = ()
     """Format 1 sealed each report alone. With its maker."""
+    sums: NDArray[np.uint32] = field(default_factory=lambda: np.empty(0, "<u4"))
+    """Only of a masked round: `CountedLayer.cell`, beside each of `cells`."""
+    marks: bytes = b""
+    """Only in a masked commit: each phone's `Receipt.mark`."""
 
     @classmethod
     def of(cls, receipts: Sequence[Receipt], scores: bytes = b"") -> "Table":
@@ -65,7 +71,7 @@ class Table:
             _ROW.pack(one.examples, *astuple(one.profile), bool(one.blinded), len(one.layers))
             for one in receipts
         )
-        cells = (_CELL.pack(*astuple(layer)) for one in receipts for layer in one.layers)
+        cells = (_CELL.pack(*astuple(layer)[:-1]) for one in receipts for layer in one.layers)
         return cls(
             receipts[0].round if receipts else 0,
             [phone_key(one.maker, one.phone) for one in receipts],
@@ -73,6 +79,8 @@ class Table:
             np.frombuffer(b"".join(rows), _ROWS),
             np.frombuffer(b"".join(cells), _CELLS),
             scores,
+            sums=np.array([each.cell for one in receipts for each in one.layers if each.cell], "<u4"),
+            marks=b"".join(one.mark for one in receipts),
         )
 
     @classmethod
@@ -83,6 +91,7 @@ class Table:
             list(itertools.chain.from_iterable(table.digests for table in tables)),
             np.frombuffer(b"".join([table.rows.tobytes() for table in tables]), _ROWS),
             np.frombuffer(b"".join([table.cells.tobytes() for table in tables]), _CELLS),
+            sums=np.frombuffer(b"".join([table.sums.tobytes() for table in tables]), "<u4"),
         )
 
     def __len__(self) -> int:
@@ -108,6 +117,10 @@ class Table:
         maker, _, phone = self.phones[row].partition("/")
         digest, end = self.digests[row], self._ends.item(row)
         layers = tuple(itertools.starmap(CountedLayer, self.cells[end - count : end].tolist()))
+        if len(self.sums):
+            layers = tuple(
+                replace(one, cell=self.sums.item(at)) for at, one in enumerate(layers, end - count)
+            )
         profile, blinded = Profile(budget, reach, device_class), digest if is_blinded else ""
         return Receipt(self.round, maker, phone, digest, examples, profile, layers, blinded=blinded)
 
@@ -119,7 +132,8 @@ class Table:
         counts, listed = self.rows["layers"][rows].astype(np.int64), rows.tolist()
         cells = np.arange(counts.sum()) + np.repeat(self._ends[rows] - counts.cumsum(), counts)
         phones, digests = (list(map(column.__getitem__, listed)) for column in (self.phones, self.digests))
-        return Table(self.round, phones, digests, self.rows.take(rows), self.cells.take(cells))
+        sums = self.sums.take(cells) if len(self.sums) else self.sums
+        return Table(self.round, phones, digests, self.rows.take(rows), self.cells.take(cells), sums=sums)
 
     def of_maker(self, maker: str) -> "Table":
         names, places = self.makers
@@ -139,14 +153,24 @@ class Table:
     def encode(self) -> bytes:
         digests, numbers = list(map(bytes.fromhex, self.digests)), (self.rows.tobytes(), self.cells.tobytes())
         return msgspec.msgpack.encode(
-            _Stored(FORMAT, self.round, self.phones, digests, *numbers, self.scores)
+            _Stored(
+                FORMAT,
+                self.round,
+                self.phones,
+                digests,
+                *numbers,
+                self.scores,
+                self.sums.tobytes(),
+                self.marks,
+            )
         )
 
 
 def most_bytes(receipt: Receipt) -> int:
     """What it adds to a commit."""
     texts = 2 * len(receipt.maker) + len(receipt.phone) + len(receipt.digest) // 2 + len(receipt.scores)
-    return 16 + texts + _ROW.size + _CELL.size * len(receipt.layers)
+    masked = len(receipt.mark) + 4 * len(receipt.layers) if receipt.mark else 0
+    return 16 + texts + masked + _ROW.size + _CELL.size * len(receipt.layers)
 
 
 def decode(data: Bytes) -> Table:
@@ -154,9 +178,8 @@ def decode(data: Bytes) -> Table:
         return _from_format_1(msgspec.json.decode(data, type=list[Receipt]))
     stored = formats.decode(data, _Stored, FORMAT, "a list of receipts", msgspec.msgpack.decode)
     rows, cells = np.frombuffer(stored.rows, _ROWS), np.frombuffer(stored.cells, _CELLS)
-    return Table(
-        stored.round, stored.phones, [one.hex() for one in stored.digests], rows, cells, stored.scores
-    )
+    digests, sums = [one.hex() for one in stored.digests], np.frombuffer(stored.sums, "<u4")
+    return Table(stored.round, stored.phones, digests, rows, cells, stored.scores, (), sums, stored.marks)
 
 
 def _from_format_1(receipts: list[Receipt]) -> Table:

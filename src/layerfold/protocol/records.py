@@ -12,6 +12,7 @@ from msgspec import Struct, field, json
 from msgspec.structs import replace
 
 from layerfold.protocol import formats
+from layerfold.protocol.masking import Opening, Seat
 from layerfold.protocol.messages import FileRef, LayerFiles, Receipt, SignedKeyring, VersionRef
 from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.protocol.operator import Reverted
@@ -35,6 +36,7 @@ SEAL = "live/seal"  # the fingerprint of the seal key, as a JSON string
 CLOCK = "live/clock"  # Clock
 DIGEST = "live/digest"  # the aggregator's digest.Digest, with more members than bookkeepers or one gone
 PLAN = "live/plan"  # Plan
+DRAWN = "live/terms"  # the name of the file that TERMS holds, as a JSON string
 RESCUE = "live/rescue"  # Rescue, the last one
 ROSTER = "live/roster"  # nothing to read. It is rewritten whenever a member comes or goes.
 MEMBER = "live/member/"  # + incarnation: Member. Deleting it fences the incarnation for good.
@@ -49,6 +51,8 @@ COMMIT = "work/commit/"  # + round/incarnation/sequence: receipt_table.Table, in
 COUNTED = "work/counted/"  # + incarnation: list[Count], what its receipts add up to in each layer
 SUMS = "work/sums/"  # + incarnation/slot: list[Share]. Format 2 had + incarnation: list[Part]
 LOG = "work/log/"  # + incarnation/sequence: the names of a commit's log. Format 2 had + incarnation
+ENVELOPES = "work/envelopes/"  # + incarnation/sequence: the name of a masked commit's envelopes, in a list
+VOTES = "work/votes"  # list[committee.Vote], which let a masked round's plan be opened
 LOST = "work/lost/"  # only in format 2. + incarnation: the layers that its replayed sums lack updates of
 SEATED = "work/seated"  # digest.Seated
 FINAL = "work/final"  # digest.Final, once the round is sealed
@@ -59,6 +63,7 @@ CLAIMS = "claim/"  # + round/bucket/maker/phone: [the incarnation, its first com
 BUCKETS = 256
 """etcd walks all of a span to give its first page. Buckets cut a round's claims into even, known parts."""
 
+TERMS = "terms"  # the aggregator's drawing.Drawn, of the last masked round
 VERSION = "version/"  # VersionEntry
 COMMANDS = "commands/changes"  # list[commands.Done], the last few
 SCORINGS = "commands/scores"  # the same, of those that record a version's scores
@@ -223,6 +228,8 @@ class Config(Struct, frozen=True, kw_only=True):
     """A rescue may have lost pins and releases, so versions up to this stay until a retention is set anew."""
     makers: dict[str, dict[str, str]] = {}
     """Maker -> key id -> Ed25519 public key in hex."""
+    holders: dict[str, Seat] = {}
+    """The key holders of masked rounds, by name."""
     operators: dict[str, str] = {}
     """Key id -> Ed25519 public key in hex."""
     loss: Loss | None = None
@@ -394,8 +401,8 @@ class Part(Struct, frozen=True):
 
     layer: int
     name: str
-    dtype: Literal["<i4", "<i8", "~i4"]
-    """The last is the first, squeezed."""
+    dtype: Literal["<i4", "<i8", "cells", "~i4"]
+    """The last is the first, squeezed. "cells" are a masked round's labelled sums."""
     shift: int
     sealed: bool = False
     """Only format 1 stored parts in the clear."""
@@ -452,6 +459,8 @@ class Reduced(Struct, frozen=True):
     """Its step could not be computed, so it carries over. Only in a round that an operator ended."""
     lost_commits: dict[str, tuple[int, ...]] = {}
     """For those in `lost` of which only some commits are missing."""
+    opening: Opening | None = None
+    """Only in a masked round."""
 
 
 class VersionEntry(Struct, frozen=True, kw_only=True):

@@ -14,6 +14,7 @@ SUM_KEYS = (
     under(records.SEQUENCE),
     under(records.SUMS),
     under(records.LOG),
+    under(records.ENVELOPES),
 )
 
 
@@ -29,11 +30,12 @@ class _Named(msgspec.Struct):
 
 
 def live_sums(snapshot: Snapshot) -> set[str]:
-    """The sums and the logs that the open round needs."""
+    """The sums, logs and envelopes that the open round needs."""
     listed = snapshot.decoded_under(records.SUMS, list[_Named]).values()
     logs = snapshot.decoded_under(records.LOG, list[str])
     sums = (share.names for slot in listed for share in slot)
-    return set[str]().union(*sums, *logs.values())
+    envelopes = snapshot.decoded_under(records.ENVELOPES, list[str])
+    return set[str]().union(*sums, *logs.values(), *envelopes.values())
 
 
 class _RoundNumber(msgspec.Struct):

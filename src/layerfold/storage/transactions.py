@@ -15,6 +15,8 @@
 | commit | me; round; storage; my sequence | receipts, counts, new shares, log, sequence; deletes old logs |
 | replay | me; round; storage; the owner's last log | the owner's shares; deletes its logs |
 | plan | me | the reducers that the leader means to name |
+| terms | round; the name of the last terms | a masked round's terms, and their name |
+| votes | round; the votes | the holders' votes for a masked round's plan |
 | close, seal | round; config | the round's phase |
 | final | round | the sealed round's exact counts and rules |
 | reduce, redo | round; the layer's result | or deletes that result |
@@ -203,12 +205,15 @@ def commit(
     receipts: Table,
     stored: Holds,
     log: str | None,
+    envelopes: Sequence[str] = (),
 ) -> Transaction:
     sequence_key = records.SEQUENCE + name.incarnation
     guards = me | unchanged(seen, records.ROUND, records.STORAGE) | {sequence_key: sequence_revision}
     puts = stored.puts | {records.commit_key(*name): receipts.encode(), sequence_key: encode(name.sequence)}
     if log:
         puts[records.log_key(name.incarnation, name.sequence)] = encode([log])
+    if envelopes:
+        puts[f"{records.ENVELOPES}{name.incarnation}/{name.sequence}"] = encode(envelopes)
     return Transaction("commit", guards, puts, [stored.old_logs])
 
 
@@ -226,6 +231,15 @@ def move(seen: Seen, label: Literal["close", "seal"], to: records.Round) -> Tran
 
 def plan(me: Guards, planned: records.Plan) -> Transaction:
     return Transaction("plan", me, {records.PLAN: encode(planned)})
+
+
+def terms(seen: Seen, name: str, record: bytes) -> Transaction:
+    puts = {records.DRAWN: encode(name), records.TERMS: record}
+    return Transaction("terms", unchanged(seen, records.ROUND, records.DRAWN), puts)
+
+
+def votes(seen: Seen, record: bytes) -> Transaction:
+    return Transaction("votes", unchanged(seen, records.ROUND, records.VOTES), {records.VOTES: record})
 
 
 def final(seen: Seen, record: bytes) -> Transaction:

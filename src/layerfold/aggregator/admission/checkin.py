@@ -142,7 +142,7 @@ class Desk:
         )
         resting_rounds = book.scheme.rounds_to_wait(caller.maker, caller.subject)
         reason: ComeBackReason | None
-        if resting_rounds:
+        if resting_rounds or not book.scheme.can_invite(caller, request):
             reason = "not_sampled"
         elif await self._is_counted(state, applicant.phone):
             reason = "already_counted"

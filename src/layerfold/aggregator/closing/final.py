@@ -24,7 +24,8 @@ class Finaliser:
         if book.final is None:
             on_thread = partial(compute, self._me, BYTES_A_RECEIPT * book.counted)
             book.final = await book.scheme.finalise(book.sealed(view), on_thread)
-        if leads and len(view.members) > self._settings.bookkeepers and self._told_round != book.number:
+        has_readers = len(view.members) > self._settings.bookkeepers and not book.scheme.needs_all_receipts
+        if leads and has_readers and self._told_round != book.number:
             if not await self._tracker.ledger.write(transactions.final(view, digest.encode(book.final))):
                 return False
             self._told_round = book.number

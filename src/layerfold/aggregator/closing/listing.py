@@ -80,6 +80,7 @@ class Lister:
         view, book = state
         blobs, size_bytes = self._tracker.blobs, 2 * BYTES_A_RECEIPT * book.counted
         before = await summarise.stored(blobs, book.base.round)
+        await book.scheme.gather_figures()
         listing = await compute(self._me, size_bytes, make, view, book, self._key, before, blobs)
         with contextlib.suppress(Unavailable):  # The publisher tries again.
             await listing.stored.store(view)

@@ -40,6 +40,7 @@ class Committer:
         log_name: str | None,
         log: memoryview,
         needs_log: Callable[[int], bool],
+        envelopes: Mapping[str, memoryview],
     ) -> list[str] | None:
         """Return the names of the blobs that this commit made needless, once it is known to have landed.
 
@@ -47,7 +48,7 @@ class Committer:
         more. This one may have: only the round's record can say.
         """
         name, me = self.next_name, self._me
-        blobs = {part.name: data for part, data in sums.values()}
+        blobs = {part.name: data for part, data in sums.values()} | dict(envelopes)
         logs = {sequence: kept for sequence, kept in self.logs.items() if needs_log(sequence)}
         if log_name:
             blobs[log_name], logs[name.sequence] = log, log_name
@@ -63,7 +64,7 @@ class Committer:
 
         def transaction(view: View) -> Transaction:
             return transactions.commit(
-                view, me.guard, name, self._sequence_revision, receipts, holds, log_name
+                view, me.guard, name, self._sequence_revision, receipts, holds, log_name, list(envelopes)
             )
 
         revision = await self._land(DurableBlobs(self._tracker.blobs, blobs), transaction)

@@ -93,7 +93,7 @@ class FileCache:
         """The bundled manifests, and their files as far as those are known."""
         if (state := self._tracker.state) is None:
             return set()
-        manifests = set(filter(None, bundled(state)))
+        manifests = set(filter(None, [*bundled(state), state.view.terms]))
         return manifests.union(files_of(state.book.base), *(self._listed.get(one, ()) for one in manifests))
 
     def _is_current(self, name: str) -> bool:
@@ -158,5 +158,10 @@ class FileCache:
 
     async def _fetch_once(self, name: str) -> File:
         if (file := self._alive.get(name)) is None:
-            file = self._alive[name] = File(await self._tracker.blobs.get(name))
+            file = self._alive[name] = File(await self._read(name))
         return file
+
+    async def _read(self, name: str) -> names.Bytes:
+        if "-terms." in name:
+            return (await self._tracker.fresh_soon()).book.scheme.public_file(name)
+        return await self._tracker.blobs.get(name)

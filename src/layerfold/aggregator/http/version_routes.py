@@ -187,7 +187,7 @@ class VersionRoutes:
                     "the privacy budget is spent, so no phone can score: raise privacy.epsilon"
                 )
             is_late = bool(book.counted or self._admission.invited(view, book, now_s()))
-            is_late |= view.round.phase != "open"
+            is_late |= view.round.phase != "open" or book.scheme.has_terms
             settings = view.config.settings if is_late else book.settings
             kept = [await self._archive.kept(version) for version in (asked.candidate, asked.against)]
             wanted = _comparison(asked, [entry.ref for entry, _ in kept], book.number + is_late, settings)

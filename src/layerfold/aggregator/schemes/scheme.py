@@ -15,12 +15,13 @@ from msgspec.structs import replace
 from layerfold.aggregator.state.commits import Receipts
 from layerfold.aggregator.state.digest import Counts, Final
 from layerfold.aggregator.state.view import View
+from layerfold.errors import Missing
 from layerfold.learning.fixed_point import Scaled, unit_exponent
 from layerfold.learning.optimiser import Step
 from layerfold.learning.policy import Policy
 from layerfold.learning.state import LearningState
 from layerfold.learning.sums import SumPart
-from layerfold.protocol.messages import Invitation, LayerOutcome, Manifest, Profile, Receipt
+from layerfold.protocol.messages import CheckIn, Invitation, LayerOutcome, Manifest, Profile, Receipt
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.privacy import Spending
 from layerfold.protocol.receipt_table import Table
@@ -28,6 +29,7 @@ from layerfold.protocol.records import Count, Reduced
 from layerfold.protocol.scores import Figures, Trend
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.tickets import Ticket
+from layerfold.protocol.tokens import Caller
 from layerfold.protocol.update import Update, UpdateFormat
 from layerfold.protocol.weights import Floats
 
@@ -105,6 +107,8 @@ class Released(NamedTuple):
     """The layer as it would carry over, with all that `outcome` needs to know of its total."""
     mean: Floats | None
     """What to step with. With None the layer carries over, even at Q."""
+    scales: bytes = b""
+    """A public file to store with the stepped layer."""
 
 
 class Scheme(ABC, Generic[TotalT]):
@@ -117,6 +121,10 @@ class Scheme(ABC, Generic[TotalT]):
     bears_lost_shares: ClassVar[bool] = True
     """In a round that an operator ends, a layer goes on with the shares that are left."""
     keeps_average: ClassVar[bool] = True
+    needs_all_receipts: ClassVar[bool] = False
+    """Every aggregator keeps books in a close, and calls `finalise` itself."""
+    has_terms: ClassVar[bool] = False
+    """What it asks of phones is fixed as it opens, a comparison included."""
 
     def __init__(self, start: Start) -> None:
         self.settings, self.base, self.learning, self.failure = start
@@ -136,6 +144,18 @@ class Scheme(ABC, Generic[TotalT]):
         self.is_out_of_turns = False
         """Too few are left. A thin round then ends at its deadline, so that turns come back."""
 
+    @property
+    def is_prepared(self) -> bool:
+        """Until then it takes no update."""
+        return True
+
+    async def prepare(self, view: View) -> bool:
+        """The leader's work while it is not prepared. Return whether that changed the ledger."""
+        return False
+
+    async def catch_up(self, view: View) -> None:
+        """Read from the ledger what this view names, before `follow`."""
+
     def follow(self, view: View) -> None:
         """Each view of its round, in order, before anything acts on it. It must not wait."""
 
@@ -145,6 +165,13 @@ class Scheme(ABC, Generic[TotalT]):
             raise ValueError(self.failure)
 
     # Invite
+
+    def can_invite(self, caller: Caller, request: CheckIn) -> bool:
+        return True
+
+    def public_file(self, name: str) -> bytes:
+        """One that invitations name, and that is not in storage."""
+        raise Missing(f"round {self.number} has no such file")
 
     def rounds_to_wait(self, maker: str, phone: str) -> int:
         return 0
@@ -175,6 +202,9 @@ class Scheme(ABC, Generic[TotalT]):
         """About what a sum takes to store."""
         return 4 * self.base.layout.layers[layer].size
 
+    def committed(self, receipts: Sequence[Receipt]) -> None:
+        """This aggregator's, as `check` gave them. It must not wait."""
+
     # Release
 
     @abstractmethod
@@ -194,6 +224,9 @@ class Scheme(ABC, Generic[TotalT]):
         """On a thread. None if an operator has passed over what it needs."""
 
     # Record
+
+    async def gather_figures(self) -> None:
+        """The leader awaits this before `figures`."""
 
     @abstractmethod
     def figures(

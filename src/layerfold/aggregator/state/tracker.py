@@ -195,7 +195,8 @@ class Tracker:
         """One that has yet to join is, if there is room for it."""
         most = self._settings.bookkeepers
         is_senior = self.my_id in view.seniors[:most] or len(view.members) < most
-        return is_senior or now_s() < self._keeps_books_until_s
+        is_needed = view.round.phase != "open" and self.state and self.state.book.scheme.needs_all_receipts
+        return is_senior or bool(is_needed) or now_s() < self._keeps_books_until_s
 
     def has_counts(self, state: State) -> bool:
         """Whether they are at most a few seconds old. Digests stop with the leader, long before its fence."""
@@ -260,6 +261,7 @@ class Tracker:
                 return None
             if book.is_in_doubt:
                 raise LayerfoldError("an error spoiled this aggregator's counts: start it again")
+            await book.scheme.catch_up(view)
             book.is_informed |= view.is_booked
             book.follow(view)
             book.hear(view.digest, digest.decoded(reply.snapshot, records.FINAL, digest.Final))

@@ -57,6 +57,7 @@ class View:
         if self.digest and not is_whole:
             self.awaits_resends |= self.digest.awaits_resends
         self.seal = snapshot.decoded(records.SEAL, str)
+        self.terms = snapshot.decoded(records.DRAWN, str)
         clock = snapshot.decoded(records.CLOCK, records.Clock)
         self._clock = (
             clock if clock and clock.round == self.round.number else records.Clock(self.round.number, 0.0)

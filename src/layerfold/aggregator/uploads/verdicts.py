@@ -134,6 +134,8 @@ class Verdicts:
             return Refusal(Reason.UNAVAILABLE, "the ledger was rescued, and this round will be dropped", 30)
         if book.failure:
             return Refusal(Reason.UNAVAILABLE, book.failure, 30)
+        if not book.scheme.is_prepared:
+            return Refusal(Reason.BEHIND, f"this server has not seen the terms of round {book.number}")
         if not self.is_in_time(state, ticket):
             return Refusal(Reason.ROUND_CLOSING, f"round {book.number} takes no new updates")
         if ticket.key_id not in view.config.makers.get(ticket.maker, ()):

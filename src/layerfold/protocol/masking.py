@@ -1,0 +1,63 @@
+"""What the ledger and a version's record hold of masked rounds. `masks/` has what phones and holders read."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+MOST_HOLDERS, MOST_IDENTITIES = 15, 4
+LEAST_PHONES = 10
+
+Hex32 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
+
+
+class MaskSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    bits: Annotated[int, Meta(ge=8, le=16)] = 8
+    """Of each value that a phone uploads."""
+    least_phones: Annotated[int, Meta(ge=3, le=1000)] = LEAST_PHONES
+    """No smaller bucket is opened. Holders and apps refuse fewer than ten, unless their makers say so."""
+    most_phones: Annotated[int, Meta(le=10_000)] = 74
+    """In a bucket. Larger ones take less of an aggregator's memory, and are less precise."""
+
+    def __post_init__(self) -> None:
+        if self.most_phones < 3 * self.least_phones:
+            raise ValueError("most_phones must be at least three times least_phones")
+
+
+class Seat(Struct, frozen=True, forbid_unknown_fields=True):
+    """Where aggregators find a key holder, and the keys that it may sign with."""
+
+    url: Annotated[str, Meta(pattern=r"^https?://[^/\s@?#]{1,255}/?\Z")]
+    keys: Annotated[tuple[Hex32, ...], Meta(min_length=1, max_length=MOST_IDENTITIES)]
+
+
+class Dropped(Struct, frozen=True):
+    """One maker's buckets on one layer that were counted and not applied, all for one reason."""
+
+    maker: str
+    why: str
+    phones: int
+    cells: tuple[int, ...]
+    """As those phones' receipts name them."""
+
+
+class Pooled(Struct, frozen=True):
+    """What one maker's buckets on one layer showed."""
+
+    phones: int
+    """In those that could be applied."""
+    norm: float
+    agreement: int
+    size: tuple[float, float, float] | None
+    """A `sizes.Size`, for the next round's step."""
+
+
+class Opening(Struct, frozen=True):
+    """Of one layer."""
+
+    makers: dict[str, Pooled] = {}
+    dropped: tuple[Dropped, ...] = ()
+    damping: float = 1.0
+
+    @property
+    def phones(self) -> int:
+        return sum(one.phones for one in self.makers.values())
