@@ -9,7 +9,8 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 
 from layerfold.aggregator.settings import AggregatorSettings
-from layerfold.client import Client, Timeouts, fetching
+from layerfold.client import Client, Timeouts
+from layerfold.client.machine import fetching
 from layerfold.client.servers import Servers, open_session
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import names, tokens

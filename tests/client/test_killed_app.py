@@ -7,8 +7,9 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from layerfold.client import Timeouts, fetching
+from layerfold.client import Timeouts
 from layerfold.client.cache import Cache
+from layerfold.client.machine import fetching
 from layerfold.client.servers import Servers, open_session
 from layerfold.protocol import names
 from tests.aggregator.phones import until

@@ -103,7 +103,7 @@ async def test_a_comparison_leaves_the_bases_files_in_the_cache(fake, tmp_path):
 
 async def test_a_comparison_is_dropped_once_training_has_used_the_rounds_time(fake, monkeypatch):
     clock = SimpleNamespace(time=lambda: 1000.0)
-    monkeypatch.setattr("layerfold.client.phone.time", clock)
+    monkeypatch.setattr("layerfold.client.servers.RealClock.unix_s", lambda _: clock.time())
     async with Client(fake.url, "token") as client:
         invitation = replace(await client.check_in(Profile(2)), compare=Compare((fake.ref,), "float32"))
         assert await compare(client, invitation, lambda _: SCORE) == {1: SCORE}

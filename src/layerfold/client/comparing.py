@@ -5,7 +5,8 @@ import contextlib
 from collections.abc import Callable
 from functools import partial
 
-from layerfold.client.phone import Client, Model
+from layerfold.client.machine.phone import Model
+from layerfold.client.phone import Client
 from layerfold.client.threads import in_thread
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.messages import Invitation

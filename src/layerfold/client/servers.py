@@ -1,29 +1,34 @@
-"""HTTP requests that move from server to server until one succeeds."""
+"""The world that the protocol really runs in: HTTP by aiohttp, and asyncio's clock and threads."""
 
 import asyncio
+import functools
 import random
 import ssl
 import time
-from collections.abc import Awaitable, Callable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from contextlib import asynccontextmanager, contextmanager
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, TypeVar, TypeVarTuple
 from urllib.request import getproxies, proxy_bypass
 
 import aiohttp
-import msgspec
 from yarl import URL
 
-from layerfold.client.retry import Backoff, Setback, Silences, Timeouts, judge
-from layerfold.errors import LayerfoldError, Unavailable, describe
-from layerfold.protocol.reasons import Problem
+from layerfold.client.machine.asking import Aggregators, silence
+from layerfold.client.machine.world import Answer, Broken, Request, Sending, UnknownCertificate
+from layerfold.client.payload import Payload
+from layerfold.client.retry import Timeouts
+from layerfold.errors import LayerfoldError, describe
+from layerfold.support import tasks
 from layerfold.support.tls import is_loopback
 
 T = TypeVar("T")
+Ts = TypeVarTuple("Ts")
 Trust = ssl.SSLContext | Path | str | None
 """A TLS context, the path of a CA certificate, or None for the system's own trust."""
 
-_LONGEST_ANSWER_BYTES = 4 << 20
+_CONTINUE_S = 2.0
+"""Some proxies drop "100 Continue". After this long the body goes without it."""
 
 
 class ProxiedRequest(aiohttp.ClientRequest):
@@ -59,141 +64,150 @@ def open_session(
     )
 
 
-def bearer(credential: str) -> dict[str, str]:
-    return {"Authorization": f"Bearer {credential}"}
+@functools.lru_cache(3)
+def _trusting(authorities: str | None) -> ssl.SSLContext:
+    """The system's authorities count too, since a CDN's certificate comes from one of them."""
+    if authorities is None:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    else:
+        context = ssl.create_default_context()
+        context.load_verify_locations(cadata=authorities)
+    return context
 
 
 @contextmanager
-def network_setbacks(stay: Callable[[], bool] = lambda: False) -> Iterator[None]:
+def network_setbacks() -> Iterator[None]:
     try:
         yield
+    except aiohttp.ClientConnectorCertificateError as error:
+        raise UnknownCertificate(describe(error), hopeless=True) from None
     except aiohttp.ClientSSLError as error:
-        raise Setback(describe(error), hopeless=True) from None
+        raise Broken(describe(error), hopeless=True) from None
     except (aiohttp.ClientProxyConnectionError, aiohttp.ClientHttpProxyError) as error:
         why = error.message if isinstance(error, aiohttp.ClientHttpProxyError) else describe(error)
-        raise Setback(
-            f"the web proxy failed ({why}). To go without it, name the server in no_proxy"
-        ) from None
+        raise Broken(f"the web proxy failed ({why}). To go without it, name the server in no_proxy") from None
+    except TimeoutError:
+        raise silence() from None
     except (aiohttp.ClientError, OSError) as error:
-        silent = isinstance(error, TimeoutError)
-        why = "no answer in time" if silent else describe(error) or type(error).__name__
-        raise Setback(why, stay=stay(), silent=silent) from None
+        raise Broken(describe(error) or type(error).__name__) from None
+
+
+def guarded(attempt: Callable[[str], Awaitable[T]]) -> Callable[[str], Awaitable[T]]:
+    async def with_setbacks(url: str) -> T:
+        with network_setbacks():
+            return await attempt(url)
+
+    return with_setbacks
+
+
+class _Chunks:
+    def __init__(self, response: aiohttp.ClientResponse) -> None:
+        self._chunks = response.content.iter_any()
+
+    def __aiter__(self) -> "_Chunks":
+        return self
+
+    async def __anext__(self) -> bytes:
+        with network_setbacks():
+            return await anext(self._chunks)
 
 
 @contextmanager
-def doubting() -> Iterator[None]:
-    """Checks one server's answer. What fails says nothing of the call, which another server may serve."""
+def _options(request: Request, deadline: asyncio.Timeout) -> Iterator[dict[str, Any]]:
+    """What aiohttp must be told of a request's body and silences."""
+    sending, limits = request.data, request.limits
+    if not isinstance(sending, Sending):
+        timeout = aiohttp.ClientTimeout(connect=limits.connect_s, sock_read=limits.idle_s)
+        yield {"data": sending, "timeout": timeout, "auto_decompress": "Range" not in request.headers}
+        return
+
+    def send_unasked(waiting: aiohttp.ClientRequest) -> None:
+        # aiohttp has no public way to stop waiting. This is the client's one reach into it.
+        if waiting._continue and not waiting._continue.done():
+            sending.was_unasked = True
+            waiting._continue.set_result(True)
+
+    async def once(made: aiohttp.ClientRequest, handler: aiohttp.ClientHandlerType) -> Any:
+        timer = asyncio.get_running_loop().call_later(_CONTINUE_S, send_unasked, made)
+        try:
+            # Left alone, aiohttp would answer a broken connection by sending the whole PUT again.
+            with network_setbacks():
+                return await handler(made)
+        finally:
+            timer.cancel()
+
+    payload = Payload(sending, limits, deadline)
     try:
-        yield
-    except Unavailable as error:
-        raise Setback(str(error)) from None
-    except LayerfoldError as error:
-        raise Setback(str(error), unsound=True) from None
+        yield {"data": payload, "middlewares": (once,)}
+    finally:
+        payload.is_over = True
 
 
-async def _read(response: aiohttp.ClientResponse) -> bytearray:
-    data = bytearray()
-    async for chunk in response.content.iter_any():
-        data += chunk
-        if len(data) > _LONGEST_ANSWER_BYTES:
-            raise Setback(f"an answer of over {_LONGEST_ANSWER_BYTES} bytes", hopeless=True)
-    return data
+class RealClock:
+    def now_s(self) -> float:
+        return time.monotonic()
+
+    def unix_s(self) -> float:
+        return time.time()
+
+    def draw(self) -> float:
+        return random.random()
+
+    def shuffled(self, urls: Sequence[str]) -> list[str]:
+        return random.sample(list(urls), len(urls))
+
+    async def sleep(self, wait_s: float) -> None:
+        await asyncio.sleep(wait_s)
+
+    def within(self, limit_s: float | None) -> asyncio.Timeout:
+        return asyncio.timeout(limit_s)
 
 
-async def read_problem(response: aiohttp.ClientResponse) -> Problem | None:
-    try:
-        return msgspec.json.decode(await _read(response), type=Problem)
-    except (msgspec.DecodeError, RecursionError):
-        return None
+class RealWorld(RealClock):
+    def __init__(self, ca: Trust = None, shared: aiohttp.ClientSession | None = None) -> None:
+        self._ca, self._shared = ca, shared
+        self._own: dict[str | None, aiohttp.ClientSession] = {}
+
+    def session(self, authorities: str | None) -> aiohttp.ClientSession:
+        if not (self._shared or authorities in self._own):
+            self._own[authorities] = open_session(self._ca if authorities == "" else _trusting(authorities))
+        return self._shared or self._own[authorities]
+
+    async def close(self) -> None:
+        while self._own:
+            await self._own.popitem()[1].close()
+
+    @asynccontextmanager
+    async def exchange(self, request: Request) -> AsyncIterator[Answer]:
+        session, limits = self.session(request.authorities), request.limits
+        send = functools.partial(session.request, request.method, request.url, headers=request.headers)
+        with network_setbacks():
+            async with asyncio.timeout(limits.head_s or limits.whole_s) as deadline:
+                with _options(request, deadline) as options:
+                    async with send(allow_redirects=request.follows_redirects, **options) as response:
+                        if limits.head_s:
+                            deadline.reschedule(None)
+                        yield Answer(response.status, response.headers, _Chunks(response))
+
+    async def aside(self, work: Callable[[*Ts], T], *arguments: *Ts) -> T:
+        return await asyncio.to_thread(lambda: work(*arguments))
+
+    async def together(self, jobs: Sequence[Callable[[], Awaitable[None]]]) -> None:
+        await tasks.each(jobs, lambda job: job(), len(jobs))
+
+    def slots(self, count: int) -> asyncio.Semaphore:
+        return asyncio.Semaphore(count)
+
+    def event(self) -> asyncio.Event:
+        return asyncio.Event()
 
 
-async def read_answer(response: aiohttp.ClientResponse, kind: Any) -> Any:
-    if response.status != 200:
-        raise judge(response.status, await read_problem(response))
-    try:
-        return msgspec.json.decode(await _read(response), type=kind)
-    except msgspec.DecodeError as error:
-        raise Setback(f"an answer outside the protocol: {error}", hopeless=True) from None
+class Servers(Aggregators):
+    """For tools whose attempts use the network themselves."""
 
-
-class Failover:
-    """Stays with a server for as long as it serves."""
-
-    def __init__(self, urls: Sequence[str]) -> None:
-        self._urls, self._current = [url.rstrip("/") for url in urls], 0
-        self.silences = Silences()
-
-    async def persist(self, attempt: Callable[[str], Awaitable[T]], patience_s: float) -> T:
-        """Call `attempt(url)` until it raises no `Setback`."""
-        backoff, causes, unsound = Backoff(len(self._urls), patience_s), {}, {}
-        while self._urls:
-            index = self._current
-            try:
-                with network_setbacks():
-                    return await attempt(self._urls[index])
-            except Setback as setback:
-                causes[self._urls[index]], unsound[index] = str(setback), setback.unsound
-                if setback.silent:
-                    self.silences.add(time.monotonic())
-                step = backoff.after(setback, time.monotonic(), random.random())
-            if step is None:
-                break
-            if step.move:
-                self._current = (index + 1) % len(self._urls)
-            await asyncio.sleep(step.wait_s)
-        told = "; ".join(f"{url} did not serve: {why}" for url, why in causes.items())
-        if unsound and all(unsound.values()):
-            raise LayerfoldError(told)
-        raise Unavailable(told or "there is no aggregator to ask")
-
-
-class Servers:
     def __init__(self, urls: Sequence[str], session: aiohttp.ClientSession, timeouts: Timeouts) -> None:
-        self.session, self.timeouts, self.count = session, timeouts, len(urls)
-        self.take_expect = True
-        """False once a proxy has refused `Expect: 100-continue`."""
-        # Each phone has its own order, so that a dead server's phones spread over all the others.
-        self._failover = Failover(random.sample(list(urls), len(urls)))
-
-    def limit_s(self, longest_s: float, scale: float = 1.0) -> float:
-        """How long a silence may last now. `longest_s` is its limit in `timeouts`."""
-        stretch = self._failover.silences.stretch(time.monotonic())
-        return min(longest_s, scale * stretch * self.timeouts.first_s)
+        super().__init__(urls, RealWorld(shared=session), timeouts)
 
     async def persist(self, attempt: Callable[[str], Awaitable[T]], patience_s: float) -> T:
-        return await self._failover.persist(attempt, patience_s)
-
-    async def ask(
-        self, url: str, kind: Any, token: str | None = None, message: msgspec.Struct | None = None
-    ) -> Any:
-        """POST the message, or GET if there is none. A redirect would drop the token."""
-        headers = bearer(token) if token else {}
-        data = None
-        if message is not None:
-            data, headers["Content-Type"] = msgspec.json.encode(message), "application/json"
-        async with (
-            asyncio.timeout(self.limit_s(self.timeouts.answer_s)),
-            self.session.request(
-                "POST" if data else "GET", url, data=data, headers=headers, allow_redirects=not token
-            ) as got,
-        ):
-            return await read_answer(got, kind)
-
-    async def call(
-        self,
-        path: str,
-        kind: Any,
-        token: str | None = None,
-        message: msgspec.Struct | None = None,
-        check: Callable[[Any], Awaitable[None]] | None = None,
-    ) -> Any:
-        """`ask` until an answer passes `check`. No other task runs between that and the return."""
-
-        async def attempt(url: str) -> Any:
-            answer = await self.ask(url + path, kind, token, message)
-            if check:
-                with doubting():
-                    await check(answer)
-            return answer
-
-        return await self.persist(attempt, self.timeouts.call_patience_s)
+        return await super().persist(guarded(attempt), patience_s)

@@ -4,7 +4,8 @@ import numpy as np
 from torch import Tensor
 
 from layerfold.client.comparing import compare
-from layerfold.client.phone import Client, Model
+from layerfold.client.machine.phone import Model
+from layerfold.client.phone import Client
 from layerfold.client.threads import in_thread
 from layerfold.client.training import Deltas, Trainer
 from layerfold.client.training_loss import refusing_to_copy

@@ -11,8 +11,9 @@ from urllib.parse import quote
 import aiohttp
 import msgspec
 
+from layerfold.client.machine.asking import Failover, read_problem
 from layerfold.client.retry import judge
-from layerfold.client.servers import Failover, ProxiedRequest, read_problem
+from layerfold.client.servers import ProxiedRequest, RealClock, guarded
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import commands
 from layerfold.protocol.makers import MakerFigures
@@ -237,11 +238,11 @@ class OperatorClient:
                 ):
                     if response.status >= 300:
                         self.reaches = response.headers.get(REACHES_HEADER, "")
-                        raise judge(response.status, await read_problem(response))
+                        raise judge(response.status, await read_problem(response.content.iter_any()))
                     return await response.read()
 
-            self._failover = self._failover or Failover(await self._ready_first(session))
-            return await self._failover.persist(attempt, self._patience_s)
+            self._failover = self._failover or Failover(await self._ready_first(session), RealClock())
+            return await self._failover.persist(guarded(attempt), self._patience_s)
 
     @contextlib.asynccontextmanager
     async def _unless_frozen(self, session: aiohttp.ClientSession, url: str) -> AsyncIterator[None]:

@@ -6,9 +6,9 @@ import re
 from collections.abc import Callable
 from urllib.parse import urljoin, urlsplit
 
-from layerfold.client.fetching import Source
+from layerfold.client.machine.fetching import Source
 from layerfold.client.retry import Setback
-from layerfold.client.servers import Servers
+from layerfold.client.servers import Servers, network_setbacks
 from layerfold.protocol.messages import FileRef, Manifest, Precision, VersionRef
 from layerfold.protocol.names import Bundle
 from layerfold.sim.phones.line import Dialler, Line
@@ -44,7 +44,7 @@ class ColdDownload:
             await self._fetch_the_rest(lambda name: urljoin(url + "/", source.address(name)))
 
         if source.sealed:
-            with source.sealed.trying():
+            with source.sealed.trying(), network_setbacks():
                 await self._fetch_the_rest(source.sealed.address)
             self.sealed_bytes = self.received_bytes
             if not source.sealed.has_failed:

@@ -10,8 +10,9 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from layerfold.client import Client, fetching
+from layerfold.client import Client
 from layerfold.client.body import Piece
+from layerfold.client.machine import fetching
 from layerfold.errors import Unavailable
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Invitation, Receipt

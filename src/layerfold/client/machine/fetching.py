@@ -1,21 +1,18 @@
 """Downloads files that verify themselves, and keeps them in a cache folder if there is one."""
 
-import asyncio
 import logging
 import re
-import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import asynccontextmanager, contextmanager
 from functools import partial
 from typing import NamedTuple
 from urllib.parse import urljoin
 
-import aiohttp
 from cryptography.hazmat.primitives.ciphers import CipherContext
 
-from layerfold.client.cache import Cache, Saver
+from layerfold.client.machine.asking import Aggregators, read_problem, silence
+from layerfold.client.machine.world import Answer, Broken, Limits, Request, Store, World
 from layerfold.client.retry import PROGRESS_BYTES, Setback, judge
-from layerfold.client.servers import Servers, network_setbacks, read_problem
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import names, sealed_files
 from layerfold.protocol.messages import FileRef, Invitation, Release, ServerInfo
@@ -23,6 +20,8 @@ from layerfold.support.pages import uncleared_buffer
 
 logger = logging.getLogger(__name__)
 
+_STEP_BYTES = 256 << 10
+"""The most of each file that a killed app fetches again."""
 _FRESH_STARTS = 3
 """After this many, going over the same bytes again no longer counts as getting further."""
 
@@ -39,8 +38,7 @@ class SealedPlace:
     @contextmanager
     def trying(self) -> Iterator[None]:
         try:
-            with network_setbacks():
-                yield
+            yield
         except (Setback, LayerfoldError) as error:
             logger.info("going on without sealed files: %s", error)
             self.has_failed = True
@@ -79,45 +77,61 @@ class Begun(NamedTuple):
     held_bytes: int
 
 
+class _Saver:
+    """Keeps a file in the cache as it arrives, since the system may kill an app without a word."""
+
+    def __init__(self, world: World, cache: Store | None, name: str, saved_bytes: int = 0) -> None:
+        self._cache = cache if isinstance(names.parse(name), names.VersionFileName) else None
+        self._world, self._name, self._saved_bytes = world, name, saved_bytes
+
+    def rewind(self, to_bytes: int) -> None:
+        self._saved_bytes = min(self._saved_bytes, to_bytes)
+
+    async def keep_up(self, held: memoryview) -> None:
+        if len(held) >= self._saved_bytes + _STEP_BYTES:
+            await self.save(held)
+
+    async def save(self, held: memoryview) -> None:
+        if not self._cache or len(held) <= self._saved_bytes:
+            return
+        if await self._world.aside(self._cache.write, self._name, held, self._saved_bytes):
+            self._saved_bytes = len(held)
+        else:
+            self._cache = None
+
+
+@asynccontextmanager
 async def _ask(
-    servers: Servers, address: str, headers: dict[str, str], is_sealed: bool
-) -> aiohttp.ClientResponse:
+    servers: Aggregators, address: str, headers: dict[str, str], is_sealed: bool
+) -> AsyncIterator[Answer]:
     """A sealed place must answer promptly and with the file. Nothing else that it says is read."""
     answer_s, idle_s = servers.limit_s(servers.timeouts.answer_s), servers.limit_s(servers.timeouts.idle_s)
-    async with asyncio.timeout(answer_s + idle_s if is_sealed else None):
-        response = await servers.session.get(
-            address,
-            headers=headers,
-            timeout=aiohttp.ClientTimeout(connect=answer_s, sock_read=idle_s),
-            auto_decompress=not headers,
-            allow_redirects=not is_sealed,
-        )
-    if is_sealed and response.status not in (200, 206):
-        response.close()
-        raise Setback(f"HTTP status {response.status}")
-    return response
+    limits = Limits(head_s=answer_s + idle_s if is_sealed else None, connect_s=answer_s, idle_s=idle_s)
+    request = Request("GET", address, headers, limits, follows_redirects=not is_sealed)
+    async with servers.exchange(request) as answer:
+        if is_sealed and answer.status not in (200, 206):
+            raise Setback(f"HTTP status {answer.status}")
+        yield answer._replace(chunks=_brisk(servers.world, answer.chunks, idle_s)) if is_sealed else answer
 
 
-async def _chunks(
-    servers: Servers, response: aiohttp.ClientResponse, is_sealed: bool
-) -> AsyncIterator[bytes]:
+async def _brisk(world: World, chunks: AsyncIterator[bytes], idle_s: float) -> AsyncIterator[bytes]:
     """A sealed place may not trickle either, since there is somewhere better to go."""
-    since_s, count = time.monotonic(), 0
-    async for chunk in response.content.iter_any():
+    since_s, count = world.now_s(), 0
+    async for chunk in chunks:
         if (count := count + len(chunk)) >= PROGRESS_BYTES:
-            since_s, count = time.monotonic(), 0
-        elif is_sealed and time.monotonic() > since_s + servers.limit_s(servers.timeouts.idle_s):
-            raise TimeoutError
+            since_s, count = world.now_s(), 0
+        elif world.now_s() > since_s + idle_s:
+            raise silence()
         yield chunk
 
 
 class _Download:
     def __init__(
-        self, servers: Servers, source: Source, name: str, begun: Begun, cache: Cache | None = None
+        self, servers: Aggregators, source: Source, name: str, begun: Begun, cache: Store | None = None
     ) -> None:
         self._servers, self._path, self._name = servers, source.address(name), name
         self.buffer, self.held_bytes = begun
-        self.saver = Saver(cache, name, self.held_bytes)
+        self.saver = _Saver(servers.world, cache, name, self.held_bytes)
         self._furthest_bytes, self._fresh_starts = 0, 0
 
     @property
@@ -125,14 +139,13 @@ class _Download:
         return self.buffer[: self.held_bytes]
 
     async def is_whole(self) -> bool:
-        return await asyncio.to_thread(names.matches, self._name, self.held)
+        return await self._servers.world.aside(names.matches, self._name, self.held)
 
     async def attempt_either(self, other: "_Download", url: str) -> None:
         """The CDN, briefly, and then the server, apart: what the CDN sent may be an error page."""
         try:
-            with network_setbacks():
-                async with asyncio.timeout(self._servers.timeouts.first_s):
-                    return await self.attempt(url)
+            async with self._servers.briefly(self._servers.timeouts.first_s):
+                return await self.attempt(url)
         except (Setback, LayerfoldError) as of_cdn:
             try:
                 await other.attempt(url)
@@ -146,7 +159,7 @@ class _Download:
         if self.held_bytes == len(self.buffer):
             self.held_bytes = 0
         with place.trying():
-            async with asyncio.timeout(patience_s):
+            async with self._servers.briefly(patience_s):
                 await self._get_the_rest(place.address(self._name), is_sealed=True)
             if await self.is_whole():
                 return True
@@ -162,8 +175,7 @@ class _Download:
         self._furthest_bytes = max(self._furthest_bytes, self.held_bytes)
         has_ended_a_pass = False
         try:
-            with network_setbacks():
-                is_to_the_end = await self._get_the_rest(urljoin(url + "/", self._path))
+            is_to_the_end = await self._get_the_rest(urljoin(url + "/", self._path))
             if await self.is_whole():
                 return
             if not is_to_the_end and self.held_bytes < len(self.buffer):
@@ -180,23 +192,23 @@ class _Download:
     async def _get_the_rest(self, address: str, is_sealed: bool = False) -> bool:
         """Whether the answer said that it reached the file's end. One with no length looks whole when cut."""
         headers = {"Range": f"bytes={self.held_bytes}-"} if self.held_bytes else {}
-        async with await _ask(self._servers, address, headers, is_sealed) as response:
-            if response.status == 416:
+        async with _ask(self._servers, address, headers, is_sealed) as answer:
+            if answer.status == 416:
                 self.held_bytes = 0
                 raise Setback("the part already held is longer than the file")
-            if response.status not in (200, 206):
-                raise judge(response.status, await read_problem(response))
-            if headers and response.headers.get("Content-Encoding", "identity") != "identity":
+            if answer.status not in (200, 206):
+                raise judge(answer.status, await read_problem(answer.chunks))
+            if headers and answer.headers.get("Content-Encoding", "identity") != "identity":
                 self.held_bytes = 0
                 raise Setback("a file that is kept compressed cannot be resumed", stay=True)
-            start, size_bytes = _place(response, self.held_bytes)
+            start, size_bytes = _place(answer, self.held_bytes)
             if start > self.held_bytes:
                 self.held_bytes = 0
                 raise Setback("a range that leaves a gap", hopeless=True)
             self.held_bytes = start
             self.saver.rewind(start)
             opener = sealed_files.cipher(self._name, start) if is_sealed else None
-            async for chunk in _chunks(self._servers, response, is_sealed):
+            async for chunk in answer.chunks:
                 end = self.held_bytes + len(chunk)
                 if end > len(self.buffer):
                     self.held_bytes = 0
@@ -214,17 +226,18 @@ def _put(chunk: names.Bytes, into: memoryview, opener: CipherContext | None) -> 
         into[:] = chunk
 
 
-def _place(response: aiohttp.ClientResponse, asked_from: int) -> tuple[int, int | None]:
+def _place(answer: Answer, asked_from: int) -> tuple[int, int | None]:
     """Where an answer starts, and the file's size if it says. A cache may give another range than asked."""
-    if response.status == 200:
-        return 0, response.content_length
-    found = re.fullmatch(r"bytes (\d{1,18})-\d+/(?:(\d{1,18})|\*)", response.headers.get("Content-Range", ""))
+    if answer.status == 200:
+        length = answer.headers.get("Content-Length", "")
+        return 0, int(length) if length.isdecimal() else None
+    found = re.fullmatch(r"bytes (\d{1,18})-\d+/(?:(\d{1,18})|\*)", answer.headers.get("Content-Range", ""))
     return (int(found[1]), int(found[2]) if found[2] else None) if found else (asked_from, None)
 
 
 async def fetch(
-    servers: Servers,
-    cache: Cache | None,
+    servers: Aggregators,
+    cache: Store | None,
     source: Source,
     name: str,
     most_bytes: int,
@@ -236,7 +249,7 @@ async def fetch(
         raise LayerfoldError(f"{name!r} is not the name of a version's file")
     if not begun:
         buffer = uncleared_buffer(most_bytes)
-        begun = Begun(buffer, await asyncio.to_thread(cache.read_into, name, buffer) if cache else 0)
+        begun = Begun(buffer, await servers.world.aside(cache.read_into, name, buffer) if cache else 0)
     download = _Download(servers, source, name, begun, cache)
     try:
         is_whole = bool(cache or begun.held_bytes) and await download.is_whole()
@@ -254,8 +267,8 @@ async def fetch(
 
 
 async def begin_all(
-    servers: Servers,
-    cache: Cache | None,
+    servers: Aggregators,
+    cache: Store | None,
     source: Source,
     bundle: names.Bundle,
     parts: Sequence[FileRef],
@@ -268,21 +281,25 @@ async def begin_all(
         nonlocal failures
         try:
             await read(urljoin(url + "/", source.address(bundle.name)), is_sealed=False)
-        except (aiohttp.ClientError, OSError):  # A proxy may drop what is this large, and pass the parts.
+        except Broken:  # A proxy may drop what is this large, and pass the parts.
             failures += 1
-            if failures < servers.count:
+            if failures < len(servers.urls):
                 raise
 
     async def read(address: str, is_sealed: bool) -> None:
-        async with await _ask(servers, address, {}, is_sealed) as response:
-            if response.status != 200:
-                problem = await read_problem(response)
+        async with _ask(servers, address, {}, is_sealed) as answer:
+            if answer.status != 200:
+                problem = await read_problem(answer.chunks)
                 if problem and problem.retry_after_s is not None:
-                    raise judge(response.status, problem)
+                    raise judge(answer.status, problem)
                 return
-            chunk, chunks = memoryview(b""), _chunks(servers, response, is_sealed)
+            chunk, chunks = memoryview(b""), answer.chunks
             for part in parts:
-                buffer, held_bytes, saver = uncleared_buffer(part.size_bytes), 0, Saver(cache, part.name)
+                buffer, held_bytes, saver = (
+                    uncleared_buffer(part.size_bytes),
+                    0,
+                    _Saver(servers.world, cache, part.name),
+                )
                 opener = sealed_files.cipher(part.name) if is_sealed else None
                 try:
                     while held_bytes < len(buffer) and (
@@ -292,7 +309,7 @@ async def begin_all(
                         _put(chunk[:count], buffer[held_bytes : held_bytes + count], opener)
                         chunk, held_bytes = chunk[count:], held_bytes + count
                         await saver.keep_up(buffer[:held_bytes])
-                except (aiohttp.ClientError, OSError):
+                except Broken:
                     pass  # `fetch` gets the rest.
                 finally:
                     await saver.save(buffer[:held_bytes])

@@ -2,37 +2,16 @@
 
 import contextlib
 import dataclasses
-import functools
 import re
-import ssl
-from collections.abc import Sequence
 from urllib.parse import urlsplit
 
-import aiohttp
 import msgspec
-from yarl import URL
 
-from layerfold.client.retry import Timeouts
-from layerfold.client.servers import Servers, Trust, doubting, open_session
+from layerfold.client.machine.asking import Aggregators, doubting
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import keyring, names, receipts
 from layerfold.protocol.messages import PROTOCOL_VERSION, Receipt, ServerInfo, SignedKeyring
 from layerfold.support.tls import is_loopback
-
-
-@functools.lru_cache(2)
-def _trusting(authorities: str) -> ssl.SSLContext:
-    """The system's authorities count too, since a CDN's certificate comes from one of them."""
-    context = ssl.create_default_context()
-    context.load_verify_locations(cadata=authorities)
-    return context
-
-
-def _trusting_anyone() -> ssl.SSLContext:
-    """Only to fetch a keyring, which proves itself, with a request that holds no credential."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    return context
 
 
 def _checked(name: str, key: str | None) -> str | None:
@@ -50,13 +29,16 @@ class Anchor:
 
     def __init__(
         self,
-        urls: Sequence[str],
+        servers: Aggregators,
         root_key: str | None,
         manifest_key: str | None,
         saved: str | None,
         cluster: str | None,
+        follows_authorities: bool,
     ) -> None:
-        self._urls = urls
+        self._servers, self._follows_authorities = servers, bool(root_key and follows_authorities)
+        if self._follows_authorities:
+            servers.on_unknown_certificate = self._on_unknown_certificate
         self._root_key, self._pinned = _checked("root_key", root_key), _checked("manifest_key", manifest_key)
         if root_key and manifest_key:
             raise LayerfoldError("give root_key or manifest_key, not both")
@@ -65,8 +47,6 @@ class Anchor:
         self._cluster = "" if cluster is None else keyring.checked_cluster_id(cluster)
         """If the app names none, that of the first keyring."""
         self._ring = keyring.Keyring(number=0, manifest_key=self._pinned or "")
-        self._own_sessions: list[aiohttp.ClientSession] = []
-        self._follows_authorities = False
         self.saved: str | None = None
         if saved and root_key:
             try:
@@ -78,22 +58,12 @@ class Anchor:
                 with contextlib.suppress(_OtherCluster):
                     self._adopt(signed)
 
-    def connect(self, ca: Trust, shared: aiohttp.ClientSession | None, timeouts: Timeouts) -> Servers:
-        """An app that gives its own `ca` or session has chosen whom to trust."""
-        self._follows_authorities = bool(self._root_key and not ca and not shared)
-        self._servers = Servers(self._urls, shared or self._open(ca), timeouts)
-        return self._servers
-
-    async def close(self) -> None:
-        while self._own_sessions:
-            await self._own_sessions.pop().close()
-
     @property
     def is_pinned(self) -> bool:
         return self._pinned is not None
 
     def require_key(self) -> None:
-        is_local = all(is_loopback(urlsplit(url).hostname or "") for url in self._urls)
+        is_local = all(is_loopback(urlsplit(url).hostname or "") for url in self._servers.urls)
         if not (self._root_key or self._pinned or is_local):
             raise LayerfoldError(
                 "off loopback a server's word on its own key is not believed: pass the cluster's root_key"
@@ -126,33 +96,16 @@ class Anchor:
         elif self._pinned not in (None, info.manifest_key):
             raise LayerfoldError("the server does not sign with manifest_key")
 
-    def _open(self, ca: Trust = None) -> aiohttp.ClientSession:
-        if self._follows_authorities:
-            trust = _trusting(self._ring.authorities) if self._ring.authorities else None
-            session = open_session(trust, [self._on_unknown_certificate])
-        else:
-            session = open_session(ca)
-        self._own_sessions.append(session)
-        return session
+    async def _on_unknown_certificate(self, address: str) -> None:
+        """The server that showed the certificate answers for it. Any may do so for a CDN."""
+        servers = self._servers
+        urls = [url for url in servers.urls if urlsplit(url)[:2] == urlsplit(address)[:2]] or servers.urls
+        once = Aggregators(urls, servers.world, dataclasses.replace(servers.timeouts, call_patience_s=0))
+        once.authorities = None  # A keyring proves itself, and the request for it holds no credential.
+        with doubting():
+            await self._refresh(once)
 
-    async def _on_unknown_certificate(
-        self, request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
-    ) -> aiohttp.ClientResponse:
-        try:
-            return await send(request)
-        except aiohttp.ClientConnectorCertificateError:
-            if request.session is self._servers.session:
-                # The server that showed the certificate answers for it. Any may do so for a CDN.
-                urls = [url for url in self._urls if URL(url).origin() == request.url.origin()] or self._urls
-                once = dataclasses.replace(self._servers.timeouts, call_patience_s=0)
-                async with open_session(_trusting_anyone()) as session:
-                    with doubting():
-                        await self._refresh(Servers(urls, session, once))
-            if request.session is self._servers.session:
-                raise
-            raise aiohttp.ClientConnectionError("the cluster has a new certificate authority") from None
-
-    async def _refresh(self, servers: Servers) -> None:
+    async def _refresh(self, servers: Aggregators) -> None:
         self.require_key()
         await servers.call("/v1/info", ServerInfo, check=self._take)
 
@@ -169,10 +122,7 @@ class Anchor:
                 earlier = keyring.verify(signed, signed.root_key).earlier_keys
                 self._ring = msgspec.structs.replace(self._ring, earlier_keys=earlier)
             return
-        before = self._ring.authorities
         self._adopt(info.keyring)
-        if self._follows_authorities and self._ring.authorities != before:
-            self._servers.session = self._open()
 
     def _adopt(self, signed: SignedKeyring | None) -> None:
         ring, held = keyring.verify(signed, self._root_key or ""), self._ring.number
@@ -185,4 +135,6 @@ class Anchor:
             raise LayerfoldError(f"the server offers keyring {ring.number}, and {held} replaced it")
         assert signed
         self._ring, self._cluster = ring, ring.cluster_id
+        if self._follows_authorities:
+            self._servers.authorities = ring.authorities
         self.saved = msgspec.json.encode(msgspec.structs.replace(signed, root_key=self._root_key)).decode()

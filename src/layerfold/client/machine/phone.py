@@ -1,0 +1,439 @@
+"""The calls that a phone makes in a round."""
+
+from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
+from typing import Any, NamedTuple
+
+from numpy.typing import NDArray
+
+from layerfold.client.body import Body, Piece
+from layerfold.client.machine import fetching, upload
+from layerfold.client.machine.asking import Aggregators
+from layerfold.client.machine.trust import Anchor
+from layerfold.client.machine.world import Store
+from layerfold.client.retry import Setback
+from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.models.tensor_files import decode as decode_tensors
+from layerfold.protocol import names, tickets, weights
+from layerfold.protocol.layout import Layout
+from layerfold.protocol.messages import (
+    CheckIn,
+    ComeBack,
+    FileRef,
+    Invitation,
+    Manifest,
+    Precision,
+    Profile,
+    Receipt,
+    Release,
+    ServerInfo,
+    VersionRef,
+)
+from layerfold.protocol.privacy import Bound
+from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.scores import BASE, Score
+from layerfold.protocol.update import encode_update, for_private_round
+from layerfold.protocol.weights import Floats, decode_manifest
+
+_LONGEST_MANIFEST_BYTES = 64 << 20
+_FILES_AT_ONCE = 4
+_MANIFESTS_KEPT = 4
+"""A base, a release and two compared versions."""
+_TIMES_ASKED_AGAIN = 2
+_NO_DIGEST = "0" * 32
+_LONGEST_WAIT_S = 8 * 86_400
+"""Longer than any server asks for. The phone's date may have been wrong when it was told."""
+
+
+class NotPrivate(LayerfoldError):
+    """Nothing was sent. Check in again at `next_check_in_at`."""
+
+
+class Model(NamedTuple):
+    manifest: Manifest
+    tensors: dict[str, NDArray[Any]]
+    """Every tensor, tied names included. Those of layers are float32, whichever file was fetched."""
+    assets: dict[str, bytes]
+
+
+def wait_s(answer: Invitation | ComeBack, draw: Callable[[], float]) -> float:
+    """How long after this answer the phone should check in again."""
+    if isinstance(answer, Invitation):
+        return answer.next_check_in_s
+    return answer.after_s + (answer.before_s - answer.after_s) * draw()
+
+
+class Phone:
+    def __init__(
+        self,
+        servers: Aggregators,
+        anchor: Anchor,
+        cache: Store | None,
+        token: str,
+        required: Bound | None,
+        use_cdn: bool,
+    ) -> None:
+        self._servers, self._world, self._anchor, self._cache = servers, servers.world, anchor, cache
+        self.token, self._required, self._use_cdn = token, required, use_cdn
+        self.seen_version = self.seen_release = 0
+        self._files_source: fetching.Source | None = None
+        self._invited_source: tuple[Invitation | None, fetching.Source] = None, fetching.SERVERS_OWN
+        self.next_check_in_at = 0.0
+        """The Unix time at which the phone is wanted next, often hours away. Save it too."""
+        self._manifests: dict[VersionRef, Manifest] = {}
+        self._released: VersionRef | None = None
+        self._profile: Profile | None = None
+        self._deadline = "", 0.0
+        """The last invitation's ticket, and the Unix time at which its round is due to close."""
+
+    @property
+    def token(self) -> str:
+        return self._token
+
+    @token.setter
+    def token(self, token: str) -> None:
+        self._token = token.strip()
+
+    @property
+    def keyring(self) -> str | None:
+        """The newest that `root_key` has signed, as text to save."""
+        return self._anchor.saved
+
+    async def check_in(self, profile: Profile) -> Invitation | ComeBack:
+        async def check(got: Invitation | ComeBack) -> None:
+            if isinstance(got, Invitation):
+                ticket = tickets.peek(got.ticket)
+                if {got.round, ticket.round if ticket else got.round} != {got.base.version + 1}:
+                    raise LayerfoldError(f"the invitation is not for the round after {got.base.version}")
+                arrived_at = self._world.unix_s()
+                await self._check_newest(got, got.base.version)
+                self._note_deadline(got, arrived_at)
+
+        self._anchor.require_key()
+        answer: Invitation | ComeBack = await self._servers.call(
+            "/v1/check-in", Invitation | ComeBack, self.token, CheckIn(profile, self.seen_version), check
+        )
+        if isinstance(answer, Invitation):
+            self._profile = profile
+        self.next_check_in_at = self._world.unix_s() + wait_s(answer, self._world.draw)
+        self._require_privacy(answer)
+        return answer
+
+    def seconds_left(self, invitation: Invitation) -> float:
+        """Until the round's deadline, reckoned from when this client first saw the invitation."""
+        self._note_deadline(invitation, self._world.unix_s())
+        return self._deadline[1] - self._world.unix_s()
+
+    def _note_deadline(self, invitation: Invitation, seen_at: float) -> None:
+        if self._deadline[0] != invitation.ticket:
+            self._deadline = invitation.ticket, seen_at + invitation.deadline_s
+
+    def _require_privacy(self, given: Invitation | ComeBack | str) -> None:
+        if self._required and isinstance(given, str) and not _is_private(given):
+            raise NotPrivate("the ticket's round has no privacy budget, and this app requires one")
+        if not (self._required and isinstance(given, Invitation)):
+            return
+        most, budget = self._required, given.budget
+        is_within = budget and budget.epsilon <= most.epsilon and budget.delta <= most.delta
+        if not (is_within and given.private_layers):
+            found = f"epsilon {budget.epsilon:g} at delta {budget.delta:g}" if budget else "no privacy budget"
+            raise NotPrivate(
+                f"round {given.round} has {found}, and this app requires at most {most.epsilon:g} "
+                f"at {most.delta:g}"
+            )
+
+    async def invitation(self, profile: Profile) -> Invitation:
+        """Check in at the times that the servers name, until invited."""
+        while True:
+            await self._world.sleep(min(self.next_check_in_at - self._world.unix_s(), _LONGEST_WAIT_S))
+            if isinstance(answer := await self.check_in(profile), Invitation):
+                return answer
+
+    async def latest(self) -> VersionRef:
+        ref: VersionRef = await self._servers.call(
+            f"/v1/versions/latest?seen={self.seen_version}",
+            VersionRef,
+            self.token,
+            check=lambda got: self._check_newest(got, got.version),
+        )
+        return ref
+
+    async def _check_newest(self, source: Invitation | VersionRef, version: int) -> None:
+        if version >= self.seen_version:
+            await self._check(source)
+        _require_no_older(version, self.seen_version)
+
+    async def _check(self, source: Invitation | VersionRef) -> None:
+        timeouts = self._servers.timeouts
+        try:
+            async with self._world.within(timeouts.call_patience_s + timeouts.answer_s):
+                await self.manifest(source)
+        except TimeoutError:
+            raise Setback(f"version {_ref(source).version}'s manifest did not come", is_last=True) from None
+
+    async def version(self, number: int) -> VersionRef:
+        async def check(got: VersionRef) -> None:
+            if got.version != number:
+                raise LayerfoldError(f"version {got.version} came in place of {number}")
+            await self._check(got)
+
+        ref: VersionRef = await self._servers.call(
+            f"/v1/versions/{number}", VersionRef, self.token, check=check
+        )
+        return ref
+
+    async def release(self) -> Release:
+        """The version that the operator wants phones to use. Raises `not_found` before the first."""
+        token = self.token
+
+        async def check(got: Release) -> None:
+            if not await self._anchor.believes(got.signature, got.statement(token)):
+                raise LayerfoldError(f"release {got.number} is not signed by manifest_key")
+            _require_no_older(got.number, self.seen_release)
+
+        release: Release = await self._servers.call("/v1/release", Release, token, check=check)
+        self._files_source, self._released = fetching.Source.of(release), release.target
+        self.seen_release, self.seen_version = release.number, max(self.seen_version, release.target.version)
+        return release
+
+    async def manifest(self, source: Invitation | VersionRef) -> Manifest:
+        """Fetch a version's manifest and check its signature."""
+        ref = signed = _ref(source)
+        if ref in self._manifests:
+            return self._manifests[ref]
+        self._anchor.require_key()
+        data, asks_left = await self._unchecked(source), 0 if self._anchor.is_pinned else _TIMES_ASKED_AGAIN
+        while not await self._anchor.believes(signed.signature, data):
+            if not asks_left:
+                raise LayerfoldError(f"version {ref.version}'s manifest is not signed by manifest_key")
+            # A sound signature fails once its key is replaced.
+            signed, asks_left = await self._signed_anew(ref), asks_left - 1
+        manifest = decode_manifest(data)
+        if manifest.version != ref.version:
+            raise LayerfoldError(
+                f"version {ref.version} came with the manifest of version {manifest.version}"
+            )
+        self._manifests = dict([*self._manifests.items(), (ref, manifest)][-_MANIFESTS_KEPT:])
+        self.seen_version = max(self.seen_version, ref.version)
+        return manifest
+
+    async def _unchecked(self, source: Invitation | VersionRef) -> memoryview:
+        name, origin = _ref(source).manifest, await self._origin(source)
+        try:
+            return await fetching.fetch(
+                self._servers, self._cache, origin, name, _LONGEST_MANIFEST_BYTES, may_fall_back=True
+            )
+        except LayerfoldError:
+            self._files_source = None  # Nothing signs it, so it may have been spoiled.
+            raise
+
+    async def _signed_anew(self, ref: VersionRef) -> VersionRef:
+        try:
+            anew: VersionRef = await self._servers.call(f"/v1/versions/{ref.version}", VersionRef, self.token)
+        except Refusal:
+            return ref
+        return anew
+
+    async def download(
+        self, source: Invitation | VersionRef, precision: Precision | None = None, *, keep: bool = True
+    ) -> Model:
+        """Fetch and verify a whole version: by default as an invitation's recipe says, or else in float32.
+
+        The target of the last `release` comes by default with its averaged weights. Without `keep`, the cache
+        is left as it is.
+        """
+        cache = self._cache.read_only() if self._cache and not keep else self._cache
+        if isinstance(source, Invitation):
+            self._note_deadline(source, self._world.unix_s())
+        if precision is None and isinstance(source, Invitation):
+            precision = source.recipe.known_precision
+        precision = precision or ("average" if source == self._released else "float32")
+        ref, manifest, origin = _ref(source), await self.manifest(source), await self._origin(source)
+        if precision == "average" and not any(layer.average for layer in manifest.layers):
+            precision = "float32"  # The same files, under a bundle's name that every server knows.
+        layers = manifest.layer_files(precision)
+        tensors, pairs = weights.Downloaded(), zip(manifest.layout.layers, manifest.layers, strict=True)
+        tensors.rounded = frozenset(
+            name for pair in pairs for name in weights.rounded_names(*pair, precision)
+        )
+        model, slots = Model(manifest, tensors, {}), self._world.slots(_FILES_AT_ONCE)
+        if cache:
+            own = [manifest.frozen, *manifest.assets.values()]
+            own += (file for layer in manifest.layers for file in layer.weights())
+            await self._world.aside(cache.make_room, {ref.manifest, *(file.name for file in own if file)})
+        starts = {file: self._world.event() for file in layers}
+        from_bundle: dict[FileRef, fetching.Begun] = {}
+
+        async def read_bundle() -> None:
+            if cache is None or not await self._world.aside(cache.has_any, layers):
+                bundle = names.Bundle(ref.manifest, precision)
+                await fetching.begin_all(self._servers, cache, origin, bundle, layers, begin)
+            for start in starts.values():
+                start.set()
+
+        def begin(file: FileRef, begun: fetching.Begun) -> None:
+            from_bundle[file] = begun
+            starts[file].set()
+
+        # Each file is decoded as it arrives, and then its bytes are freed.
+        async def take(file: FileRef, decode: Callable[[memoryview], Any], into: dict[str, Any]) -> None:
+            if file in starts:
+                await starts[file].wait()
+            begun = from_bundle.pop(file, None)
+            async with slots:
+                data = await fetching.fetch(self._servers, cache, origin, file.name, file.size_bytes, begun)
+                into.update(await self._world.aside(decode, data))
+
+        jobs: list[Callable[[], Awaitable[None]]] = [read_bundle]
+        if manifest.frozen:
+            jobs.append(partial(take, manifest.frozen, decode_tensors, model.tensors))
+        for name, file in manifest.assets.items():
+            jobs.append(partial(take, file, partial(_decode_asset, name), model.assets))
+        for file, layer in zip(layers, manifest.layout.layers, strict=True):
+            jobs.append(partial(take, file, partial(weights.decode_tensors, layer), model.tensors))
+        try:
+            await self._world.together(jobs)
+        except LayerfoldError:
+            self._files_source = None
+            raise
+        model.tensors.update({alias: model.tensors[name] for alias, name in manifest.layout.tied.items()})
+        return model
+
+    async def submit(
+        self,
+        invitation: Invitation,
+        deltas: Mapping[int, Floats],
+        examples: int,
+        scores: Mapping[int, Score | None] | None = None,
+    ) -> Receipt:
+        """Encode deltas as the invitation's recipe says, and `upload` them. Calling it again is safe."""
+        encode = partial(_encode, invitation, deltas, examples, scores)
+        try:
+            layout = (await self.manifest(invitation)).layout
+        except Unavailable:
+            raise
+        except LayerfoldError as error:
+            return await self._earlier_receipt(invitation, encode, error)
+        return await self.upload(invitation, await self._world.aside(encode, layout))
+
+    async def encode(
+        self,
+        invitation: Invitation,
+        deltas: Mapping[int, Floats],
+        examples: int,
+        scores: Mapping[int, Score | None] | None = None,
+    ) -> bytes:
+        """The body that `submit` would send, to save before it is uploaded."""
+        layout = (await self.manifest(invitation)).layout
+        return await self._world.aside(_encode, invitation, deltas, examples, scores, layout)
+
+    async def _earlier_receipt(
+        self, invitation: Invitation, encode: Callable[[Layout], bytes], why: LayerfoldError
+    ) -> Receipt:
+        """The base is gone, or its key was replaced. An earlier call may still have been counted."""
+        try:
+            body = await self._world.aside(encode, decode_manifest(await self._unchecked(invitation)).layout)
+            digest = Body([Piece(memoryview(body))]).digest
+        except LayerfoldError:
+            digest = _NO_DIGEST
+        try:
+            if receipt := await upload.find(self._servers, self._anchor, invitation.ticket, digest):
+                return receipt
+        except Refusal as refusal:
+            if refusal.reason is not Reason.CONFLICT:
+                raise
+            raise Unavailable(
+                f"round {invitation.round} counted this phone, but the update cannot be made again to ask "
+                f"for its receipt: {why}"
+            ) from None
+        if isinstance(why, Refusal):
+            raise Unavailable(f"version {invitation.base.version} cannot be fetched: {why}")
+        raise why
+
+    async def upload(self, invitation: Invitation | str, body: bytes | Body) -> Receipt:
+        """Send an update under an invitation, or under its saved ticket. Calling it again is safe.
+
+        After a `Refusal` that is final, the update was not counted. After `Unavailable` it may have been.
+        """
+        self._require_privacy(invitation)
+        self._anchor.require_key()
+        if not isinstance(body, Body):
+            body = await self._world.aside(Body, [Piece(memoryview(body))])
+        if _is_private(invitation):
+            await self._world.aside(body.make_private)
+        return await upload.upload(
+            self._servers, self._anchor, _ticket(invitation), body, lambda: self._new_ticket(invitation)
+        )
+
+    async def _new_ticket(self, old: Invitation | str) -> str | None:
+        """One under which the same bytes can count."""
+        if isinstance(old, str) or self._profile is None:
+            return None
+        try:
+            new = await self.check_in(self._profile)
+        except LayerfoldError:
+            return None
+        if not isinstance(new, Invitation) or new.base.manifest != old.base.manifest:
+            return None
+        return new.ticket if new.private_layers == old.private_layers else None
+
+    async def receipt(self, invitation: Invitation | str, digest: str) -> Receipt | None:
+        """Look up an update by its hash. None means that the round is open and does not have it."""
+        try:
+            return await upload.find(self._servers, self._anchor, _ticket(invitation), digest)
+        except Refusal as refusal:
+            if refusal.reason is not Reason.CONFLICT or not _is_private(invitation):
+                raise
+            raise LayerfoldError(
+                "this phone was counted under another digest. In a private round `upload` changes a body "
+                "that `encode` did not make: upload the body again to get its receipt"
+            ) from None
+
+    async def _origin(self, source: Invitation | VersionRef) -> fetching.Source:
+        if not self._use_cdn:
+            return fetching.SERVERS_OWN
+        if isinstance(source, Invitation):
+            if self._invited_source[0] is not source:  # Its sealed place fails once, and not for each call.
+                self._invited_source = source, fetching.Source.of(source)
+            return self._invited_source[1]
+        if self._files_source is None:
+            self._files_source = fetching.Source.of(await self._servers.call("/v1/info", ServerInfo))
+        return self._files_source
+
+
+def _encode(
+    invitation: Invitation,
+    deltas: Mapping[int, Floats],
+    examples: int,
+    scores: Mapping[int, Score | None] | None,
+    layout: Layout,
+) -> bytes:
+    if asked := invitation.private_layers:
+        if not set(deltas) <= set(asked):
+            raise LayerfoldError(f"the round is private, and asked for layers {list(asked)}")
+        deltas, examples = for_private_round(layout, asked, deltas), 1
+        compared = invitation.compare.versions if invitation.compare else ()
+        scores = {key: (scores or {}).get(key) for key in (BASE, *(ref.version for ref in compared))}
+    return encode_update(layout, deltas, examples, invitation.recipe.known_wire, scores)
+
+
+def _is_private(invitation: Invitation | str) -> bool:
+    ticket = tickets.peek(_ticket(invitation))
+    return bool(ticket and ticket.layers)
+
+
+def _require_no_older(number: int, seen: int) -> None:
+    if number < seen:
+        raise Setback("an answer older than one already seen")
+
+
+def _ref(source: Invitation | VersionRef) -> VersionRef:
+    return source.base if isinstance(source, Invitation) else source
+
+
+def _ticket(invitation: Invitation | str) -> str:
+    return invitation if isinstance(invitation, str) else invitation.ticket
+
+
+def _decode_asset(name: str, data: memoryview) -> dict[str, bytes]:
+    return {name: bytes(data)}

@@ -1,0 +1,168 @@
+"""Sends one update until it has a receipt or a final refusal."""
+
+import contextlib
+from collections.abc import Awaitable, Callable
+from http import HTTPStatus
+from typing import cast
+
+from layerfold.client.body import Body
+from layerfold.client.machine.asking import Aggregators, bearer, doubting, read_answer, read_problem
+from layerfold.client.machine.trust import Anchor
+from layerfold.client.machine.world import Broken, Limits, Request, Sending
+from layerfold.client.retry import Gains, Setback, judge
+from layerfold.errors import LayerfoldError
+from layerfold.protocol import tickets
+from layerfold.protocol.messages import Receipt
+from layerfold.protocol.reasons import Reason, Refusal
+
+_ABOUT_THE_REQUEST = (Reason.BAD_TICKET, Reason.BAD_REQUEST, Reason.NOT_FOUND, Reason.CONFLICT)
+"""A counted update gets these too, if its request was spoiled on the way or reached another cluster."""
+
+
+async def _look_up(servers: Aggregators, url: str, ticket: str, digest: str) -> Receipt | int:
+    """Return the receipt, or else how many bytes of the upload this server holds."""
+    limits = Limits(whole_s=servers.limit_s(servers.timeouts.answer_s))
+    async with servers.exchange(
+        Request("GET", f"{url}/v1/updates/{digest}", bearer(ticket), limits)
+    ) as answer:
+        if answer.status == 200:
+            return cast(Receipt, await read_answer(answer, Receipt))
+        problem = await read_problem(answer.chunks)
+        if problem is None or problem.reason != Reason.NOT_RECEIVED.value:
+            raise judge(answer.status, problem)
+        offset = answer.headers.get("Upload-Offset", "")
+        return int(offset) if offset.isdecimal() and len(offset) <= 18 else 0
+
+
+async def _send(
+    servers: Aggregators, url: str, ticket: str, body: Body, offset: int | None, on_begun: Callable[[], None]
+) -> Receipt:
+    """An `offset`, even 0, says that the body was begun before, and a full server takes those first."""
+    timeouts, headers = servers.timeouts, bearer(ticket)
+    if offset is not None:
+        headers["Upload-Offset"] = str(offset)
+    if servers.take_expect:
+        headers["Expect"] = "100-continue"
+    limits = Limits(
+        idle_s=servers.limit_s(timeouts.idle_s), receipt_s=servers.limit_s(timeouts.receipt_s, 1.25)
+    )
+    method, sending = "PUT" if offset is None else "PATCH", Sending(body, offset or 0, timeouts)
+    request = Request(method, f"{url}/v1/updates/{body.digest}", headers, limits, sending)
+    try:
+        async with servers.exchange(request) as answer:
+            if answer.status == HTTPStatus.EXPECTATION_FAILED and servers.take_expect:
+                servers.take_expect = False
+                raise Setback("a proxy refuses Expect", stay=True)
+            return cast(Receipt, await read_answer(answer, Receipt))
+    except Broken as broken:
+        broken.stay = sending.has_begun and not sending.was_unasked  # Then it may hold the start.
+        raise
+    finally:
+        if sending.has_begun:
+            on_begun()
+
+
+async def _checked(
+    servers: Aggregators, anchor: Anchor, url: str, ticket: str, digest: str, asking: Awaitable[Receipt | int]
+) -> Receipt | int:
+    """Lets out only a receipt that is signed for this update, and a refusal that is about it."""
+    try:
+        known = await asking
+    except Refusal as refusal:
+        if refusal.reason not in _ABOUT_THE_REQUEST:
+            raise
+        with doubting():
+            await anchor.check_server(url)
+        if isinstance(known := await _look_up(servers, url, ticket, digest), int):
+            raise Setback(f"{refusal}, and then not_received", hopeless=True) from None
+    if isinstance(known, Receipt):
+        # A private round's receipt is signed over a blinded digest, so only these tie it to the update.
+        ours, theirs = tickets.peek(ticket), (known.round, known.maker, known.phone)
+        if known.digest != digest or (ours and (ours.round, ours.maker, ours.phone) != theirs):
+            raise Setback("a receipt for another update", hopeless=True)
+        with doubting():
+            await anchor.check_receipt(known)
+    return known
+
+
+async def find(servers: Aggregators, anchor: Anchor, ticket: str, digest: str) -> Receipt | None:
+    def attempt(url: str) -> Awaitable[Receipt | int]:
+        return _checked(servers, anchor, url, ticket, digest, _look_up(servers, url, ticket, digest))
+
+    known = await servers.persist(attempt, servers.timeouts.call_patience_s)
+    return known if isinstance(known, Receipt) else None
+
+
+async def upload(
+    servers: Aggregators,
+    anchor: Anchor,
+    ticket: str,
+    body: Body,
+    new_ticket: Callable[[], Awaitable[str | None]],
+) -> Receipt:
+    """The first attempt needs no look-up: with `Expect`, a stale phone is refused before its body.
+
+    `new_ticket` is tried once, after `key_revoked`. Without one, the old ticket still gets the final answer.
+    """
+    attempted, may_renew, has_begun = False, True, False
+    gains, cut_at = Gains(body.size_bytes), ""
+
+    def note_begun() -> None:
+        nonlocal has_begun
+        has_begun = True
+
+    async def attempt(url: str) -> Receipt:
+        nonlocal cut_at
+        was_begun, gained = has_begun, gains.count
+        try:
+            return await under_a_live_ticket(url)
+        except Setback as setback:
+            # The long waits of a queue at a full door must not delay a resend, which has precedence.
+            setback.progressed |= (has_begun and not was_begun) or gains.count > gained
+            cut_at = "" if setback.silent or setback.reason or setback.hopeless else cut_at
+            raise
+
+    async def under_a_live_ticket(url: str) -> Receipt:
+        nonlocal ticket, may_renew
+        try:
+            return await answer(url)
+        except Setback as setback:
+            if not (may_renew and setback.reason == Reason.KEY_REVOKED.value):
+                raise
+            may_renew = False
+            if not (renewed := await new_ticket()):
+                raise
+            ticket = renewed
+        return await answer(url)
+
+    async def answer(url: str) -> Receipt:
+        return cast(Receipt, await _checked(servers, anchor, url, ticket, body.digest, ask_and_send(url)))
+
+    async def ask(url: str) -> tuple[str, Receipt | int]:
+        """A phone that was offline for a moment has moved on from the server that holds its start."""
+        known = await _look_up(servers, url, ticket, body.digest)
+        if known == 0 and cut_at not in ("", url):
+            with contextlib.suppress(Setback, LayerfoldError):
+                there = await _look_up(servers, cut_at, ticket, body.digest)
+                if isinstance(there, int) and gains.is_further(cut_at, there):
+                    return cut_at, there
+        return url, known
+
+    async def ask_and_send(url: str) -> Receipt:
+        nonlocal attempted, cut_at
+        url, known = await ask(url) if attempted else (url, 0)
+        attempted, cut_at = True, url
+        if isinstance(known, Receipt):
+            return known
+        gains.sending_from(url, known)
+        if 0 < known < body.size_bytes:
+            try:
+                return await _send(servers, url, ticket, body, known, note_begun)
+            except Setback as setback:
+                # Behind a balancer, the server that holds the start may never be the one that gets the rest.
+                if setback.reason != Reason.OFFSET_MISMATCH.value:
+                    raise
+                note_begun()
+        return await _send(servers, url, ticket, body, 0 if has_begun else None, note_begun)
+
+    return await servers.persist(attempt, servers.timeouts.transfer_patience_s)

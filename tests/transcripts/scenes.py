@@ -1,0 +1,297 @@
+"""What the transcripts show. Each scene asserts its point, so that a wrong run cannot be recorded."""
+
+from msgspec.structs import replace
+from xxhash import xxh3_128
+
+from layerfold.protocol.messages import ComeBack
+from layerfold.protocol.privacy import Bound
+from layerfold.protocol.tokens import public_hex
+from tests.transcripts.player import Player
+from tests.transcripts.stage import (
+    BEGAN,
+    CLUSTER,
+    CUT,
+    FIRST_KEY,
+    ROOT,
+    SECOND_KEY,
+    SILENT,
+    TOKEN,
+    UNKNOWN_CERTIFICATE,
+    Stage,
+    holding,
+    refused,
+    said,
+    sent,
+)
+
+APP = {
+    "urls": ["https://a.test", "https://b.test"],
+    "token": TOKEN,
+    "root_key": public_hex(ROOT),
+    "cluster": CLUSTER,
+    "timeouts": {"call_patience_s": 20, "transfer_patience_s": 60},
+}
+UPDATE = {"zeros": 200_000}
+DIGEST = xxh3_128(bytes(UPDATE["zeros"])).hexdigest()
+SCENES = {}
+
+
+def scene(play):
+    SCENES[play.__name__] = play
+
+
+def recorded(name, folder):
+    phone = Player(stage := Stage(), folder)
+    phone("open", **APP)
+    SCENES[name](stage, phone)
+    assert not stage.cues, f"{name} never came to {stage.cues}"
+    return phone.lines
+
+
+@scene
+def two_turns(stage, phone):
+    for version in (1, 2):
+        stage.publish(version)
+        assert phone("check_in") == f"invited to {version + 1}"
+        assert len(phone("download")) == 4
+        assert phone("upload", **UPDATE) == f"counted in {version + 1}"
+        phone("open", **APP)
+    assert [stage.count(each) for each in ("info", "float32", "-weights", "-asset")] == [1, 1, 1, 1]
+
+
+@scene
+def turned_away(stage, phone):
+    stage.cue("check-in", said(ComeBack("not_sampled", 100, 300)), refused("bad_token"))
+    assert [phone("check_in") for _ in range(2)] == ["not_sampled", "refused: bad_token"]
+
+
+@scene
+def servers_that_fail(stage, phone):
+    stage.cue(
+        "check-in",
+        CUT,
+        SILENT,
+        refused("overloaded"),
+        sent(b"<p>", 502),
+        sent(b"<p>"),
+        refused("rate_limited"),
+    )
+    assert phone("check_in") == "invited to 2"
+    stage.cue("check-in", *[sent(b"", 302)] * 3)
+    assert phone("check_in") == "unavailable"
+
+
+@scene
+def an_outage(stage, phone):
+    stage.cue("check-in", *[SILENT] * 20)
+    assert phone("check_in") == "unavailable"
+    stage.cues.clear()
+
+
+@scene
+def versions_never_go_back(stage, phone):
+    stage.publish(2)
+    assert phone("check_in") == "invited to 3"
+    phone("open", **APP)
+    stage.publish(1)
+    stage.cue("check-in", lambda usual: stage.publish(2) or usual)
+    assert phone("check_in") == "invited to 3"
+    stage.invited_with = {"base": replace(stage.ref(1), version=2)}
+    assert phone("check_in") == "unsound"
+    stage.invited_with = {"round": 4}
+    assert phone("check_in") == "unsound"
+
+
+@scene
+def keys_are_replaced(stage, phone):
+    first_ring = stage.ring
+    phone("check_in")
+    stage.replace_key()
+    stage.publish(2)
+    assert phone("check_in") == "invited to 3"
+    phone("open", **APP)
+    stage.key, stage.ring = FIRST_KEY, first_ring
+    assert phone("check_in") == "unsound"
+
+
+@scene
+def a_key_is_replaced_after_it_signed(stage, phone):
+    stage.cue("check-in", lambda usual: stage.replace_key() or usual)
+    assert phone("check_in") == "invited to 2"
+    assert stage.count("versions/1") == 1
+
+
+@scene
+def strange_keyrings(stage, phone):
+    stage.root = SECOND_KEY
+    assert phone("release") == "unsound"
+    stage.root, stage.ring = ROOT, replace(stage.ring, cluster="d" * 16, number=9)
+    assert phone("release") == "unsound"
+
+
+@scene
+def a_new_certificate_authority(stage, phone):
+    stage.ring = replace(stage.ring, authorities="PEM")
+    stage.cue("check-in", UNKNOWN_CERTIFICATE)
+    assert phone("check_in") == "invited to 2"
+    stage.cue("check-in", *[UNKNOWN_CERTIFICATE] * 3)
+    assert phone("check_in") == "unavailable"
+    requests = [line["request"] for line in phone.lines if "request" in line]
+    assert not any(request["headers"] for request in requests if request["authorities"] is None)
+
+
+@scene
+def releases(stage, phone):
+    stage.publish(2)
+    assert phone("release") == "release 1 is version 2"
+    stage.publish(1)
+    stage.release_number = 2
+    assert phone("release") == "release 2 is version 1"
+    assert stage.manifests[1] in phone("download")
+    phone("open", **APP | {"timeouts": {"call_patience_s": 0}})
+    stage.release_number = 1
+    assert phone("release") == "unavailable"
+
+
+@scene
+def privacy_is_required(stage, phone):
+    phone("open", **APP, required={"epsilon": 8, "delta": 1e-7})
+    assert phone("check_in") == "not_private"
+    for budget, result in (
+        ((9, 1e-7), "not_private"),
+        ((8, 1e-6), "not_private"),
+        ((8, 1e-7), "invited to 2"),
+    ):
+        stage.invited_with = {"private_layers": (0, 1), "budget": Bound(*budget)}
+        assert phone("check_in") == result
+    stage.cue("PUT", stage.receipt(DIGEST, blinded="b" * 32))
+    assert phone("upload", **UPDATE) == "counted in 2"
+
+
+@scene
+def cut_downloads(stage, phone):
+    phone("check_in")
+    bundle = b"".join(stage.files[f"{stage.manifests[1]}.float32"].values())
+    stage.cue("float32", refused("overloaded"), sent(bundle[:-5]) | CUT)
+    rewound = sent(bytes(50_000), 206, {"Content-Range": "bytes 16384-66383/100000"})
+    stage.cue("-asset", sent(bytes(20_000)) | SILENT, sent(bytes(9), 206), rewound)
+    assert phone("download")[stage.asset.name] == stage.asset.size_bytes
+    assert stage.count("-weights") == 1 and phone.lines[-3]["request"]["headers"] == {"Range": "bytes=66384-"}
+
+
+@scene
+def spoiled_downloads(stage, phone):
+    phone("check_in")
+    phone("plant", name=stage.asset.name, zeros=30_000)
+    stage.cue("float32", CUT, CUT)
+    stage.cue(
+        "-asset", sent(b"<gzip>", 206, {"Content-Encoding": "gzip"}), sent(b"<p>Sign in"), lambda usual: usual
+    )
+    stage.cue("-asset", refused("bad_range"), sent(bytes(100_001)))
+    stage.cue("-weights", sent(bytes(4), 206, {"Content-Range": "bytes 4-7/*"}))
+    assert len(phone("download")) == 4
+    stage.publish(2)
+    phone("check_in")
+    stage.cue("-weights", refused("not_found"))
+    assert phone("download") == "refused: not_found"
+
+
+@scene
+def a_damaged_cache(stage, phone):
+    phone("check_in")
+    for name, size_bytes in (whole := phone("download")).items():
+        phone("plant", name=name, zeros=size_bytes)
+    phone("open", **APP)
+    phone("check_in")
+    assert phone("download") == whole and stage.count("-weights") == 2
+
+
+@scene
+def a_cdn(stage, phone):
+    stage.invited_with = {"files_url": "https://cdn.test/files", "files_suffix": ".bin"}
+    stage.cue("cdn.test", SILENT)
+    assert phone("check_in") == "invited to 2"
+    assert len(phone("download")) == 4 and stage.count("v1/files") == 1
+
+
+@scene
+def sealed_files(stage, phone):
+    stage.invited_with = {"sealed_url": "http://a.test/sealed/"}
+    phone("check_in")
+    phone("plant", name=stage.asset.name, zeros=stage.asset.size_bytes - 21)
+    assert len(phone("download")) == 4 and not stage.count("v1/files")
+    for version, forged in enumerate((refused("not_found"), sent(b"<forged>") | CUT, SILENT), 2):
+        stage.publish(version)
+        phone("check_in")
+        stage.cue("sealed", forged)
+        assert len(phone("download")) == 4
+
+
+@scene
+def cut_uploads(stage, phone):
+    phone("check_in")
+    stage.cue(
+        "updates", BEGAN | CUT, holding(50_000), BEGAN | SILENT, holding(90_000), refused("offset_mismatch")
+    )
+    assert phone("upload", **UPDATE) == "counted in 2"
+    assert (stage.count("PUT"), stage.count("PATCH")) == (1, 3)
+
+
+@scene
+def a_phone_that_was_offline_goes_back_for_its_start(stage, phone):
+    phone("check_in")
+    stage.cue("a.test/v1/updates", BEGAN | CUT, CUT, holding(50_000))
+    assert phone("upload", **UPDATE) == "counted in 2"
+    assert stage.count("PATCH https://a.test") == 1
+
+
+@scene
+def a_server_freezes_under_an_upload(stage, phone):
+    phone("check_in")
+    stage.cue("a.test", BEGAN | SILENT, *[SILENT] * 9)
+    assert phone("upload", **UPDATE) == "counted in 2"
+    stage.cues.clear()
+
+
+@scene
+def a_lost_receipt(stage, phone):
+    phone("check_in")
+    stage.cue("updates", lambda _: BEGAN | CUT, refused("in_progress"), refused("bad_ticket"))
+    assert phone("upload", **UPDATE) == "counted in 2"
+    assert stage.count("PUT|PATCH") == 1
+
+
+@scene
+def proxies_and_expect(stage, phone):
+    phone("check_in")
+    stage.cue("PUT|PATCH", BEGAN | SILENT | {"unasked": True}, sent(b"", 417))
+    assert phone("upload", **UPDATE) == "counted in 2"
+    assert "Expect" not in phone.lines[-2]["request"]["headers"]
+
+
+@scene
+def final_refusals(stage, phone):
+    phone("check_in")
+    for reason, times in (("stale", 1), ("no_longer_known", 1), ("conflict", 2)):
+        stage.cue("updates", *[refused(reason)] * times)
+        assert phone("upload", **UPDATE) == f"refused: {reason}"
+
+
+@scene
+def receipts_that_prove_nothing(stage, phone):
+    phone("check_in")
+    stage.cue(
+        "updates", stage.receipt("0" * 32), stage.receipt(DIGEST, phone="q"), stage.receipt(DIGEST, round=1)
+    )
+    assert phone("upload", **UPDATE) == "unavailable"
+    stage.key = SECOND_KEY
+    assert phone("upload", **UPDATE) == "unsound"
+
+
+@scene
+def a_revoked_ticket(stage, phone):
+    phone("check_in")
+    stage.replace_key()
+    stage.cue("PUT", refused("key_revoked"))
+    assert phone("upload", **UPDATE) == "counted in 2"
+    assert stage.count("check-in") == 2
