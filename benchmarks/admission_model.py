@@ -16,8 +16,8 @@ from types import SimpleNamespace
 import numpy as np
 
 from layerfold.aggregator.admission.gate import Admission
+from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.admission.lots import Applicant
-from layerfold.aggregator.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state import maker_caps
 from layerfold.aggregator.state.others import pool

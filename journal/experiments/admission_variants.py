@@ -5,10 +5,11 @@ From the root: `python -m journal.experiments.admission_variants`.
 
 import math
 
+from layerfold.aggregator.load import Load
+
 from benchmarks.admission import USUAL, show
 from benchmarks.admission_model import LEAN, Cluster, WalkIns, play
 from layerfold.aggregator.admission.gate import Admission
-from layerfold.aggregator.load import Load
 
 
 class Unheeding(Admission):

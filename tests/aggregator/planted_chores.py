@@ -4,8 +4,8 @@ import os
 import runpy
 
 from layerfold.aggregator import absences, server
+from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.http.door import Door
-from layerfold.aggregator.load import Load
 
 
 def plant(owner, name):

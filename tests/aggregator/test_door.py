@@ -10,10 +10,10 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from aiohttp import web
 
+from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.http import door as doors
 from layerfold.aggregator.http.answers import connection_of
 from layerfold.aggregator.http.download import Downloads, Found
-from layerfold.aggregator.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.support.tls import Identity
 from layerfold.trust.authority import Authority

@@ -8,9 +8,9 @@ from unittest import mock
 
 from aiohttp import web
 
+from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.http import door as doors
 from layerfold.aggregator.http.answers import connection_of
-from layerfold.aggregator.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.protocol.settings import RoundSettings
 from tests.aggregator.test_door import answer, ask

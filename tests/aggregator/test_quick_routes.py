@@ -9,9 +9,9 @@ from unittest import mock
 import msgspec
 import pytest
 
+from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.http import quick_routes
 from layerfold.aggregator.http.door import Door
-from layerfold.aggregator.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.protocol.messages import CheckIn
 from layerfold.protocol.reasons import Reason, Refusal

@@ -10,8 +10,8 @@ import numpy as np
 import pytest
 from aiohttp import web
 
+from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.http.door import Door
-from layerfold.aggregator.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.local import LocalCluster
 from layerfold.models import Checkpoint

@@ -6,8 +6,8 @@ import sys
 import pytest
 
 from benchmarks import soak
+from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.bodies.buffers import BufferPool
-from layerfold.aggregator.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
 from tests.simulation.test_capacity import SMALL
 from tests.support.test_hostile_peers import share_held_by_stalled_readers

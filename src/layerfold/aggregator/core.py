@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from layerfold.aggregator import polling, reach
 from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.admission.gate import Admission
+from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.closing.closer import Closer
 from layerfold.aggregator.closing.failures import Awaiting, Uncomputable
 from layerfold.aggregator.closing.impasses import Impasses
@@ -20,7 +21,6 @@ from layerfold.aggregator.counting import claims
 from layerfold.aggregator.counting.layer_sums import Sums
 from layerfold.aggregator.counting.tally import Tally
 from layerfold.aggregator.fitness import Ailment, Fitness
-from layerfold.aggregator.load import Load
 from layerfold.aggregator.patience import Patience
 from layerfold.aggregator.peers.exchange import Exchange, Transport
 from layerfold.aggregator.presence import Presence

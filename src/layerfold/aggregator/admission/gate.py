@@ -11,11 +11,11 @@ from collections.abc import Callable, Mapping
 from layerfold.aggregator.admission import lots
 from layerfold.aggregator.admission.draw import Draw
 from layerfold.aggregator.admission.invitations import Invitations
+from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.admission.lots import Applicant
 from layerfold.aggregator.admission.pace import Pace
 from layerfold.aggregator.admission.quota import Quota
 from layerfold.aggregator.admission.returns import Returns
-from layerfold.aggregator.load import Load
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.others import Others
 from layerfold.aggregator.state.view import View

@@ -6,7 +6,7 @@ to keep out. Until it keeps one out there is no limit, so a cold start and slow 
 
 import math
 
-from layerfold.aggregator.load import Load
+from layerfold.aggregator.admission.load import Load
 
 _PROBE = 1.5
 _CAUTION = 0.4

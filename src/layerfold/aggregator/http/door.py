@@ -15,7 +15,7 @@ from collections.abc import Callable
 import msgspec
 
 from layerfold.aggregator import metrics
-from layerfold.aggregator.load import Load
+from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.clock import now_s

@@ -10,8 +10,8 @@ from collections.abc import Callable
 
 from layerfold.aggregator import metrics
 from layerfold.aggregator.admission.gate import Admission
+from layerfold.aggregator.admission.load import Load, Upload
 from layerfold.aggregator.fitness import Ailment, Fitness
-from layerfold.aggregator.load import Load, Upload
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.uploads.attempt import Attempt, Stage

@@ -12,8 +12,8 @@ from dataclasses import dataclass
 from statistics import fmean
 
 from layerfold.aggregator.admission.commits import Commits
+from layerfold.aggregator.admission.headroom import Headroom
 from layerfold.aggregator.counting.speed import CommitSpeed
-from layerfold.aggregator.headroom import Headroom
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.protocol.records import Limit
 from layerfold.protocol.settings import RoundSettings
