@@ -1,4 +1,3 @@
-import asyncio
 import gc
 import os
 import signal
@@ -33,8 +32,8 @@ async def test_a_blob_that_some_node_lacked_is_freed_without_a_collection(tmp_pa
         gc.disable()
         try:
             buffers = [weakref.ref((await rig.blobs.get(name)).obj) for _ in range(20)]
-            await asyncio.sleep(0.2)
-            assert sum(buffer() is not None for buffer in buffers) <= 1  # a thread may keep its last result
+            # A thread may keep its last result.
+            await until(lambda: sum(buffer() is not None for buffer in buffers) <= 1)
         finally:
             gc.enable()
 

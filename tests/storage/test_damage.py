@@ -24,25 +24,38 @@ from tests.storage.rig import Node, Rig, until
 KEPT = b'"a value to keep"'
 
 
-async def flip_a_bit(node, text, database="etcd/member/snap/db"):
+def flipped(text):
+    return text[:3] + bytes([text[3] ^ 1]) + text[4:]
+
+
+def write_over(path, old, new):
     """In place, so that the running member sees it."""
-    path = node.data / database
-    await until(lambda: text in path.read_bytes())
-    data, start = path.read_bytes(), -1
     with path.open("r+b") as file:
-        while (start := data.find(text, start + 1)) >= 0:
-            file.seek(start + 3)
-            file.write(bytes([text[3] ^ 1]))
+        for found in re.finditer(re.escape(old), file.read()):
+            os.pwrite(file.fileno(), new, found.start())
 
 
-async def until_it_shows(node, shows):
-    """etcd answers from a buffer for a moment after a record has reached its file."""
-    url = (await node.info()).ledger_url + gateway.TXN
+async def flip_a_bit(node, text, database="etcd/member/snap/db"):
+    await until(lambda: text in (node.data / database).read_bytes())
+    write_over(node.data / database, text, flipped(text))
+
+
+async def damage_until_it_shows(node, old, new, shows):
+    """etcd may answer from a buffer until its next write, and any write may move the record."""
+    url, path = (await node.info()).ledger_url + gateway.TXN, node.data / "etcd/member/snap/db"
 
     async def has_shown():
-        return shows(*(await node.rig.peers.call(url, gateway.read_request("x"), gateway.Reply, 5)).found)
+        write_over(path, old, new)
+        if shows(*(await node.rig.peers.call(url, gateway.read_request("x"), gateway.Reply, 5)).found):
+            return True
+        await node.rig.set({"later": b"1"})
 
+    await until(lambda: old in path.read_bytes())
     await until(has_shown)
+
+
+async def damage_the_value(node):
+    await damage_until_it_shows(node, KEPT, flipped(KEPT), lambda item: KEPT not in item.value)
 
 
 async def write_as_an_older_release(rig, key, value):
@@ -65,8 +78,7 @@ async def test_a_damaged_record_is_never_served(tmp_path, has_checksum):
     async with Rig(tmp_path, 3) as rig:
         rotten = rig.nodes[0]
         await (rig.set({"x": KEPT}) if has_checksum else write_as_an_older_release(rig, "x", KEPT))
-        await flip_a_bit(rotten, KEPT)
-        await until_it_shows(rotten, lambda item: KEPT not in item.value)
+        await damage_the_value(rotten)
         with pytest.raises(Unavailable):
             await LedgerClient(rig.peers, only=rotten.url, deadline_s=0.5).read("x")
         clients = [LedgerClient(rig.peers) for _ in range(12)]
@@ -116,10 +128,7 @@ async def test_a_damaged_database_that_was_copied_is_replaced_on_both_nodes(tmp_
 async def test_a_copy_of_a_database_without_checksums_does_not_outvote_the_original(tmp_path):
     async with Rig(tmp_path, 3) as rig:
         await write_as_an_older_release(rig, "x", KEPT)
-        await flip_a_bit(rotten := await miss_a_snapshot(rig, away := rig.nodes[2]), KEPT)
-        # etcd 3.5 can answer from a buffer until its next write. Both originals would then be right.
-        await rig.set({"later": b"1"})
-        await until_it_shows(rotten, lambda item: KEPT not in item.value)
+        await damage_the_value(await miss_a_snapshot(rig, away := rig.nodes[2]))
         away.start()
         for node in rig.nodes:
             await node.says("no other node's can decide")
@@ -145,14 +154,11 @@ def test_only_databases_of_their_own_origin_vote():
 async def misread_a_revision(rig, rotten):
     """Return the wrong revision that this member gives for "x"."""
     await rig.set({"x": KEPT})
-    revision, path = (await rig.ledger.read("x")).revision_of("x"), rotten.data / "etcd/member/snap/db"
+    revision = (await rig.ledger.read("x")).revision_of("x")
     assert revision < 64
     stored = b"\x0a\x01x\x10%c\x18%c" % (revision, revision)  # the key, and when it was made and changed
-    await until(lambda: stored in path.read_bytes())
-    with path.open("r+b") as file:
-        for found in re.finditer(re.escape(stored), file.read()):
-            os.pwrite(file.fileno(), bytes([revision ^ 64]), found.end() - 1)
-    await until_it_shows(rotten, lambda item: item.mod_revision != revision)
+    wrong = stored[:-1] + bytes([revision ^ 64])
+    await damage_until_it_shows(rotten, stored, wrong, lambda item: item.mod_revision != revision)
     return revision ^ 64
 
 

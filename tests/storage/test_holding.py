@@ -61,7 +61,7 @@ async def test_the_scrub_misses_a_folder_and_a_sum_that_have_vanished(tmp_path):
         history, node = History(rig), rig.nodes[0]
         for _ in range(3):
             await history.publish()
-        live = await history.commit(os.urandom(100_000))
+        live = await history.commit(os.urandom(100_000), on_every_node=True)
         await until(lambda: node.files(live) and node.blobs().keys() >= history.needed() - {live})
         (node.data / "blobs/v1").rename(tmp_path / "gone")
         await until(lambda: node.blobs().keys() >= history.files[1])
@@ -93,7 +93,7 @@ async def test_a_node_starts_again_on_a_disk_that_is_mounted_under_it(tmp_path):
         shutil.copytree(node.data, late := tmp_path / "late")
         await rig.start(node)
         await history.publish()
-        await history.commit(os.urandom(100_000))
+        await history.commit(os.urandom(100_000), on_every_node=True)
         await until(lambda: node.files(history.sums[0]) and node.blobs().keys() >= history.files[1])
         node.signal(signal.SIGSTOP)
         node.data.rename(tmp_path / "hidden")

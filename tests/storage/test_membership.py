@@ -164,11 +164,10 @@ async def test_a_dead_nodes_replacement_and_a_move_finish_when_they_are_run_agai
 
 
 async def test_rotten_pieces_are_mended_before_a_node_leaves(tmp_path, monkeypatch):
-    monkeypatch.setattr("layerfold.storage.client.spread.PATIENCE_S", 60)
     async with Rig(tmp_path, 3) as rig:
         history, (rotten, _, leaving) = History(rig), rig.nodes
         await history.publish()
-        live = await history.commit(os.urandom(100_000))
+        live = await history.commit(os.urandom(100_000), on_every_node=True)
         rotten.files(live)[0].write_bytes(b"rot")
 
         async def erase(_):
@@ -195,12 +194,11 @@ async def test_a_node_with_the_last_sound_copy_of_an_older_version_is_read_befor
         await rig.check_outlasts_any_minority(history.needed())
 
 
-async def test_a_node_that_has_left_is_read_from_and_waited_for_while_it_is_needed(tmp_path, monkeypatch):
-    monkeypatch.setattr("layerfold.storage.client.spread.PATIENCE_S", 60)
+async def test_a_node_that_has_left_is_read_from_and_waited_for_while_it_is_needed(tmp_path):
     async with Rig(tmp_path, 3, ledger_nodes=1) as rig:
         history, (emptied, _, leaving, _) = History(rig), rig.nodes
         await history.publish()
-        live = await history.commit(os.urandom(100_000))
+        live = await history.commit(os.urandom(100_000), on_every_node=True)
         leaving.kill()
         emptied.wipe()
         storage = await rig.storage()

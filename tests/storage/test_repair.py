@@ -71,7 +71,7 @@ async def test_every_node_ends_up_with_what_the_ledger_needs_and_nothing_else(tm
         await until(lambda: all(node.blobs().keys() == history.needed() for node in rig.nodes))
 
         # A live sum has no piece to spare. A node that lost its disk takes a copy before it is ready.
-        live = await history.commit(os.urandom(100_000))
+        live = await history.commit(os.urandom(100_000), on_every_node=True)
         await until(lambda: node.files(live))
         node.wipe()
         await rig.start(node)
@@ -120,12 +120,11 @@ def repaired(node):
     return {name for name in node.blobs() if name.startswith("sum-") and name == blob_of(name)}
 
 
-async def test_only_a_node_that_lost_a_piece_copies_anything(tmp_path, monkeypatch):
-    monkeypatch.setattr("layerfold.storage.client.spread.PATIENCE_S", 60)
+async def test_only_a_node_that_lost_a_piece_copies_anything(tmp_path):
     async with Rig(tmp_path, 5) as rig:
         history, (sound, rotten, emptied, *_) = History(rig), rig.nodes
         await history.publish()
-        first, second = [await history.commit(os.urandom(100_000)) for _ in range(2)]
+        first, second = [await history.commit(os.urandom(100_000), on_every_node=True) for _ in range(2)]
         await rig.set({}, [records.MEMBER + "aa"])  # Nobody will ever renew them.
 
         sound.kill()

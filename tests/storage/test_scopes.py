@@ -16,6 +16,7 @@ from layerfold.operator.restore import restore
 from layerfold.protocol import names, records
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import connect, garbage, membership, salvage, scopes
+from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.interfaces import Transaction, under
 from tests.aggregator.phones import Phones
 from tests.storage.rig import until
@@ -178,7 +179,8 @@ async def test_a_rescue_takes_every_model_on_and_is_held_up_by_none(pair):
     await pair.hold_exactly({name for scope in (*trained, ruined) for name in await pair.needed(scope)})
     [(unlucky, _)] = await pair.count(1, LAYERS[:1])
     survivor, *lost = cluster.storage
-    await asyncio.sleep(1)  # for the survivor's ledger
+    # A write needs only two members, so the survivor's may be behind until it has answered a read.
+    await until(lambda: LedgerClient(pair.storage.peers, only=survivor.url).read(under(records.LIVE)))
     await asyncio.gather(*(node.kill() for node in cluster.nodes))
     next(survivor.data_dir.glob(f"blobs/v0_{ruined}/v0-weights*")).unlink()
     await asyncio.gather(empty(*lost), survivor.start())

@@ -1,6 +1,7 @@
 """Writes sums and versions as aggregators do, with made-up contents."""
 
 import os
+from functools import partial
 
 import msgspec
 
@@ -9,6 +10,7 @@ from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import LayerFiles, Manifest, RoundRecord, VersionRef
 from layerfold.protocol.settings import RoundSettings
 from layerfold.storage import garbage
+from layerfold.storage.coding import pieces, rule
 from layerfold.storage.interfaces import under
 from tests.storage.rig import a_sum, until
 
@@ -69,11 +71,26 @@ class History:
         self.entries[self.latest], self.sums = entry, []
         self.files[self.latest] = {*blobs, garbage.marker(entry.ref)[0]}
 
-    async def commit(self, data):
+    async def put_a_piece_on_each(self, name, data):
+        """A writer does so only usually: it passes over a node that is late, or has lately failed it."""
+        urls = list((await self.rig.storage()).nodes.values())
+        cut = pieces.cut(name, data, rule.choose_k(len(urls), len(urls)), range(len(urls)))
+
+        async def stored(url, piece):
+            await self.rig.peers.at(url).link.put(dict([piece]), [])
+            return True
+
+        for url, piece in zip(urls, cut, strict=True):
+            await until(partial(stored, url, piece))
+
+    async def commit(self, data, on_every_node=False):
         sequence = len(self.sums) + 1
         await self.rig.set({records.MEMBER + "aa": encode(records.Member("a"))})
         self.sums.append(a_sum(data, sequence, round=self.latest + 1))
-        await self.put({self.sums[-1]: data})
+        if on_every_node:
+            await self.put_a_piece_on_each(self.sums[-1], data)
+        else:
+            await self.put({self.sums[-1]: data})
         parts = [records.Part(0, name, "<i4", 0) for name in self.sums]
         await self.rig.set({records.SUMS + "aa": encode(parts), records.SEQUENCE + "aa": encode(sequence)})
         return self.sums[-1]
