@@ -10,6 +10,7 @@ import os
 import random
 import time
 
+import jwt
 import ml_dtypes
 import msgspec
 import numpy as np
@@ -206,8 +207,9 @@ def test_fuzzed_tickets_are_refused():
 def test_fuzzed_tokens_are_refused_or_name_the_same_phone():
     rng, good = random.Random(0), tokens.sign(KEY, "phone", maker="acme", subject="p")
     mutants = [mangled(good.encode(), rng).decode(errors="surrogateescape") for _ in range(CASES)]
-    callers = {caller for _, caller in accepted(lambda text: tokens.verify(text, MAKERS, {}), mutants)}
-    assert callers == {("phone", "acme", "p", KEY_ID)}
+    mutants += [good[:-1] + chr(code) for code in range(128)]  # Four bits of its last letter are spare.
+    taken = accepted(lambda text: tokens.verify(text, MAKERS, {}), mutants)
+    assert set(taken) == {(good, ("phone", "acme", "p", KEY_ID))}
 
 
 def test_a_maker_that_signs_nonsense_gets_a_refusal_or_a_well_formed_phone():
@@ -222,7 +224,9 @@ def test_a_maker_that_signs_nonsense_gets_a_refusal_or_a_well_formed_phone():
         text = b".".join(base64.urlsafe_b64encode(part).rstrip(b"=") for part in parts)
         return (text + b"." + base64.urlsafe_b64encode(KEY.sign(text)).rstrip(b"=")).decode()
 
-    for _, caller in accepted(lambda text: tokens.verify(text, MAKERS, {}), (mutant() for _ in range(CASES))):
+    mutants, key = (mutant() for _ in range(CASES)), jwt.Key.load(KEY.public_key(), "EdDSA")
+    for text, caller in accepted(lambda text: tokens.verify(text, MAKERS, {}), mutants):
+        assert json.loads(jwt.PyJWS().decode(text, key, ["EdDSA"]))["sub"] == caller.subject
         assert (caller.role, caller.maker) == ("phone", "acme")
         assert tokens.PHONE_NAME.fullmatch(caller.subject)
 

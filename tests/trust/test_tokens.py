@@ -1,5 +1,7 @@
 """Tokens as makers' own libraries write them."""
 
+import base64
+import json
 import time
 
 import jwt
@@ -55,3 +57,33 @@ def test_a_legal_token_is_accepted(claims):
 def test_a_bad_token_is_refused_with_its_cause(claims, cause):
     with pytest.raises(Refusal, match=f"bad_token.*{cause}"):
         verify(**claims)
+
+
+def padded(sign=KEY.sign, **header):
+    claims = {"aud": "layerfold:phone", "iss": "acme", "sub": "p", "exp": int(time.time()) + 600}
+    parts = {"alg": "EdDSA", "kid": min(trusted(KEY))} | header, claims
+    text = b".".join(base64.urlsafe_b64encode(json.dumps(part).ljust(100).encode()) for part in parts)
+    token = (text + b"." + base64.urlsafe_b64encode(sign(text))).decode()
+    return tokens.verify(token, {"acme": trusted(KEY)}, {})
+
+
+def test_a_token_may_keep_the_padding_of_its_base64():
+    assert padded().subject == "p"
+
+
+@pytest.mark.parametrize(
+    ("changes", "cause"),
+    [
+        ({"alg": "none"}, "alg"),
+        ({"alg": "none", "sign": lambda text: b""}, "alg"),
+        ({"alg": "RS256", "sign": lambda text: bytes(256)}, "alg"),
+        ({"b64": False, "crit": ["b64"]}, "base64"),
+        ({"crit": ["new"], "new": 1}, "critical"),
+        ({"sign": lambda text: b""}, "altered"),
+        ({"sign": lambda text: bytes(64)}, "altered"),
+        ({"sign": Ed25519PrivateKey.generate().sign}, "altered"),
+    ],
+)
+def test_only_the_keys_own_eddsa_signature_will_do(changes, cause):
+    with pytest.raises(Refusal, match=f"bad_token.*{cause}"):
+        padded(**changes)

@@ -35,6 +35,7 @@ class _Confirmation(Struct):
 
 
 class _Claims(Struct):
+    aud: str | list[str]
     iss: str
     sub: Annotated[str, Meta(pattern=rf"^{tokens.PHONE_NAME.pattern}\Z")]
     exp: float
@@ -68,20 +69,10 @@ def sign(
 
 def verify(voucher: bytes, makers: MakerKeys, cluster: str, date_s: float) -> Vouched:
     try:
-        text = voucher.decode()
-        key_id = tokens.key_named_in(text.partition(".")[0])
-        public = next((keys[key_id] for keys in makers.values() if key_id in keys), None)
-        if public is None:
-            raise jwt.InvalidKeyError("it was signed with an unknown or revoked key")
-        key = tokens.loaded(public)
-        decoded = jwt.decode(
-            text,
-            key,
-            ["EdDSA"],
-            {"verify_iat": False, "verify_exp": False, "verify_nbf": False},
-            audience=AUDIENCE,
-        )
+        key_id, public, decoded = tokens.signed_claims(voucher.decode(), *makers.values())
         claims = msgspec.convert(decoded, _Claims)
+        if AUDIENCE not in ([claims.aud] if isinstance(claims.aud, str) else claims.aud):
+            raise jwt.InvalidAudienceError(f"its audience is not {AUDIENCE}")
         if makers.get(claims.iss, {}).get(key_id) != public:
             raise jwt.InvalidKeyError("it was signed with another maker's key")
         if claims.cluster not in (None, cluster):

@@ -4,15 +4,19 @@ Ed25519 gives the same signature every time, so signatures are made for each ans
 """
 
 from collections.abc import Iterable, Sequence
+from typing import Protocol
 
 import msgspec
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import names
 from layerfold.protocol.keyring import Keyring, is_signed
 from layerfold.protocol.messages import Receipt, SignedKeyring
 from layerfold.protocol.weights import decode_manifest
+
+
+class Signer(Protocol):
+    def sign(self, data: bytes, /) -> bytes: ...
 
 
 class Proof(msgspec.Struct, frozen=True, kw_only=True):
@@ -43,7 +47,7 @@ def statement_of(number: int, maker: str, phone: str, digest: str, examples: int
     return f"layerfold receipt 1 {number} {maker} {phone} {digest} {examples} {layers}"
 
 
-def sign(receipt: Receipt, key: Ed25519PrivateKey) -> Receipt:
+def sign(receipt: Receipt, key: Signer) -> Receipt:
     return msgspec.structs.replace(receipt, signature=key.sign(statement(receipt).encode()).hex())
 
 

@@ -1,13 +1,17 @@
 """Who is calling: tokens that makers and operators sign, as Ed25519 JSON Web Tokens."""
 
+import base64
 import functools
+import json
 import re
 import time
 from collections.abc import Mapping
 from typing import Any, Literal, NamedTuple, get_args
 
 import jwt
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from nacl.exceptions import BadSignatureError
+from nacl.signing import VerifyKey
 
 from layerfold.protocol.names import digest
 from layerfold.protocol.reasons import Reason, Refusal
@@ -20,7 +24,10 @@ PHONE_NAME = re.compile(r"[A-Za-z0-9._=-]{1,64}")
 LONGEST_LIFE_S = 3660 * 86_400
 CLOCK_SLACK_S = 300
 """How far a maker's clock may be ahead of ours."""
+_ALTERED = "it was cut short or altered"
 _UNKNOWN_KEY = "it was signed with an unknown or revoked key"
+_COMPACT = re.compile(r"(([\w-]+={0,2})\.([\w-]+)={0,2})\.([\w-]{85}[AQgw])(?:==)?", re.ASCII)
+"""What is signed, its header and its claims, and 64 bytes of signature with no spare bit set."""
 _AUDIENCES: dict[str, Role] = {f"layerfold:{role}": role for role in get_args(Role)}
 
 
@@ -69,30 +76,51 @@ def shared_keys(
 
 
 @functools.lru_cache(256)
-def key_named_in(header: str) -> str:
-    """All of a key's tokens begin alike. This only says which key to try: PyJWT then judges the whole."""
-    return str(jwt.get_unverified_header(header + "..").get("kid"))
+def _key_named_in(header: str) -> str:
+    """All of a key's tokens begin alike, so PyJWT judges that part once."""
+    fields = jwt.get_unverified_header(header + "..")
+    if fields.get("alg") != "EdDSA" or fields.get("b64") is False:
+        raise jwt.InvalidAlgorithmError('its "alg" must be "EdDSA", with the claims in base64')
+    return str(fields.get("kid"))
 
 
 @functools.lru_cache(256)
-def loaded(public_key_hex: str) -> jwt.Key:
-    return jwt.Key.load(Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key_hex)), "EdDSA")
+def _loaded(public_key_hex: str) -> VerifyKey:
+    return VerifyKey(bytes.fromhex(public_key_hex))
+
+
+def signed_claims(token: str, *keys: Mapping[str, str]) -> tuple[str, str, dict[str, Any]]:
+    """The id of the key that signed it, that key, and what it says. No claim has been judged.
+
+    This is a check-in's largest cost, and `jwt.decode` takes over twice as long (journal/lighter-loop.md).
+    """
+    if not (parts := _COMPACT.fullmatch(token)):
+        _key_named_in(token.partition(".")[0])  # Another algorithm is worth naming.
+        raise jwt.DecodeError(_ALTERED)
+    signed, header, payload, signature = parts.groups()
+    kid = _key_named_in(header)
+    for some in keys:
+        if public := some.get(kid):
+            break
+    else:
+        raise jwt.InvalidKeyError(_UNKNOWN_KEY)
+    try:
+        _loaded(public).verify(base64.urlsafe_b64decode(signature + "==") + signed.encode())
+        claims = json.loads(base64.urlsafe_b64decode(payload + "=="))
+    except BadSignatureError:
+        raise jwt.InvalidSignatureError(_ALTERED) from None
+    except (ValueError, RecursionError):
+        claims = None
+    if not (isinstance(claims, dict) and isinstance(claims.get("sub", ""), str)):
+        raise jwt.InvalidTokenError('its claims must be a JSON object, with text in "sub"')
+    return kid, public, claims
 
 
 def verify(
     token: str, makers: Mapping[str, Mapping[str, str]], operators: Mapping[str, str], cluster: str = ""
 ) -> Caller:
     try:
-        kid = key_named_in(token.partition(".")[0])
-        public = next((keys[kid] for keys in (*makers.values(), operators) if kid in keys), None)
-        if public is None:
-            raise jwt.InvalidKeyError(_UNKNOWN_KEY)
-        claims = jwt.decode(
-            token,
-            loaded(public),
-            ["EdDSA"],
-            {"verify_iat": False, "verify_exp": False, "verify_nbf": False, "verify_aud": False},
-        )
+        kid, public, claims = signed_claims(token, *makers.values(), operators)
         role, maker = _role(claims.get("aud")), str(claims.get("iss", ""))
         if (makers.get(maker, {}) if role in MAKERS_ROLES else operators).get(kid) != public:
             raise jwt.InvalidKeyError(_UNKNOWN_KEY)
@@ -100,7 +128,7 @@ def verify(
         if claims.get("cluster", cluster) != cluster:
             raise jwt.InvalidAudienceError(f'its "cluster" is not this one, which is {cluster}')
     except (jwt.DecodeError, UnicodeError):
-        raise Refusal(Reason.BAD_TOKEN, "the token is not valid: it was cut short or altered") from None
+        raise Refusal(Reason.BAD_TOKEN, f"the token is not valid: {_ALTERED}") from None
     except jwt.PyJWTError as error:
         raise Refusal(Reason.BAD_TOKEN, f"the token is not valid: {error}") from None
     subject = claims.get("sub", "")
@@ -113,7 +141,9 @@ def verify(
 
 
 def _role(audience: object) -> Role:
-    named = audience if isinstance(audience, list) else [audience]
+    if isinstance(audience, str) and audience in _AUDIENCES:
+        return _AUDIENCES[audience]
+    named = audience if isinstance(audience, list) else []
     roles = [role for name, role in _AUDIENCES.items() if name in named]
     if len(roles) != 1:
         raise jwt.InvalidAudienceError(f'"aud" must name exactly one of {", ".join(_AUDIENCES)}')

@@ -3,8 +3,8 @@
 import contextlib
 import functools
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
+from nacl.bindings import crypto_sign, crypto_sign_BYTES, crypto_sign_seed_keypair
 
 from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
@@ -16,7 +16,18 @@ from layerfold.protocol.records import Secrets
 from layerfold.support.sharing import Memo
 from layerfold.trust.seal import SealKey
 
-_key = functools.lru_cache(16)(Ed25519PrivateKey.from_private_bytes)
+
+class _Key:
+    """libsodium makes the same signature as OpenSSL, in half the time."""
+
+    def __init__(self, seed: bytes) -> None:
+        _, self._secret = crypto_sign_seed_keypair(seed)
+
+    def sign(self, data: bytes) -> bytes:
+        return crypto_sign(data, self._secret)[:crypto_sign_BYTES]
+
+
+_key = functools.lru_cache(16)(_Key)
 """Loading a key costs as much as a signature."""
 
 
@@ -73,4 +84,4 @@ class Notary:
 
     async def _sign_manifest(self, wanted: tuple[str, bytes]) -> str:
         name, key = wanted
-        return _key(key).sign(await self._tracker.blobs.get(name)).hex()
+        return _key(key).sign(bytes(await self._tracker.blobs.get(name))).hex()
