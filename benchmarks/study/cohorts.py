@@ -9,6 +9,7 @@ from layerfold.client import Client, open_session
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import Invitation
 from layerfold.sim.fleet import RoundReport
+from layerfold.sim.phones.arrivals import Waves
 from layerfold.sim.phones.outcomes import check_round
 from layerfold.sim.phones.visit import Churn, RoundLog, Visit
 from layerfold.sim.totals import RunningTotals
@@ -62,6 +63,6 @@ class Cohorts:
         async with client:
             while not isinstance(invitation := await client.check_in(phone.profile), Invitation):
                 await asyncio.sleep(POLL_S)
-            visit = Visit(phone, invitation, log, STEADY, None)
+            visit = Visit(phone, invitation, log, STEADY, None, Waves())
             await visit.play(self._source, client, client, None, lambda: None)
         log.outcomes.append(visit.outcome)

@@ -19,7 +19,7 @@ from layerfold.errors import LayerfoldError
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import ComeBack, Invitation, Manifest, Precision
 from layerfold.sim.phones import connector
-from layerfold.sim.phones.arrivals import Arrivals
+from layerfold.sim.phones.arrivals import Arrivals, Waves
 from layerfold.sim.phones.clients import Clients
 from layerfold.sim.phones.downloads import ColdDownload
 from layerfold.sim.phones.line import Dialler
@@ -52,6 +52,10 @@ class FleetSettings(Struct, frozen=True, kw_only=True):
     """None checks a phone in whenever a worker is free."""
     speed: float | None = None
     """1 gives phones their real links and training times, and 10 ten times as fast. None never waits."""
+    waves: Waves = Waves()
+    """Of paced phones' check-ins, and again of their uploads, since admission evens the first out."""
+    shares_lines: bool = True
+    """Without this every request has a connection and a handshake of its own."""
     downloads: Precision | None = None
     """Fetch and discard the whole model for each phone. A source that trains does its own downloading."""
     slice_index: int = 0
@@ -112,7 +116,7 @@ class Fleet:
 
     async def _run(self, count: int, report: Callable[[RoundReport], None]) -> None:
         self._dialler = Dialler(self._tls)
-        async with connector.open_session(self._dialler) as self._session:
+        async with connector.open_session(self._dialler, self._settings.shares_lines) as self._session:
             self._clients = await Clients.of(self._urls, self._session, _PATIENT)
             await self._play_rounds(count, report)
 
@@ -191,10 +195,12 @@ class Fleet:
             self._group.create_task(self._play(phone, free_quota))
 
     async def _play(self, phone: Phone, free_quota: Callable[[], None]) -> None:
-        free_worker = functools.cache(self._workers.release)
+        settings, free_worker = self._settings, functools.cache(self._workers.release)
         with ExitStack() as held:
             held.callback(self._open.release)
             held.callback(free_worker)
+            if delay_s := settings.waves.delay_s(time.time()):
+                await asyncio.sleep(delay_s)
             async with self._client(phone) as client:
                 answer = await client.check_in(phone.profile)
                 self.check_ins += 1
@@ -205,7 +211,7 @@ class Fleet:
                     return
                 assert isinstance(answer, Invitation)
                 log = self._log(answer.round)
-                visit = Visit(phone, answer, log, self._settings.churn, self._settings.speed)
+                visit = Visit(phone, answer, log, settings.churn, settings.speed, settings.waves)
                 if visit.outcome.fate == "late":
                     free_quota()
                 log.invited.add(phone.index)

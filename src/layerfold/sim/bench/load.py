@@ -96,6 +96,11 @@ class RunningLoad:
         """Start every process at once, and return when the round is published."""
         return merge(await asyncio.gather(*(child.run(Record, self._note) for child in self._processes)))
 
+    async def reaches(self, phones: int) -> None:
+        """Wait until so many are counted, or the round is over."""
+        while self.counted < phones and not self.published.is_set():
+            await asyncio.sleep(0.02)
+
     def _note(self, note: str) -> None:
         if note == PUBLISHED:
             self.published.set()

@@ -94,11 +94,20 @@ def _set_cores_aside(bench: Bench) -> dict[str, Placement]:
 
 
 async def run(bench: Bench, say: Callable[[str], object]) -> figures.Figures:
-    settings = round_settings(bench.phones, bench.load.fleet.speed, bench.round_settings)
     if bench.kill == "aggregator" and bench.aggregators < 2:
         raise LayerfoldError("the only aggregator is the leader: use --kill leader, or more aggregators")
     if bench.flood_per_s and not bench.load.fleet.speed:
         raise LayerfoldError("--flood needs --paced")
+    async with fresh_cluster(bench, say) as (cluster, pool):
+        return await _rounds(bench, cluster, pool, say)
+
+
+@asynccontextmanager
+async def fresh_cluster(
+    bench: Bench, say: Callable[[str], object]
+) -> AsyncIterator[tuple[LocalCluster, Path]]:
+    """With its first round open, and the folder of its phones' payloads."""
+    settings = round_settings(bench.phones, bench.load.fleet.speed, bench.round_settings)
     descriptors.raise_limit()
     with tempfile.TemporaryDirectory(prefix="layerfold-bench-", dir=bench.directory) as scratch:
         pool = Path(scratch, "pool")
@@ -120,7 +129,7 @@ async def run(bench: Bench, say: Callable[[str], object]) -> figures.Figures:
             await asyncio.to_thread(
                 write_pool, pool, shapes.layout(bench.shape), bench.load.wire, bench.load.seed
             )
-            return await _rounds(bench, cluster, pool, say)
+            yield cluster, pool
 
 
 async def _rounds(
@@ -159,8 +168,8 @@ async def _round(
             await load.published.wait()
             return meter.read()
 
-        killer = asyncio.create_task(_kill(cluster, kill, load, bench.phones))
-        others = [asyncio.create_task(job) for job in (meter.watch(), _narrate(load, bench.phones, say))]
+        killer = asyncio.create_task(kill_halfway(cluster, kill, load, bench.phones))
+        others = [asyncio.create_task(job) for job in (meter.watch(), narrate(load, bench.phones, say))]
         try:
             async with asyncio.timeout(bench.timeout_s):
                 record, used, killed_at, probed = await asyncio.gather(load.run(), measure(), killer, probe())
@@ -177,7 +186,7 @@ async def _round(
         | {"openssl": openssl.VERSION, "sealed_files": bench.sealed_files}
     )
     result["server_core_seconds_per_gb"] = used["server_core_seconds"] / result["uploaded_gb"]
-    result["close_seconds"] = await _close_seconds(cluster, record.manifest.version)
+    result["close_seconds"] = await close_seconds(cluster, record.manifest.version)
     if bench.load.fleet.speed:
         result |= figures.of_timeliness(record.outcomes)
     if killed_at:
@@ -186,25 +195,24 @@ async def _round(
     return result | await verify(record, pool)
 
 
-async def _close_seconds(cluster: LocalCluster, version: int) -> float:
+async def close_seconds(cluster: LocalCluster, version: int) -> float:
     (summary,) = [one for one in (await cluster.status()).history if one.version == version]
     return summary.close_s
 
 
-async def _narrate(load: RunningLoad, phones: int, say: Callable[[str], object]) -> None:
+async def narrate(load: RunningLoad, phones: int, say: Callable[[str], object]) -> None:
     started = time.monotonic()
     while not load.published.is_set():
         await asyncio.sleep(5)
         say(f"{time.monotonic() - started:5.0f} s: {load.counted:,} of {phones:,} acknowledged")
 
 
-async def _kill(cluster: LocalCluster, victim: Victim, load: RunningLoad, phones: int) -> float | None:
+async def kill_halfway(cluster: LocalCluster, victim: Victim, load: RunningLoad, phones: int) -> float | None:
     """Kill a server when half the cohort is counted, and start it again as a service manager would."""
     if victim == "none":
         return None
-    while load.counted < phones // 2 and not load.published.is_set():
-        await asyncio.sleep(0.02)
-    node = await _choose(cluster, victim)
+    await load.reaches(phones // 2)
+    node = await choose(cluster, victim)
     killed_at = time.time()
     await node.kill()
     await asyncio.sleep(_RESTART_S)
@@ -212,7 +220,7 @@ async def _kill(cluster: LocalCluster, victim: Victim, load: RunningLoad, phones
     return killed_at
 
 
-async def _choose(cluster: LocalCluster, victim: Victim) -> Node:
+async def choose(cluster: LocalCluster, victim: Victim) -> Node:
     if victim == "storage":
         return cluster.storage[0]
     leaders = {one.name for one in (await cluster.status()).aggregators if one.leader}

@@ -14,6 +14,7 @@ from layerfold.operator.client import OperatorClient
 from layerfold.operator.settings import OperatorSettings
 from layerfold.protocol import formats
 from layerfold.protocol.layout import Layout
+from layerfold.protocol.messages import Manifest
 from layerfold.sim.bench import figures
 from layerfold.sim.bench.load import RECORD_FORMAT, Load, Record, merge, prepare
 from layerfold.sim.phones.outcomes import Outcome, check_round, receipts_of
@@ -23,10 +24,14 @@ _PROBLEMS_SHOWN = 10
 
 
 async def current_layout(cluster: OperatorSettings) -> Layout:
+    return (await latest_manifest(cluster)).layout
+
+
+async def latest_manifest(cluster: OperatorSettings) -> Manifest:
     token, trust = cluster.operator_token(), cluster.ssl_context()
     pins = await OperatorClient(cluster.aggregators, token, trust).pins()
     async with Client(cluster.aggregators, token, ca=trust, **pins) as client:
-        return (await client.manifest(await client.latest())).layout
+        return await client.manifest(await client.latest())
 
 
 async def send(cluster: OperatorSettings, load: Load, processes: int, start_at: float) -> Record:

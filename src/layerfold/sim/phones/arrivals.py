@@ -2,12 +2,27 @@
 
 import asyncio
 import heapq
+import math
 import time
 from collections.abc import Iterable
+
+from msgspec import Struct
 
 from layerfold.support.sharing import wait_for_event
 
 _LONGEST_WAIT_S = 3600.0
+
+
+class Waves(Struct, frozen=True):
+    """Bunches an even stream by holding each phone back a little. By the date, so all processes agree."""
+
+    crest: float = 1.0
+    """The highest rate, over the mean."""
+    period_s: float = 40.0
+
+    def delay_s(self, at: float) -> float:
+        turn = math.tau / self.period_s
+        return (1 - 1 / self.crest) * (1 + math.sin(turn * at)) / turn
 
 
 class Arrivals:

@@ -108,8 +108,8 @@ class _Transport(asyncio.Transport):
 
 
 class _Connector(aiohttp.BaseConnector):
-    def __init__(self, dialler: Dialler) -> None:
-        super().__init__(limit=0)
+    def __init__(self, dialler: Dialler, shares_lines: bool) -> None:
+        super().__init__(limit=0, force_close=not shares_lines)
         self._dialler = dialler
 
     async def _create_connection(self, req: aiohttp.ClientRequest, *_: Any, **__: Any) -> ResponseHandler:
@@ -118,9 +118,9 @@ class _Connector(aiohttp.BaseConnector):
         return protocol
 
 
-def open_session(dialler: Dialler) -> aiohttp.ClientSession:
+def open_session(dialler: Dialler, shares_lines: bool = True) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
-        connector=_Connector(dialler),
+        connector=_Connector(dialler, shares_lines),
         timeout=aiohttp.ClientTimeout(),
         cookie_jar=aiohttp.DummyCookieJar(),
         headers={"Accept-Encoding": "identity"},

@@ -31,6 +31,8 @@ class Outcome(Struct, kw_only=True):
     """Its link and its training let it finish before the deadline in its invitation."""
     contradicted: bool = False
     """Two attempts with the same bytes got different answers."""
+    began_at: float | None = None
+    """When it first tried to reach a server with its update."""
     first_byte_at: float | None = None
     last_byte_at: float | None = None
     """When it first finished sending. Times are Unix seconds."""

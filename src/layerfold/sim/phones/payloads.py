@@ -107,6 +107,14 @@ class PayloadSource:
         first = Piece(memoryview(len(header).to_bytes(8, "little") + header))
         return Assembled([first, *parts], tuple(layers), examples)
 
+    def alike(self, receipts: Sequence[Receipt]) -> list[list[Receipt]]:
+        """In groups whose updates had the same values."""
+        groups = defaultdict[tuple[tuple[int, int], ...], list[Receipt]](list)
+        for receipt in receipts:
+            key = tuple((one.layer, _variant(receipt.phone, one.layer)) for one in receipt.layers)
+            groups[key].append(receipt)
+        return list(groups.values())
+
     async def total_hashes(self, receipts: Sequence[Receipt]) -> dict[int, str]:
         """Phones that sent one payload with one multiplier are rounded once, together."""
         times: dict[int, dict[int, Counter[float]]] = defaultdict(lambda: defaultdict(Counter))

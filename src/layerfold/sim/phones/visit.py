@@ -18,6 +18,7 @@ from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.update import UpdateFormat
+from layerfold.sim.phones.arrivals import Waves
 from layerfold.sim.phones.downloads import ColdDownload
 from layerfold.sim.phones.links import Throttle, Transmission, pause
 from layerfold.sim.phones.outcomes import Fate, Outcome
@@ -86,11 +87,17 @@ class RoundLog:
 
 class Visit:
     def __init__(
-        self, phone: Phone, invitation: Invitation, log: RoundLog, churn: Churn, speed: float | None
+        self,
+        phone: Phone,
+        invitation: Invitation,
+        log: RoundLog,
+        churn: Churn,
+        speed: float | None,
+        waves: Waves,
     ) -> None:
         """`speed` is 1 for a real phone's link and training time, 2 for twice as fast, None for no waits."""
         self._phone, self._invitation, self._log, self._speed = phone, invitation, log, speed
-        self._rng = _dice(phone, invitation.round)
+        self._rng, self._waves = _dice(phone, invitation.round), waves
         self.outcome = Outcome(
             round=invitation.round, phone=phone.name, maker=phone.maker, fate=churn.fate(self._rng)
         )
@@ -114,7 +121,8 @@ class Visit:
             await download.run(fetching.Source.of(self._invitation))
             outcome.downloaded_bytes, outcome.sealed_bytes = download.received_bytes, download.sealed_bytes
         if self._speed:
-            await pause(training_s / self._speed, self._log.published)
+            busy_s = training_s / self._speed
+            await pause(busy_s + self._waves.delay_s(time.time() + busy_s), self._log.published)
         started = time.monotonic()
         update = await source.update(phone, self._invitation, client)
         is_light = isinstance(update, Assembled) and update.size_bytes <= _HASHED_ON_THE_LOOP_BYTES
@@ -127,6 +135,7 @@ class Visit:
         if outcome.fate == "late":
             free_worker()
             await self._log.published.wait()
+        outcome.began_at = time.time()
         await self._deliver(body, client, twin, free_worker)
         outcome.sent_bytes = body.sent_bytes
         outcome.first_byte_at, outcome.last_byte_at = body.first_byte_at, body.last_byte_at

@@ -1,0 +1,214 @@
+"""200,000 phones in a round of ten minutes, with faults: `python -m benchmarks.large_round --json`.
+
+It plays one round without privacy and one with, each on a fresh cluster with TLS everywhere, and gives the
+worse of each figure. The leader freezes at a quarter of the phones, and another aggregator is killed at half.
+With all of them counted, every server is killed and started again. The goal is a little higher, so the round
+is still open then. `performance.md` says how this differs from a deployment.
+"""
+
+import argparse
+import asyncio
+import json
+import os
+import random
+import sys
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from layerfold.local import LocalCluster
+from layerfold.operator import settings
+from layerfold.protocol.settings import RoundSettings
+from layerfold.sim.bench import figures, local, private_totals, slices
+from layerfold.sim.bench.load import Load, Record, RunningLoad, prepare
+from layerfold.sim.bench.meter import Meter
+from layerfold.sim.fleet import FleetSettings
+from layerfold.sim.phones.arrivals import Waves
+from layerfold.sim.phones.outcomes import receipts_of
+from layerfold.sim.phones.payloads import open_pool
+from layerfold.support import config
+from layerfold.trust import seal
+
+FLEET = 50_000_000
+BUDGET = {"epsilon": 3.69, "rounds": 750}
+"""With three turns each, the fleet just fills rounds of 200,000."""
+CHECK_INS_AN_INVITATION = 1.75
+"""What a fleet settles at when every phone comes back as it was told."""
+FROZEN_S = 30
+BEYOND_FULL_S = 6
+"""The goal is higher than the phones by this long's worth of them."""
+WORST = (
+    "receipt_p99_seconds",
+    "longest_wait_seconds",
+    "core_ms_per_phone",
+    "seal_to_published_seconds",
+    "restart_seconds",
+    "full_after_seconds",
+)
+
+
+@dataclass
+class Times:
+    """Unix seconds."""
+
+    frozen_at: float = 0.0
+    killed_at: float = 0.0
+    full_at: float = 0.0
+    dead_at: float = 0.0
+    core_s_when_full: float = 0.0
+
+
+def say(text: str) -> None:
+    print(text, file=sys.stderr, flush=True)
+
+
+def plan(options: argparse.Namespace, is_private: bool) -> local.Bench:
+    goal = options.phones + round(BEYOND_FULL_S * options.pace)
+    rules = {"invite_s": goal / options.pace, "deadline_s": 2 * goal / options.pace + 300, "fleet": FLEET}
+    fleet = FleetSettings(
+        workers=2 * goal,
+        most_open=2 * goal,
+        check_ins_per_s=CHECK_INS_AN_INVITATION * options.pace / RoundSettings().return_rate,
+        speed=options.speed,
+        waves=Waves(options.crest),
+        shares_lines=False,
+    )
+    return local.Bench(
+        phones=goal,
+        load=Load(seed=options.seed, population=FLEET, wire="int4", choice="skewed", fleet=fleet),
+        processes=options.processes,
+        shape="small",
+        aggregators=options.aggregators,
+        storage_nodes=3,
+        tls=True,
+        kill="aggregator",
+        warm_up=False,
+        round_settings=rules | ({"privacy": BUDGET} if is_private else {}) | config.assignments(options.set),
+        aggregator_settings=config.assignments(options.aggregator_set),
+        directory=None,
+        timeout_s=2 * rules["deadline_s"],
+    )
+
+
+async def strike(cluster: LocalCluster, load: RunningLoad, phones: int, times: Times) -> None:
+    idle_core_s = cluster.core_seconds()
+    await load.reaches(phones // 4)
+    leader, times.frozen_at = await local.choose(cluster, "leader"), time.time()
+    leader.pause()
+    try:
+        await asyncio.wait([asyncio.create_task(load.reaches(phones // 2))], timeout=FROZEN_S)
+    finally:
+        leader.resume()
+    times.killed_at = await local.kill_halfway(cluster, "aggregator", load, phones)
+    await load.reaches(phones)
+    times.core_s_when_full, times.full_at = cluster.core_seconds() - idle_core_s, time.time()
+    await asyncio.gather(*(node.kill() for node in cluster.nodes))
+    times.dead_at = time.time()
+    await asyncio.gather(*(node.start(wait=False) for node in cluster.nodes))
+
+
+def waits(record: Record, times: Times) -> figures.Figures:
+    """A phone that was waiting when everything was killed counts with its wait until then."""
+    counted = [one for one in record.outcomes if one.receipt]
+    before = [one for one in counted if one.began_at < times.full_at]
+    receipts = [
+        min(one.ended_at, times.full_at) - one.last_byte_at
+        for one in before
+        if one.last_byte_at and one.last_byte_at < times.full_at
+    ]
+    uploads = [(one.began_at, min(one.ended_at, times.full_at) - one.began_at) for one in before]
+
+    def near(at: float) -> figures.Figures:
+        some = [seconds for began_at, seconds in uploads if at - seconds < began_at < at + 5]
+        return {"p99": figures.percentile(some, 0.99), "longest": max(some, default=None)}
+
+    anew = [one.ended_at for one in counted if one.first_byte_at > times.dead_at]
+    return {
+        "receipt_p50_seconds": figures.percentile(receipts, 0.5),
+        "receipt_p99_seconds": figures.percentile(receipts, 0.99),
+        "upload_p99_seconds": figures.percentile((seconds for _, seconds in uploads), 0.99),
+        "longest_wait_seconds": max(seconds for _, seconds in uploads),
+        "upload_seconds_at_the_freeze": near(times.frozen_at),
+        "upload_seconds_at_the_kill": near(times.killed_at),
+        "restart_seconds": min(anew) - times.full_at if anew else None,
+        "full_after_seconds": times.full_at - min(one.started_at for one in record.generators),
+    }
+
+
+async def verify(record: Record, base, pool: Path, cluster: LocalCluster) -> list[str]:
+    problems = (await slices.verify(record, pool))["problems"]
+    if record.manifest.is_private:
+        key = bytes.fromhex((cluster.directory / "keys" / seal.FILE_NAME).read_text())
+        with open_pool(pool) as source:
+            problems += private_totals.problems(
+                base, record.manifest, receipts_of(record.outcomes), source, key
+            )
+    return problems
+
+
+async def play(options: argparse.Namespace, is_private: bool) -> figures.Figures:
+    bench, times = plan(options, is_private), Times()
+    async with local.fresh_cluster(bench, say) as (cluster, pool):
+        operator = settings.load(cluster.config_path)
+        base = await slices.latest_manifest(operator)
+        async with (
+            prepare(operator, pool, bench.load, bench.processes) as load,
+            asyncio.timeout(bench.timeout_s),
+            asyncio.TaskGroup() as group,
+        ):
+            meter = Meter(cluster)
+            watching, running = group.create_task(meter.watch()), group.create_task(load.run())
+            group.create_task(local.narrate(load, bench.phones, say))
+            await strike(cluster, load, options.phones, times)
+            await load.published.wait()
+            used = meter.read()
+            watching.cancel()
+        record = running.result()
+        close_s = await local.close_seconds(cluster, record.manifest.version)
+        say("Recomputing the totals from what was sent")
+        problems = await verify(record, base, pool, cluster)
+    whole, phones = figures.of_round(record), record.manifest.round.phones
+    return {
+        "verified": not problems,
+        "problems": problems,
+        "phones": phones,
+        **waits(record, times),
+        "core_ms_per_phone": 1000 * used["server_core_seconds"] / phones,
+        "core_ms_per_phone_until_full": 1000 * times.core_s_when_full / options.phones,
+        "seal_to_published_seconds": close_s,
+        **{name: whole[name] for name in ("round_seconds", "check_ins", "results", "generator")},
+        **used,
+    }
+
+
+def parse(arguments: list[str] | None = None) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--json", action="store_true", help="print one line")
+    parser.add_argument("--phones", type=int, default=200_000, help="fewer make a shorter round")
+    parser.add_argument("--pace", type=float, default=400, help="phones a second, on average")
+    parser.add_argument("--crest", type=float, default=1.5, help="a wave's highest rate, over the mean")
+    parser.add_argument("--speed", type=float, default=1, help="of phones' training and links")
+    parser.add_argument("--privacy", choices=("off", "on", "both"), default="both")
+    parser.add_argument("--aggregators", type=int, default=4)
+    parser.add_argument("--processes", type=int, default=max(3, min(8, len(os.sched_getaffinity(0)) // 2)))
+    parser.add_argument("--seed", type=int, default=random.randrange(1 << 31))
+    for name in "--set", "--aggregator-set":
+        parser.add_argument(name, action="append", default=[], metavar="NAME=VALUE")
+    return parser.parse_args(arguments)
+
+
+def main() -> None:
+    options = parse()
+    kinds = [kind for kind in ("off", "on") if options.privacy in (kind, "both")]
+    runs = {f"privacy_{kind}": asyncio.run(play(options, kind == "on")) for kind in kinds}
+    result = {name: min(run[name] for run in runs.values()) for name in ("verified", "phones")}
+    for name in WORST:
+        values = [run[name] for run in runs.values()]
+        result[name] = None if None in values else max(values)
+    result |= {"seed": options.seed, "cores": len(os.sched_getaffinity(0))} | runs
+    print(json.dumps(figures.rounded(result), indent=None if options.json else 2))
+    sys.exit(not result["verified"])
+
+
+if __name__ == "__main__":
+    main()
