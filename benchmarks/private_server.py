@@ -33,7 +33,7 @@ class PrivateServer(Server):
 
     def close(self, receipts: Sequence[Receipt], each: Callable = map) -> None:
         private, counts = self.private, Counter(one.layer for receipt in receipts for one in receipt.layers)
-        spent, blobs = private.spending(Table.of([]))
+        spent, _ = private.spending(Table.of([]))
 
         def step(index: int):
             noise = private.noise(self._key, spent.noise_id, index) / math.sqrt(gaussian.VARIANCE)
@@ -47,5 +47,4 @@ class PrivateServer(Server):
         applied = [index for index, count in counts.items() if count >= self.settings.quorum]
         self.state = private.advance(dict(each(step, applied)))
         self.base = replace(self.base, version=self.base.version + 1, privacy=spent)
-        turns = {file.name: (blobs | dict(private.turn_data))[file.name] for file in spent.turns}
-        self.private = PrivateRound(private.budget, self.base, self.state, turns)
+        self.private = PrivateRound(private.budget, self.base, self.state, {})

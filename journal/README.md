@@ -114,6 +114,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 
 - [Keyrings and tokens name their cluster](cluster-ids.md)
 - [The privacy account, and its proof](privacy-accounting.md)
+- [Private turns for 50 million phones](turns-on-disk.md)
 - [Learning under noise, and what a budget costs](private-learning.md)
 - [What secure aggregation would cost](secure-aggregation.md)
 - [One authority, and the price of a handshake](certificates.md)

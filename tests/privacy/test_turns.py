@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from layerfold.privacy.turns import Turns
+from layerfold.privacy.turns import Entries, Turns
 
 
 @pytest.mark.parametrize("gap", [1, 2, 5, 16, 17, 50])
@@ -17,5 +17,6 @@ def test_a_phone_waits_exactly_its_gap_and_old_files_go(gap):
         counted = rng.sample(free, min(len(free), rng.choice([0, 1, 4])))
         last |= dict.fromkeys(counted, place)
         files, new = turns.after(counted, place + 1)
+        new = {name: Entries(stored) for name, stored in new.items()}
         data = {file.name: (data | new)[file.name] for file in files}
         assert len(files) <= 17

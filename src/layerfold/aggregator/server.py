@@ -186,7 +186,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     door = Door(settings, aggregator.load, open_files)
     aggregator.uploads.hear_all = door.hear_uploads
     aggregator.entrance.threads_are_behind = lambda: door.upload_share() >= 1
-    scratch = ScratchDisk(_scratch_folder(settings))
+    scratch = aggregator.tracker.schemes.turn_files.disk = ScratchDisk(_scratch_folder(settings))
     bodies = Bodies(settings, scratch, lambda: door.upload_share() > 0.1, _most_uploads(open_files))
     phones = PhoneRoutes(aggregator, bodies, Downloads(aggregator, door))
     runner = web.AppRunner(

@@ -18,7 +18,7 @@ from layerfold.learning.state import LEARNING_FORMAT, LearningState
 from layerfold.learning.sums import SumPart
 from layerfold.learning.total import Total
 from layerfold.privacy import accounting, gaussian, steps
-from layerfold.privacy.turns import Turns
+from layerfold.privacy.turns import Entries, Turns
 from layerfold.protocol import names
 from layerfold.protocol.messages import CountedLayer, Manifest, Profile, Receipt
 from layerfold.protocol.pace import Pace
@@ -52,10 +52,10 @@ def _bounded(layer: int, values: list[Values], norm: float, shift: int) -> Scale
 
 class PrivateRound:
     def __init__(
-        self, budget: Budget, base: Manifest, learning: LearningState, turns: Mapping[str, names.Bytes]
+        self, budget: Budget, base: Manifest, learning: LearningState, turns: Mapping[str, Entries]
     ) -> None:
-        """`turns` has the bytes of the base version's files of turns."""
-        self.budget, self._base, self._learning, self.turn_data = budget, base, learning, turns
+        """`turns` has the base version's files of turns."""
+        self.budget, self._base, self._learning = budget, base, learning
         self._number, spent = base.version + 1, base.privacy
         self._salt = base.salt + (spent.salt if spent else "")
         self.period = period = accounting.plan(budget, spent, base.layout, self._number)

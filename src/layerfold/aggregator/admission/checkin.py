@@ -140,7 +140,7 @@ class Desk:
         applicant = Applicant.of(
             view, caller.maker, caller.subject, request.profile, is_proven=True, token=token
         )
-        resting_rounds = book.scheme.rounds_to_wait(caller.maker, caller.subject)
+        resting_rounds = await book.scheme.rounds_to_wait(caller.maker, caller.subject)
         reason: ComeBackReason | None
         if resting_rounds or not book.scheme.can_invite(caller, request):
             reason = "not_sampled"

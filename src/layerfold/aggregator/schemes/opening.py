@@ -1,21 +1,20 @@
 """Chooses a round's scheme, and reads what it needs. No other file names a kind."""
 
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from functools import partial
 
 from layerfold.aggregator.schemes.plain import PlainScheme
 from layerfold.aggregator.schemes.private import PrivateScheme
 from layerfold.aggregator.schemes.scheme import AnyScheme, Start
+from layerfold.aggregator.schemes.turn_files import TurnFiles
 from layerfold.aggregator.state.view import View
 from layerfold.errors import LayerfoldError
 from layerfold.learning.state import LearningState, decode_state, initial_state
 from layerfold.protocol.messages import Manifest
-from layerfold.protocol.names import Bytes
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage.interfaces import Blobs
 from layerfold.support.supervisor import words_for
-from layerfold.support.tasks import each
 from layerfold.trust.seal import SealKey
 
 logger = logging.getLogger(__name__)
@@ -33,7 +32,7 @@ class Schemes:
 
     def __init__(self, blobs: Blobs, key: SealKey) -> None:
         self._blobs, self._key = blobs, key
-        self._turns: Mapping[str, Bytes] = {}
+        self.turn_files = TurnFiles(blobs)
 
     async def open(self, view: View) -> AnyScheme:
         settings = view.round.settings
@@ -51,14 +50,7 @@ class Schemes:
 
     async def _kind(self, view: View, base: Manifest) -> Callable[[Start], AnyScheme]:
         budget = view.round.settings.budget
-        self._turns = turns = await self._read_turns(base) if budget else {}
-        return partial(PrivateScheme, budget=budget, turns=turns, key=self._key) if budget else PlainScheme
-
-    async def _read_turns(self, base: Manifest) -> dict[str, Bytes]:
-        """The last round had all but one of the files."""
-        known, wanted = self._turns, base.privacy.turns if base.privacy else ()
-
-        async def get(name: str) -> tuple[str, Bytes]:
-            return name, known[name] if name in known else await self._blobs.get(name)
-
-        return dict(await each([file.name for file in wanted], get))
+        turns = await self.turn_files.read(base.privacy.turns if budget and base.privacy else ())
+        if budget:
+            return partial(PrivateScheme, budget=budget, turns=turns, files=self.turn_files, key=self._key)
+        return PlainScheme

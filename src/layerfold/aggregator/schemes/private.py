@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.schemes.integers import IntegerScheme
 from layerfold.aggregator.schemes.scheme import Compute, Guest, Released, Sealed, Start
+from layerfold.aggregator.schemes.turn_files import TurnFiles
 from layerfold.aggregator.state.digest import Final
 from layerfold.aggregator.state.view import View
 from layerfold.learning.fixed_point import Scaled
@@ -15,6 +16,7 @@ from layerfold.learning.state import LearningState
 from layerfold.learning.total import Total
 from layerfold.privacy import accounting, blinding, choice, noised_scores, worth
 from layerfold.privacy.rounds import PrivateRound
+from layerfold.privacy.turns import Entries
 from layerfold.protocol import scores
 from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.protocol.names import Bytes
@@ -33,8 +35,11 @@ class PrivateScheme(IntegerScheme):
     """Another reducer may find every share, and two totals must not share noise."""
     keeps_average = False
 
-    def __init__(self, start: Start, budget: Budget, turns: Mapping[str, Bytes], key: SealKey) -> None:
+    def __init__(
+        self, start: Start, budget: Budget, turns: Mapping[str, Entries], files: TurnFiles, key: SealKey
+    ) -> None:
         super().__init__(start)
+        self._turn_files = files
         self.round, self._key = PrivateRound(budget, self.base, self.learning, turns), key
         self.layers, self.is_spent = self.round.layers, self.round.period is None
         if period := self.round.period:
@@ -48,8 +53,8 @@ class PrivateScheme(IntegerScheme):
         if self.round.period and view.config.is_public and not self.settings.simulated_phones:
             self.least_phones = worth.least_phones(self.round.period)
 
-    def rounds_to_wait(self, maker: str, phone: str) -> int:
-        return self.round.turns.rounds_to_wait(phone_key(maker, phone))
+    async def rounds_to_wait(self, maker: str, phone: str) -> int:
+        return await self._turn_files.ask(partial(self.round.turns.rounds_to_wait, phone_key(maker, phone)))
 
     def invite(self, draft: Invitation, guest: Guest) -> Invitation:
         private, phone = self.round, phone_key(guest.maker, guest.phone)

@@ -173,7 +173,7 @@ class Scheme(ABC, Generic[TotalT]):
         """One that invitations name, and that is not in storage."""
         raise Missing(f"round {self.number} has no such file")
 
-    def rounds_to_wait(self, maker: str, phone: str) -> int:
+    async def rounds_to_wait(self, maker: str, phone: str) -> int:
         return 0
 
     @abstractmethod

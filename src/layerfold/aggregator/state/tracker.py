@@ -78,7 +78,7 @@ class Tracker:
         key: SealKey,
     ) -> None:
         self.ledger, self.blobs, self._settings = ledger, blobs, settings
-        self._pooling, self._fingerprint, self._schemes = (
+        self._pooling, self._fingerprint, self.schemes = (
             Pooling(process),
             key.fingerprint,
             Schemes(blobs, key),
@@ -301,7 +301,7 @@ class Tracker:
         return view
 
     async def _open(self, view: View) -> Book:
-        return Book(view.round, await self._schemes.open(view), now_s(), view.round_age_s)
+        return Book(view.round, await self.schemes.open(view), now_s(), view.round_age_s)
 
     async def _catch_up(self, book: Book, view: View, at_hand: Mapping[str, Entry]) -> bool:
         """False if the round was published meanwhile, which deletes its commits."""
