@@ -24,6 +24,6 @@ async def test_a_private_round_is_verified_through_every_fault_and_not_with_a_ph
         return real(before, after, receipts, *rest)
 
     monkeypatch.setattr(private_totals, "problems", both)
-    options = "--phones 300 --pace 40 --speed 60 --aggregators 2 --processes 1 --seed 1"
+    options = "--phones 300 --pace 40 --speed 60 --aggregators 2 --processes 1 --seed 1 --set deadline_s=30"
     result = await large_round.play(large_round.parse(options.split()), is_private=True)
     assert result["problems"] == [] and short
