@@ -147,13 +147,21 @@ def exponent(x):
     return math.frexp(x)[1]
 
 
-def scaling(length, count, weight, clip):
+def typical(values):
+    sample = np.abs(values[np.arange(127) * 2654435761 % len(values)])
+    sample = np.sort(sample[sample != 0])
+    return float(sample[len(sample) // 2]) if len(sample) else 0.0
+
+
+def scaling(length, count, weight, clip, typical=0.0, grid=None):
     """The factor, multiplier and shift for a layer of `count` values whose norm is `length`."""
     if length == 0:
         return 0.0, 0.0, 0
     unit = exponent(clip) - 40
     factor = weight * min(1.0, clip / length)
     e = max(unit, exponent(factor * length / math.sqrt(count)) - 15)
+    if typical:
+        e = max(e, min(grid, exponent(factor * typical) - 2))
     return factor, float(F32(factor * 2.0**-e)), e - unit
 
 

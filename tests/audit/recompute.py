@@ -109,25 +109,39 @@ def sent_layers(receipt, manifest, history, data, report):
     report.seen.update({f"counted {kind}", *(f"counted {tensor.dtype}" for tensor in tensors.values())})
     report.seen["counted with factors"] += any(t.dtype == np.uint8 and t.ndim == 1 for t in tensors.values())
     for index in set(sent) & set(stated):
-        yield index, stated[index], arrays_of(layout["layers"][index], body, metadata.get(f"scale.{index}"))
+        layer = layout["layers"][index]
+        is_packed = any(tensors[spec["name"]].dtype == np.uint8 for spec in layer["tensors"])
+        yield (
+            index,
+            stated[index] | {"packed": is_packed},
+            arrays_of(layer, body, metadata.get(f"scale.{index}")),
+        )
 
 
 def check_total(where, stated, parts, count, report):
     """Returns the layer's mean."""
-    total, exact = np.zeros(count, np.int64), np.zeros(count)
+    total, exact, coarse = np.zeros(count, np.int64), np.zeros(count), np.zeros(count)
     report.require(
         stated["unit_exponent"] == formats.exponent(stated["clip"]) - 40, "arithmetic", where, stated
     )
     for entry, arrays in parts:
         values, norm = formats.flat(arrays), formats.norm(arrays)
-        factor, multiplier, shift = formats.scaling(norm, count, entry["weight"], stated["clip"])
+        typical = formats.typical(values) if entry["packed"] else 0.0
+        factor, multiplier, shift = formats.scaling(
+            norm, count, entry["weight"], stated["clip"], typical, stated["grid_exponent"]
+        )
         mine = entry | {"norm": norm, "multiplier": multiplier, "shift": shift}
         report.require(
             entry == mine and 1 <= entry["weight"] <= 2**20, "arithmetic", where, entry, "not", mine
         )
         report.seen["clipped layers"] += norm > stated["clip"]
-        total += formats.term(values, multiplier, shift)
-        exact += values.astype(np.float64) * factor
+        total += (term := formats.term(values, multiplier, shift))
+        exact += (weighted := values.astype(np.float64) * factor)
+        if typical and shift > formats.scaling(norm, count, entry["weight"], stated["clip"])[2]:
+            coarse += (moved := term * 2.0 ** stated["unit_exponent"] - weighted)
+            is_near = np.abs(moved) <= factor * typical / 4 + np.abs(weighted) * 2.0**-22
+            report.require(is_near.all(), "precision", where, entry)
+            report.seen["layers on a grid"] += 1
     weight = sum(entry["weight"] for entry, _ in parts)
     mine = {"phones": len(parts), "weight": weight, "total_hash": None}
     if parts:
@@ -138,7 +152,7 @@ def check_total(where, stated, parts, count, report):
     mean, exact = (total * (2.0 ** stated["unit_exponent"] / weight)).astype(F32), exact / weight
     # A delta below the fixed point's unit, such as the load's 1e-30, can only round to that unit.
     floor = 2.0 ** stated["unit_exponent"] * count**0.5
-    error = np.linalg.norm(mean - exact)
+    error = np.linalg.norm(mean - exact - coarse / weight)
     report.require(error <= 1e-4 * np.linalg.norm(exact) + floor, "precision", where, error)
     return mean
 

@@ -124,7 +124,7 @@ def test_its_arithmetic_gives_the_protocols_test_vectors():
         body = len(header).to_bytes(8, "little") + header + bytes.fromhex(update["data"])
         tensors = arithmetic.read_body(layout, body).layers[0]
         norm = arithmetic.norm(tensors)
-        scaling = arithmetic.multiplier_and_shift(norm, 3, update["weight"], vectors["clip"])
+        scaling = arithmetic.multiplier_and_shift(norm, tensors[0], update["weight"], vectors["clip"], None)
         assert (norm, *scaling) == (update["norm"], update["multiplier"], update["shift"])
         total.add(tensors[0], update["weight"], *scaling)
     assert total.hash() == vectors["total_hash"]

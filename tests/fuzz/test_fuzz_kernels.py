@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from layerfold.learning import _kernel, fixed_point
-from layerfold.learning.sums import RunningSum, squeezed, unsqueezed
+from layerfold.learning.sums import OwnSum, RunningSum, Summed, squeezed, unsqueezed
 from layerfold.learning.total import Total
 from layerfold.protocol import _codes, codes
 from layerfold.protocol.reasons import Refusal
@@ -35,14 +35,18 @@ def tensor(rng, size):
     return memoryview(b"x" + data)[1:], size, magnitude if kind == 3 else 1.0
 
 
-def total_of(batches, size):
+def digest_of(sums, size):
     total = Total(size)
-    for batch in batches:
-        running = RunningSum(size)
-        running.add(*batch)
-        for part in running.parts().values():
-            total.add(part)
+    for part in (part for running in sums for part in running.parts().values()):
+        total.add(part)
     return total.digest()
+
+
+def total_of(batches, size):
+    sums = [RunningSum(size) for _ in batches]
+    for running, batch in zip(sums, batches, strict=True):
+        running.add(*batch)
+    return digest_of(sums, size)
 
 
 @np.errstate(all="ignore")
@@ -58,6 +62,51 @@ def test_every_width_of_vector_folds_to_the_same_total():
             _kernel.limit_vectors(bits)
             totals |= {total_of([updates], sum(sizes)), total_of([[one] for one in updates], sum(sizes))}
         assert len(totals) == 1, seed
+
+
+@np.errstate(all="ignore")
+def test_a_commits_own_sum_is_the_total_of_its_updates_at_every_width_of_vector():
+    whole = 0
+    for seed in range(2 * RUNS):
+        rng, updates = np.random.default_rng(seed), []
+        sizes = [odd_size(rng) * int(rng.choice([1, 1, 24, 96])) for _ in range(3)]
+        for _ in range(rng.integers(2, 12)):
+            with contextlib.suppress(Refusal):
+                values = [tensor(rng, size) for size in sizes]
+                unscaled = fixed_point.Unscaled(0, values, int(rng.integers(1, 64)), 1e-8, None, -34)
+                updates += fixed_point.scale_each([unscaled])
+        for bits in (0, 256, 512):
+            _kernel.limit_vectors(bits)
+            live, own, replayed = RunningSum(sum(sizes), seed % 2), OwnSum(), RunningSum(sum(sizes))
+            for running in (live, replayed):
+                running.add(*updates[:1])
+            live.add(*updates[1:4], own=own)
+            live.add(*updates[4:], own=own)
+            assert digest_of([live], sum(sizes)) == (wanted := total_of([updates], sum(sizes))), seed
+            if not own.has_overflowed:
+                replayed.add_summed(Summed(0, 0, 0, own.shift, own.peak, own.data))
+                assert digest_of([replayed], sum(sizes)) == wanted, seed
+                whole += own.peak > 0
+    assert whole > 3 * RUNS
+
+
+def test_a_second_sum_that_is_malformed_is_refused():
+    rng, size = np.random.default_rng(0), 9000
+    terms, into = [([(bytes(4 * size), size, 1.0)], 1.0, 0)], bytearray(5 * size)
+    sound = bytes(squeezed(rng.integers(-99, 99, size, np.int32).data.cast("B")))
+    for before in (sound[:-1], sound + b"\1", sound[1:], rng.bytes(len(sound))):
+        with pytest.raises(ValueError, match="not a squeezed sum"):
+            _kernel.fold(np.zeros(size, np.int32), terms, (before, 0, 0, 0, into))
+        with pytest.raises(ValueError, match="not a squeezed sum"):
+            _kernel.unsqueeze(before, bytearray(4 * size), 0)
+    for second in (
+        (sound, 31, 0, 0, into),
+        (sound, 0, -31, 0, into),
+        (b"", 0, 0, 33, into),
+        (b"", 0, 0, 0, into[:99]),
+    ):
+        with pytest.raises(ValueError, match=r"bad shift|too little room"):
+            _kernel.fold(np.zeros(size, np.int32), terms, second)
 
 
 @np.errstate(all="ignore")
@@ -83,9 +132,11 @@ def test_a_probe_reads_only_its_layer():
         values = [tensor(rng, odd_size(rng)) for _ in range(3)]
         runs = rng.integers(0, rng.choice([4, 200, 2**32]), rng.integers(50), np.uint32)
         for each in runs, np.sort(runs):
-            [(_, _, found)] = _kernel.examine(((values, each, signs := rng.bytes(4 * len(runs))),))
+            [(_, _, found, typical)] = _kernel.examine(((values, each, signs := rng.bytes(4 * len(runs))),))
             together = _kernel.examine(((values, b"", b""), (values, each, signs)))
-            np.testing.assert_equal(together, [(*_kernel.measure(values), one) for one in (0, found)])
+            np.testing.assert_equal(
+                together, [(*_kernel.measure(values), one, typical) for one in (0, found)]
+            )
             assert not abs(found) > 32 * len(runs) * 1.001 * _kernel.measure(values)[0] ** 0.5
     with pytest.raises(ValueError, match="bad lengths"):
         _kernel.examine(((values, np.zeros(2, np.uint32), b"1234"),))

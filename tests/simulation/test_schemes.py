@@ -103,7 +103,7 @@ async def test_a_body_gets_one_verdict_however_often_and_wherever_it_is_checked(
 
 
 def replayed(scheme, update):
-    record, seal = log.Record(log.Checked(*checked(scheme, update), update.body)), SEAL_KEY.for_round(2)
+    record, seal = log.Record(checked(scheme, update)[1][0]), SEAL_KEY.for_round(2)
     record.write(seal, data := memoryview(bytearray(record.size_bytes)))
     return list(log.read(data, seal, scheme.format, {1}))
 

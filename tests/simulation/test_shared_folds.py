@@ -15,8 +15,8 @@ async def test_a_shared_fold_that_fails_part_way_counts_none_of_its_updates(worl
     await counted(server, world.update("first"))
     updates, sizes, add = [world.update(phone, range(3)) for phone in "abcd"], [], RunningSum.add
 
-    def add_then_fail(self, *layers):
-        add(self, *layers)
+    def add_then_fail(self, *layers, **own):
+        add(self, *layers, **own)
         sizes.append(len(layers))
         if len(sizes) == failing_call:
             raise MemoryError

@@ -5,6 +5,7 @@ import functools
 import inspect
 import itertools
 import logging
+import math
 import random
 import time
 import traceback
@@ -258,6 +259,8 @@ def simulate(main, seed=0):
         if record.levelno >= logging.ERROR and not (record.exc_info and world.is_planted(record.exc_info[1])):
             loop.errors.append(record.exc_info[1] if record.exc_info else AssertionError(record.msg))
 
+    summing = random.Random(seed)
+
     def is_worth_logging(*_):
         return bool(world.log_chance) and rng.random() < world.log_chance
 
@@ -265,7 +268,10 @@ def simulate(main, seed=0):
         mock.patch("time.time", world.date_s),
         mock.patch("os.urandom", random.Random(seed).randbytes),
         mock.patch.object(logging.Logger, "handle", on_log),
-        mock.patch.multiple(backlog, is_worth_logging=is_worth_logging, LOG_OVER_SUMS=200),
+        mock.patch.multiple(backlog, is_worth_logging=is_worth_logging, LOG_OVER_SUMS=300),
+        mock.patch.object(
+            backlog, "is_worth_summing", lambda _, size: size < math.inf and summing.random() < 0.5
+        ),
     ):
         return loop.run(main(world))
 

@@ -11,7 +11,7 @@ enum { WIDE_STREAMS = 6 }; /* Of tensors that are not packed, more at once read 
 /* A packed tensor's, one for each column. They go round again for a BLOCK, so a block's lie in one piece. */
 typedef struct {
     float *values;
-    Py_ssize_t columns;
+    Py_ssize_t columns, first; /* The column of the first value. */
 } Factors;
 
 /* The column that is `step` values on, where `step` is less than a row. */
@@ -66,7 +66,7 @@ INLINE float decode_packed(const uint8_t *group, int byte, int half) {
 
 INLINE void decode_factored(float *restrict values, const uint8_t *data, Factors factors, Py_ssize_t start) {
     const uint8_t *group = data + start / LANES * INT4_BYTES;
-    const float *own = factors.values + start % factors.columns;
+    const float *own = factors.values + (factors.first + start) % factors.columns;
 #pragma GCC unroll 1
     for (int byte = 0; byte < 16; byte++) {
         values[byte] = decode_packed(group, byte, 0) * own[byte];
@@ -231,31 +231,86 @@ VECTORISED static void fold_span(int32_t *sum, const Stream *streams, int update
     fold_block(sum, streams, updates, start, end - start);
 }
 
-static void fold_layers(int32_t *sum, const Layer *layers, int updates) {
-    for (Py_ssize_t index = 0; index < layers->count; index++) {
-        /* Those for this processor's own loops fill the array from its start, and the others from its end. */
-        Stream streams[MAX_UPDATES];
-        int own = 0, others = updates, plain = 0;
-        for (const Layer *layer = layers; layer < layers + updates; layer++) {
-            const Tensor *tensor = &layer->tensors[index];
-            int place = tensor->width <= PACKED && packed.fold ? own++ : --others;
-            if (tensor->width == PACKED && packed.fold) { /* Those without factors come first. */
-                if (plain < place) streams[place] = streams[plain];
-                place = plain++;
-            }
-            streams[place] = (Stream){
-                tensor->data.buf, tensor->width, layer->shift, tensor->scale, layer->multiplier, tensor->factors};
+/* `size` values of one tensor from `start`, which is a multiple of LANES, into the start of `sum`. */
+static void fold_tensor(int32_t *sum, const Layer *layers, int updates, Py_ssize_t index, Py_ssize_t start,
+                        Py_ssize_t size) {
+    /* Those for this processor's own loops fill the array from its start, and the others from its end. */
+    Stream streams[MAX_UPDATES];
+    int own = 0, others = updates, plain = 0;
+    for (const Layer *layer = layers; layer < layers + updates; layer++) {
+        const Tensor *tensor = &layer->tensors[index];
+        int place = tensor->width <= PACKED && packed.fold ? own++ : --others;
+        if (tensor->width == PACKED && packed.fold) { /* Those without factors come first. */
+            if (plain < place) streams[place] = streams[plain];
+            place = plain++;
         }
-        Py_ssize_t size = layers->tensors[index].size, whole = size / BLOCK * BLOCK;
-        if (plain) packed.fold(sum, whole, streams, plain);
-        if (own > plain) packed.fold_factored(sum, whole, streams + plain, own - plain);
-        for (int next = own; next < updates; next += WIDE_STREAMS) {
-            int count = updates - next < WIDE_STREAMS ? updates - next : WIDE_STREAMS;
-            fold_span(sum, streams + next, count, 0, whole);
-        }
-        fold_span(sum, streams, updates, whole, size);
-        sum += size;
+        const uint8_t *data = tensor->data.buf;
+        data += tensor->width <= PACKED ? start / LANES * INT4_BYTES : start * tensor->width;
+        streams[place] = (Stream){data, tensor->width, layer->shift, tensor->scale, layer->multiplier, tensor->factors};
+        if (tensor->width == FACTORED) streams[place].factors.first = start % tensor->factors.columns;
     }
+    Py_ssize_t whole = size / BLOCK * BLOCK;
+    if (plain) packed.fold(sum, whole, streams, plain);
+    if (own > plain) packed.fold_factored(sum, whole, streams + plain, own - plain);
+    for (int next = own; next < updates; next += WIDE_STREAMS) {
+        int count = updates - next < WIDE_STREAMS ? updates - next : WIDE_STREAMS;
+        fold_span(sum, streams + next, count, 0, whole);
+    }
+    fold_span(sum, streams, updates, whole, size);
+}
+
+static void fold_layers(int32_t *sum, const Layer *layers, int updates) {
+    for (Py_ssize_t index = 0; index < layers->count; sum += layers->tensors[index++].size)
+        fold_tensor(sum, layers, updates, index, 0, layers->tensors[index].size);
+}
+
+#include "_squeezed.h"
+
+/* A second sum of the same updates, which is only ever held squeezed. `before` is empty, or what it held. */
+typedef struct {
+    Py_buffer before, into;
+    int before_shift, shift, least_bits; /* Both shifts go left. The second may be negative. */
+} Second;
+
+enum { CHUNK = 32 * RUN }; /* Small enough for the processor's nearest caches. */
+
+VECTORISED static void pass_on(uint32_t *restrict sum, int32_t *restrict chunk, Py_ssize_t size, int shift) {
+    int left = Py_MAX(shift, 0), right = Py_MAX(-shift, 0);
+    for (Py_ssize_t i = 0; i < size; i++) sum[i] += chunk[i], chunk[i] = (uint32_t)(chunk[i] >> right) << left;
+}
+
+VECTORISED static void add_shifted(uint32_t *restrict sum, const uint32_t *restrict added, Py_ssize_t size, int shift) {
+    for (Py_ssize_t i = 0; i < size; i++) sum[i] += added[i] << shift;
+}
+
+/* Returns where the squeezed values end, or NULL if they are malformed. */
+static const uint8_t *add_squeezed(int32_t *sum, Py_ssize_t size, const uint8_t *next, const uint8_t *end, int shift) {
+    uint32_t values[4 * RUN];
+    for (Py_ssize_t start = 0; next && start < size; start += 4 * RUN) {
+        Py_ssize_t count = Py_MIN(4 * RUN, size - start);
+        if ((next = unsqueeze_runs(next, end, (uint8_t *)values, count)))
+            add_shifted((uint32_t *)sum + start, values, count, shift);
+    }
+    return next;
+}
+
+/* Each update is read and rounded once for both sums. Returns the second's bytes, or -1 if `before` is malformed. */
+static Py_ssize_t fold_twice(int32_t *sum, const Layer *layers, int updates, const Second *second) {
+    int32_t chunk[CHUNK + RUN] __attribute__((aligned(64)));
+    const uint8_t *before = second->before.buf, *end = before + second->before.len;
+    Py_ssize_t used = 0, held = 0;
+    for (Py_ssize_t index = 0, start = 0; index < layers->count;) {
+        Py_ssize_t size = Py_MIN(CHUNK, layers->tensors[index].size - start);
+        fold_tensor(memset(chunk + held, 0, 4 * size), layers, updates, index, start, size);
+        pass_on((uint32_t *)sum, chunk + held, size, second->shift);
+        sum += size, held += size, start += size;
+        if (start == layers->tensors[index].size) index++, start = 0;
+        Py_ssize_t ready = index < layers->count ? held / RUN * RUN : held; /* Runs go across tensors. */
+        if (second->before.len && !(before = add_squeezed(chunk, ready, before, end, second->before_shift))) return -1;
+        used += squeeze_runs((uint8_t *)chunk, ready, (uint8_t *)second->into.buf + used, second->least_bits);
+        memmove(chunk, chunk + ready, 4 * (held -= ready));
+    }
+    return before == end ? used : -1;
 }
 
 static void release(Layer *layer) {
@@ -265,6 +320,8 @@ static void release(Layer *layer) {
     }
     PyMem_Free(layer->tensors);
 }
+
+#define NOT_SQUEEZED "not a squeezed sum of that size"
 
 static int refuse(const char *why) {
     PyErr_SetString(PyExc_ValueError, why);
@@ -321,6 +378,35 @@ static int fits(const Layer *layer, const Layer *first, Py_ssize_t sum_bytes) {
     return sum_bytes ? refuse("the sum has another size") : 1;
 }
 
+static int has_room(const Py_buffer *into, Py_ssize_t size) {
+    return into->len >= (size + RUN - 1) / RUN * (4 * RUN + 1) + 8 || refuse("too little room");
+}
+
+static float value_at(const Layer *layer, Py_ssize_t i) {
+    const Tensor *tensor = layer->tensors;
+    while (i >= tensor->size) i -= tensor++->size;
+    if (tensor->width != FACTORED) return decode(tensor->data.buf, i, tensor->width, tensor->scale);
+    return decode(tensor->data.buf, i, PACKED, 1) * tensor->factors.values[i % tensor->factors.columns];
+}
+
+/* The median magnitude of a sample, leaving zeros out. 0 if no tensor is packed. */
+static float typical_value(const Layer *layer) {
+    enum { SAMPLES = 127 };
+    float sorted[SAMPLES] = {0};
+    Py_ssize_t size = 0;
+    int count = 0, is_packed = 0;
+    for (const Tensor *tensor = layer->tensors; tensor < layer->tensors + layer->count; tensor++)
+        size += tensor->size, is_packed |= tensor->width <= PACKED;
+    for (uint64_t k = 0; is_packed && size && k < SAMPLES; k++) {
+        float magnitude = __builtin_fabsf(value_at(layer, k * 2654435761u % size));
+        if (!(magnitude > 0)) continue;
+        int place = count++;
+        for (; place && sorted[place - 1] > magnitude; place--) sorted[place] = sorted[place - 1];
+        sorted[place] = magnitude;
+    }
+    return sorted[count / 2];
+}
+
 static double measure_layer(const Layer *layer, float *highest) {
     double squares = 0;
     float peak;
@@ -350,9 +436,15 @@ static PyObject *fold(PyObject *module, PyObject *args) {
     Py_buffer sum;
     PyObject *updates, *list;
     Layer layers[MAX_UPDATES] = {{0}};
-    if (!PyArg_ParseTuple(args, "w*O!", &sum, &PyList_Type, &updates)) return NULL;
-    Py_ssize_t count = PyList_GET_SIZE(updates);
+    Second second = {0};
+    if (!PyArg_ParseTuple(args, "w*O!|(y*iiiw*)", &sum, &PyList_Type, &updates, &second.before, &second.before_shift,
+                          &second.shift, &second.least_bits, &second.into))
+        return NULL;
+    Py_ssize_t count = PyList_GET_SIZE(updates), used = 0;
     int valid = (count >= 1 && count <= MAX_UPDATES) || refuse("bad lengths");
+    valid = valid && (((unsigned)second.before_shift <= 30 && second.shift >= -30 && second.shift <= 30 &&
+                       second.least_bits <= 32) || refuse("bad shift"));
+    valid = valid && (!second.into.obj || has_room(&second.into, sum.len / 4));
     for (Layer *layer = layers; valid && layer < layers + count; layer++) {
         PyObject *item = PyList_GetItem(updates, layer - layers);
         valid = item && PyArg_Parse(item, "(O!fi)", &PyList_Type, &list, &layer->multiplier, &layer->shift) &&
@@ -360,68 +452,26 @@ static PyObject *fold(PyObject *module, PyObject *args) {
     }
     if (valid) {
         Py_BEGIN_ALLOW_THREADS
-        fold_layers(sum.buf, layers, count);
+        if (second.into.obj) used = fold_twice(sum.buf, layers, count, &second);
+        else fold_layers(sum.buf, layers, count);
         Py_END_ALLOW_THREADS
+        valid = used >= 0 || refuse(NOT_SQUEEZED);
     }
     for (int index = 0; index < MAX_UPDATES; index++) release(&layers[index]);
     PyBuffer_Release(&sum);
-    return valid ? Py_NewRef(Py_None) : NULL;
-}
-
-/* A squeezed sum is runs of RUN values: a byte with the bits that each needs, and then that many rows of words.
- * Value i lies in column i % COLUMNS, above the earlier values of that column, so one shift serves a whole row. */
-enum { COLUMNS = 8, ROWS = 32, RUN = COLUMNS * ROWS };
-typedef uint32_t Row __attribute__((vector_size(4 * COLUMNS)));
-typedef int32_t SignedRow __attribute__((vector_size(4 * COLUMNS)));
-
-VECTORISED static Py_ssize_t squeeze_runs(const uint8_t *plain, Py_ssize_t size, uint8_t *into) {
-    uint8_t *next = into;
-    for (Py_ssize_t start = 0; start < size; start += RUN) {
-        Row run[ROWS], seen = {0}, word = {0};
-        if (size - start >= RUN) memcpy(run, plain + 4 * start, sizeof run);
-        else memcpy(memset(run, 0, sizeof run), plain + 4 * start, 4 * (size - start));
-        for (int row = 0; row < ROWS; row++) seen |= run[row] ^ (Row)((SignedRow)run[row] >> 31);
-        uint32_t magnitudes = 0;
-        for (int column = 0; column < COLUMNS; column++) magnitudes |= seen[column];
-        int bits = *next++ = magnitudes ? 33 - __builtin_clz(magnitudes) : 1;
-        for (int row = 0, held = 0; row < ROWS; row++) {
-            Row values = run[row] & UINT32_MAX >> (32 - bits);
-            word |= values << held;
-            if ((held += bits) < 32) continue;
-            memcpy(next, &word, sizeof word);
-            next += sizeof word, held -= 32;
-            word = values >> 1 >> (bits - held - 1);
-        }
-    }
-    return next - into;
-}
-
-VECTORISED static int unsqueeze_runs(const uint8_t *next, const uint8_t *end, uint8_t *plain, Py_ssize_t size) {
-    for (Py_ssize_t start = 0; start < size; start += RUN) {
-        SignedRow run[ROWS];
-        int bits = next < end ? *next++ : 0;
-        if (bits < 1 || bits > 32 || end - next < bits * (int)sizeof(Row)) return 0;
-        for (unsigned row = 0, at = 0; row < ROWS; row++, at += bits) {
-            Row low, high;
-            memcpy(&low, next + at / 32 * sizeof low, sizeof low);
-            memcpy(&high, next + (at + bits - 1) / 32 * sizeof high, sizeof high);
-            run[row] = (SignedRow)((low >> at % 32 | high << 1 << (31 - at % 32)) << (32 - bits)) >> (32 - bits);
-        }
-        next += bits * sizeof(Row);
-        if (size - start >= RUN) memcpy(plain + 4 * start, run, sizeof run);
-        else memcpy(plain + 4 * start, run, 4 * (size - start));
-    }
-    return next == end;
+    PyBuffer_Release(&second.before);
+    PyBuffer_Release(&second.into);
+    return valid ? PyLong_FromSsize_t(used) : NULL;
 }
 
 static PyObject *squeeze(PyObject *module, PyObject *args) {
     Py_buffer plain, into;
     if (!PyArg_ParseTuple(args, "y*w*", &plain, &into)) return NULL;
     Py_ssize_t size = plain.len / 4, used = 0;
-    int valid = into.len >= (size + RUN - 1) / RUN * (4 * RUN + 1) + 8 || refuse("too little room");
+    int valid = has_room(&into, size);
     if (valid) {
         Py_BEGIN_ALLOW_THREADS
-        used = squeeze_runs(plain.buf, size, into.buf);
+        used = squeeze_runs(plain.buf, size, into.buf, 0);
         Py_END_ALLOW_THREADS
     }
     PyBuffer_Release(&plain);
@@ -431,14 +481,16 @@ static PyObject *squeeze(PyObject *module, PyObject *args) {
 
 static PyObject *unsqueeze(PyObject *module, PyObject *args) {
     Py_buffer squeezed, plain;
-    int valid;
-    if (!PyArg_ParseTuple(args, "y*w*", &squeezed, &plain)) return NULL;
+    int shift = -1;
+    if (!PyArg_ParseTuple(args, "y*w*|i", &squeezed, &plain, &shift)) return NULL;
+    const uint8_t *end = (uint8_t *)squeezed.buf + squeezed.len, *reached = NULL;
     Py_BEGIN_ALLOW_THREADS
-    valid = unsqueeze_runs(squeezed.buf, (uint8_t *)squeezed.buf + squeezed.len, plain.buf, plain.len / 4);
+    if (shift < 0) reached = unsqueeze_runs(squeezed.buf, end, plain.buf, plain.len / 4);
+    else if (shift <= 30) reached = add_squeezed(plain.buf, plain.len / 4, squeezed.buf, end, shift);
     Py_END_ALLOW_THREADS
     PyBuffer_Release(&squeezed);
     PyBuffer_Release(&plain);
-    return valid || refuse("not a squeezed sum of that size") ? Py_NewRef(Py_None) : NULL;
+    return reached == end || refuse(NOT_SQUEEZED) ? Py_NewRef(Py_None) : NULL;
 }
 
 static PyObject *limit_vectors(PyObject *module, PyObject *args) {
@@ -454,7 +506,7 @@ typedef struct {
     Layer layer;
     Py_buffer runs, signs;
     double squares, product;
-    float highest;
+    float highest, typical;
 } Examined;
 
 /* A thread waits for the GIL each time that it wants it back, so a whole update gives it up once. */
@@ -473,13 +525,14 @@ static PyObject *examine(PyObject *module, PyObject *args) {
         Py_BEGIN_ALLOW_THREADS
         for (one = all; one < all + count; one++) {
             one->squares = measure_layer(&one->layer, &one->highest);
+            one->typical = typical_value(&one->layer);
             one->product = probe_layer(&one->layer, one->runs.buf, one->signs.buf, one->runs.len / 4);
         }
         Py_END_ALLOW_THREADS
         found = PyList_New(count);
     }
     for (one = all; one < all + count; one++) {
-        PyObject *item = found ? Py_BuildValue("ddd", one->squares, (double)one->highest, one->product) : NULL;
+        PyObject *item = found ? Py_BuildValue("dfdf", one->squares, one->highest, one->product, one->typical) : NULL;
         if (item) PyList_SET_ITEM(found, one - all, item);
         else Py_CLEAR(found);
         release(&one->layer);

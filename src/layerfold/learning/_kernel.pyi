@@ -6,20 +6,31 @@ from layerfold.protocol.update import Values
 def measure(tensors: list[Values], /) -> tuple[float, float]:
     """Return the sum of squares and a bound on the magnitudes that is no more than the norm."""
 
-def fold(total: NDArray[np.int32], updates: list[tuple[list[Values], float, int]], /) -> None:
-    """Add `rint(value * multiplier) << shift` for each of 1 to 32 updates. The caller rules out overflow."""
+def fold(
+    total: NDArray[np.int32],
+    updates: list[tuple[list[Values], float, int]],
+    second: tuple[memoryview, int, int, int, memoryview] = ...,
+    /,
+) -> int:
+    """Add `rint(value * multiplier) << shift` for each of 1 to 32 updates. The caller rules out overflow.
+
+    `second` is a squeezed sum or no bytes, its shift, the shift of what is added now, the least bits a value,
+    and where to squeeze the two together. Return the bytes used there.
+    """
 
 def examine(
     layers: tuple[tuple[list[Values], NDArray[np.uint32] | bytes, bytes], ...], /
-) -> list[tuple[float, float, float]]:
-    """For each layer, with its runs and signs, what `measure` gives, and a product.
+) -> list[tuple[float, float, float, float]]:
+    """For each layer, with its runs and signs, what `measure` gives, a product and its typical value.
 
-    That is the sum of these rising runs of 32 values, each negated where its bit of the signs is set.
+    The product is the sum of these rising runs of 32 values, each negated where its bit of the signs is set.
     """
 
 def squeeze(plain: memoryview, into: memoryview, /) -> int:
     """Write 32-bit integers with only the bits that each run of them needs. Return the bytes used."""
 
-def unsqueeze(squeezed: memoryview, plain: memoryview, /) -> None: ...
+def unsqueeze(squeezed: memoryview, plain: memoryview, shift: int = ..., /) -> None:
+    """With a shift, the values are added to those of `plain`."""
+
 def limit_vectors(most_bits: int, /) -> int:
     """For tests and timings: return how wide the loops for packed tensors now are. 0 is the plain ones."""

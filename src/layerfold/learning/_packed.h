@@ -219,8 +219,8 @@ AVX2 static float measure_factored_256(const uint8_t *group, Py_ssize_t groups, 
 }
 
 AVX512 static void fold_factored_512(int32_t *sum, Py_ssize_t size, const Stream *streams, int count) {
-    Py_ssize_t columns[MAX_UPDATES] = {0}, steps[MAX_UPDATES];
-    for (int k = 0; k < count; k++) steps[k] = BLOCK % streams[k].factors.columns;
+    Py_ssize_t columns[MAX_UPDATES], steps[MAX_UPDATES];
+    for (int k = 0; k < count; k++) columns[k] = streams[k].factors.first, steps[k] = BLOCK % streams[k].factors.columns;
     for (Py_ssize_t start = 0; start < size; start += BLOCK) {
         __m512i sums[BLOCK / 16];
         EACH(i, BLOCK / 16) {
@@ -246,8 +246,8 @@ AVX512 static void fold_factored_512(int32_t *sum, Py_ssize_t size, const Stream
 }
 
 AVX2 static void fold_factored_256(int32_t *sum, Py_ssize_t size, const Stream *streams, int count) {
-    Py_ssize_t columns[MAX_UPDATES] = {0}, steps[MAX_UPDATES];
-    for (int k = 0; k < count; k++) steps[k] = 64 % streams[k].factors.columns;
+    Py_ssize_t columns[MAX_UPDATES], steps[MAX_UPDATES];
+    for (int k = 0; k < count; k++) columns[k] = streams[k].factors.first, steps[k] = 64 % streams[k].factors.columns;
     for (Py_ssize_t start = 0; start < size; start += 64) {
         __m256i sums[8];
         EACH(i, 4) __builtin_prefetch(sum + start + 16 * i + AHEAD_BYTES);

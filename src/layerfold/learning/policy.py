@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from layerfold.learning import rates, steering, votes, weighting
+from layerfold.learning import grid, rates, steering, votes, weighting
 from layerfold.learning.cohort import Cohort, Reals, Receipts
 from layerfold.learning.leans import Pushes
 from layerfold.learning.optimiser import method
@@ -106,6 +106,13 @@ class Policy:
             # Momentum remembers a large mean for dozens of rounds, so guess low: one step on a gradient of 1.
             guess = self._phone_rate if learning.clip_factor and learning.optimiser != "mean" else 1.0
         return min(MAX_CLIP, max(MIN_CLIP, adaptive or learning.first_clip or guess))
+
+    def grid_exponent(self, layer: int) -> int:
+        state, clip = self._state, self.clip(layer)
+        examples = min(state.median_examples or 1, self._max_examples)
+        weight = examples * (1 if self._learning.weights == "examples" else self._weight_per_example)
+        norm = min(clip, state.median_norms[layer] or clip)
+        return grid.exponent(norm, weight, self._layers[layer].size, state.evenness.get(layer, 0.0))
 
     def meter(self, layer: int) -> Meter | None:
         """What measures an update's agreement. None until the layer has stepped with feedback."""
@@ -254,4 +261,5 @@ class Policy:
             makers=seen,
             optimiser=self._learning.optimiser,
             paces=dict(sorted(found.items())),
+            evenness=state.evenness,
         )

@@ -29,6 +29,8 @@ class LearningState(Struct, frozen=True, kw_only=True):
     """The optimiser that `paces` were found for."""
     paces: dict[int, Pace] = {}
     """By layer, for those that have taken a step."""
+    evenness: dict[int, float] = {}
+    """By layer: `grid.evenness` of the last mean that it stepped with."""
 
 
 def initial_state(layout: Layout) -> LearningState:

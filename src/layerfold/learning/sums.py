@@ -1,6 +1,7 @@
 """Exact sums of a layer's updates. Nothing here can overflow: each addition first checks a bound."""
 
-from collections.abc import Iterator
+import math
+from collections.abc import Iterator, Sequence
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -17,6 +18,14 @@ _WIDE_LIMIT = 1 << 63
 _BLOCK = 1 << 18
 _UPDATES_A_PASS = 32
 """The kernel's limit. One packed update costs five times as much alone, since the sum is the larger."""
+_SQUEEZED_RUN = 256
+_BITS_OVER_USUAL = 3
+"""What a squeezed run takes beyond the logarithm of its usual value: a sign, and room for its largest."""
+
+
+def _limit(shift: int) -> int:
+    """A 32-bit part must also fit a 64-bit one."""
+    return min(_NARROW_LIMIT, _WIDE_LIMIT >> shift)
 
 
 def blocks(size: int) -> Iterator[slice]:
@@ -33,9 +42,25 @@ class SumPart(NamedTuple):
     shift: int
 
 
+class Summed(NamedTuple):
+    """Several updates of one layer, as a log holds them."""
+
+    layer: int
+    phones: int
+    weight: int
+    shift: int
+    peak: int
+    data: memoryview
+    """Squeezed. Empty if the peak is 0."""
+
+
+def _room_to_squeeze(size_bytes: int) -> memoryview:
+    return recycled_buffer(size_bytes + size_bytes // 1024 + 2048)
+
+
 def squeezed(narrow: memoryview) -> memoryview:
-    """The same 32-bit integers in about a quarter fewer bytes. The length depends on the values."""
-    into = recycled_buffer(len(narrow) + len(narrow) // 1024 + 2048)
+    """The same 32-bit integers in the bits that they need. The length depends on the values."""
+    into = _room_to_squeeze(len(narrow))
     return into[: _kernel.squeeze(narrow, into)]
 
 
@@ -53,6 +78,19 @@ def _blank(values: list[Values]) -> list[Values]:
     return [(zeros[: len(data)], size, None if scale is None else 1.0) for data, size, scale in values]
 
 
+class OwnSum:
+    """One commit's sum of one layer, which its log can hold in place of the bodies. It stays squeezed."""
+
+    def __init__(self) -> None:
+        self.shift = self.peak = 0
+        self.data = memoryview(b"")
+
+    @property
+    def has_overflowed(self) -> bool:
+        """It is then of no use."""
+        return self.peak >= _limit(self.shift)
+
+
 class RunningSum:
     """One aggregator's sum of one layer.
 
@@ -61,7 +99,8 @@ class RunningSum:
     into a third. So however many updates come, there are at most `MOST_PARTS`.
     """
 
-    def __init__(self, size: int) -> None:
+    def __init__(self, size: int, hides_lengths: bool = False) -> None:
+        self._hides_lengths = hides_lengths
         self._narrow = np.frombuffer(huge_buffer(4 * size), np.int32)
         self._shift = 0
         self._narrow_bound = 0
@@ -69,33 +108,85 @@ class RunningSum:
         self._wide_bound = 0
         self._unsaved = {0}
 
-    def add(self, *updates: Scaled) -> None:
-        """Several at once cost less than each alone."""
-        group: list[tuple[list[Values], float, int]] = []
+    def add(self, *updates: Scaled, own: OwnSum | None = None) -> None:
+        """Several at once cost less than each alone. They also go into `own`."""
+        group = list[Scaled]()
         for update in updates:
-            if update.peak == 0:
-                continue
-            counted = update.counted
-            shift = min(self._shift, counted.shift) if self._narrow_bound else counted.shift
-            held = self._narrow_bound << max(0, self._shift - shift)
-            if held + (update.peak << counted.shift - shift) >= min(_NARROW_LIMIT, _WIDE_LIMIT >> shift):
-                self._fold(group)
-                self._empty_narrow()
-                shift, held = counted.shift, 0
-            elif held and shift < self._shift:
-                self._fold(group)
-                np.left_shift(self._narrow, self._shift - shift, out=self._narrow)
-            self._shift, self._narrow_bound = shift, held + (update.peak << counted.shift - shift)
-            values = update.values if counted.multiplier else _blank(update.values)
-            group.append((values, counted.multiplier, counted.shift - shift))
-            if len(group) == _UPDATES_A_PASS:
-                self._fold(group)
-        self._fold(group)
+            if update.peak:
+                if len(group) == _UPDATES_A_PASS or not self._fits(update.peak, update.counted.shift):
+                    self._fold(group, own)
+                self._make_room(update.peak, update.counted.shift)
+                group.append(update)
+        self._fold(group, own)
 
-    def _fold(self, group: list[tuple[list[Values], float, int]]) -> None:
-        if group:
-            _kernel.fold(self._narrow, group)
-            group.clear()
+    def add_summed(self, summed: Summed) -> None:
+        if summed.peak:
+            self._make_room(summed.peak, summed.shift)
+            _kernel.unsqueeze(summed.data, self._narrow.data.cast("B"), summed.shift - self._shift)
+
+    def own_bytes(self, updates: Sequence[Scaled]) -> float:
+        """About what an `OwnSum` of these would take. Their values are not read."""
+        size, shift = len(self._narrow), min((one.counted.shift for one in updates if one.peak), default=0)
+        if self._hides_lengths:
+            bits = sum(one.peak for one in updates).bit_length() + 1.0
+        else:
+            norms = (math.ldexp(one.norm * one.multiplier, one.shift - shift) for one, _, _ in updates)
+            bits = math.log2(1 + math.hypot(*norms) / math.sqrt(size or 1)) + _BITS_OVER_USUAL
+        return (size + -size % _SQUEEZED_RUN) * bits / 8
+
+    def _fits(self, peak: int, shift: int) -> bool:
+        """As the 32-bit part is, with no change to what it holds."""
+        return shift >= self._shift and self._narrow_bound + (peak << shift - self._shift) < _limit(
+            self._shift
+        )
+
+    def _make_room(self, peak: int, shift: int) -> None:
+        """Unless it `_fits`, every update that room was made for must have been folded."""
+
+        def bound_with_it() -> tuple[int, int]:
+            finer = min(self._shift, shift) if self._narrow_bound else shift
+            return (self._narrow_bound << max(0, self._shift - finer)) + (peak << shift - finer), finer
+
+        bound, finer = bound_with_it()
+        if bound >= _limit(finer):
+            if not self._hides_lengths:  # Peaks seldom meet, so the sum is far below its bound.
+                self._narrow_bound = max(int(self._narrow.max()), -int(self._narrow.min()))
+            bound, finer = bound_with_it()
+            if 2 * bound >= _limit(finer):
+                self._empty_narrow()
+                bound, finer = bound_with_it()
+        if self._narrow_bound and finer < self._shift:
+            np.left_shift(self._narrow, self._shift - finer, out=self._narrow)
+        self._narrow_bound, self._shift = bound, finer
+
+    def _fold(self, group: list[Scaled], own: OwnSum | None) -> None:
+        terms = [
+            (
+                values if counted.multiplier else _blank(values),
+                counted.multiplier,
+                counted.shift - self._shift,
+            )
+            for counted, values, _ in group
+        ]
+        if group and not (own and self._fold_twice(group, terms, own)):
+            _kernel.fold(self._narrow, terms)
+        group.clear()
+
+    def _fold_twice(
+        self, group: list[Scaled], terms: list[tuple[list[Values], float, int]], own: OwnSum
+    ) -> bool:
+        """False, with nothing folded, if `own` overflows."""
+        finest = min(one.counted.shift for one in group)
+        before = own.shift if own.peak else finest
+        own.shift = shift = min(before, finest)
+        own.peak = (own.peak << before - shift) + sum(one.peak << one.counted.shift - shift for one in group)
+        if own.has_overflowed:
+            return False
+        least_bits = own.peak.bit_length() + 1 if self._hides_lengths else 0
+        into = _room_to_squeeze(self._narrow.nbytes)
+        second = own.data, before - shift, self._shift - shift, least_bits, into
+        own.data = into[: _kernel.fold(self._narrow, terms, second)]
+        return True
 
     def _empty_narrow(self) -> None:
         bound, narrow = self._narrow_bound << self._shift, self._narrow
@@ -106,7 +197,7 @@ class RunningSum:
             self._wide[0][block] += narrow[block].astype(np.int64) << self._shift
         self._wide_bound += bound
         self._unsaved.add(1)
-        self._narrow[:] = 0
+        self._narrow[:], self._narrow_bound = 0, 0
 
     def _carry(self) -> None:
         """What is left fits beside any 32-bit part: one that is near the limit is a multiple of 2^32."""

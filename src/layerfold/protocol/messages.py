@@ -181,6 +181,8 @@ class LayerOutcome(Struct, frozen=True):
     opened: int | UnsetType = UNSET
     """In a masked round: the phones whose buckets were opened and found sound. Q counts these."""
     dropped: tuple[Dropped, ...] | UnsetType = UNSET
+    grid_exponent: int | None = None
+    """Packed updates were rounded to multiples of 2 to this power. None if the round had no such grid."""
 
 
 class Unhonoured(Struct, frozen=True):

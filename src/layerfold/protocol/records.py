@@ -461,6 +461,8 @@ class Reduced(Struct, frozen=True):
     """For those in `lost` of which only some commits are missing."""
     opening: Opening | None = None
     """Only in a masked round."""
+    evenness: float = 0.0
+    """Of its mean, for the next round's grid. 0 leaves that as it is."""
 
 
 class VersionEntry(Struct, frozen=True, kw_only=True):

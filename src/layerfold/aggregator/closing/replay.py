@@ -103,7 +103,7 @@ class Replayer:
                 return lost.update({sequence: error})
             del data
             async with turn:
-                await sums.fold(found, {})
+                await sums.replay(found)
 
         await each([(one, name) for one in sequences for name in holding.logs[one]], fold, at_once)
         return Replayed(sums, lost)

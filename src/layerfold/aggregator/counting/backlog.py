@@ -1,4 +1,4 @@
-"""What each commit stores: the bodies of its updates, or the sums of their layers. No clocks and no I/O.
+"""What each commit stores: a log of its updates, or the running sums of their layers. No clocks and no I/O.
 
 A layer is *owed* while one of its updates is stored only in a log. A log is needed until each of its layers
 has had its sum stored by that commit or a later one. Every commit stores a few of the longest owed, so there
@@ -13,9 +13,13 @@ COMMITS_A_CHECKPOINT = 256
 """And they are of at most about this many commits, which bounds a quiet server's records."""
 
 
-def is_worth_logging(bodies_bytes: int, sums_bytes: int) -> bool:
+def is_worth_summing(bodies_bytes: int, own_sum_bytes: float) -> bool:
+    return own_sum_bytes < bodies_bytes
+
+
+def is_worth_logging(log_bytes: int, sums_bytes: int) -> bool:
     """A log also brings the storing of sums nearer."""
-    return bodies_bytes * (1 + 1 / LOG_OVER_SUMS) < sums_bytes
+    return log_bytes * (1 + 1 / LOG_OVER_SUMS) < sums_bytes
 
 
 def is_owed(through: int, log_sequence: int) -> bool:

@@ -1,9 +1,10 @@
 """The running sums of all layers, as a tally or a replay holds them."""
 
 import functools
+import math
 import operator
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from layerfold.aggregator.peers.messages import Tagged
@@ -12,7 +13,7 @@ from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.workers import compute_each
 from layerfold.errors import Unavailable
 from layerfold.learning.fixed_point import Scaled
-from layerfold.learning.sums import SumPart, squeezed, unsqueezed
+from layerfold.learning.sums import OwnSum, RunningSum, Summed, SumPart, squeezed, unsqueezed
 from layerfold.protocol import names, records
 from layerfold.protocol.layout import Layout
 from layerfold.support.pages import recycled_buffer
@@ -20,6 +21,8 @@ from layerfold.trust.seal import Seal, sealed_bytes
 
 PartKey = tuple[int, int]
 """A layer, and the number of a part of its sum."""
+Jobs = dict[Callable[[], None], int]
+"""Work for threads, each with the bytes that it passes over."""
 
 
 class SealedPart(NamedTuple):
@@ -31,6 +34,13 @@ def by_layer(parts: Iterable[records.Part]) -> dict[int, list[records.Part]]:
     found = defaultdict[int, list[records.Part]](list)
     for part in parts:
         found[part.layer].append(part)
+    return found
+
+
+def grouped(layers: Iterable[Scaled]) -> dict[int, list[Scaled]]:
+    found = defaultdict[int, list[Scaled]](list)
+    for scaled in layers:
+        found[scaled.counted.layer].append(scaled)
     return found
 
 
@@ -60,20 +70,47 @@ class Sums:
         self.is_frozen = True
         return Tagged(self.counts[layer], self.layers[layer].whole() if layer in self.layers else [])
 
-    async def fold(self, layers: Iterable[Scaled], beside: Mapping[Callable[[], None], int]) -> None:
-        """`beside` is other work on the same bodies, with its bytes, to share the threads."""
+    def own_bytes(self, layer: int, updates: Sequence[Scaled]) -> float:
+        """What a sum of only these would take. Not every scheme's sums can give one."""
+        running = self._sum(layer)
+        return running.own_bytes(updates) if isinstance(running, RunningSum) else math.inf
+
+    async def fold(
+        self, arrived: Mapping[int, Sequence[Scaled]], own: Mapping[int, OwnSum], beside: Jobs
+    ) -> None:
+        """Layers in `own` go there too. `beside` is other work on the bodies, to share the threads."""
+        jobs = dict(beside)
+        for layer, updates in arrived.items():
+            running = self._counting(layer, len(updates), sum(one.counted.weight for one in updates))
+            add: Callable[..., None] = running.add
+            if layer in own:
+                assert isinstance(running, RunningSum)
+                add = functools.partial(running.add, own=own[layer])
+            read_bytes = sum(len(data) for one in updates for data, _, _ in one.values)
+            jobs[functools.partial(add, *updates)] = self.sizes_bytes[layer] + read_bytes
+        await compute_each(self._me, jobs, operator.call)
+
+    async def replay(self, logged: Sequence[Scaled | Summed]) -> None:
+        """The records of one log, which has at most one sum of a layer."""
+        jobs = Jobs()
+        for summed in (one for one in logged if isinstance(one, Summed)):
+            running = self._counting(summed.layer, summed.phones, summed.weight)
+            assert isinstance(running, RunningSum)
+            jobs[functools.partial(running.add_summed, summed)] = self.sizes_bytes[summed.layer]
+        await compute_each(self._me, jobs, operator.call)
+        await self.fold(grouped(one for one in logged if isinstance(one, Scaled)), {}, {})
+
+    def _sum(self, layer: int) -> LayerSum:
         if self.is_frozen:
             raise Unavailable("the round is sealed")
-        arrived, jobs = defaultdict[int, list[Scaled]](list), dict(beside)
-        for scaled in layers:
-            arrived[scaled.counted.layer].append(scaled)
-        for layer, updates in arrived.items():
-            self.counts[layer] += records.Count(len(updates), sum(one.counted.weight for one in updates))
-            if layer not in self.layers:
-                self.layers[layer] = self._scheme.new_sum(layer)
-            read_bytes = sum(len(data) for one in updates for data, _, _ in one.values)
-            jobs[functools.partial(self.layers[layer].add, *updates)] = self.sizes_bytes[layer] + read_bytes
-        await compute_each(self._me, jobs, operator.call)
+        if layer not in self.layers:
+            self.layers[layer] = self._scheme.new_sum(layer)
+        return self.layers[layer]
+
+    def _counting(self, layer: int, phones: int, weight: int) -> LayerSum:
+        running = self._sum(layer)
+        self.counts[layer] += records.Count(phones, weight)
+        return running
 
     async def sealed(self, layers: Iterable[int], commit: names.SumName) -> dict[PartKey, SealedPart]:
         """Copies of those layers' parts that may have changed since they were last asked for.

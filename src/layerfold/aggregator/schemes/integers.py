@@ -7,7 +7,7 @@ from layerfold.learning.total import Total
 
 class IntegerScheme(Scheme[Total]):
     def new_sum(self, layer: int) -> RunningSum:
-        return RunningSum(self.base.layout.layers[layer].size)
+        return RunningSum(self.base.layout.layers[layer].size, self.hides_lengths)
 
     def new_total(self, layer: int) -> Total:
         return Total(self.base.layout.layers[layer].size)

@@ -10,7 +10,7 @@ from layerfold.aggregator.closing.failures import unless_passed
 from layerfold.aggregator.schemes.integers import IntegerScheme
 from layerfold.aggregator.schemes.scheme import Compute, Guest, Released, Sealed
 from layerfold.aggregator.state.digest import Final
-from layerfold.learning import fixed_point, optimiser, scoring
+from layerfold.learning import fixed_point, grid, optimiser, scoring
 from layerfold.learning.rates import Rule
 from layerfold.learning.state import LearningState
 from layerfold.learning.total import Total
@@ -40,6 +40,7 @@ class PlainScheme(IntegerScheme):
                 policy.weight(ticket.maker, ticket.profile, layer, update.examples),
                 policy.clip(layer),
                 policy.meter(layer),
+                self._grids[layer],
             )
             for layer, values in update.layers.items()
         ]
@@ -49,6 +50,10 @@ class PlainScheme(IntegerScheme):
             self.number, ticket.maker, ticket.phone, digest, update.examples, ticket.profile, counted
         )
         return replace(receipt, scores=scores.pack(update.report)), layers
+
+    @functools.cached_property
+    def _grids(self) -> list[int]:
+        return list(map(self.policy.grid_exponent, self.layers))
 
     @functools.cached_property
     def _blank_rules(self) -> list[Rule]:
@@ -76,9 +81,12 @@ class PlainScheme(IntegerScheme):
     async def release(
         self, final: Final, layer: int, total: Total, counted: Count, blank: Reduced, compute: Compute
     ) -> Released:
-        unit = fixed_point.unit_exponent(self.policy.clip(layer))
-        total_hash, mean = await compute(lambda: (total.digest(), total.mean(unit, max(1, counted.weight))))
-        return Released(replace(blank, total_hash=total_hash), mean)
+        def released() -> Released:
+            mean = total.mean(fixed_point.unit_exponent(self.policy.clip(layer)), max(1, counted.weight))
+            evenness = grid.evenness(mean) if counted.phones >= self.settings.quorum else 0.0
+            return Released(replace(blank, total_hash=total.digest(), evenness=evenness), mean)
+
+        return await compute(released)
 
     def step(
         self, final: Final, layer: int, weights: Floats, mean: Floats, state: Mapping[str, Floats]
@@ -105,10 +113,15 @@ class PlainScheme(IntegerScheme):
         self.require_learning()
         return self.policy.advance(receipts, {})
 
+    def learnt(self, advanced: LearningState, results: Mapping[int, Reduced]) -> LearningState:
+        found = advanced.evenness | {layer: one.evenness for layer, one in results.items() if one.evenness}
+        return replace(super().learnt(advanced, results), evenness=dict(sorted(found.items())))
+
     def outcome(
         self, final: Final | None, layer: int, honoured: Count, result: Reduced | None, quorum: int
     ) -> LayerOutcome:
         outcome = super().outcome(final, layer, honoured, result, quorum)
+        outcome = replace(outcome, grid_exponent=None if self.failure else self._grids[layer])
         if not (final and final.rules):
             return outcome
         rule = self._rule(final, layer)

@@ -5,6 +5,7 @@ The servers have no fault hooks. This wraps what they stand on: the ledger, the 
 
 import asyncio
 import errno
+import math
 import os
 import random
 import signal
@@ -148,7 +149,10 @@ class Wrapper:
         patch("layerfold.storage.client.spread.WHOLE_BYTES", _WHOLE_BYTES).start()
         if self.read(switches.LOGS) is not None:
             patch.multiple(
-                backlog, is_worth_logging=lambda *_: random.random() < 0.9, LOG_OVER_SUMS=50
+                backlog,
+                is_worth_logging=lambda *_: random.random() < 0.9,
+                is_worth_summing=lambda _, size: size < math.inf and random.random() < 0.5,
+                LOG_OVER_SUMS=50,
             ).start()
 
         async def serve(settings: Any, cluster: Cluster) -> None:

@@ -13,7 +13,7 @@ from layerfold.aggregator.closing.shares import Shares
 from layerfold.aggregator.counting import log
 from layerfold.aggregator.counting.tally import Tally
 from layerfold.learning.fixed_point import Scaled
-from layerfold.learning.sums import RunningSum
+from layerfold.learning.sums import OwnSum, RunningSum, Summed
 from layerfold.protocol import records, tickets
 from layerfold.storage.coding import rule
 from layerfold.storage.interfaces import Ledger, Snapshot, Span, Transaction
@@ -51,11 +51,11 @@ def _miscount_one_layer(once: Switch) -> None:
     """Receipts and counts stay right. Only one layer of one update is wrong in one total."""
     real_add = RunningSum.add
 
-    def add(self: RunningSum, *updates: Scaled) -> None:
+    def add(self: RunningSum, *updates: Scaled, own: OwnSum | None = None) -> None:
         """Every chaos run passes through here, so the updates must still be folded together."""
         doubled = [update for update in updates if update.peak and once("double_count")]
         kept = [update for update in updates if not (update.peak and once("dropped_update"))]
-        real_add(self, *kept, *doubled)
+        real_add(self, *kept, *doubled, own=own)
 
     patch.object(RunningSum, "add", add).start()
 
@@ -64,10 +64,12 @@ def _replay_twice(is_on: Switch) -> None:
     """The counts stay right. Otherwise the close itself would refuse the total."""
     real_read = log.read
 
-    def read(*arguments: Any) -> list[Scaled]:
+    def read(*arguments: Any) -> list[Scaled | Summed]:
         more_bits = 1 if is_on("double_replay") else 0
         return [
             one._replace(counted=replace(one.counted, shift=one.counted.shift + more_bits))
+            if isinstance(one, Scaled)
+            else one._replace(shift=one.shift + more_bits)
             for one in real_read(*arguments)
         ]
 

@@ -19,6 +19,7 @@ _LANES = 32
 class Body(NamedTuple):
     examples: int
     layers: dict[int, list[Floats]]
+    packed: set[int]
 
     @property
     def finite(self) -> bool:
@@ -81,7 +82,8 @@ def read_body(layout: Layout, data: bytes) -> Body:
         for index, layer in enumerate(layout.layers)
         if layer.tensors[0].name in tensors
     }
-    return Body(int(metadata["examples"]), layers)
+    packed = {i for i in layers if any(tensors[spec.name][0] == "U8" for spec in layout.layers[i].tensors)}
+    return Body(int(metadata["examples"]), layers, packed)
 
 
 def read_weights(layer: Layer, data: bytes) -> Floats:
@@ -127,11 +129,17 @@ def unit_exponent(clip: float) -> int:
     return math.frexp(clip)[1] - 40
 
 
-def multiplier_and_shift(norm: float, size: int, weight: int, clip: float) -> tuple[float, int]:
+def multiplier_and_shift(
+    norm: float, values: Floats, weight: int, clip: float, grid_exponent: int | None
+) -> tuple[float, int]:
+    """A layer with no packed tensor has no grid."""
     if norm == 0:
         return 0.0, 0
     factor = weight * min(1.0, clip / norm)
-    exponent = max(unit_exponent(clip), math.frexp(factor * norm / math.sqrt(size))[1] - 15)
+    exponent = max(unit_exponent(clip), math.frexp(factor * norm / math.sqrt(values.size))[1] - 15)
+    sample = sorted(filter(None, (abs(float(values[k * 2654435761 % values.size])) for k in range(127))))
+    if sample and grid_exponent is not None:
+        exponent = max(exponent, min(grid_exponent, math.frexp(factor * sample[len(sample) // 2])[1] - 2))
     return float(np.float32(math.ldexp(factor, -exponent))), exponent - unit_exponent(clip)
 
 

@@ -101,9 +101,10 @@ class Audit:
             yield Violation("counted_once", f"{name} does not describe a valid update that the phone sent")
             return
         for counted in receipt.layers:
-            tensors, clip = body.layers[counted.layer], outcome.layers[counted.layer].clip
+            tensors, stated = body.layers[counted.layer], outcome.layers[counted.layer]
             values, norm = np.concatenate(tensors), arithmetic.norm(tensors)
-            scaling = arithmetic.multiplier_and_shift(norm, values.size, counted.weight, clip)
+            grid = stated.grid_exponent if counted.layer in body.packed else None
+            scaling = arithmetic.multiplier_and_shift(norm, values, counted.weight, stated.clip, grid)
             if (counted.norm, counted.multiplier, counted.shift) != (norm, *scaling):
                 yield Violation("counted_once", f"{name} has {counted}, not {norm} and {scaling}")
             if not 1 <= counted.weight <= 2**20:
