@@ -112,3 +112,20 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: No backup has finished in the last day. Run `layerfold backup`.
+      - alert: LayerfoldKeyHolderDown
+        expr: max by (holder) (layerfold_cluster_key_holder_ready) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Key holder {{ $labels.holder }} is not ready. `layerfold holders list` says why.
+      - alert: LayerfoldBucketsDropped
+        expr: max by (why) (layerfold_cluster_last_dropped_layers{why!~"too_small|lopsided"}) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: Masked rounds keep dropping buckets as {{ $labels.why }}. Each maker sees its own at /v1/maker.
+      - alert: LayerfoldSecondPlan  # For whoever scrapes a key holder.
+        expr: layerfold_holder_second_plans_total > 0
+        labels: {severity: page}
+        annotations:
+          summary: Key holder {{ $labels.instance }} was asked to open a round in a second way, which could expose a phone.

@@ -1,8 +1,7 @@
 # Masks: the formats, the key holder, and what they cost
 
-Makers must trust whoever runs the servers with every update. With masks, a phone is online once, and no server can read what it sends. This entry covers the parts that
-exist: `masks/`, and `layerfold holder` with its client. **Aggregators do not call them yet**, so the command and the options `certs --holder` and `up --holders` are hidden, and the manual
-is silent. The construction has had no outside review. Three entries go further: [one plan](masks-one-plan.md), [the arithmetic](masks-arithmetic.md) and [the steps](masks-steps.md).
+Makers must trust whoever runs the servers with every update. With masks, a phone is online once, and no server can read what it sends. This entry covers
+`masks/`, and `layerfold holder` with its client. The construction has had no outside review. Three entries go further: [one plan](masks-one-plan.md), [the arithmetic](masks-arithmetic.md) and [the steps](masks-steps.md).
 
 ## The design
 

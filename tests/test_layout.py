@@ -35,6 +35,7 @@ def test_aggregators_know_nothing_of_a_storage_nodes_inside():
 
 def test_only_the_schemes_know_one_kind_of_round_from_another():
     kinds = ("aggregator.schemes.plain", "aggregator.schemes.private", "privacy.rounds.PrivateRound")
+    kinds += ("aggregator.schemes.masked",)
     knowing = {own for own, used in imports(3).items() if used.intersection(kinds)}
     assert knowing == {"aggregator.schemes.opening", "aggregator.schemes.private"}
 

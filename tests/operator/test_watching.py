@@ -9,10 +9,12 @@ import subprocess
 from pathlib import Path
 
 import aiohttp
+import prometheus_client
 import pytest
 import tomli_w
 from prometheus_client.parser import text_string_to_metric_families
 
+from layerfold.holder import metrics as holder_metrics
 from layerfold.operator import survey
 from layerfold.operator.settings import load
 from layerfold.protocol import tokens
@@ -52,7 +54,8 @@ async def test_every_metric_in_the_rules_is_exported_and_makers_are_named_only_t
     assert (backup["version"], backup["taken_at"]) == (1, found["cluster_backup_time_seconds",])
     assert (found["cluster_maker_phones", "maker-3"], found["cluster_epsilon_budget",]) == (0, 8)
     used = set(re.findall(r"\b(?:layerfold|process)_\w+", (DEPLOY / "alerts.yml").read_text()))
-    assert used <= set(re.findall(r"# TYPE (\w+)", found["text"]))
+    of_a_holder = prometheus_client.generate_latest(holder_metrics.registry).decode()
+    assert used <= set(re.findall(r"# TYPE (\w+)", found["text"] + of_a_holder))
 
     first_layer = (await cli.json("status"))["round"]["first_layer"]
     assert first_layer > 0 and (await cli.text("status")).count("below Q") == 4 - first_layer

@@ -45,7 +45,9 @@ def contract(test):
             await fill(world, server, "first")
             await world.published(1)
             view, book = await server.core.tracker.fresh()
-            await test(world, server, book.scheme, await Schemes(server.link, SEAL_KEY).open(view))
+            await test(
+                world, server, book.scheme, await Schemes(server.link, SEAL_KEY, server.link, None).open(view)
+            )
 
         with context():
             simulate(main)

@@ -234,5 +234,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
             task.cancel()
         door.stop_listening()
         peers.close()
-        await asyncio.gather(aggregator.leave(), runner.cleanup(), quick.close())
+        await asyncio.gather(
+            aggregator.leave(), runner.cleanup(), quick.close(), aggregator.tracker.holders.close()
+        )
         door.close()

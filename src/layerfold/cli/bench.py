@@ -116,6 +116,7 @@ def local(
         bool, typer.Option("--warm-up", help="Play two rounds. The first is reported as first_round.")
     ] = False,
     tls: Tls = False,
+    masked: Annotated[bool, typer.Option("--masked", help="A masked round, with nine key holders.")] = False,
     sealed_files: Annotated[
         bool,
         typer.Option("--sealed-files", help="Download files that are encrypted once, from a plain port."),
@@ -144,7 +145,7 @@ def local(
     if context.invoked_subcommand:
         return
     from layerfold.sim.bench.local import Bench, run
-    from layerfold.support.config import assignments
+    from layerfold.support.config import assignments, merged
 
     seed = random.randrange(1 << 31) if seed is None else seed
     plan = Bench(
@@ -157,7 +158,7 @@ def local(
         tls=tls,
         warm_up=warm_up,
         kill=kill or ("aggregator" if paced else "none"),
-        round_settings=assignments(round_settings or []),
+        round_settings=merged({"masks": {}} if masked else {}, assignments(round_settings or [])),
         aggregator_settings=assignments(aggregator_settings or []),
         directory=directory,
         timeout_s=timeout,

@@ -22,9 +22,9 @@ def certs(
     aggregator: Annotated[
         list[str] | None, typer.Option(metavar="HOST[:PORT],...", help="Aggregator hosts to add (port 8443).")
     ] = None,
-    holder: Annotated[  # Hidden until aggregators run masked rounds: see journal/masks.md.
+    holder: Annotated[
         list[str] | None,
-        typer.Option(metavar="HOST[:PORT],...", help="Key holders' hosts to add (port 7500).", hidden=True),
+        typer.Option(metavar="HOST[:PORT],...", help="Key holders' hosts to add (port 7500)."),
     ] = None,
     public_name: Annotated[
         list[str] | None,

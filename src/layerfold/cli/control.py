@@ -108,6 +108,12 @@ def settings(
                 f"{settings_file} would switch privacy off, so nothing changed: take that line out, or add "
                 "--set privacy=off"
             )
+        is_saved_off = changes.get("masks") == "off" and "masks" not in round_settings(None, pairs)
+        if is_saved_off and (await client.status(history=0)).next_settings.masking:
+            raise LayerfoldError(
+                f"{settings_file} would switch masks off, so nothing changed: take that line out, or add "
+                "--set masks=off"
+            )
         if changes:
             await client.change_settings(changes)
         return await client.status(history=0)

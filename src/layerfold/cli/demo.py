@@ -17,13 +17,16 @@ def register(app: typer.Typer) -> None:
 
 def demo(
     quick: Annotated[bool, typer.Option("--quick", help="Train a tiny model for three rounds.")] = False,
+    masked: Annotated[
+        bool, typer.Option("--masked", help="Mask every update, with nine key holders. The model is tiny.")
+    ] = False,
 ) -> None:
     """Train a model on a local cluster, kill a server mid-round, and check that nothing was lost."""
     require_torch("demo")
-    from layerfold.sim.demo.run import FULL, QUICK, run
+    from layerfold.sim.demo.run import SCRIPTS, run
 
     async def until_told_to_stop(directory: Path) -> bool:
-        task = asyncio.create_task(run(directory, QUICK if quick else FULL))
+        task = asyncio.create_task(run(directory, SCRIPTS[quick, masked]))
         for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
             # A second Ctrl-C must not cut the clean-up short.
             asyncio.get_running_loop().add_signal_handler(number, lambda: task.cancelling() or task.cancel())

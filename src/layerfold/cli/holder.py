@@ -23,5 +23,4 @@ def holder(
 
 
 def register(app: typer.Typer) -> None:
-    # Hidden until aggregators run masked rounds: see journal/masks.md.
-    app.command(hidden=True)(holder)
+    app.command()(holder)

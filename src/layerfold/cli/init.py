@@ -71,6 +71,7 @@ def init(
     """Load a model as version 0, and open the first round."""
     from msgspec.structs import replace
 
+    from layerfold.holder.link import require_safe
     from layerfold.models.layers import Patterns
     from layerfold.models.sources import open_checkpoint
     from layerfold.operator import fragility, loadable, report
@@ -78,7 +79,7 @@ def init(
     from layerfold.privacy import choice, lost_rounds, worth
     from layerfold.protocol import records, tokens
     from layerfold.protocol.privacy import UNCHOSEN, shown
-    from layerfold.protocol.settings import RoundSettings, check_reachable
+    from layerfold.protocol.settings import RoundSettings, check_reachable, check_seated
     from layerfold.support.config import convert
     from layerfold.trust import keys
 
@@ -89,6 +90,10 @@ def init(
     named = (_pair(each, "--maker", "NAME=PUBLIC_KEY") for each in makers or ())
     public_keys = [(name, keys.load_public_key(key)) for name, key in named]
     operator = None if dry_run else load(config)
+    if operator:
+        check_seated(settings, len(operator.holders))
+        for name, seat in operator.holders.items():
+            require_safe(keys.check_name("a holder", name), seat.url, operator.cluster_tls)
     is_public = operator is not None and (
         not operator.is_on_loopback or with_aggregators(config, lambda client: client.is_public())
     )
@@ -121,6 +126,7 @@ def init(
         return
     public_keys += [(name, tokens.public_hex(key)) for name, key in operator.load_maker_keys().items()]
     first = first_config(settings, keys.load_key(operator.key_path), {}, public_keys)
+    first = replace(first, holders=operator.holders)
     opened = f"Round 1 is open for {settings.goal:,} phones, with Q = {settings.quorum}."
     first = replace(first, privacy_choice="unjudged" if "privacy" in given else "none", is_public=is_public)
     if is_public and "privacy" not in given:

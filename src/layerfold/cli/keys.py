@@ -25,6 +25,12 @@ ClusterOption = Annotated[
 ]
 _INFO_WAIT_S = 4.0
 
+Hours = Annotated[float, typer.Option(help="How long it is valid.")]
+Cluster = Annotated[
+    str | None,
+    typer.Option(metavar="ID", help="The cluster that it is for, or `any`. Default: ask the settings' one."),
+]
+
 
 def register(app: typer.Typer) -> None:
     group = typer.Typer(
@@ -34,6 +40,7 @@ def register(app: typer.Typer) -> None:
         group.command()(command)
     app.add_typer(group, name="keys")
     app.command()(token)
+    app.command()(voucher)
 
 
 def generate(path: Path, as_json: JsonOption = False) -> None:
@@ -182,13 +189,8 @@ def token(
     maker: Annotated[str | None, typer.Option(help="For a phone's or a maker's token.")] = None,
     phone: Annotated[str | None, typer.Option(help="The phone's name within its maker.")] = None,
     key: KeyOption = None,
-    hours: Annotated[float, typer.Option(help="How long it is valid.")] = 24,
-    cluster: Annotated[
-        str | None,
-        typer.Option(
-            metavar="ID", help="The cluster that it is for, or `any`. Default: ask the settings' one."
-        ),
-    ] = None,
+    hours: Hours = 24,
+    cluster: Cluster = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -196,8 +198,6 @@ def token(
     from layerfold.protocol import tokens
     from layerfold.trust import keys
 
-    if not 0 < hours <= 87_600:
-        raise LayerfoldError("--hours must be above 0, and at most 87600")
     for option, value, needed in (
         ("maker", maker, role in tokens.MAKERS_ROLES),
         ("phone", phone, role == "phone"),
@@ -206,18 +206,50 @@ def token(
             raise LayerfoldError(
                 f"a token for the role {role} {'needs' if needed else 'takes no'} --{option}"
             )
-    if maker is not None:
-        keys.check_name("a maker", maker)
-    if phone is not None and not tokens.PHONE_NAME.fullmatch(phone):
-        raise LayerfoldError(
-            f"{phone!r} cannot be the name of a phone: it must match {tokens.PHONE_NAME.pattern}"
-        )
+    _check_claims(maker, phone, hours)
     private = keys.load_key(key or key_in_settings(config, maker))
     named = _cluster_for(role in tokens.MAKERS_ROLES, cluster, config)
     text = tokens.sign(
         private, role, maker=maker or "", subject=phone or "", valid_s=hours * 3600, cluster=named
     )
     show(as_json, {"token": text}, text)
+
+
+def voucher(
+    phone_key: Annotated[str, typer.Argument(help="The phone's public key: a PEM file, or 64 hex digits.")],
+    maker: Annotated[str, typer.Option()],
+    phone: Annotated[str, typer.Option(help="The phone's name, as in its token.")],
+    key: KeyOption = None,
+    hours: Hours = 24,
+    cluster: Cluster = None,
+    config: ConfigOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Sign a maker's word that a key is one of its phones'. A masked round needs it beside the token."""
+    from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+    from layerfold.masks import vouchers
+    from layerfold.trust import keys
+
+    _check_claims(maker, phone, hours)
+    public = Ed25519PublicKey.from_public_bytes(bytes.fromhex(keys.load_public_key(phone_key)))
+    private = keys.load_key(key or key_in_settings(config, maker))
+    text = vouchers.sign(private, maker, phone, public, hours * 3600, _cluster_for(True, cluster, config))
+    show(as_json, {"voucher": text}, text)
+
+
+def _check_claims(maker: str | None, phone: str | None, hours: float) -> None:
+    from layerfold.protocol import tokens
+    from layerfold.trust import keys
+
+    if not 0 < hours <= 87_600:
+        raise LayerfoldError("--hours must be above 0, and at most 87600")
+    if maker is not None:
+        keys.check_name("a maker", maker)
+    if phone is not None and not tokens.PHONE_NAME.fullmatch(phone):
+        raise LayerfoldError(
+            f"{phone!r} cannot be the name of a phone: it must match {tokens.PHONE_NAME.pattern}"
+        )
 
 
 def _cluster_for(is_a_makers: bool, given: str | None, config: Path | None) -> str:

@@ -115,7 +115,13 @@ def simulate(
             # Two spare phones keep the training processes busy while others upload.
             plan = FleetSettings(workers=busy + 2 * train, churn=Churn(vanish=vanish))
             fleet = Fleet(
-                cluster.aggregators, cluster.load_maker_keys(), phones, source, plan, cluster.ssl_context()
+                cluster.aggregators,
+                cluster.load_maker_keys(),
+                phones,
+                source,
+                plan,
+                cluster.ssl_context(),
+                holders=cluster.holders,
             )
             stack.callback(asyncio.create_task(_narrate(cluster)).cancel)
             async for report in await stack.enter_async_context(aclosing(fleet.rounds(rounds))):

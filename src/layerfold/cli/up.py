@@ -32,8 +32,8 @@ def up(
         int | None, typer.Option(min=0, max=7, help="The ledger's own. Default: 5 above 7 storage nodes.")
     ] = None,
     aggregators: Annotated[int, typer.Option(min=1, max=64)] = 2,
-    holders: Annotated[  # Hidden until aggregators run masked rounds: see journal/masks.md.
-        int | None, typer.Option(min=0, max=15, help="Key holders, for masked rounds.", hidden=True)
+    holders: Annotated[
+        int | None, typer.Option(min=0, max=15, help="Key holders, for masked rounds.")
     ] = None,
     tls: Annotated[bool | None, typer.Option(help="Use TLS everywhere, with a CA of its own.")] = None,
     as_json: JsonOption = False,
@@ -71,6 +71,7 @@ async def _run(cluster: "LocalCluster", as_json: bool) -> None:
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         asyncio.get_running_loop().add_signal_handler(number, task.cancel)
     async with cluster:
+        await cluster.seat_holders()
         nodes = cluster.aggregators + cluster.storage + cluster.ledger_nodes + cluster.holders
         here = cluster.directory == Path(".layerfold").resolve() and not Path("operator.toml").exists()
         show(

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from xxhash import xxh3_128
 
+from layerfold.masks.envelope import MAGIC
 from layerfold.protocol.tensors import MAX_HEADER_BYTES
 from layerfold.protocol.update import private_header
 
@@ -37,6 +38,10 @@ class Body:
             self._take(
                 [Piece(memoryview(header)), *(part.cut(at, len(part.data)) for part, at in self._at(end))]
             )
+
+    @property
+    def is_masked(self) -> bool:
+        return self._start(len(MAGIC)) == MAGIC
 
     def _start(self, size_bytes: int) -> bytes:
         return b"".join(part.data[:at] for part, at in self._at(size_bytes))

@@ -11,6 +11,7 @@ from layerfold.client.cache import Cache
 from layerfold.client.machine.asking import Aggregators
 from layerfold.client.machine.phone import Phone, wait_s
 from layerfold.client.machine.trust import Anchor
+from layerfold.client.masking import Masking
 from layerfold.client.retry import Timeouts
 from layerfold.client.servers import RealWorld, Trust
 from layerfold.errors import LayerfoldError
@@ -29,6 +30,7 @@ class Client(Phone):
     so both can change. `manifest_key` pins one signing key instead. Only on loopback may both be left out.
     Save `seen_version`, `seen_release` and `keyring` between runs, so that none goes backward.
     With `max_epsilon`, a round whose privacy budget is looser, or that has none, raises `NotPrivate`.
+    With `masking` it takes part in masked rounds, and any other raises `NotMasked`.
     """
 
     def __init__(
@@ -50,6 +52,7 @@ class Client(Phone):
         max_epsilon: float | None = None,
         max_delta: float = DEFAULT_DELTA,
         use_cdn: bool = True,
+        masking: Masking | None = None,
     ) -> None:
         listed = [urls] if isinstance(urls, str) else list(urls)
         if not listed or not all(url.startswith(("http://", "https://")) for url in listed):
@@ -65,6 +68,7 @@ class Client(Phone):
         super().__init__(servers, anchor, cache, token, required, use_cdn)
         self.seen_version, self.seen_release = seen_version, seen_release
         self.next_check_in_at = next_check_in_at
+        self.masking = masking
 
     async def __aenter__(self) -> Self:
         self._real.session(self._servers.authorities)

@@ -6,12 +6,9 @@ from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import TypeVar
 
-import aiohttp
-from yarl import URL
-
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.holder import messages
-from layerfold.holder.link import Answer, Fetch, Link
+from layerfold.holder.link import Answer, Fetch, Link, Order, Transport, require_safe
 from layerfold.masks import committee, sharing
 from layerfold.masks.envelope import MARK_BYTES, Head
 from layerfold.masks.opening import Shares, Shut
@@ -21,10 +18,11 @@ from layerfold.protocol.masking import Seat
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support import tls
+from layerfold.support.sharing import spawn
 
 T = TypeVar("T")
 
-_CALL_S, _GREETING_S = 30.0, 2.0
+_GREETING_S = 2.0
 _GRACE_S, _PATIENCE_S = 0.25, 2.0
 """How long the rest are waited for once enough holders have answered: as a rule, and for a shut bucket."""
 _SPARES_AFTER_S, _OLD_OFFER_S = 5.0, 60
@@ -32,6 +30,18 @@ _SPARES_AFTER_S, _OLD_OFFER_S = 5.0, 60
 
 class SecondPlan(LayerfoldError):
     """Holders have voted for another plan, so this one can never pass. Only new terms can go on."""
+
+
+class Unseated(Unavailable):
+    """Every holder that still has a seat has voted, and they are too few."""
+
+
+def listed(names: Iterable[str], troubles: Mapping[str, str]) -> str:
+    """Those that are awaited. It must fit in a line of `status`, so only a few troubles are told."""
+    if not (ordered := sorted(names)):
+        return "No holder is awaited"
+    told = (f"{name}: {troubles.get(name, 'no answer').partition(' [')[0]}" for name in ordered[:3])
+    return f"Awaited are {', '.join(ordered)}. {'; '.join(told)}"
 
 
 async def _gather(
@@ -58,9 +68,30 @@ async def _gather(
 
 
 class Holders:
-    def __init__(self, seats: Mapping[str, Seat], session: aiohttp.ClientSession) -> None:
-        self._links = {name: Link(name, seat.url, session) for name, seat in seats.items()}
+    def __init__(self, identity: tls.Identity | None) -> None:
+        """`identity` is the cluster's."""
+        self._transport = Transport(identity)
+        self._links: dict[str, Link] = {}
+        self._telling: dict[str, asyncio.Task[None]] = {}
+        self._finishing: list[asyncio.Task[None]] = []
+        self.pins: committee.Pins = {}
+
+    def seat(self, seats: Mapping[str, Seat]) -> None:
+        for name in self._links.keys() - seats.keys():
+            del self._links[name]
+            self._telling.pop(name).cancel()
+        for name, seat in seats.items():
+            if name not in self._links:
+                self._links[name] = Link(name, seat.url, self._transport)
+                self._telling[name] = spawn(self._links[name].keep_telling())
+            self._links[name].url = seat.url
         self.pins = {name: seat.keys for name, seat in seats.items()}
+
+    async def close(self) -> None:
+        for task in (tasks := [*self._telling.values(), *self._finishing]):
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        await self._transport.close()
 
     @property
     def troubles(self) -> dict[str, str]:
@@ -70,18 +101,23 @@ class Holders:
     def _seated(self, round: Round) -> dict[str, Link]:
         return {name: link for name, link in self._links.items() if name in round.positions}
 
-    def _waiting_for(self, names: Iterable[str]) -> str:
-        return "; ".join(f"{name}: {self.troubles.get(name, 'no answer')}" for name in sorted(names))
+    def _waiting_for(self, names: set[str]) -> str:
+        return listed(
+            names, {name: "it has no seat" for name in names if name not in self._links} | self.troubles
+        )
 
-    async def greetings(self, cluster: str) -> dict[str, messages.Greeting]:
+    async def greetings(self, cluster: str, least_phones: int | None = None) -> dict[str, messages.Greeting]:
         """Of the holders that answer soon, with a sound offer, and serve this cluster."""
-        calls = {name: link.call("offer", None, messages.Greeting) for name, link in self._links.items()}
+        links = dict(self._links)
+        calls = {name: link.call("offer", None, messages.Greeting) for name, link in links.items()}
         found, _ = await _gather(calls, _GREETING_S, lambda _: _GREETING_S)
         for name, greeting in list(found.items()):
             if greeting.offer.holder != name or not greeting.offer.is_sound(self.pins):
-                self._links[name].note("its offer is not signed by a key that is listed for it")
+                links[name].note("its offer is not signed by a key that is listed for it")
             elif greeting.clusters and cluster not in greeting.clusters:
-                self._links[name].note(f"its `clusters` do not have {cluster}")
+                links[name].note(f"its `clusters` do not have {cluster}")
+            elif least_phones and greeting.least_phones > least_phones:
+                links[name].note(f"it needs masks.least_phones to be {greeting.least_phones} at least")
             else:
                 continue
             del found[name]
@@ -125,9 +161,9 @@ class Holders:
                 f"{', '.join(sorted(opposed))} voted for another plan of round {round.terms.round}"
             )
         missing = self._waiting_for(round.positions.keys() - votes)
-        raise Unavailable(
-            f"the plan needs all holders' votes, or those of {round.thresholds.votes} that have not "
-            f"restarted in this round, and {len(restarted)} have. {missing}"
+        raise (Unseated if len(votes) == len(calls) else Unavailable)(
+            f"all key holders must vote, or {round.thresholds.votes} that have not restarted in this round "
+            f"({len(restarted)} have). {missing}"
         )
 
     async def shares(
@@ -139,6 +175,8 @@ class Holders:
         fetch: Fetch,
         shut: Shut | None = None,
         within_s: float = 30.0,
+        order: Order = bytes,
+        gives_up_unseated: bool = False,
     ) -> Shares:
         """From as few holders as will do. Given what opening then raised, from all, for those buckets.
 
@@ -167,7 +205,7 @@ class Holders:
                 async with asyncio.timeout(_SPARES_AFTER_S):
                     while name not in first and not are_spares_needed():
                         await asyncio.sleep(_GRACE_S)
-            answer = await links[name].shares(round, request, fetch)
+            answer = await links[name].shares(round, request, fetch, order)
             keyless.update([] if answer.has_key else [name])
             return answer
 
@@ -179,6 +217,7 @@ class Holders:
         answers, _ = await _gather({name: ask(name) for name in links}, within_s, more_s)
         keyed = len(answers.keys() - keyless)
         is_final = len(answers) == needed.holders or (shut is not None and keyed >= needed.votes)
+        is_final |= gives_up_unseated and len(answers) == len(links)
         if not is_final and keyed < needed.shares:
             missing = self._waiting_for(round.positions.keys() - answers)
             raise Unavailable(f"fewer than {needed.shares} holders gave their shares. {missing}")
@@ -187,11 +226,17 @@ class Holders:
         rows = {mark: earlier.rows.get(mark, {}) | own for mark, own in rows.items()}
         return Shares(earlier.rows | rows, earlier.settled.union(rows if is_final else ()))
 
+    def leave(self, round: Round, tells_them: bool) -> None:
+        """Once it is published. It waits for nothing."""
+        for link in self._links.values():
+            link.forget(round)
+        if tells_them:
+            self._finishing = [spawn(self.finish(round))]
+
     async def finish(self, round: Round) -> None:
         """Once it is published, so that holders free its memory. They also do that by themselves, later."""
         request, links = messages.Request(terms_digest=round.digest), self._seated(round)
-        for link in links.values():
-            link.forget(round)
+        self.leave(round, tells_them=False)
         calls = {name: link.call("finish", request, type(None)) for name, link in links.items()}
         await _gather(calls, _GREETING_S, lambda _: _GREETING_S)
 
@@ -230,25 +275,11 @@ def usable_keys(greetings: Iterable[messages.Greeting], needed: int) -> set[tupl
 
 @contextlib.asynccontextmanager
 async def connect(seats: Mapping[str, Seat], identity: tls.Identity | None) -> AsyncIterator[Holders]:
-    """`identity` is the cluster's. Leave and connect again when the seats change."""
     for name, seat in seats.items():
-        url = URL(seat.url)
-        if not (url.scheme == "https" and identity) and not (
-            url.scheme == "http" and tls.is_loopback(url.host or "")
-        ):
-            raise LayerfoldError(
-                f"the holder {name} needs an https URL and the cluster's TLS, or to be on loopback"
-            )
-    connector = aiohttp.TCPConnector(
-        ssl=tls.client_context(identity) if identity else True, limit=0, limit_per_host=16
-    )
-    timeout = aiohttp.ClientTimeout(total=_CALL_S, sock_connect=_GREETING_S)
-    async with aiohttp.ClientSession(connector=connector, timeout=timeout, auto_decompress=False) as session:
-        holders = Holders(seats, session)
-        tasks = [asyncio.ensure_future(link.keep_telling()) for link in holders._links.values()]
-        try:
-            yield holders
-        finally:
-            for task in tasks:
-                task.cancel()
-            await asyncio.gather(*tasks, return_exceptions=True)
+        require_safe(name, seat.url, identity)
+    holders = Holders(identity)
+    holders.seat(seats)
+    try:
+        yield holders
+    finally:
+        await holders.close()

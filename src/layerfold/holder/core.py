@@ -89,7 +89,7 @@ class Holder:
         settings, identities, makers = self.trust
         offer = committee.Offer(self._name, _public_hex(self._keys[-1]), self._voter.life, int(time.time()))
         pinned = {maker: tuple(own) for maker, own in makers.items()}
-        return messages.Greeting(offer.signed(identities), settings.clusters, pinned)
+        return messages.Greeting(offer.signed(identities), settings.clusters, pinned, settings.least_phones)
 
     def _accept(self, round: Round) -> None:
         terms, settings = round.terms, self.trust.settings

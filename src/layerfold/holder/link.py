@@ -6,18 +6,19 @@ import io
 import logging
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
+from yarl import URL
 
-from layerfold.errors import Unavailable, describe
+from layerfold.errors import LayerfoldError, Unavailable, describe
 from layerfold.holder import messages
 from layerfold.masks.envelope import Head, split_marks
 from layerfold.masks.terms import Round
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Problem, Reason, Refusal
-from layerfold.support import logs
+from layerfold.support import logs, tls
 
 logger = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -28,6 +29,10 @@ Fetch = Callable[[Sequence[bytes]], Awaitable[Iterable[Bytes]]]
 One that it leaves out is lost for good. If storage is only slow, it raises `Unavailable`.
 """
 
+Order = Callable[[bytes], Any]
+"""Sorts marks so that envelopes which are stored together are fetched together."""
+
+_CALL_S, _CONNECT_S = 30.0, 2.0
 _RETRY_S, _LINGER_S, _MOST_ATTEMPTS = 0.25, 5.0, 5
 _MOST_WAITING_BYTES, _MOST_BATCH_BYTES = 32 << 20, 4 << 20
 _REASONS = {reason.value: reason for reason in Reason}
@@ -38,9 +43,44 @@ class Answer(NamedTuple):
     shares: Sequence[bytes | None]
 
 
+def require_safe(name: str, url: str, identity: tls.Identity | None) -> None:
+    with contextlib.suppress(ValueError):
+        parsed = URL(url)
+        if parsed.port and (identity if parsed.scheme == "https" else tls.is_loopback(parsed.host or "")):
+            return
+    raise LayerfoldError(f"the holder {name} needs an https URL and the cluster's TLS, or to be on loopback")
+
+
+class Transport:
+    """HTTP, under the cluster's certificate. It opens nothing until it is used."""
+
+    def __init__(self, identity: tls.Identity | None) -> None:
+        self._identity = identity
+        self._session: aiohttp.ClientSession | None = None
+
+    async def send(self, url: str, body: bytes | None) -> tuple[int, bytes]:
+        if self._session is None:
+            context = tls.client_context(self._identity) if self._identity else True
+            self._session = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(ssl=context, limit=0, limit_per_host=16),
+                timeout=aiohttp.ClientTimeout(total=_CALL_S, sock_connect=_CONNECT_S),
+                auto_decompress=False,
+            )
+        async with self._session.request(
+            "POST" if body else "GET", url, data=body and io.BytesIO(body), allow_redirects=False
+        ) as response:
+            if response.content_length is None or response.content_length > messages.MOST_BYTES:
+                raise aiohttp.ClientPayloadError("the answer has no length, or is too long")
+            return response.status, await response.read()
+
+    async def close(self) -> None:
+        if self._session:
+            await self._session.close()
+
+
 class Link:
-    def __init__(self, name: str, url: str, session: aiohttp.ClientSession) -> None:
-        self.name, self._url, self._session = name, url.rstrip("/"), session
+    def __init__(self, name: str, url: str, transport: Transport) -> None:
+        self.name, self.url, self._transport = name, url, transport
         self.trouble: str | None = None
         self._waiting: deque[tuple[Round, bytes]] = deque()
         self._waiting_bytes = 0
@@ -56,15 +96,10 @@ class Link:
         return Refusal(Reason.UNAVAILABLE, trouble)
 
     async def call(self, path: str, request: messages.Request | None, kind: type[T]) -> T:
-        method, body = ("POST", msgspec.msgpack.encode(request)) if request else ("GET", None)
+        body = msgspec.msgpack.encode(request) if request else None
         try:
-            async with self._session.request(
-                method, f"{self._url}/v1/{path}", data=body and io.BytesIO(body), allow_redirects=False
-            ) as response:
-                if response.content_length is None or response.content_length > messages.MOST_BYTES:
-                    raise aiohttp.ClientPayloadError("the answer has no length, or is too long")
-                answer = await response.read()
-            if response.status == 200:
+            status, answer = await self._transport.send(f"{self.url.rstrip('/')}/v1/{path}", body)
+            if status == 200:
                 found = msgspec.msgpack.decode(answer, type=kind)
                 self.note(None)
                 return found
@@ -128,14 +163,14 @@ class Link:
                         async with asyncio.timeout(_LINGER_S):
                             await self.hear(round, batch)
 
-    async def shares(self, round: Round, request: messages.Release, fetch: Fetch) -> Answer:
+    async def shares(self, round: Round, request: messages.Release, fetch: Fetch, order: Order) -> Answer:
         """Sends it the envelopes that it lacks. It has answered once it lacks only those that it refuses."""
         position, hopeless = round.positions[self.name], set[bytes]()
         for attempt in range(_MOST_ATTEMPTS):
             answer = await self.ask(round, "release", request, messages.Released)
             asked = (mark for at in request.wanted for mark in split_marks(request.rolls[at].marks))
             lacking = (
-                sorted(set(split_marks(answer.unheard)).intersection(asked) - hopeless)
+                sorted(set(split_marks(answer.unheard)).intersection(asked) - hopeless, key=order)
                 if answer.unheard
                 else []
             )

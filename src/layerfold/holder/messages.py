@@ -20,6 +20,7 @@ class Greeting(Struct, frozen=True):
     clusters: tuple[str, ...]
     maker_keys: dict[str, tuple[str, ...]]
     """The ids of those that it pins."""
+    least_phones: int
 
 
 class Request(Struct, frozen=True, kw_only=True):

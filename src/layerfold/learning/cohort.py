@@ -13,7 +13,6 @@ DEVICE_CLASSES = 8
 
 Integers = NDArray[np.int64]
 Reals = NDArray[np.float64]
-Receipts = Table | Sequence[Receipt]
 
 
 @dataclass(frozen=True)
@@ -33,9 +32,16 @@ class Cohort:
     weight: Integers
     norm: Reals
     agreement: Integers
+    is_pooled: bool = False
+    """Norms and agreements are those of a maker's opened buckets, and 0 where it had none."""
+
+    def __len__(self) -> int:
+        return len(self.maker)
 
     @classmethod
-    def of(cls, receipts: Receipts, layer_count: int) -> "Cohort":
+    def of(cls, receipts: "Receipts", layer_count: int) -> "Cohort":
+        if isinstance(receipts, Cohort):
+            return receipts
         table = receipts if isinstance(receipts, Table) else Table.of(receipts)
         (makers, maker), rows, cells = table.makers, table.rows, table.cells
         slots, layer = rows["layers"].astype(np.int64), cells["layer"].astype(np.int64)
@@ -68,6 +74,9 @@ class Cohort:
         cells, sent = self.maker[self.phone] * self.layer_count + self.layer, self.norm > 0
         found = medians(cells[sent], self.norm[sent], len(self.makers) * self.layer_count)
         return found.reshape(-1, self.layer_count)
+
+
+Receipts = Table | Sequence[Receipt] | Cohort
 
 
 def medians(groups: Integers, values: Reals, group_count: int, is_lower: bool = True) -> Reals:

@@ -73,9 +73,15 @@ class Pushes:
         squares = cohort.by_maker_and_layer(cohort.weight**2)
         means = cohort.by_maker_and_layer(cohort.weight * along) / weights / unit
 
+        if cohort.is_pooled:
+            phones = cohort.by_maker_and_layer((cohort.norm > 0).astype(np.int64))
         present = (phones > 0) & is_probed & ((phones > 0).sum(axis=0) >= LEAST_MAKERS)
         leans = present * limits * (means - _median(means, present))
-        spread = _DEVIATIONS_A_MEDIAN * medians(cohort.layer, np.abs(along) / unit, cohort.layer_count)
+        if cohort.is_pooled:  # One phone's luck then shows only in how far the makers scatter.
+            apart = np.abs(means - _median(means, present)) * weights / np.sqrt(np.maximum(squares, 1))
+            spread = _DEVIATIONS_A_MEDIAN * _median(apart, present & (apart > 0))
+        else:
+            spread = _DEVIATIONS_A_MEDIAN * medians(cohort.layer, np.abs(along) / unit, cohort.layer_count)
         variances = present * (limits * spread) ** 2 * squares / weights**2
 
         voters = present & (phones >= VOTING_PHONES)

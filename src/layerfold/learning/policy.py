@@ -7,7 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from layerfold.learning import grid, rates, steering, votes, weighting
-from layerfold.learning.cohort import Cohort, Reals, Receipts
+from layerfold.learning.cohort import DEVICE_CLASSES, Cohort, Reals, Receipts
 from layerfold.learning.leans import Pushes
 from layerfold.learning.optimiser import method
 from layerfold.learning.probe import Meter
@@ -94,6 +94,23 @@ class Policy:
         factor = factors[profile.device_class][layer] if factors else 1.0
         counted = min(min(examples, self._max_examples) * factor, self._max_examples)
         return max(1, round(counted * self._weight_per_example * (credits[layer] if credits else 1.0)))
+
+    @property
+    def most_examples(self) -> int:
+        """This, `factors` and `credit` are the parts of `weight`. A masked phone applies the first two.
+
+        Any `weights` get this bound, since a bucket's step must suit its heaviest phones and its usual ones.
+        """
+        return math.ceil(self._max_examples)
+
+    def factors(self, maker: str, layer: int) -> list[float]:
+        """By device class."""
+        factors = self._factors.get(maker) if self._learning.weights != "examples" else None
+        return [own[layer] for own in factors] if factors else [1.0] * DEVICE_CLASSES
+
+    def credit(self, maker: str, layer: int) -> float:
+        credits = self._credits.get(maker) if self._learning.weights != "examples" else None
+        return credits[layer] if credits else 1.0
 
     def clip(self, layer: int) -> float:
         """A change to this rule needs a new format of the state, since an upgrade can come in mid-round."""

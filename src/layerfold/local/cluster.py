@@ -22,7 +22,7 @@ from layerfold.models import Checkpoint
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.initialise import first_config, initialise
 from layerfold.operator.settings import FILE_NAME, OperatorSettings
-from layerfold.protocol import tokens
+from layerfold.protocol import records, tokens
 from layerfold.protocol.masking import Seat
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.operator import Status
@@ -150,10 +150,20 @@ class LocalCluster:
 
     async def init(self, checkpoint: Checkpoint, settings: RoundSettings) -> VersionRef:
         first = first_config(settings, self.operator_key, self.maker_keys)
+        first = msgspec.structs.replace(first, holders=self.seats)
         async with connect(self.storage_urls, self.identity) as cluster:
             ref = await initialise(cluster.ledger, cluster.blobs, checkpoint, first, patience_s=START_S)
         await self.ready()
         return ref
+
+    async def seat_holders(self) -> None:
+        """For those that were added after `init`."""
+        if not self._new_seats:
+            return
+        async with connect(self.storage_urls, self.identity) as cluster:
+            known = (await cluster.ledger.read(records.CONFIG)).decoded(records.CONFIG, records.Config)
+        for name in self._new_seats if known else ():
+            await self.operator.seat_holder(name, self.seats[name])
 
     async def ready(self) -> None:
         """Wait until every running node is ready. An aggregator needs a model for that."""
@@ -223,6 +233,7 @@ class LocalCluster:
         nodes = dict(zip(names, self.holders, strict=False))
         pins = {name: (tokens.public_hex(self._key(f"{node.name}.pem")),) for name, node in nodes.items()}
         self.seats = {name: Seat(node.url, pins[name]) for name, node in nodes.items()}
+        self._new_seats = [name for name, node in nodes.items() if not node.config_path.exists()]
         for name, node in nodes.items():
             place = self._placement(node.name)
             values: dict[str, Any] = {
@@ -286,6 +297,7 @@ class LocalCluster:
             maker_keys=str(self.directory / "keys/makers") if self._makers else None,
             ca=self.identity.ca if self.identity else None,
             cluster_tls=self.identity,
+            holders=self.seats,
         )
         self.config_path.write_text(tomli_w.dumps(msgspec.to_builtins(operator)))
         return operator

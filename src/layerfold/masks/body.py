@@ -56,8 +56,11 @@ def encode(round: Round, sender: envelope.Sender, contents: Mapping[int, Content
             codes.append(memoryview(bytearray(round.code_bytes(slot))))
             key = content.frame.mask(codes[-1], content.plain)
             rows[slot] = np.concatenate([round.packing.pack(key), rows[slot]])
-    sealed = envelope.seal(round, sender, rows)
-    return b"".join([sealed, bytes(-len(sealed) % _ALIGNMENT), *codes])
+    return b"".join([padded(envelope.seal(round, sender, rows)), *codes])
+
+
+def padded(sealed: bytes) -> bytes:
+    return sealed + bytes(-len(sealed) % _ALIGNMENT)
 
 
 class Upload(NamedTuple):

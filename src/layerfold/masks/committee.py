@@ -4,10 +4,11 @@ import contextlib
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Annotated, NamedTuple
 
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from msgspec import Meta, Struct, structs
+from nacl.exceptions import BadSignatureError
+from nacl.signing import VerifyKey
 
 from layerfold.protocol import tokens
 from layerfold.protocol.masking import MOST_IDENTITIES, Hex32
@@ -90,8 +91,8 @@ def _sign(statement: bytes, identities: Iterable[Ed25519PrivateKey]) -> tuple[st
 def is_signed(statement: bytes, signatures: Iterable[bytes], publics: Collection[str]) -> bool:
     for signature in signatures:
         for public in publics:
-            with contextlib.suppress(InvalidSignature):
-                Ed25519PublicKey.from_public_bytes(bytes.fromhex(public)).verify(signature, statement)
+            with contextlib.suppress(BadSignatureError):
+                VerifyKey(bytes.fromhex(public)).verify(statement, signature)
                 return True
     return False
 

@@ -34,7 +34,7 @@ NOISE = "noise:"
 """What a maker's holder has in place of a voucher, before its name. No phone's name has a colon."""
 
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
-_MAGIC, _START = b"LFM1", struct.Struct("<4s32sBIHH")
+MAGIC, _START = b"LFM1", struct.Struct("<4s32sBIHH")
 _HASH_BYTES, _SIGNATURE_BYTES, _SEALING_BYTES = 32, 64, 48
 
 
@@ -59,7 +59,7 @@ def _seeded(round: Round, context: bytes) -> list[int]:
 
 def seal(round: Round, sender: Sender, rows: Mapping[int, sharing.Words]) -> bytes:
     slots, voucher = sorted(rows), sender.voucher.encode()
-    start = _START.pack(_MAGIC, round.digest, sender.device_class, sender.examples, len(slots), len(voucher))
+    start = _START.pack(MAGIC, round.digest, sender.device_class, sender.examples, len(slots), len(voucher))
     start += struct.pack(f"<{len(slots)}i", *slots) + voucher
     context = blake3(start).digest()
     seeds = {position: os.urandom(sharing.SEED_BYTES) for position in _seeded(round, context)}
@@ -85,7 +85,7 @@ class Head:
 
     def __init__(self, round: Round, data: Bytes) -> None:
         self._round = round
-        if len(data) < _START.size or data[:4] != _MAGIC:
+        if len(data) < _START.size or data[:4] != MAGIC:
             raise Refusal(Reason.BAD_FORMAT, "this round is masked, and the body begins with no envelope")
         _, terms, device_class, examples, count, voucher_bytes = _START.unpack_from(data)
         self.device_class: int = device_class

@@ -80,3 +80,20 @@ def encode(layer: Layer, energies: Floats | None) -> bytes:
         squares[columns] = 1 if is_vector else squares[columns] / size + _LEAST_LINE
         squares[rows] = size if is_vector else squares[rows] + _LEAST_LINE * size
     return np.clip(squares**-0.5, 1 / MOST_GAIN, MOST_GAIN).astype(ml_dtypes.bfloat16).tobytes()
+
+
+def _energies(layer: Layer, data: Bytes) -> Floats:
+    """Undoes `encode`, to within 1%. So a version need keep only the gains."""
+    lines = []
+    for _, rows, columns in decode(layer, data):
+        if 1 in (len(rows), len(columns)):
+            lines.append(np.full(len(rows) + len(columns), rows[0] ** -2 - _LEAST_TENSOR))
+        else:
+            size = (np.mean(rows**-2) + _LEAST_TENSOR) / (1 + _LEAST_LINE)
+            lines += [rows**-2 - _LEAST_LINE * size, (columns**-2 - _LEAST_LINE) * size]
+    return np.concatenate(lines).clip(0).astype(np.float32)
+
+
+def advance(layer: Layer, gains: Bytes, total: Floats, rounds: int) -> bytes:
+    """The next round's file, after the `rounds`-th opened total."""
+    return encode(layer, observe(layer, _energies(layer, gains) if gains else None, total, rounds))

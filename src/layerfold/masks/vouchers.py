@@ -14,6 +14,7 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from msgspec import Meta, Struct
 
+from layerfold.errors import LayerfoldError
 from layerfold.protocol import tokens
 from layerfold.protocol.reasons import Reason, Refusal
 
@@ -41,6 +42,10 @@ class _Claims(Struct):
     exp: float
     cnf: _Confirmation
     cluster: str | None = None
+
+    @property
+    def phone_key(self) -> str:
+        return base64.urlsafe_b64decode(self.cnf.jwk.x + "=").hex()
 
 
 class Vouched(NamedTuple):
@@ -81,4 +86,16 @@ def verify(voucher: bytes, makers: MakerKeys, cluster: str, date_s: float) -> Vo
             raise jwt.ExpiredSignatureError("it had expired when the round opened")
     except (jwt.PyJWTError, UnicodeError, msgspec.ValidationError) as error:
         raise Refusal(Reason.BAD_TOKEN, f"the envelope's voucher is not valid: {error}") from None
-    return Vouched(claims.iss, claims.sub, base64.urlsafe_b64decode(claims.cnf.jwk.x + "=").hex(), key_id)
+    return Vouched(claims.iss, claims.sub, claims.phone_key, key_id)
+
+
+def require_own(voucher: str, maker: str, phone: str, phone_key: str, date_s: float) -> None:
+    """A phone's look at its own, so that it does not train only to be refused."""
+    try:
+        claims = msgspec.json.decode(base64.urlsafe_b64decode(voucher.split(".")[1] + "=="), type=_Claims)
+    except (IndexError, ValueError, msgspec.DecodeError):
+        raise LayerfoldError("the voucher is not one that `layerfold voucher` would sign") from None
+    if (claims.iss, claims.sub, claims.phone_key) != (maker, phone, phone_key):
+        raise LayerfoldError(f"the voucher is for another key, or another phone than {maker}'s {phone}")
+    if claims.exp <= date_s:
+        raise LayerfoldError("the voucher has expired: get a new one from the maker")

@@ -17,6 +17,7 @@ from layerfold.client.servers import ProxiedRequest, RealClock, guarded
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import commands
 from layerfold.protocol.makers import MakerFigures
+from layerfold.protocol.masking import Seat
 from layerfold.protocol.messages import Receipt, Release, ServerInfo, Unhonoured, VersionRef
 from layerfold.protocol.operator import REACHES_HEADER, Deletions, Evaluation, Status
 from layerfold.protocol.reasons import Reason, Refusal
@@ -110,6 +111,12 @@ class OperatorClient:
 
     async def revoke_key(self, maker: str, key_id: str) -> None:
         await self._command("DELETE", _key_path(maker, key_id))
+
+    async def seat_holder(self, name: str, seat: Seat) -> None:
+        await self._command("PUT", f"/v1/admin/holders/{quote(name, safe='')}", seat)
+
+    async def unseat_holder(self, name: str) -> None:
+        await self._command("DELETE", f"/v1/admin/holders/{quote(name, safe='')}")
 
     async def forget_aggregator(self, name: str) -> None:
         await self._command("DELETE", f"/v1/admin/absent/{quote(name, safe='')}")

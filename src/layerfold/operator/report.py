@@ -11,7 +11,7 @@ from layerfold.operator import score_report, shipping_report
 from layerfold.operator.survey import Outage
 from layerfold.operator.tables import table
 from layerfold.protocol.layout import Layout, TensorSpec
-from layerfold.protocol.operator import AggregatorHealth, NodeHealth, Status, VersionSummary
+from layerfold.protocol.operator import AggregatorHealth, HolderHealth, NodeHealth, Status, VersionSummary
 from layerfold.protocol.privacy import shown
 
 _BAR_CELLS = 30
@@ -49,6 +49,7 @@ def status_lines(status: Status) -> list[str]:
         *shipping_report.trial_lines(status.shipping),
         *([score_report.headline(status.comparison)] if status.comparison else []),
         *_privacy(status),
+        *_masks(status),
         *(f"Warning: {warning}" for warning in status.warnings),
     ]
     most = max(current.quorum, *current.by_layer)
@@ -84,6 +85,8 @@ def status_lines(status: Status) -> list[str]:
     servers = [[a.name, a.open_uploads, _role(a)] for a in status.aggregators]
     servers += [[gone.name, 0, f"GONE since {shipping_report.utc(gone.since)} UTC"] for gone in status.absent]
     lines += ["", *table(["Aggregator", "Open uploads", ""], servers), "", *_storage(status.storage)]
+    if status.holders:
+        lines += ["", *holder_lines(status.holders), ""]
     if (full_in_s := status.disks_full_in_s) is not None:
         hours = full_in_s / 3600
         when = f"{hours:.1f} hours" if hours < 48 else f"{hours / 24:,.0f} days"
@@ -111,6 +114,19 @@ def _privacy(status: Status) -> list[str]:
         runs = (str(first) if first == last else f"{first} to {last}" for first, last in status.unprotected)
         lines.append(f"Rounds that had, or may have had, no privacy: {', '.join(runs)}.")
     return lines
+
+
+def _masks(status: Status) -> list[str]:
+    masks, coming = status.round.settings.masking, status.next_settings.masking
+    lines = [f"Masks: {masks.bits} bits, in buckets of {masks.least_phones} phones or more."] if masks else []
+    if bool(coming) != bool(masks):
+        lines.append(f"From round {status.round.number + 1}, masks are {'on' if coming else 'off'}.")
+    return lines
+
+
+def holder_lines(holders: Sequence[HolderHealth]) -> list[str]:
+    rows = [[one.name, one.url, f"NOT READY: {one.trouble}" if one.trouble else "ready"] for one in holders]
+    return table(["Key holder", "Address", "State"], rows)
 
 
 def _role(aggregator: AggregatorHealth) -> str:

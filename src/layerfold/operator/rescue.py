@@ -10,7 +10,7 @@ import time
 from collections.abc import Collection, Mapping
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from msgspec import json
+from msgspec import UNSET, json
 from msgspec.structs import asdict, replace
 
 from layerfold.errors import LayerfoldError, Unavailable
@@ -20,6 +20,7 @@ from layerfold.operator.restore import renumbered
 from layerfold.privacy import lost_rounds, worth
 from layerfold.protocol import names, numbering, receipt_table, records, scored, tokens
 from layerfold.protocol.maker_keys import require_own_keys
+from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.messages import Manifest, Unhonoured, VersionRef
 from layerfold.protocol.privacy import BudgetSettings, Loss, Settlement
 from layerfold.protocol.settings import RoundSettings
@@ -167,15 +168,16 @@ def _manifest_key(secrets: records.Secrets) -> str:
 
 
 def _last_settings(opened: records.Round, config: records.Config, known: Manifest) -> RoundSettings:
-    """A round that opened after the ledger's last one knows better what the budget is."""
+    """A round that opened after the ledger's last one knows better of the budget and of masks."""
     period = known.privacy.period if known.privacy and known.version > opened.number else None
     if period and not known.round and period.first_version <= opened.number:
         period = None  # An earlier rescue only copied it.
-    return (
-        replace(config.settings, privacy=BudgetSettings(**asdict(period.budget)))
-        if period
-        else config.settings
-    )
+    if period:
+        return replace(config.settings, privacy=BudgetSettings(**asdict(period.budget)), masks="off")
+    was_masked = known.version > opened.number and known.round and known.round.layers[0].opened is not UNSET
+    if was_masked and not (config.settings.masking or config.settings.budget):
+        return replace(config.settings, masks=MaskSettings())
+    return config.settings
 
 
 def _loss(opened: records.Round, config: records.Config, known: Manifest, new: VersionRef) -> Loss:

@@ -78,10 +78,10 @@ def _lost_rounds(backup: Backup) -> tuple[Manifest, Loss]:
 
 
 def restored_settings(backup: Backup) -> RoundSettings:
-    """With the newest backup's budget, and the size of round that it was judged worth spending on."""
+    """With the newest backup's masks and budget, and the size of round that the budget was judged for."""
     settings, last = backup.index.config.settings, backup.of_this_cluster()[-1].config.settings
     names = ("privacy", "goal", "quorum", "fleet", "simulated_phones") if last.budget else ("privacy",)
-    return replace(settings, **{name: getattr(last, name) for name in names})
+    return replace(settings, **{name: getattr(last, name) for name in (*names, "masks")})
 
 
 def renumbered(ref: VersionRef, manifest: Manifest, known: Manifest, number: int) -> Manifest:
@@ -160,6 +160,7 @@ async def _restore_one(
         replace(
             index.config,
             settings=restored_settings(backup),
+            holders=backup.of_this_cluster()[-1].config.holders,
             paused=True,
             loss=replace(loss, manifest=ref.manifest),
             revert=index.config.revert and index.config.revert.up_to(latest.version),

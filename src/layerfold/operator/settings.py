@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import tokens
+from layerfold.protocol.masking import Seat
 from layerfold.support import config
 from layerfold.support.tls import Identity, is_loopback
 from layerfold.trust.keys import load_key
@@ -43,6 +44,8 @@ class OperatorSettings(Servers, frozen=True, kw_only=True):
     maker_keys: str | None = None
     """A folder of MAKER.pem private keys. Only a test cluster has one: real makers keep their own."""
     cluster_tls: Identity | None = None
+    holders: dict[str, Seat] = {}
+    """Key holders, to which `init` gives seats."""
 
     def __post_init__(self) -> None:
         if bool(self.operator_key) == bool(self.token_file):

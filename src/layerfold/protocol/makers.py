@@ -1,7 +1,8 @@
 """What one maker may see of itself, at /v1/maker."""
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
+from layerfold.protocol.masking import Dropped
 from layerfold.protocol.scores import ComparisonResult, Figures, Rise, Score
 
 
@@ -15,6 +16,8 @@ class MakerRound(Struct, frozen=True):
     on_phones: Figures | None = None
     words: tuple[float, float] | None = None
     """Its top-1 and top-3 for whole words. Makers' programs may refuse a new field inside `score`."""
+    dropped: dict[int, list[Dropped]] | UnsetType = UNSET
+    """By layer: this maker's buckets that a masked round counted and did not apply, if any."""
 
 
 class MakerFigures(Struct, frozen=True):

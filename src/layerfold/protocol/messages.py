@@ -184,6 +184,10 @@ class LayerOutcome(Struct, frozen=True):
     grid_exponent: int | None = None
     """Packed updates were rounded to multiples of 2 to this power. None if the round had no such grid."""
 
+    @property
+    def toward_quorum(self) -> int:
+        return self.phones if self.opened is UNSET else self.opened
+
 
 class Unhonoured(Struct, frozen=True):
     """A receipt with layers that are in no total, because more than a minority of disks was lost."""

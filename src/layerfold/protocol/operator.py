@@ -76,6 +76,14 @@ class AggregatorHealth(Struct, frozen=True):
     """The jobs of its own that have lately failed."""
 
 
+class HolderHealth(Struct, frozen=True):
+    name: str
+    url: str
+    keys: tuple[str, ...]
+    trouble: str
+    """Empty if it is ready."""
+
+
 class Absence(Struct, frozen=True):
     """An aggregator that has gone, or cannot join."""
 
@@ -119,6 +127,9 @@ class VersionSummary(Struct, frozen=True, kw_only=True):
     phones: int
     quorum: int
     by_layer: list[int]
+    """Of a masked round, the phones whose buckets were opened."""
+    dropped: dict[str, int] = {}
+    """How many phones' layers were in buckets that it did not apply, by reason."""
     first_layer: int = 0
     evaluation: Evaluation | None
     reverted_to: int | None = None
@@ -185,6 +196,7 @@ class Status(Struct, frozen=True, kw_only=True):
     aggregators: list[AggregatorHealth]
     absent: list[Absence] = []
     storage: list[NodeHealth]
+    holders: list[HolderHealth] = []
     backup: LastBackup | None = None
     answered_by: str = ""
     """The aggregator's name. Which nodes are down is its own view."""

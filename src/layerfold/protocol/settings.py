@@ -6,6 +6,7 @@ from msgspec import Meta, Struct, field
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.learning_settings import LearningSettings
+from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.protocol.recipe import RecipeSettings
 
@@ -46,6 +47,16 @@ class RoundSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     Only a trial on loopback trains under this default. Elsewhere a cluster waits for a budget or "off",
     since that choice is the consortium's, and a budget costs accuracy: journal/private-learning.md.
     """
+    masks: MaskSettings | Literal["off"] = "off"
+    """With masks, no server can read a phone's update.
+
+    Off, because they need a key holder from each maker, nearly double an upload, and let one phone spoil its
+    maker's bucket. Turn them on unless the makers trust the operator with updates: journal/masks.md.
+    """
+
+    @property
+    def masking(self) -> MaskSettings | None:
+        return None if self.masks == "off" else self.masks
 
     @property
     def budget(self) -> BudgetSettings | None:
@@ -59,6 +70,21 @@ def check_reachable(settings: RoundSettings) -> None:
             f"quorum ({settings.quorum:,}) is above goal ({settings.goal:,}), so a full round could change "
             "no layer: lower quorum or raise goal"
         )
+    if settings.masking and settings.budget:
+        raise LayerfoldError(
+            "masks and a privacy budget cannot be on together, since the operator would see each bucket "
+            "before its noise: set masks=off or privacy=off"
+        )
+    if settings.masking and settings.masking.least_phones > settings.goal:
+        raise LayerfoldError(
+            f"masks.least_phones ({settings.masking.least_phones}) is above goal ({settings.goal}), so a "
+            "full round could open no bucket: raise goal"
+        )
+
+
+def check_seated(settings: RoundSettings, seats: int) -> None:
+    if settings.masking and not seats:
+        raise LayerfoldError("masks need key holders: give them seats with `layerfold holders add`")
 
 
 class Retention(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -17,14 +17,15 @@ from layerfold.client.phone import told_wait_s
 from layerfold.client.servers import Servers, Trust
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import tokens
+from layerfold.protocol.masking import Seat
 from layerfold.protocol.messages import ComeBack, Invitation, Manifest, Precision
 from layerfold.sim.phones import connector
 from layerfold.sim.phones.arrivals import Arrivals, Waves
-from layerfold.sim.phones.clients import Clients
+from layerfold.sim.phones.clients import Clients, masking
 from layerfold.sim.phones.downloads import ColdDownload
 from layerfold.sim.phones.line import Dialler
 from layerfold.sim.phones.links import pause
-from layerfold.sim.phones.outcomes import Outcome, check_round, receipts_of
+from layerfold.sim.phones.outcomes import Outcome, applied, check_round
 from layerfold.sim.phones.payloads import PayloadSource
 from layerfold.sim.phones.population import MAKERS, Phone, Population
 from layerfold.sim.phones.visit import Churn, RoundLog, Source, Visit, will_deliver
@@ -83,12 +84,14 @@ class Fleet:
         settings: FleetSettings,
         tls: Trust = None,
         on_outcome: Callable[[Outcome], object] = lambda _: None,
+        holders: Mapping[str, Seat] = {},
     ) -> None:
         if missing := [maker for maker in MAKERS if maker not in maker_keys]:
             raise LayerfoldError(
                 f"simulated phones need the private key of {', '.join(missing)} (maker_keys)"
             )
         self._urls, self._keys, self._population, self._source = urls, maker_keys, population, source
+        self._holders = holders
         self._settings, self._tls, self._on_outcome = settings, tls, on_outcome
         self._workers, self._open = asyncio.Semaphore(settings.workers), asyncio.Semaphore(settings.most_open)
         self._quota = asyncio.Semaphore(settings.quota if settings.quota is not None else 1 << 62)
@@ -136,7 +139,9 @@ class Fleet:
         token = tokens.sign(
             self._keys[phone.maker], "phone", maker=phone.maker, subject=phone.name, valid_s=1e7
         )
-        return self._clients(token)
+        client = self._clients(token)
+        client.masking = masking(self._holders, self._keys[phone.maker], phone.maker, phone.name)
+        return client
 
     def _log(self, number: int) -> RoundLog:
         if number not in self._logs:
@@ -158,9 +163,9 @@ class Fleet:
         manifest, problems = await self._observer.manifest(await self._observer.version(number)), []
         if self._settings.verify:
             if isinstance(self._source, PayloadSource):
-                hashes = await self._source.total_hashes(receipts_of(log.outcomes))
+                hashes = await self._source.total_hashes(applied(manifest, log.outcomes), log.terms)
             else:
-                hashes = await asyncio.to_thread(log.totals.hashes)
+                hashes = await asyncio.to_thread(log.totals.hashes, applied(manifest, log.outcomes))
             problems = check_round(manifest, log.outcomes, hashes)
         return RoundReport(manifest, log.outcomes, problems, published_at)
 
@@ -251,6 +256,8 @@ class Fleet:
         free_worker: Callable[[], None],
     ) -> None:
         log, download = self._log(invitation.round), None
+        if invitation.terms:
+            log.terms = await client.terms(invitation)
         if visit.outcome.fate != "vanish":
             if precision := self._settings.downloads:
                 manifest = await self._observer.manifest(invitation.base)

@@ -1,12 +1,15 @@
 """Recomputes a round's totals from what phones sent, in NumPy and without the servers' kernel."""
 
 import threading
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
+from layerfold.masks import arithmetic
+from layerfold.masks import body as masked_body
+from layerfold.masks.terms import Round
 from layerfold.protocol import codes, tensors
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Receipt
@@ -64,6 +67,16 @@ class RunningTotals:
     def __init__(self, layout: Layout) -> None:
         self._layout, self._lock = layout, threading.Lock()
         self._totals: dict[int, Total] = {}
+        self._cells: dict[tuple[int, int], bytearray] = {}
+        self._bits = 0
+
+    def add_masked(self, receipt: Receipt, data: Bytes, round: Round) -> None:
+        """By layer and cell, since nobody knows yet which will be dropped."""
+        codes, self._bits = masked_body.parse(round, data).codes, round.terms.bits
+        with self._lock:
+            for one in receipt.layers:
+                cell = self._cells.setdefault((one.layer, one.cell), bytearray(round.code_bytes(one.layer)))
+                arithmetic.fold(cell, codes[one.layer], self._bits)
 
     def add(self, receipt: Receipt, body: Bytes) -> None:
         with self._lock:
@@ -73,5 +86,10 @@ class RunningTotals:
                     self._totals[counted.layer] = np.zeros(len(values), np.int64)
                 fold(self._totals[counted.layer], values, counted.multiplier, 1 << counted.shift)
 
-    def hashes(self) -> dict[int, str]:
-        return {layer: total_hash(total) for layer, total in self._totals.items()}
+    def hashes(self, applied: Sequence[Receipt] = ()) -> dict[int, str]:
+        codes: dict[int, bytearray] = {}
+        for layer, cell in {(one.layer, one.cell) for each in applied for one in each.layers if one.cell}:
+            own = self._cells[layer, cell]
+            arithmetic.fold(codes.setdefault(layer, bytearray(len(own))), own, self._bits)
+        masked = {layer: blake3(total).hexdigest() for layer, total in codes.items()}
+        return masked | {layer: total_hash(total) for layer, total in self._totals.items()}

@@ -164,7 +164,7 @@ class Desk:
     ) -> Invitation:
         (view, book), profile = state, request.profile
         short = book.shortfalls() if book.is_due(now_s()) else None
-        guest = Guest(caller.maker, caller.subject, profile, list(book.by_layer), short)
+        guest = Guest(caller.maker, caller.subject, profile, list(book.toward_quorum), short)
         invited_s = self._admission.invited_s(tickets.phone_key(caller.maker, caller.subject))
         cdn_url, suffix = self._settings.cdn
         compare = await self._compare(state, caller.maker)  # Before any wait lets more phones be invited.

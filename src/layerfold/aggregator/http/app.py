@@ -83,6 +83,8 @@ def make_app(aggregator: Aggregator, phones: PhoneRoutes) -> web.Application:
         ("PATCH", "/v1/admin/retention", operators.retention),
         ("PUT", "/v1/admin/makers/{maker}/keys/{key}", operators.add_key),
         ("DELETE", "/v1/admin/makers/{maker}/keys/{key}", operators.revoke_key),
+        ("PUT", "/v1/admin/holders/{name}", operators.seat_holder),
+        ("DELETE", "/v1/admin/holders/{name}", operators.unseat_holder),
         ("DELETE", "/v1/admin/absent/{name}", operators.forget),
         ("POST", "/v1/admin/retention/deletions", versions.deletions),
         ("GET", "/v1/admin/release", versions.shipping),

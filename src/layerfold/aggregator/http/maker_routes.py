@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import AsyncIterator
 
 from aiohttp import web
+from msgspec import UNSET
 
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import caller, json_answer
@@ -15,12 +16,14 @@ from layerfold.aggregator.state.tracker import State
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.protocol.makers import MakerFigures, MakerRound
+from layerfold.protocol.masking import Dropped
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.operator import Evaluation
 from layerfold.protocol.reasons import Reason, Refusal, whole_number
 from layerfold.protocol.receipts import Proof, statement
 from layerfold.protocol.scores import Score
 from layerfold.protocol.weights import decode_manifest
+from layerfold.support.sharing import Memo
 
 _ROUNDS_SHOWN = 10
 _WHOLE_S = 12.0
@@ -49,6 +52,17 @@ class MakerRoutes:
     def __init__(self, aggregator: Aggregator) -> None:
         self._aggregator, self._archive, self._tracker = aggregator, aggregator.archive, aggregator.tracker
         self._scores = ScoreReports(self._tracker, insists=True)
+        self._dropped = Memo(self._read_dropped, _ROUNDS_SHOWN)
+
+    async def _read_dropped(self, manifest: str) -> dict[str, dict[int, list[Dropped]]]:
+        record, found = (
+            decode_manifest(await self._tracker.blobs.get(manifest)).round,
+            dict[str, dict[int, list[Dropped]]](),
+        )
+        for layer, outcome in enumerate(record.layers if record else ()):
+            for one in outcome.dropped or ():
+                found.setdefault(one.maker, {}).setdefault(layer, []).append(one)
+        return found
 
     async def _own(
         self, request: web.Request, limit: asyncio.Timeout
@@ -119,7 +133,11 @@ class MakerRoutes:
                 phones, by_layer = None, None
             version = entry.ref.version
             of_tokens, of_words = (Score(*score.tokens), score.words) if score else (None, None)
-            history.append(MakerRound(version, phones, by_layer, of_tokens, on_phones.get(version), of_words))
+            scores, dropped = (
+                (of_tokens, on_phones.get(version), of_words),
+                await self._dropped(entry.ref.manifest),
+            )
+            history.append(MakerRound(version, phones, by_layer, *scores, dropped.get(maker, UNSET)))
         rise = next((each for each in (await self._scores.alerts(state)).rises if each.maker == maker), None)
         compared = await self._scores.comparison(state)
         keys = sorted(view.config.makers[maker])

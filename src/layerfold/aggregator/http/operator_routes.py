@@ -12,15 +12,18 @@ from layerfold.aggregator.http.changes import changes_in, make_change, patched
 from layerfold.aggregator.reports import evaluations
 from layerfold.aggregator.state.tracker import State
 from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.holder.link import require_safe
 from layerfold.models.checkpoint import check_update_limits
 from layerfold.privacy import choice, lost_rounds, worth
 from layerfold.protocol import records, tokens
 from layerfold.protocol.maker_keys import with_maker_key, without_maker_key
+from layerfold.protocol.masking import MOST_HOLDERS, Seat
 from layerfold.protocol.operator import Absence, Evaluation
 from layerfold.protocol.reasons import Reason, Refusal, whole_number
-from layerfold.protocol.settings import RoundSettings, check_reachable
+from layerfold.protocol.settings import RoundSettings, check_reachable, check_seated
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Transaction, under
+from layerfold.trust.keys import check_name
 
 
 def _terms(settings: RoundSettings) -> object:
@@ -86,6 +89,7 @@ class OperatorRoutes:
             if not state.view.config.settings.budget:
                 settings = worth.with_delta(settings, changes)
             check_reachable(settings)
+            check_seated(settings, len(state.view.config.holders))
             check_update_limits(state.book.base.layout, settings.max_layers)
             config, base = state.view.config, state.book.base
             is_new = _terms(settings) != _terms(config.settings) or choice.is_awaited(config)
@@ -128,6 +132,33 @@ class OperatorRoutes:
 
         answer = {"maker": maker, "key_id": key_id}
         return await self._configure(request, change, lambda _: answer, f"maker {maker}")
+
+    async def seat_holder(self, request: web.Request) -> web.Response:
+        name, seat = request.match_info["name"], await json_body(request, Seat)
+
+        def change(state: State) -> records.Config:
+            require_safe(check_name("a holder", name), seat.url, self._aggregator.settings.cluster_tls)
+            seats = state.view.config.holders | {name: seat}
+            if len(seats) > MOST_HOLDERS:
+                raise LayerfoldError(f"there can be at most {MOST_HOLDERS} key holders")
+            for other, taken in seats.items():
+                if other != name and set(taken.keys) & set(seat.keys):
+                    raise LayerfoldError(f"that key is {other}'s, and no holder may act as another")
+            return replace(state.view.config, holders=seats)
+
+        return await self._configure(request, change, lambda config: config.holders, f"holder {name}")
+
+    async def unseat_holder(self, request: web.Request) -> web.Response:
+        name = request.match_info["name"]
+
+        def change(state: State) -> records.Config:
+            seats = dict(state.view.config.holders)
+            if not seats.pop(name, None):
+                raise Refusal(Reason.NOT_FOUND, f"no key holder is named {name!r:.80}")
+            check_seated(state.view.config.settings, len(seats))
+            return replace(state.view.config, holders=seats)
+
+        return await self._configure(request, change, lambda config: config.holders, f"holder {name}")
 
     async def forget(self, request: web.Request) -> web.Response:
         name = request.match_info["name"]

@@ -41,6 +41,8 @@ def _servers(status: Status) -> Iterator[Metric]:
     known = [one.name for one in status.absent] + [one.name for one in status.aggregators]
     up = dict.fromkeys(known, False) | {one.name: True for one in status.aggregators if not one.trouble}
     yield _by("aggregator", "aggregator_up", "1 if an aggregator of this name is ready.", up)
+    ready = {one.name: not one.trouble for one in status.holders}
+    yield _by("holder", "key_holder_ready", "1 if it answers, and would take part.", ready)
     starts = {node.name: node.recent_starts for node in status.storage}
     yield _by("node", "storage_recent_starts", "Starts in the last ten minutes.", starts)
     full_in_s = math.inf if status.disks_full_in_s is None else status.disks_full_in_s
@@ -68,6 +70,8 @@ def _learning(status: Status) -> Iterator[Metric]:
     trained = [summary for summary in status.history if summary.by_layer][-1:]
     by_layer = {name: n for last in trained for name, n in zip(status.layers, last.by_layer, strict=True)}
     yield _by("layer", "last_layer_phones", "Counted in the last published round.", by_layer)
+    dropped = trained[0].dropped if trained else {}
+    yield _by("why", "last_dropped_layers", "Phones' layers in buckets that it did not apply.", dropped)
     yield _gauge("quorum", "The phones that a layer needs in the open round.", current.quorum)
     figures = status.scores[-1].makers if status.scores else {}
     scored = {maker: f.means for maker, f in figures.items()}

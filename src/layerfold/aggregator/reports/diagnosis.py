@@ -89,7 +89,8 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
             "`layerfold end-round`, or go back to older weights with `layerfold revert`."
         )
     if awaited := _awaited(view, book):
-        return f"The round is sealed, and waits: {awaited[0]}."
+        stage = "can invite no phone" if view.round.phase == "open" else "is sealed"
+        return f"The round {stage}, and waits: {awaited[0]}."
     if view.round.phase == "sealed":
         return "The round is sealed, and its layers are being reduced and stored."
     if view.round.phase == "closing":
@@ -137,6 +138,12 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
                 f"a phone counts once in {book.scheme.gap} rounds. If the fleet is too small, "
                 "lower `goal` or raise `privacy.turns`, and close this round with `layerfold end-round`."
             )
+        case "any_quorum" if masks := settings.masking:
+            return (
+                f"No layer has its quorum of {book.quorum} phones, from makers with {masks.least_phones} or "
+                f"more on it (the best has {max(book.toward_quorum)}), so the round stays open. If that many "
+                "cannot come, close it with `layerfold end-round`."
+            )
         case "any_quorum":
             return (
                 f"No layer has its quorum of {book.quorum} phones (the best has {max(book.by_layer)}), "
@@ -144,7 +151,7 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
                 "close this round with `layerfold end-round`."
             )
         case "quorum":
-            short = [f"{layers[layer].name} ({book.by_layer[layer]})" for layer in book.shortfalls()]
+            short = [f"{layers[layer].name} ({book.toward_quorum[layer]})" for layer in book.shortfalls()]
             return f"Waiting up to {settings.quorum_wait_s:g} s for layers below quorum: {listed(short)}."
     return "The round is about to close."
 

@@ -18,6 +18,7 @@ from layerfold.aggregator.reports import (
     evaluations,
     forecast,
     learning_warnings,
+    mask_reports,
     server_warnings,
     trust_warnings,
 )
@@ -98,7 +99,10 @@ class Reporter:
         history_length, date_s = min(history_length, MAX_HISTORY), time.time()
         notes = await self._tracker.ledger.read(*_NOTES)
         members, absent = _members(view, date_s), absences.current(notes, view, date_s)
-        storage = [_with_starts(node, notes, date_s) for node in await self._tracker.blobs.health()]
+        nodes, (holders, of_holders) = await asyncio.gather(
+            self._tracker.blobs.health(), mask_reports.survey(self._tracker.holders, view, date_s)
+        )
+        storage = [_with_starts(node, notes, date_s) for node in nodes]
         until_s = min(until_s, now_s() + (_FILES_S if outage.reaches_most(storage) else _FILES_IN_OUTAGE_S))
         history, is_whole = await self._history(book.number, max(history_length, _WARNING_HISTORY), until_s)
         me = self._aggregator.me
@@ -133,7 +137,7 @@ class Reporter:
                 elapsed_s=book.elapsed_s(now_s()),
                 invited=invited,
                 counted=book.counted,
-                by_layer=book.by_layer,
+                by_layer=book.toward_quorum,
                 by_maker=dict(book.by_maker),
                 settings=book.settings,
                 quorum=book.quorum,
@@ -144,6 +148,8 @@ class Reporter:
             warnings=server_warnings.warnings(members, absent, storage, name if is_cut_off else None)
             + server_warnings.shared(absences.shared_names(view))
             + distrust
+            + of_holders
+            + mask_reports.warnings(history)
             + ([useless] if useless else [])
             + diagnosis.warnings(layers, history[-_WARNING_HISTORY:])
             + evaluations.warnings(evaluated_rises)
@@ -173,6 +179,7 @@ class Reporter:
             aggregators=members,
             absent=absent,
             storage=storage,
+            holders=holders,
             backup=notes.decoded(records.BACKUP, LastBackup),
             date=date_s,
             certificates=certificates,
@@ -217,7 +224,8 @@ class Reporter:
                 close_s=entry.close_s,
                 phones=record.phones if record else 0,
                 quorum=record.quorum if record else 0,
-                by_layer=[outcome.phones for outcome in record.layers] if record else [],
+                by_layer=[outcome.toward_quorum for outcome in record.layers] if record else [],
+                dropped=mask_reports.dropped(record) if record else {},
                 first_layer=origin.first_layer,
                 evaluation=evaluation,
                 rates=[outcome.rate for outcome in record.layers] if record else [],

@@ -4,16 +4,18 @@ import logging
 from collections.abc import Callable
 from functools import partial
 
+from layerfold.aggregator.schemes.masked import MaskedScheme, Services
 from layerfold.aggregator.schemes.plain import PlainScheme
 from layerfold.aggregator.schemes.private import PrivateScheme
 from layerfold.aggregator.schemes.scheme import AnyScheme, Start
 from layerfold.aggregator.schemes.turn_files import TurnFiles
 from layerfold.aggregator.state.view import View
 from layerfold.errors import LayerfoldError
+from layerfold.holder.client import Holders
 from layerfold.learning.state import LearningState, decode_state, initial_state
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.weights import decode_manifest
-from layerfold.storage.interfaces import Blobs
+from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support.supervisor import words_for
 from layerfold.trust.seal import SealKey
 
@@ -30,8 +32,8 @@ def _only_the_clips(learning: LearningState, base: Manifest) -> LearningState:
 class Schemes:
     """It holds what outlasts a round."""
 
-    def __init__(self, blobs: Blobs, key: SealKey) -> None:
-        self._blobs, self._key = blobs, key
+    def __init__(self, blobs: Blobs, key: SealKey, ledger: Ledger, holders: Holders) -> None:
+        self._blobs, self._key, self._services = blobs, key, Services(holders, ledger, blobs)
         self.turn_files = TurnFiles(blobs)
 
     async def open(self, view: View) -> AnyScheme:
@@ -53,4 +55,6 @@ class Schemes:
         turns = await self.turn_files.read(base.privacy.turns if budget and base.privacy else ())
         if budget:
             return partial(PrivateScheme, budget=budget, turns=turns, files=self.turn_files, key=self._key)
+        if masks := view.round.settings.masking:
+            return partial(MaskedScheme, masks=masks, view=view, services=self._services)
         return PlainScheme

@@ -45,7 +45,7 @@ class Compute(Protocol):
 class BodyFormat(Protocol):
     max_bytes: int
 
-    def parse(self, body: Bytes) -> Update:
+    def parse(self, body: Bytes, /) -> Update:
         """A replay folds these layers as they were counted, with no second check."""
 
 
@@ -159,6 +159,9 @@ class Scheme(ABC, Generic[TotalT]):
     def follow(self, view: View) -> None:
         """Each view of its round, in order, before anything acts on it. It must not wait."""
 
+    def end(self, leads: bool) -> None:
+        """Another round has opened. It must not wait."""
+
     def require_learning(self) -> None:
         """Before any arithmetic that rests on it."""
         if self.failure:
@@ -183,7 +186,7 @@ class Scheme(ABC, Generic[TotalT]):
     # Check
 
     @abstractmethod
-    def check(self, ticket: Ticket, digest: str, body: Bytes) -> tuple[Receipt, list[Scaled]]:
+    def check(self, ticket: Ticket, digest: str, body: Bytes, /) -> tuple[Receipt, list[Scaled]]:
         """On a thread. Return the receipt to store if the update is committed, and its layers.
 
         A `Refusal` is final, so it must be every aggregator's verdict on these bytes. The body may be
@@ -204,6 +207,10 @@ class Scheme(ABC, Generic[TotalT]):
 
     def committed(self, receipts: Sequence[Receipt]) -> None:
         """This aggregator's, as `check` gave them. It must not wait."""
+
+    def toward_quorum(self, commit: Table) -> list[int]:
+        """Given each commit once: the phones so far that can count for Q, by layer. Empty if all can."""
+        return []
 
     # Release
 

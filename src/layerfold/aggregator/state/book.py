@@ -72,6 +72,10 @@ class Book:
         return self.counts.by_layer
 
     @property
+    def toward_quorum(self) -> list[int]:
+        return self.counts.toward_quorum or self.by_layer
+
+    @property
     def by_maker(self) -> dict[str, int]:
         """A missing maker gives 0, as in `by_reach`."""
         return self.counts.by_maker
@@ -128,6 +132,7 @@ class Book:
         for layer, weight in zip(table.cells["layer"].tolist(), table.cells["weight"].tolist(), strict=True):
             counts.by_layer[layer] += 1
             counts.weights[layer] += weight
+        counts.toward_quorum = self.scheme.toward_quorum(table)
         self.is_in_doubt = was_in_doubt
 
     def elapsed_s(self, now_s: float) -> float:
@@ -161,7 +166,7 @@ class Book:
     @property
     def is_enough(self) -> bool:
         """A close now would change some layer."""
-        return not self.lacking and max(self.by_layer) >= self.quorum
+        return not self.lacking and max(self.toward_quorum) >= self.quorum
 
     @property
     def is_withheld(self) -> bool:
@@ -170,7 +175,7 @@ class Book:
 
     def shortfalls(self) -> dict[int, int]:
         """Layer -> how many more phones it needs to reach Q."""
-        lacking = ((layer, self.quorum - self.by_layer[layer]) for layer in self.open_layers)
+        lacking = ((layer, self.quorum - self.toward_quorum[layer]) for layer in self.open_layers)
         return {layer: phones for layer, phones in lacking if phones > 0}
 
     def maker_limit(self, now_s: float) -> int | None:

@@ -24,6 +24,8 @@ class Counts(Struct):
     phones: int = 0
     by_maker: dict[str, int] = {}
     by_reach: dict[int, int] = {}
+    toward_quorum: list[int] = []
+    """By layer, if not all of its phones can count for Q."""
 
 
 class Digest(Struct, frozen=True):

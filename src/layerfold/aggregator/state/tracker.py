@@ -21,6 +21,7 @@ from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.pooling import Pooling
 from layerfold.aggregator.state.view import SHARED_KEYS, View, keys_of
 from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.holder.client import Holders
 from layerfold.protocol import receipt_table, records
 from layerfold.protocol.records import commit_key
 from layerfold.storage import transactions
@@ -78,10 +79,11 @@ class Tracker:
         key: SealKey,
     ) -> None:
         self.ledger, self.blobs, self._settings = ledger, blobs, settings
+        self.holders = Holders(settings.cluster_tls)
         self._pooling, self._fingerprint, self.schemes = (
             Pooling(process),
             key.fingerprint,
-            Schemes(blobs, key),
+            Schemes(blobs, key, ledger, self.holders),
         )
         self.my_id = ""
         self.take_beat: Callable[[str], Transaction | None] = lambda label: None
@@ -271,6 +273,8 @@ class Tracker:
                 self._digest_revision, self._digest_after_s = told_at, self.read_at_s
             if not self.state or now_s() - self.read_at_s > _GAP_S:
                 self._revision_after_gap = view.revision
+            if self.state and not same_round:
+                self.state.book.scheme.end(view.leader == self.my_id)
             self.state, self.read_at_s = State(view, book), now_s()
             return self.state
 

@@ -58,6 +58,7 @@ class View:
             self.awaits_resends |= self.digest.awaits_resends
         self.seal = snapshot.decoded(records.SEAL, str)
         self.terms = snapshot.decoded(records.DRAWN, str)
+        self.has_terms = (self.terms or "").startswith(f"v{self.round.number}-")
         clock = snapshot.decoded(records.CLOCK, records.Clock)
         self._clock = (
             clock if clock and clock.round == self.round.number else records.Clock(self.round.number, 0.0)

@@ -1,5 +1,6 @@
 """The calls that a phone makes in a round."""
 
+import contextlib
 from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 from typing import Any, NamedTuple
@@ -11,8 +12,10 @@ from layerfold.client.machine import fetching, upload
 from layerfold.client.machine.asking import Aggregators
 from layerfold.client.machine.trust import Anchor
 from layerfold.client.machine.world import Store
+from layerfold.client.masking import Masking, bound, fingerprint
 from layerfold.client.retry import Setback
 from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.masks import terms
 from layerfold.models.tensor_files import decode as decode_tensors
 from layerfold.protocol import names, tickets, weights
 from layerfold.protocol.layout import Layout
@@ -85,6 +88,10 @@ class Phone:
         self._profile: Profile | None = None
         self._deadline = "", 0.0
         """The last invitation's ticket, and the Unix time at which its round is due to close."""
+        self.masking: Masking | None = None
+        self._terms: dict[str, terms.Round] = {}
+        self._masked: dict[str, bytes] = {}
+        """The last masked body, by a hash of what went into it. Masking again would give other bytes."""
 
     @property
     def token(self) -> str:
@@ -110,14 +117,42 @@ class Phone:
                 self._note_deadline(got, arrived_at)
 
         self._anchor.require_key()
+        request = CheckIn(profile, self.seen_version, masks=self.masking is not None)
         answer: Invitation | ComeBack = await self._servers.call(
-            "/v1/check-in", Invitation | ComeBack, self.token, CheckIn(profile, self.seen_version), check
+            "/v1/check-in", Invitation | ComeBack, self.token, request, check
         )
         if isinstance(answer, Invitation):
             self._profile = profile
         self.next_check_in_at = self._world.unix_s() + wait_s(answer, self._world.draw)
         self._require_privacy(answer)
-        return answer
+        if isinstance(answer, ComeBack) or not self._needs_masks(answer):
+            return answer
+        try:
+            return bound(answer, await self.terms(answer))
+        except Refusal as refusal:
+            if refusal.reason is not Reason.NOT_FOUND:
+                raise
+            return ComeBack("round_closing", answer.next_check_in_s, answer.next_check_in_s)
+
+    def _needs_masks(self, given: Invitation | str) -> bool:
+        is_required = self.masking is not None and self.masking.is_required
+        return is_required or (isinstance(given, Invitation) and bool(given.terms))
+
+    async def terms(self, invitation: Invitation) -> terms.Round:
+        """A masked round's. Raises `NotMasked` unless they are safe, and `not_found` once it is over."""
+        if not (self.masking and (name := invitation.terms)):
+            why = "has no masks, and this app requires them" if self.masking else "needs `masking`"
+            raise terms.NotMasked(f"round {invitation.round} {why}")
+        if (key := f"{name} {invitation.base.manifest} {invitation.ticket}") not in self._terms:
+            data = await self._small_file(invitation, name, terms.MOST_BYTES)
+            self._terms = {
+                key: self.masking.accept(invitation, data, self._anchor.cluster, self._world.unix_s())
+            }
+        return self._terms[key]
+
+    async def _small_file(self, invitation: Invitation, name: str, most_bytes: int) -> memoryview:
+        origin = await self._origin(invitation)
+        return await fetching.fetch(self._servers, None, origin, name, most_bytes, may_fall_back=True)
 
     def seconds_left(self, invitation: Invitation) -> float:
         """Until the round's deadline, reckoned from when this client first saw the invitation."""
@@ -307,6 +342,17 @@ class Phone:
         scores: Mapping[int, Score | None] | None = None,
     ) -> Receipt:
         """Encode deltas as the invitation's recipe says, and `upload` them. Calling it again is safe."""
+        if self._needs_masks(invitation):
+            try:
+                body = await self._mask(invitation, deltas, examples, scores or {})
+            except Refusal as error:
+                return await self._earlier_receipt(invitation, None, error)
+            try:
+                return await self.upload(invitation, body)
+            except Refusal as error:
+                if error.reason is not Reason.CONFLICT:
+                    raise
+                return await self._earlier_receipt(invitation, None, error)  # perhaps these deltas' own
         encode = partial(_encode, invitation, deltas, examples, scores)
         try:
             layout = (await self.manifest(invitation)).layout
@@ -324,18 +370,41 @@ class Phone:
         scores: Mapping[int, Score | None] | None = None,
     ) -> bytes:
         """The body that `submit` would send, to save before it is uploaded."""
+        if self._needs_masks(invitation):
+            return await self._mask(invitation, deltas, examples, scores or {})
         layout = (await self.manifest(invitation)).layout
         return await self._world.aside(_encode, invitation, deltas, examples, scores, layout)
 
+    async def _mask(
+        self,
+        invitation: Invitation,
+        deltas: Mapping[int, Floats],
+        examples: int,
+        scores: Mapping[int, Score | None],
+    ) -> bytes:
+        key = await self._world.aside(fingerprint, invitation, deltas, examples, scores)
+        if key not in self._masked:
+            round, manifest = await self.terms(invitation), await self.manifest(invitation)
+            gains = {
+                index: await self._small_file(invitation, files.scales.name, files.scales.size_bytes)
+                for index, files in enumerate(manifest.layers)
+                if files.scales and index in deltas
+            }
+            assert self.masking
+            given = invitation, round, manifest.layout, gains, deltas, examples, scores
+            body = await self._world.aside(self.masking.encode, *given)
+            self._masked = {key: self._masked.get(key, body)}
+        return self._masked[key]
+
     async def _earlier_receipt(
-        self, invitation: Invitation, encode: Callable[[Layout], bytes], why: LayerfoldError
+        self, invitation: Invitation, encode: Callable[[Layout], bytes] | None, why: LayerfoldError
     ) -> Receipt:
         """The base is gone, or its key was replaced. An earlier call may still have been counted."""
-        try:
-            body = await self._world.aside(encode, decode_manifest(await self._unchecked(invitation)).layout)
-            digest = Body([Piece(memoryview(body))]).digest
-        except LayerfoldError:
-            digest = _NO_DIGEST
+        digest = _NO_DIGEST
+        if encode:
+            with contextlib.suppress(LayerfoldError):
+                layout = decode_manifest(await self._unchecked(invitation)).layout
+                digest = Body([Piece(memoryview(await self._world.aside(encode, layout)))]).digest
         try:
             if receipt := await upload.find(self._servers, self._anchor, invitation.ticket, digest):
                 return receipt
@@ -359,6 +428,8 @@ class Phone:
         self._anchor.require_key()
         if not isinstance(body, Body):
             body = await self._world.aside(Body, [Piece(memoryview(body))])
+        if self._needs_masks(invitation) and not body.is_masked:
+            raise terms.NotMasked("this body has no masks, so it was not sent: make it with `encode`")
         if _is_private(invitation):
             await self._world.aside(body.make_private)
         return await upload.upload(
@@ -375,7 +446,7 @@ class Phone:
             return None
         if not isinstance(new, Invitation) or new.base.manifest != old.base.manifest:
             return None
-        return new.ticket if new.private_layers == old.private_layers else None
+        return new.ticket if (new.private_layers, new.terms) == (old.private_layers, old.terms) else None
 
     async def receipt(self, invitation: Invitation | str, digest: str) -> Receipt | None:
         """Look up an update by its hash. None means that the round is open and does not have it."""

@@ -62,6 +62,11 @@ class Anchor:
     def is_pinned(self) -> bool:
         return self._pinned is not None
 
+    @property
+    def cluster(self) -> str:
+        """Empty unless a keyring has named it."""
+        return self._cluster
+
     def require_key(self) -> None:
         is_local = all(is_loopback(urlsplit(url).hostname or "") for url in self._servers.urls)
         if not (self._root_key or self._pinned or is_local):

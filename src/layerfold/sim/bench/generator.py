@@ -33,6 +33,7 @@ async def _play(job: Job) -> Record:
             source,
             load.fleet,
             phone_tls(cluster.ssl_context()),
+            holders=cluster.holders,
         )
         children.wait_for_the_word()
         started_at, cpu_s, loop_s, generators = time.time(), time.process_time(), time.thread_time(), []
@@ -61,6 +62,7 @@ async def _play(job: Job) -> Record:
         manifest=report.manifest,
         outcomes=report.outcomes,
         generators=generators,
+        terms=masked.round.data if (masked := source.masked.get(report.manifest.version)) else b"",
     )
 
 

@@ -73,6 +73,8 @@ class Record(Struct, frozen=True, kw_only=True):
     manifest: Manifest
     outcomes: list[Outcome]
     generators: list[Generator]
+    terms: bytes = b""
+    """Of a masked round."""
 
 
 def merge(records: list[Record]) -> Record:
@@ -81,6 +83,7 @@ def merge(records: list[Record]) -> Record:
         raise LayerfoldError("these slices differ in their seed, their wire type or their round")
     return replace(
         first,
+        terms=max(one.terms for one in records),
         outcomes=list(itertools.chain(*(one.outcomes for one in records))),
         generators=list(itertools.chain(*(one.generators for one in records))),
     )

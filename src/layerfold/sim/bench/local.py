@@ -24,6 +24,7 @@ from layerfold.sim.bench.load import Load, RunningLoad, prepare
 from layerfold.sim.bench.meter import Meter
 from layerfold.sim.bench.slices import verify
 from layerfold.sim.phones.payloads import write_pool
+from layerfold.sim.phones.population import MAKERS
 from layerfold.support import config, descriptors
 from layerfold.support.wire import openssl
 
@@ -121,6 +122,7 @@ async def fresh_cluster(
                 ledger="etcd" if bench.storage_nodes > 1 else "sqlite",
                 aggregator_settings=bench.aggregator_settings,
                 tls=bench.tls,
+                holders=len(MAKERS) if settings.masking else 0,
                 sealed_files=bench.sealed_files,
                 placements=_set_cores_aside(bench),
             ) as cluster,
@@ -187,6 +189,9 @@ async def _round(
     )
     result["server_core_seconds_per_gb"] = used["server_core_seconds"] / result["uploaded_gb"]
     result["close_seconds"] = await close_seconds(cluster, record.manifest.version)
+    if record.terms:
+        summary = (await cluster.status()).history[-1]
+        result["masked_layers"] = {"opened": sum(summary.by_layer), **summary.dropped}
     if bench.load.fleet.speed:
         result |= figures.of_timeliness(record.outcomes)
     if killed_at:

@@ -35,6 +35,7 @@ def _disk_bytes(node: Node) -> int:
 class Meter:
     def __init__(self, cluster: LocalCluster) -> None:
         self._roles = {"aggregator": cluster.aggregators, "storage": cluster.storage + cluster.ledger_nodes}
+        self._roles |= {"holder": cluster.holders} if cluster.holders else {}
         self._peak_memory: Counter[str] = Counter()
         self._peak_disk: Counter[str] = Counter()
         self._etcd_core_seconds: dict[int, float] = {}

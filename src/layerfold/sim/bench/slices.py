@@ -10,6 +10,7 @@ import msgspec
 
 from layerfold.client import Client
 from layerfold.errors import LayerfoldError
+from layerfold.masks.terms import Round
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.settings import OperatorSettings
 from layerfold.protocol import formats
@@ -17,7 +18,7 @@ from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Manifest
 from layerfold.sim.bench import figures
 from layerfold.sim.bench.load import RECORD_FORMAT, Load, Record, merge, prepare
-from layerfold.sim.phones.outcomes import Outcome, check_round, receipts_of
+from layerfold.sim.phones.outcomes import Outcome, applied, check_round
 from layerfold.sim.phones.payloads import open_pool, write_pool
 
 _PROBLEMS_SHOWN = 10
@@ -54,7 +55,8 @@ def steady_mb_per_second(outcomes: Sequence[Outcome]) -> float | None:
 
 async def verify(record: Record, pool: Path) -> figures.Figures:
     with open_pool(pool) as source:
-        hashes = await source.total_hashes(receipts_of(record.outcomes))
+        terms = Round(record.terms) if record.terms else None
+        hashes = await source.total_hashes(applied(record.manifest, record.outcomes), terms)
     problems = check_round(record.manifest, record.outcomes, hashes)
     return {
         "verified": not problems,

@@ -5,7 +5,7 @@ import os
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, aclosing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import psutil
@@ -16,12 +16,14 @@ from layerfold.errors import LayerfoldError
 from layerfold.local import LocalCluster
 from layerfold.protocol import tokens
 from layerfold.protocol.learning_settings import LearningSettings
+from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.messages import Invitation
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.settings import RoundSettings
 from layerfold.sim.demo.story import Story, checks
 from layerfold.sim.demo.view import View
 from layerfold.sim.fleet import Fleet, FleetSettings, Outcome
+from layerfold.sim.phones.clients import masking
 from layerfold.sim.phones.population import Phone, Population
 from layerfold.sim.standin import model as standin
 from layerfold.sim.standin.scores import StandInEvaluator
@@ -39,6 +41,7 @@ class Script:
     most_workers: int
     rate: float
     """An untrained model cannot be harmed, and a few rounds are too few for layers to find their rates."""
+    holders: int = 0
 
 
 FULL = Script(standin.Shape(), rounds=5, goal=24, held_out_sequences=8, most_workers=4, rate=15)
@@ -50,6 +53,12 @@ QUICK = Script(
     most_workers=1,
     rate=2,
 )
+SCRIPTS = {  # By `--quick` and `--masked`. A bucket takes ten phones of one maker on one layer.
+    (False, False): FULL,
+    (True, False): QUICK,
+    (False, True): replace(QUICK, rounds=4, goal=400, most_workers=4, holders=9),
+    (True, True): replace(QUICK, goal=120, most_workers=2, holders=9),
+}
 
 
 async def run(directory: Path, script: Script) -> bool:
@@ -61,7 +70,9 @@ async def run(directory: Path, script: Script) -> bool:
         try:
             async with (
                 asyncio.timeout(_PATIENCE_S),
-                LocalCluster(directory, aggregator_settings={"commit_interval_s": 0.5}) as cluster,
+                LocalCluster(
+                    directory, aggregator_settings={"commit_interval_s": 0.5}, holders=script.holders
+                ) as cluster,
             ):
                 await _Demo(cluster, script, story, view).play()
                 view.doing("Stopping the cluster")
@@ -85,7 +96,13 @@ class _Demo:
         model = standin.checkpoint(standin.StandIn(script.shape))
         learning = LearningSettings(rate=script.rate)
         settings = RoundSettings(
-            goal=script.goal, quorum=2, quorum_wait_s=0, invite_s=0, return_rate=0.2, learning=learning
+            goal=script.goal,
+            quorum=2,
+            quorum_wait_s=0,
+            invite_s=0,
+            return_rate=0.2,
+            learning=learning,
+            masks=MaskSettings() if script.holders else "off",
         )
         await cluster.init(model, settings)
         view.started(cluster, model, settings)
@@ -102,7 +119,9 @@ class _Demo:
             upload_late = await self._straggler(stack)
 
             plan = FleetSettings(workers=workers + 1)
-            fleet = Fleet(cluster.urls, cluster.maker_keys, self._population, self, plan, None, self._saw)
+            fleet = Fleet(
+                cluster.urls, cluster.maker_keys, self._population, self, plan, None, self._saw, cluster.seats
+            )
             async for report in await stack.enter_async_context(aclosing(fleet.rounds(script.rounds))):
                 self._story.reports.append(report)
                 self._story.evaluations.append(await evaluator.evaluate(report.manifest.version))
@@ -136,17 +155,20 @@ class _Demo:
         leaders = [each.name for each in (await self._cluster.status()).aggregators if each.leader]
         victim = max(self._cluster.aggregators, key=lambda node: node.name in leaders)
         self._story.killed_at = time.time()
-        await victim.kill()
+        await asyncio.gather(*(node.kill() for node in (victim, *self._cluster.holders[:1])))
         self._killed.set()
         role = ", the leader," if victim.name in leaders else ""
         self._view.event(f"Killed {victim.name}{role} with SIGKILL in the middle of round 2.")
+        for holder in self._cluster.holders[:1]:
+            self._view.event(f"Killed {holder.name} too, for good.")
 
     async def _straggler(self, stack: AsyncExitStack) -> Callable[[], Awaitable[None]]:
         """Let a phone train for round 1 now. It uploads when the result is called."""
         phone = self._population.phone(0)
         key = self._cluster.maker_keys[phone.maker]
         token = tokens.sign(key, "phone", maker=phone.maker, subject="straggler", valid_s=2 * _PATIENCE_S)
-        client = await stack.enter_async_context(Client(self._cluster.urls, token))
+        own = masking(self._cluster.seats, key, phone.maker, "straggler")
+        client = await stack.enter_async_context(Client(self._cluster.urls, token, masking=own))
         invitation = await client.invitation(phone.profile)
         body = await self._source.update(phone, invitation, client)
 

@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec import UNSET
+
 from layerfold.protocol.operator import Evaluation
 from layerfold.protocol.reasons import Problem, Reason
 from layerfold.sim.fleet import RoundReport
@@ -47,8 +49,24 @@ def checks(story: Story) -> list[Check]:
             f"Each of {receipts} receipts was counted exactly once: totals recomputed from what the "
             "phones sent match the signed manifests bit for bit.",
         ),
+        *_buckets(story),
         *(Check(False, problem) for problem in problems),
     ]
+
+
+def _buckets(story: Story) -> list[Check]:
+    layers = [layer for each in story.reports if each.manifest.round for layer in each.manifest.round.layers]
+    if all(layer.opened is UNSET for layer in layers):
+        return []
+    opened, dropped = (
+        sum(layer.toward_quorum for layer in layers),
+        [one for layer in layers for one in layer.dropped or ()],
+    )
+    claim = (
+        f"Without the killed key holder, every bucket still opened that had the phones for it: {opened:,} "
+        f"layers of phones. The records name the other {sum(one.phones for one in dropped):,}."
+    )
+    return [Check(opened > 0 and all(one.why in ("too_small", "lopsided") for one in dropped), claim)]
 
 
 def _spans(report: RoundReport, moment: float | None) -> bool:

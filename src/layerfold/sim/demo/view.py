@@ -58,6 +58,8 @@ class View:
             storage = "one storage node with the embedded ledger (not replicated)"
         size = sum(tensor.size for tensor in model.tensors.values())
         self.event(f"Started {len(cluster.aggregators)} aggregators and {storage}.", "")
+        if cluster.holders:
+            self.event(f"With {len(cluster.holders)} key holders, no server can read a phone's update.", "")
         self.event(
             f"Loaded a transformer of {len(model.layout.layers) - 1} blocks and {size:,} parameters.", ""
         )
@@ -100,11 +102,9 @@ class View:
             show(Text.assemble(f"{version:4} {loss:6.3f} ", ("#" * round(2 + share * _BAR_WIDTH), "cyan")))
         records = [report.manifest.round for report in story.reports if report.manifest.round]
         show("\nPhones that trained each layer (a dot: below the quorum, so it carried over)", style="bold")
-        show(
-            "layer" + "".join(f"{index:3}" for index in range(len(records[0].layers) - 1)) + "  H",
-            style="dim",
-        )
         most = max(layer.phones for record in records for layer in record.layers)
+        names = (*range(len(records[0].layers) - 1), "H")
+        show("layer" + "".join(_column(name, most) for name in names), style="dim")
         for version, record in enumerate(records, 1):
             show(Text.assemble(f"{version:4} ", *(_cell(layer, most) for layer in record.layers)))
         show()
@@ -114,8 +114,14 @@ class View:
             )
 
 
+def _column(value: object, most: int) -> str:
+    return str(value).rjust(max(3, 1 + len(str(most))))
+
+
 def _cell(layer: LayerOutcome, most: int) -> tuple[str, str]:
     if not layer.applied:
-        return "  .", "dim"
-    heat = layer.phones / most
-    return f"{layer.phones:3}", f"black on rgb({round(220 - 190 * heat)},{round(240 - 90 * heat)},255)"
+        return _column(".", most), "dim"
+    heat = layer.toward_quorum / most
+    return _column(
+        layer.toward_quorum, most
+    ), f"black on rgb({round(220 - 190 * heat)},{round(240 - 90 * heat)},255)"

@@ -1,17 +1,30 @@
 """Real clients for many simulated phones, which fetch the cluster's keys and each manifest only once."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, Self
 
 import aiohttp
 import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from layerfold.client import Client, Timeouts
+from layerfold.client import Client, Masking, Timeouts
 from layerfold.client.servers import Servers
+from layerfold.masks import vouchers
+from layerfold.protocol.masking import Seat
 from layerfold.protocol.messages import Invitation, Manifest, ServerInfo, VersionRef
 
 _MANIFESTS_KEPT = 4
+_VOUCHER_S = 365 * 86_400
+
+
+def masking(holders: Mapping[str, Seat], key: Ed25519PrivateKey, maker: str, phone: str) -> Masking | None:
+    """For a phone of a test cluster, which takes any round. `key` is its maker's."""
+    if not holders:
+        return None
+    pins, own = {name: seat.keys for name, seat in holders.items()}, Ed25519PrivateKey.generate()
+    voucher = vouchers.sign(key, maker, phone, own.public_key(), _VOUCHER_S)
+    return Masking(pins, own, voucher, is_required=False, least_holders=1, least_phones=1)
 
 
 class Clients:

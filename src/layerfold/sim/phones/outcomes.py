@@ -4,7 +4,8 @@ from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import UNSET, Struct
+from msgspec.structs import replace
 
 from layerfold.protocol.messages import Manifest, Receipt
 
@@ -44,6 +45,22 @@ def receipts_of(outcomes: Iterable[Outcome]) -> list[Receipt]:
     return [outcome.receipt for outcome in outcomes if outcome.receipt]
 
 
+def applied(manifest: Manifest, outcomes: Iterable[Outcome]) -> list[Receipt]:
+    """The receipts, without the layers that the record names as in dropped buckets."""
+    layers = enumerate(manifest.round.layers if manifest.round else ())
+    gone = {
+        (at, one.maker, cell) for at, layer in layers for one in layer.dropped or () for cell in one.cells
+    }
+    if not gone:
+        return receipts_of(outcomes)
+    return [
+        replace(
+            each, layers=tuple(one for one in each.layers if (one.layer, each.maker, one.cell) not in gone)
+        )
+        for each in receipts_of(outcomes)
+    ]
+
+
 def _phone_problem(outcome: Outcome, version: int) -> str | None:
     receipt = outcome.receipt
     if outcome.contradicted:
@@ -61,7 +78,10 @@ def _phone_problem(outcome: Outcome, version: int) -> str | None:
 
 
 def check_round(manifest: Manifest, outcomes: Sequence[Outcome], hashes: Mapping[int, str]) -> list[str]:
-    """List every way in which a version differs from its receipts. `hashes` are the recomputed totals'."""
+    """List every way in which a version differs from its receipts. `hashes` are the recomputed totals'.
+
+    A private round's cannot be checked, since phones lack the noise's key.
+    """
     record, receipts = manifest.round, receipts_of(outcomes)
     if record is None:
         return [f"version {manifest.version} was not made by a round"]
@@ -78,19 +98,21 @@ def check_round(manifest: Manifest, outcomes: Sequence[Outcome], hashes: Mapping
         problems.append(
             f"the manifest counts {record.phones} phones, and these hold {len(receipts)} receipts"
         )
+    kept = Counter(one.layer for receipt in applied(manifest, outcomes) for one in receipt.layers)
     for index, layer in enumerate(record.layers):
+        is_shut = layer.opened == 0 and not layer.applied
         weights = [one.weight for receipt in receipts for one in receipt.layers if one.layer == index]
         if (layer.phones, layer.weight) != (len(weights), sum(weights)):
             problems.append(
                 f"layer {index} has {layer.phones} phones of weight {layer.weight} in the manifest, "
                 f"and {len(weights)} of weight {sum(weights)} in the receipts"
             )
-        elif (
-            layer.total_hash != hashes.get(index) and not manifest.is_private
-        ):  # Phones lack the noise's key.
+        elif not is_shut and layer.opened not in (UNSET, kept[index]):
+            problems.append(f"layer {index} has phones that are neither opened nor in a dropped bucket")
+        elif layer.total_hash != hashes.get(index) and not (is_shut or manifest.is_private):
             problems.append(f"layer {index}'s total is not the sum of what was sent")
-        if layer.applied != (len(weights) >= record.quorum and manifest.reverted_to is None):
+        if layer.applied != (kept[index] >= record.quorum and manifest.reverted_to is None):
             problems.append(
-                f"layer {index} has {len(weights)} of {record.quorum}, and applied={layer.applied}"
+                f"layer {index} has {kept[index]} of {record.quorum}, and applied={layer.applied}"
             )
     return problems

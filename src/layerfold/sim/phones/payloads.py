@@ -21,10 +21,13 @@ import numpy as np
 from layerfold.client import Client
 from layerfold.client.body import Piece
 from layerfold.learning.choice import choose
+from layerfold.masks.envelope import Sender
+from layerfold.masks.terms import Round
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.protocol.update import Wire, encode_update
 from layerfold.sim import shapes, totals
+from layerfold.sim.phones.masked_payloads import MaskedPool
 from layerfold.sim.phones.population import Phone, battery_costs, skewed_layers
 
 Choice = Literal["skewed", "priced", "same"]
@@ -82,11 +85,27 @@ def _map(file: BinaryIO) -> _Payload:
 
 
 class PayloadSource:
-    def __init__(self, layout: Layout, pool: dict[tuple[int, int], _Payload], choice: Choice) -> None:
-        self.layout, self._pool, self._choice = layout, pool, choice
+    def __init__(
+        self, layout: Layout, pool: dict[tuple[int, int], _Payload], choice: Choice, directory: Path
+    ) -> None:
+        self.layout, self._pool, self._choice, self._directory = layout, pool, choice, directory
+        self.masked: dict[int, MaskedPool] = {}
+        """By round, for the last two."""
+
+    def _masked_pool(self, round: Round) -> MaskedPool:
+        if (number := round.terms.round) not in self.masked:
+            for old in sorted(self.masked)[:-1]:
+                self.masked.pop(old).delete()
+            self.masked[number] = MaskedPool(self._directory, self.layout, round)
+        return self.masked[number]
 
     async def update(self, phone: Phone, invitation: Invitation, client: Client) -> Assembled:
-        return self.assemble(phone.name, self._layers(phone, invitation), phone.examples)
+        layers = self._layers(phone, invitation)
+        if not (invitation.terms and (own := client.masking)):
+            return self.assemble(phone.name, layers, phone.examples)
+        pool = self._masked_pool(await client.terms(invitation))
+        sender = Sender(own.voucher, own.key, phone.profile.device_class, phone.examples)
+        return Assembled(pool.pieces(phone.name, sender, layers), tuple(layers), phone.examples)
 
     def assemble(self, phone: str, layers: Sequence[int], examples: int) -> Assembled:
         metadata, entries, parts, position = {}, {}, [], 0
@@ -115,8 +134,11 @@ class PayloadSource:
             groups[key].append(receipt)
         return list(groups.values())
 
-    async def total_hashes(self, receipts: Sequence[Receipt]) -> dict[int, str]:
+    async def total_hashes(self, receipts: Sequence[Receipt], terms: Round | None = None) -> dict[int, str]:
         """Phones that sent one payload with one multiplier are rounded once, together."""
+        if terms:
+            pool, layers = self._masked_pool(terms), {one.layer for each in receipts for one in each.layers}
+            return {layer: await asyncio.to_thread(pool.total_hash, layer, receipts) for layer in layers}
         times: dict[int, dict[int, Counter[float]]] = defaultdict(lambda: defaultdict(Counter))
         for receipt in receipts:
             for one in receipt.layers:
@@ -155,4 +177,4 @@ def open_pool(directory: Path, choice: Choice = "skewed") -> Iterator[PayloadSou
             for layer in range(len(layout.layers))
             for variant in range(_VARIANTS)
         }
-        yield PayloadSource(layout, pool, choice)
+        yield PayloadSource(layout, pool, choice, directory)

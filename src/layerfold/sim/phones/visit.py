@@ -14,6 +14,8 @@ from layerfold.client import Client
 from layerfold.client.body import Piece
 from layerfold.client.machine import fetching
 from layerfold.errors import Unavailable
+from layerfold.masks.envelope import Head
+from layerfold.masks.terms import Round
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.protocol.reasons import Refusal
@@ -79,6 +81,7 @@ class RoundLog:
 
     layout: Layout
     totals: RunningTotals
+    terms: Round | None = None
     published: asyncio.Event = field(default_factory=asyncio.Event)
     outcomes: list[Outcome] = field(default_factory=list)
     invited: set[int] = field(default_factory=set)
@@ -139,11 +142,17 @@ class Visit:
         await self._deliver(body, client, twin, free_worker)
         outcome.sent_bytes = body.sent_bytes
         outcome.first_byte_at, outcome.last_byte_at = body.first_byte_at, body.last_byte_at
-        if outcome.receipt and isinstance(update, bytes):
+        if outcome.receipt and isinstance(update, bytes) and (terms := self._log.terms):
+            await asyncio.to_thread(self._log.totals.add_masked, outcome.receipt, update, terms)
+        elif outcome.receipt and isinstance(update, bytes):
             await asyncio.to_thread(self._log.totals.add, outcome.receipt, update)
 
     def _prepare(self, update: bytes | Assembled) -> Transmission:
-        if isinstance(update, bytes):
+        if isinstance(update, bytes) and self._log.terms:
+            head = Head(self._log.terms, update)
+            layers = tuple(slot for slot in head.slots if slot >= 0)
+            update = Assembled([Piece(memoryview(update))], layers, head.examples)
+        elif isinstance(update, bytes):
             parsed = UpdateFormat(self._log.layout, self._invitation.max_layers).parse(update)
             update = Assembled([Piece(memoryview(update))], tuple(parsed.layers), parsed.examples)
         body, outcome = Transmission(update.parts, self.throttle(self._phone.uplink_bytes_s)), self.outcome

@@ -26,10 +26,11 @@ from layerfold.errors import LayerfoldError
 from layerfold.models import tensor_files
 from layerfold.protocol.messages import Invitation, Precision, VersionRef
 from layerfold.protocol.scores import BASE, Score
-from layerfold.protocol.update import Wire, encode_update
+from layerfold.protocol.update import UpdateFormat, Wire, encode_update
 from layerfold.sim.phones.population import Phone, Population, battery_costs
 from layerfold.sim.standin import model as standin
 from layerfold.sim.standin.text import World
+from layerfold.sim.totals import sent_values
 
 _Files = dict[int, Path]
 """The weights that a phone scores, as its report numbers them. `BASE` is last, and stays loaded."""
@@ -82,7 +83,8 @@ class _Worker:
         # A phone with little text goes through it more than once.
         batches = list(torch.from_numpy(np.resize(text, (recipe.steps, habits.sequences, text.shape[1]))))
         deltas = habits.train(self.trainer, batches, phone, invitation)
-        return encode_update(self.trainer.layout, deltas, examples, habits.wire or recipe.known_wire, report)
+        wire = "float32" if invitation.terms else habits.wire or recipe.known_wire
+        return encode_update(self.trainer.layout, deltas, examples, wire, report)
 
 
 def _start_worker() -> None:
@@ -134,9 +136,15 @@ class TrainingSource:
         finally:
             self._busy -= Counter([version])
         try:
-            return await asyncio.to_thread(body.read_bytes)
+            data = await asyncio.to_thread(body.read_bytes)
         finally:
             body.unlink()
+        if not invitation.terms:
+            return data
+        layout = standin.layout(self._shape)
+        examples, layers, report = UpdateFormat(layout, invitation.max_layers).parse(data)
+        deltas = {layer: sent_values(layout, data, layer) for layer in layers}
+        return await client.encode(invitation, deltas, examples, report)
 
     async def _file(
         self, client: Client, base: int, source: Invitation | VersionRef, precision: Precision

@@ -1,0 +1,1 @@
+"""The parts of a masked round that `schemes/masked.py` puts together."""

@@ -1,0 +1,135 @@
+"""Draws up a masked round's terms, from what the holders offer and the last rounds showed. No I/O."""
+
+import os
+from collections.abc import Mapping, Sequence
+
+import msgspec
+from msgspec import Struct
+
+from layerfold.aggregator.closing.failures import Awaiting
+from layerfold.aggregator.schemes.scheme import Start
+from layerfold.aggregator.state.view import View
+from layerfold.holder import client
+from layerfold.holder.messages import Greeting
+from layerfold.learning.policy import Policy
+from layerfold.learning.state import Bucketing
+from layerfold.masks import sizes
+from layerfold.masks.committee import Offer, Thresholds
+from layerfold.masks.terms import WHOLE_FACTOR, LayerTerms, Portion, Terms
+from layerfold.protocol import keyring
+from layerfold.protocol.masking import MaskSettings, Seat
+from layerfold.protocol.records import Config
+
+_MODEL = "main"
+_MOST_BYTES = 1_400_000
+"""One transaction's."""
+
+
+class Drawn(Struct, frozen=True):
+    """The ledger's record, in MessagePack."""
+
+    terms: bytes
+    maker_keys: dict[str, dict[str, str]]
+    """Those that may vouch in this round. Every aggregator's verdict on a body must be the same."""
+
+
+def cluster_of(view: View) -> str:
+    return keyring.cluster_id(view.secrets.keyring, view.secrets.first_key)
+
+
+def usable_keys(config: Config, greetings: Mapping[str, Greeting]) -> dict[str, dict[str, str]]:
+    """A key that too few holders pin would earn receipts for buckets that can never open."""
+    pinned = client.usable_keys(greetings.values(), Thresholds.of(len(config.holders)).votes)
+    found = {
+        maker: {key_id: key for key_id, key in keys.items() if (maker, key_id) in pinned}
+        for maker, keys in sorted(config.makers.items())
+    }
+    return {maker: keys for maker, keys in found.items() if keys}
+
+
+def offers(
+    seats: Mapping[str, Seat],
+    greetings: Mapping[str, Greeting],
+    earlier: Sequence[Offer],
+    troubles: Mapping[str, str],
+) -> tuple[Offer, ...]:
+    """A silent holder keeps its place with its last offer, since apps refuse a round with a seat empty."""
+    if not seats:
+        raise Awaiting("no key holder has a seat. Add them with `layerfold holders add`")
+    pins, needed = {name: seat.keys for name, seat in seats.items()}, Thresholds.of(len(seats)).votes
+    known = {
+        offer.holder: offer for offer in earlier if offer.holder not in greetings and offer.is_sound(pins)
+    }
+    known |= {name: greeting.offer for name, greeting in greetings.items()}
+    if len(greetings) < needed:
+        silent = client.listed(seats.keys() - greetings.keys(), troubles)
+        raise Awaiting(f"{needed} of the {len(seats)} key holders must answer. {silent}")
+    if unheard := seats.keys() - known.keys():
+        raise Awaiting(f"each key holder must have answered once. {client.listed(unheard, troubles)}")
+    return tuple(known[name] for name in sorted(seats))
+
+
+def draw_up(
+    view: View,
+    start: Start,
+    policy: Policy,
+    masks: MaskSettings,
+    holders: tuple[Offer, ...],
+    maker_keys: dict[str, dict[str, str]],
+) -> Drawn:
+    if not maker_keys:
+        raise Awaiting("no maker has a key that enough key holders list under `makers`")
+    settings, base, learning = start.settings, start.base, start.learning
+    limits = sizes.Limits(
+        masks.bits, masks.least_phones, masks.most_phones, policy.most_examples, settings.recipe.rate
+    )
+    layers = tuple(
+        LayerTerms(
+            layer.size, policy.clip(at), files.scales.name.rpartition(".")[2] if files.scales else None
+        )
+        for at, (layer, files) in enumerate(zip(base.layout.layers, base.layers, strict=True))
+    )
+
+    def portions(maker: str) -> tuple[Portion, ...]:
+        remembered, usual = learning.buckets.get(maker), policy.usual_norms(maker) or [0.0] * len(layers)
+        anywhere = [trainer for one in remembered or () for trainer in one.trainers]
+        return tuple(
+            sizes.portion(
+                limits,
+                layers[at],
+                tuple(round(WHOLE_FACTOR * factor) for factor in policy.factors(maker, at)),
+                one.size and sizes.Size(*one.size),
+                list(
+                    map(
+                        sizes.Trainer._make,
+                        one.trainers if len(one.trainers) >= masks.least_phones else anywhere,
+                    )
+                ),
+                one.share * settings.goal if remembered else None,
+                usual[at],
+            )
+            for at, one in enumerate(remembered or [Bucketing()] * len(layers))
+        )
+
+    asked = view.comparison
+    terms = Terms(
+        cluster=cluster_of(view),
+        model=_MODEL,
+        round=view.round.number,
+        salt=os.urandom(16).hex(),
+        base=view.round.base.manifest,
+        recipe=settings.recipe,
+        compared=(asked.candidate.manifest, asked.against.manifest) if asked else (),
+        holders=holders,
+        bits=masks.bits,
+        least_phones=masks.least_phones,
+        most_phones=masks.most_phones,
+        most_layers=min(settings.max_layers, len(layers), 1000),
+        most_examples=limits.most_examples,
+        layers=layers,
+        makers={maker: portions(maker) for maker in maker_keys},
+    )
+    drawn = Drawn(msgspec.json.encode(terms), maker_keys)
+    if len(msgspec.msgpack.encode(drawn)) > _MOST_BYTES:
+        raise Awaiting(f"{len(maker_keys)} makers and {len(layers)} layers are too many for masked rounds")
+    return drawn

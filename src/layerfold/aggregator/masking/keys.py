@@ -1,0 +1,106 @@
+"""Gets a sealed round's keys from the holders: their votes for its plan, and then each slot's shares.
+
+Silence never costs an update, even in a round that an operator has ended: that may have been only to hurry
+it. Keys are given up once it is ended and every holder that still has a seat has answered.
+"""
+
+import contextlib
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
+
+import msgspec
+
+from layerfold.aggregator.closing.failures import Awaiting
+from layerfold.aggregator.counting import envelopes
+from layerfold.aggregator.masking.roster import Roster
+from layerfold.aggregator.state.view import View
+from layerfold.errors import Lost, Unavailable
+from layerfold.holder.client import Holders, SecondPlan, Unseated
+from layerfold.masks.committee import Vote
+from layerfold.masks.opening import Shares, Shut
+from layerfold.masks.terms import Round
+from layerfold.protocol import records
+from layerfold.protocol.names import Bytes
+from layerfold.storage import transactions
+from layerfold.storage.interfaces import Blobs, Ledger
+from layerfold.support.sharing import Memo
+from layerfold.support.tasks import each
+
+T = TypeVar("T")
+
+_TRY_S, _VOTE_AGAIN_S = 10.0, 2.0
+_KEPT_ENVELOPES = 10_000
+"""About 300 MB, and only while a holder is being sent what it lacks."""
+
+
+class Keys:
+    def __init__(self, round: Round, roster: Roster, holders: Holders, ledger: Ledger, blobs: Blobs) -> None:
+        self.plan, self._round, self._roster = roster.plan, round, roster
+        self._holders, self._ledger = holders, ledger
+        self._votes: list[Vote] = []
+
+        async def read(place: int) -> list[memoryview]:
+            key = records.ENVELOPES + roster.commits[place]
+            if not (named := (await ledger.read(key)).decoded(key, list[str])):
+                raise Unavailable(f"round {round.terms.round} is published")
+            return envelopes.read(await blobs.get(named[0]))
+
+        self._envelopes = Memo(read, 1 + _KEPT_ENVELOPES * len(roster.commits) // max(1, len(roster.places)))
+
+    async def certify(self, view: View) -> None:
+        """The votes are stored, since with them any majority of the holders can finish the round."""
+        if not any(map(self.plan.rolls, self.plan.buckets)):
+            return
+        seen = await self._ledger.read(records.ROUND, records.VOTES)
+        if seen.revision_of(records.ROUND) != view.revision_of(records.ROUND):
+            raise Unavailable(f"round {view.round.number} is published")
+        if not (votes := seen.decoded(records.VOTES, list[Vote])):
+            try:
+                votes = await self._holders.certify(self._round, self.plan.digest, _TRY_S)
+            except (SecondPlan, Unseated) as error:
+                if view.is_ended:
+                    return
+                raise Awaiting(f"{error}. `layerfold end-round` gives up the round's updates") from None
+            except Unavailable as error:
+                raise Awaiting(str(error)) from None
+            await self._ledger.write(transactions.votes(seen, msgspec.json.encode(votes)))
+        self._votes = votes
+
+    async def open(self, slot: int, is_ended: bool, work: Callable[[Shares], Awaitable[T]]) -> T:
+        """`work` raises `Shut` for the buckets that more holders' shares might open."""
+        if not self._votes:
+            return await work(Shares({}, frozenset(bucket.mark for bucket in self.plan.buckets[slot])))
+        try:
+            return await work(await self._shares(slot, is_ended, None))
+        except Shut as shut:
+            shares = await self._shares(slot, is_ended, shut)
+        try:
+            return await work(shares)
+        except Shut as shut:
+            raise Awaiting(str(shut)) from None
+
+    async def _shares(self, slot: int, is_ended: bool, shut: Shut | None) -> Shares:
+        places = self._roster.places
+
+        async def read(place: int) -> tuple[int, list[memoryview]]:
+            try:
+                return place, await self._envelopes(place)
+            except Lost:
+                if is_ended:
+                    return place, []
+                raise Unavailable("no disk has them. `layerfold end-round` gives up their buckets") from None
+
+        async def fetch(marks: Sequence[bytes]) -> list[Bytes]:
+            wanted = list(map(places.__getitem__, marks))
+            found = dict(await each(sorted({place for place, _ in wanted}), read))
+            return [found[place][row] for place, row in wanted if found[place]]
+
+        try:
+            return await self._holders.shares(
+                self._round, self.plan, slot, self._votes, fetch, shut, _TRY_S, places.__getitem__, is_ended
+            )
+        except Unavailable as error:
+            # Holders may have come to pin other keys than those that voted.
+            with contextlib.suppress(SecondPlan, Unavailable):
+                self._votes = await self._holders.certify(self._round, self.plan.digest, _VOTE_AGAIN_S)
+            raise Awaiting(str(error)) from None

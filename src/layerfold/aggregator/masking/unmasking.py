@@ -1,0 +1,95 @@
+"""From one layer's cells and shares to its mean, and what each maker's buckets showed. No I/O."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import astuple
+
+from layerfold.aggregator.masking.cells import CellTotals
+from layerfold.learning.policy import Policy
+from layerfold.learning.state import LearningState
+from layerfold.masks import arithmetic, sizes
+from layerfold.masks.opening import APPLIED, Judged, Opened, Opener, Shares, Shut
+from layerfold.masks.plan import Bucket
+from layerfold.masks.terms import Round
+from layerfold.protocol import names
+from layerfold.protocol.masking import Dropped, Opening, Pooled
+from layerfold.protocol.weights import Floats
+
+
+class Unmasked(NamedTuple):
+    opening: Opening
+    mean: Floats | None
+    total_hash: str
+    """Of the sum of the codes in that mean, which whoever has the bodies can work out again."""
+
+
+def cells_of(bucket: Bucket) -> list[int]:
+    return list(map(int, bucket.cells))
+
+
+def dropped(judged: Iterable[Judged]) -> tuple[Dropped, ...]:
+    groups = defaultdict[tuple[str, str], list[Bucket]](list)
+    for one in judged:
+        if one.fate not in APPLIED:
+            groups[one.bucket.maker, one.fate].append(one.bucket)
+    return tuple(
+        Dropped(*key, sum(each.size for each in own), tuple(sorted(itertools.chain(*map(cells_of, own)))))
+        for key, own in sorted(groups.items())
+    )
+
+
+def _norm(opened: Opened) -> float:
+    """The geometric mean of its phones', or 0."""
+    stated = [one.norms for one in opened.buckets if one.fate in APPLIED and one.norms and one.norms.phones]
+    logs, phones = np.log([each.norm for each in stated]), [each.phones for each in stated]
+    return float(np.exp(np.average(logs, weights=phones))) if stated else 0.0
+
+
+def unmask(
+    round: Round,
+    layer: int,
+    frame: arithmetic.Frame,
+    buckets: Sequence[Bucket],
+    cells: CellTotals,
+    policy: Policy,
+    learning: LearningState,
+    shares: Shares,
+) -> Unmasked:
+    def total_of(bucket: Bucket) -> names.Bytes | None:
+        return cells.codes(cells_of(bucket)) if cells.phones(cells_of(bucket)) == bucket.size else None
+
+    terms, opener, meter = round.terms, Opener(round, layer, frame, shares), policy.meter(layer)
+    mean, weight, direction = np.zeros(frame.values, np.float32), 0.0, meter.direction() if meter else None
+    pooled, judged, shut = dict[str, Pooled](), list[Judged](), set[bytes]()
+    for maker, own in itertools.groupby(buckets, lambda bucket: bucket.maker):
+        try:
+            opened = opener.open(list(own), total_of)
+        except Shut as error:  # All makers' together, so that the holders are asked again only once.
+            shut |= error.marks
+            continue
+        judged += opened.buckets
+        norm, agreement = _norm(opened), 0
+        if (total := opened.total) is not None:
+            if meter and direction is not None:
+                product = float(total @ direction) / opened.weight
+                agreement = meter.agreement_of(product, min(norm, terms.layers[layer].clip))
+            if (credit := policy.credit(maker, layer)) != 1:
+                total *= np.float32(credit)
+            mean += total
+            weight += credit * opened.weight
+        known = learning.buckets[maker][layer].size if maker in learning.buckets else None
+        given = terms.layers[layer], terms.makers[maker][layer], terms.recipe.rate
+        size = sizes.observe(known and sizes.Size(*known), *given, opened.buckets)
+        pooled[maker] = Pooled(opened.phones, norm, agreement, astuple(size) if size else None)
+    if shut:
+        raise Shut(shares, shut)
+    opening = Opening(pooled, dropped(judged))
+    if not weight:
+        return Unmasked(opening, None, "")
+    mean /= np.float32(weight)
+    applied = (cell for one in judged if one.fate in APPLIED for cell in cells_of(one.bucket))
+    return Unmasked(opening, mean, names.digest(cells.codes(applied)))

@@ -1,0 +1,64 @@
+"""What `status` says of key holders and of dropped buckets."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+from layerfold.aggregator.masking import drawing
+from layerfold.aggregator.reports.diagnosis import listed
+from layerfold.aggregator.state.view import View
+from layerfold.holder.client import Holders
+from layerfold.masks.committee import Thresholds
+from layerfold.protocol.messages import RoundRecord
+from layerfold.protocol.operator import HolderHealth, VersionSummary
+
+_NAMED_SHARE = 0.02
+_OLD_ROUND_S = 5 * 86_400
+
+
+async def survey(holders: Holders, view: View, date_s: float) -> tuple[list[HolderHealth], list[str]]:
+    """Each seat as this aggregator finds it now, and the warnings."""
+    config, masks = view.config, view.config.settings.masking or view.round.settings.masking
+    holders.seat(config.holders)
+    greetings = await holders.greetings(drawing.cluster_of(view), masks.least_phones if masks else None)
+    health = [
+        HolderHealth(
+            name, seat.url, seat.keys, "" if name in greetings else holders.troubles.get(name, "no answer")
+        )
+        for name, seat in sorted(config.holders.items())
+    ]
+    if not masks:
+        return health, []
+    needed, warnings = Thresholds.of(len(health)).votes, []
+    if down := [one.name for one in health if one.trouble]:
+        warnings.append(
+            f"Key holders not ready: {listed(down)}. Masked rounds need {needed} of {len(health)}."
+        )
+    usable = drawing.usable_keys(config, greetings)
+    unpinned = [
+        f"{key} of {maker}"
+        for maker, keys in sorted(config.makers.items())
+        for key in keys
+        if key not in usable.get(maker, ())
+    ]
+    if unpinned and len(greetings) >= needed:
+        warnings.append(f"Too few key holders list these keys, so their phones sit out: {listed(unpinned)}.")
+    if view.has_terms and date_s - view.round.opened_at > _OLD_ROUND_S:
+        warnings.append(
+            "This masked round is over five days old. Apps refuse its terms after seven, and holders forget "
+            "its keys after fourteen: close it with `layerfold end-round`."
+        )
+    return health, warnings
+
+
+def dropped(record: RoundRecord) -> dict[str, int]:
+    found = Counter[str]()
+    for one in (one for outcome in record.layers for one in outcome.dropped or ()):
+        found[one.why] += one.phones
+    return dict(found.most_common())
+
+
+def warnings(history: Sequence[VersionSummary]) -> list[str]:
+    if not history or sum((last := history[-1]).dropped.values()) <= _NAMED_SHARE * sum(last.by_layer):
+        return []
+    reasons = ", ".join(f"{phones:,} {why}" for why, phones in last.dropped.items())
+    return [f"Round {last.version} opened {sum(last.by_layer):,} phones' layers, and dropped {reasons}."]

@@ -1,0 +1,293 @@
+"""A round in which no server can read an update. `aggregator/masking/` has its parts."""
+
+import functools
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from layerfold.aggregator.closing import revert
+from layerfold.aggregator.closing.failures import unless_passed
+from layerfold.aggregator.masking import drawing, lessons, roster, unmasking
+from layerfold.aggregator.masking.cells import CellSums, CellTotals, Dealer
+from layerfold.aggregator.masking.keys import Keys
+from layerfold.aggregator.schemes.scheme import Compute, Guest, Released, Scheme, Sealed, Start
+from layerfold.aggregator.state.digest import Final
+from layerfold.aggregator.state.view import View
+from layerfold.errors import Lost, Unavailable
+from layerfold.holder.client import Holders
+from layerfold.learning import optimiser
+from layerfold.learning.cohort import Cohort, Reals
+from layerfold.learning.fixed_point import Scaled
+from layerfold.learning.rates import Rule
+from layerfold.learning.state import LearningState
+from layerfold.masks import arithmetic, body, opening, scales, terms
+from layerfold.masks.figures import Scores
+from layerfold.protocol import names, records
+from layerfold.protocol.masking import MaskSettings, Opening
+from layerfold.protocol.messages import CheckIn, CountedLayer, Invitation, LayerOutcome, Receipt
+from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.receipt_table import Table
+from layerfold.protocol.records import Count, Reduced
+from layerfold.protocol.scores import Figures, Trend
+from layerfold.protocol.tickets import Ticket
+from layerfold.protocol.tokens import Caller
+from layerfold.protocol.weights import Floats
+from layerfold.storage import transactions
+from layerfold.storage.interfaces import Blobs, Ledger
+from layerfold.support.tasks import each
+
+
+class _Terms:
+    """A round's terms, and what follows from them."""
+
+    def __init__(self, drawn: drawing.Drawn) -> None:
+        self.round, self.maker_keys = terms.Round(drawn.terms), drawn.maker_keys
+        self.name = names.version_file(self.round.terms.round, "terms", drawn.terms).name
+        self.dealer = Dealer(self.round.terms)
+
+
+class Services(NamedTuple):
+    holders: Holders
+    ledger: Ledger
+    blobs: Blobs
+
+
+class MaskedScheme(Scheme[CellTotals]):
+    hides_lengths = needs_all_receipts = has_terms = True
+
+    def __init__(self, start: Start, masks: MaskSettings, view: View, services: Services) -> None:
+        super().__init__(start)
+        self._start, self._masks, self._view, self._services = start, masks, view, services
+        self._makers = max(1, len(view.config.makers))
+        self._drawn: _Terms | None = None
+        self._keys: Keys | None = None
+        self._cohort = Cohort.of([], len(self.layers))
+        self._phones: dict[str, Reals] = {}
+        """By maker and layer."""
+        self._rules: dict[int, Rule] = {}
+        """Of the layers that this aggregator has released."""
+        self._scores: dict[int, dict[str, Scores | None]] = {}
+
+    @property
+    def _terms(self) -> _Terms:
+        """Any view that has a ticket or a commit of this round has its terms too."""
+        if self._drawn is None:
+            raise Refusal(Reason.BEHIND, f"this server has not seen the terms of round {self.number}")
+        return self._drawn
+
+    # Open
+
+    @property
+    def is_prepared(self) -> bool:
+        return self._drawn is not None
+
+    async def prepare(self, view: View) -> bool:
+        holders, last = self._services.holders, await self._last_terms()
+        greetings = await holders.greetings(drawing.cluster_of(view), self._masks.least_phones)
+        earlier = last.round.terms.holders if last else ()
+        offers = drawing.offers(view.config.holders, greetings, earlier, holders.troubles)
+        keys = drawing.usable_keys(view.config, greetings)
+        drawn = drawing.draw_up(view, self._start, self.policy, self._masks, offers, keys)
+        await self._services.ledger.write(
+            transactions.terms(view, _Terms(drawn).name, msgspec.msgpack.encode(drawn))
+        )
+        return True
+
+    async def catch_up(self, view: View) -> None:
+        if not view.has_terms:
+            self._drawn = None
+        elif self._drawn is None or self._drawn.name != view.terms:
+            if (found := await self._last_terms()) is None or found.name != view.terms:
+                raise Unavailable(f"round {self.number} was published while its terms were being read")
+            self._drawn, self.format.max_bytes = found, body.most_bytes(found.round)
+
+    async def _last_terms(self) -> _Terms | None:
+        entry = (await self._services.ledger.read(records.TERMS)).entries.get(records.TERMS)
+        return _Terms(msgspec.msgpack.decode(entry.value, type=drawing.Drawn)) if entry else None
+
+    def follow(self, view: View) -> None:
+        if view.round.phase != self._view.round.phase:
+            self._services.holders.flush()
+        self._view = view
+        self._services.holders.seat(view.config.holders)
+
+    def end(self, leads: bool) -> None:
+        if self._drawn:
+            self._services.holders.leave(self._drawn.round, tells_them=leads)
+
+    # Invite
+
+    def can_invite(self, caller: Caller, request: CheckIn) -> bool:
+        usable = self._drawn.maker_keys if self._drawn else {}
+        return request.masks and caller.key_id in usable.get(caller.maker, ())
+
+    def public_file(self, name: str) -> bytes:
+        return (
+            self._terms.round.data if self._drawn and self._drawn.name == name else super().public_file(name)
+        )
+
+    def invite(self, draft: Invitation, guest: Guest) -> Invitation:
+        prices = self.policy.prices(guest.maker, guest.profile, guest.by_layer, guest.short is not None)
+        usual = self.policy.usual_norms(guest.maker)
+        return replace(draft, prices=prices, usual_norms=usual, terms=self._terms.name)
+
+    # Check and fold
+
+    def check(self, ticket: Ticket, digest: str, data: names.Bytes) -> tuple[Receipt, list[Scaled]]:
+        drawn, maker, profile = self._terms, ticket.maker, ticket.profile
+        head, envelope, codes = body.check(drawn.round, data, maker, ticket.phone, drawn.maker_keys, {})
+        if head.device_class != profile.device_class:
+            raise Refusal(Reason.BAD_FORMAT, "the envelope's device class is not that of the check-in")
+        weights = {
+            layer: drawn.round.weight(maker, layer, head.device_class, head.examples) for layer in codes
+        }
+        counted = tuple(
+            CountedLayer(layer, 0.0, weight, 0.0, 0, cell=drawn.dealer.cell(maker, layer))
+            for layer, weight in weights.items()
+        )
+        receipt = Receipt(self.number, maker, ticket.phone, digest, head.examples, profile, counted)
+        layers = [Scaled(one, [(codes[one.layer], len(codes[one.layer]), 1.0)], 1) for one in counted]
+        return replace(receipt, envelope=bytes(envelope), mark=roster.mark_of(head)), layers
+
+    def new_sum(self, layer: int) -> CellSums:
+        return CellSums(self.base.layout.layers[layer].size, self._masks.bits)
+
+    def new_total(self, layer: int) -> CellTotals:
+        return CellTotals(self.base.layout.layers[layer].size, self._masks.bits)
+
+    def sum_bytes(self, layer: int) -> int:
+        return self._makers * arithmetic.code_bytes(self.base.layout.layers[layer].size, self._masks.bits)
+
+    def committed(self, receipts: Sequence[Receipt]) -> None:
+        for receipt in receipts:
+            self._services.holders.tell(self._terms.round, receipt.envelope)
+        if self._view.round.phase != "open":
+            self._services.holders.flush()
+
+    def toward_quorum(self, commit: Table) -> list[int]:
+        cohort, found = Cohort.of(commit, len(self.layers)), np.zeros(len(self.layers))
+        for maker, phones in zip(cohort.makers, cohort.by_maker_and_layer(), strict=True):
+            self._phones[maker] = phones + self._phones.get(maker, 0)
+        for phones in self._phones.values():
+            found += phones * (phones >= self._masks.least_phones)
+        return list(map(int, found))
+
+    # Release
+
+    async def finalise(self, sealed: Sealed, compute: Compute) -> Final:
+        if self._keys is None and sealed.counts.phones:
+            round = self._terms.round
+            self._cohort = await compute(lambda: Cohort.of(sealed.receipts.whole(), len(self.layers)))
+            listed = await compute(lambda: roster.of(round, sealed.receipts.commits))
+            self._keys = Keys(round, listed, *self._services)
+        if keys := self._keys_to_open():
+            await keys.certify(sealed.view)
+        return Final(self.number, sealed.counts, [], "")
+
+    def _keys_to_open(self) -> Keys | None:
+        """A round that is being reverted opens nothing, and so needs no holder."""
+        return None if revert.pending(self._view) else self._keys
+
+    async def release(
+        self, final: Final, layer: int, total: CellTotals, counted: Count, blank: Reduced, compute: Compute
+    ) -> Released:
+        if not (keys := self._keys_to_open()):
+            return Released(blank, None)
+        buckets, is_ended, quorum = keys.plan.buckets[layer], self._view.is_ended, self.settings.quorum
+        if sum(bucket.size for bucket in buckets if not bucket.flaw) < quorum:
+            flawed = unmasking.dropped(opening.Judged(one, one.flaw) for one in buckets if one.flaw)
+            return Released(replace(blank, opening=Opening(dropped=flawed)), None)
+        if not is_ended and any(total.phones(unmasking.cells_of(one)) != one.size for one in buckets):
+            raise Lost(f"a sum of layer {layer} does not hold the phones that its receipts name")
+        round, file = self._terms.round, self.base.layers[layer].scales
+        gains = await self._services.blobs.get(file.name) if file else b""
+
+        async def unmask(shares: opening.Shares) -> unmasking.Unmasked:
+            given = round.frame(self.base.layout, layer, gains), buckets, total, self.policy, self.learning
+            return await compute(lambda: unmasking.unmask(round, layer, *given, shares))
+
+        found, mean, total_hash = await keys.open(layer, is_ended, unmask)
+        blank = replace(blank, total_hash=total_hash, opening=found)
+        if mean is None or found.phones < quorum:
+            return Released(blank, None)
+
+        def learn() -> Released:
+            self.require_learning()
+            rule = self.policy.rules(lessons.pooled(self._cohort, self.policy, {layer: found}))[layer]
+            rounds = max((own[layer].rounds for own in self.learning.buckets.values()), default=0)
+            next_gains = scales.advance(self.base.layout.layers[layer], gains, mean, rounds + 1)
+            self._rules[layer] = rule
+            return Released(replace(blank, opening=replace(found, damping=rule.damping)), mean, next_gains)
+
+        return await compute(
+            lambda: unless_passed("setting the layer's rate", is_ended, learn, Released(blank, mean))
+        )
+
+    def step(
+        self, final: Final, layer: int, weights: Floats, mean: Floats, state: Mapping[str, Floats]
+    ) -> optimiser.Step | None:
+        if layer not in self._rules:
+            return None
+        shape, steps = self.base.layout.layers[layer], self.base.layers[layer].steps
+        return optimiser.step(self.settings.learning, shape, weights, mean, state, steps, self._rules[layer])
+
+    # Record
+
+    async def gather_figures(self) -> None:
+        if not (keys := self._keys_to_open()):
+            return
+
+        async def gather(slot: int) -> None:
+            async def read(shares: opening.Shares) -> dict[str, Scores | None]:
+                buckets = keys.plan.buckets[slot]
+                return {one.maker: opening.open_scores(self._terms.round, one, shares) for one in buckets}
+
+            self._scores[slot] = await keys.open(slot, self._view.is_ended, read)
+
+        await each([slot for slot in keys.plan.buckets if slot < 0 and slot not in self._scores], gather)
+
+    def figures(
+        self, sealed: Sealed, reports: Mapping[str, Sequence[bytes]], trends: Mapping[str, Trend] | None
+    ) -> dict[str, list[Figures | None]]:
+        def of(maker: str, *slots: int) -> Figures | None:
+            tokens, words = (self._scores.get(slot, {}).get(maker) for slot in slots)
+            return lessons.figures(tokens, words, self.settings.quorum)
+
+        pairs = (terms.SCORES, terms.WORDS), (terms.COMPARED, terms.COMPARED_WORDS)
+        return {maker: [of(maker, *slots) for slots in pairs] for maker in self._cohort.makers}
+
+    def advance(self, receipts: Table) -> LearningState:
+        """Nearly all of it waits for the buckets."""
+        self.require_learning()
+        return self.learning
+
+    def learnt(self, advanced: LearningState, results: Mapping[int, Reduced]) -> LearningState:
+        openings = {layer: result.opening for layer, result in results.items() if result.opening}
+
+        def learn() -> LearningState:
+            state = self.policy.advance(lessons.pooled(self._cohort, self.policy, openings), {})
+            known = {maker: own for maker, own in advanced.buckets.items() if maker in state.coverage}
+            return replace(
+                state, buckets=lessons.remembered(known, self._cohort, self.settings.goal, openings)
+            )
+
+        state = unless_passed("advancing the learning state", self._view.is_ended, learn, advanced)
+        return super().learnt(state, results)
+
+    @functools.cached_property
+    def _blank_rules(self) -> list[Rule]:
+        return self.policy.rules([])
+
+    def outcome(
+        self, final: Final | None, layer: int, honoured: Count, result: Reduced | None, quorum: int
+    ) -> LayerOutcome:
+        found = (result and result.opening) or Opening()
+        outcome = super().outcome(final, layer, honoured, result, quorum)
+        outcome = replace(outcome, opened=found.phones, dropped=found.dropped)
+        if not outcome.applied or found.phones < quorum:
+            return replace(outcome, applied=False)
+        rule = self._blank_rules[layer]
+        return replace(outcome, damping=found.damping, shrinking=rule.shrinking, rising=rule.rising)

@@ -1,0 +1,132 @@
+"""A phone's side of a masked round: which terms it accepts, and the body that it sends. No I/O."""
+
+import re
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, field
+
+import numpy as np
+from blake3 import blake3
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
+
+from layerfold.errors import LayerfoldError
+from layerfold.masks import body, envelope, terms, vouchers
+from layerfold.masks.terms import NotMasked, Round
+from layerfold.protocol import scores, tickets, tokens
+from layerfold.protocol.layout import Layout
+from layerfold.protocol.masking import LEAST_PHONES
+from layerfold.protocol.messages import Invitation
+from layerfold.protocol.names import Bytes
+from layerfold.protocol.scores import Score
+from layerfold.protocol.update import MAX_EXAMPLES
+from layerfold.protocol.weights import Floats
+
+
+@dataclass
+class Masking:
+    """What an app needs for masked rounds."""
+
+    holders: Mapping[str, Collection[str]]
+    """Each key holder's name, and its public keys in hex. Ship them with the app: never ask the operator."""
+    key: Ed25519PrivateKey = field(repr=False)
+    """The phone's own."""
+    voucher: str
+    """Its maker's word for that key. Renew it with the token."""
+    is_required: bool = True
+    """A round without masks then raises `NotMasked`. Otherwise the operator can switch them off, and read."""
+    least_holders: int | None = None
+    """By default all must have a seat. With fewer, fewer need to collude."""
+    least_phones: int = LEAST_PHONES
+
+    def __post_init__(self) -> None:
+        listed = {name: [keys] if isinstance(keys, str) else keys for name, keys in self.holders.items()}
+        self.holders = {name: [key.strip().lower() for key in keys] for name, keys in listed.items()}
+        for name, keys in self.holders.items():
+            if not keys or not all(re.fullmatch("[0-9a-f]{64}", key) for key in keys):
+                raise LayerfoldError(f"each key of the holder {name} must be 64 hex digits")
+
+    def accept(self, invitation: Invitation, data: Bytes, cluster: str, date_s: float) -> Round:
+        """`data` is the file that the invitation's `terms` names."""
+        round, ticket = Round(data), _ticket(invitation)
+        round.require_safe(
+            self.holders, invitation.base.manifest, date_s, self.least_holders, self.least_phones
+        )
+        if cluster not in ("", round.terms.cluster) or round.terms.round != invitation.round:
+            raise NotMasked("the terms are for another cluster or another round")
+        if round.terms.budget or invitation.private_layers or ticket.maker not in round.terms.makers:
+            raise NotMasked("the terms have a privacy budget, or no part for this phone's maker")
+        vouchers.require_own(
+            self.voucher.strip(), ticket.maker, ticket.phone, tokens.public_hex(self.key), round.date_s
+        )
+        return round
+
+    def encode(
+        self,
+        invitation: Invitation,
+        round: Round,
+        layout: Layout,
+        gains: Mapping[int, Bytes],
+        deltas: Mapping[int, Floats],
+        examples: int,
+        report: Mapping[int, Score | None],
+    ) -> bytes:
+        """`gains` has the layers' files of scales. Every call gives other bytes, so keep them for a retry."""
+        ticket, layers = _ticket(invitation), range(len(layout.layers))
+        if len(layers) != len(round.terms.layers):
+            raise NotMasked("the terms are for another model")
+        if not deltas or not all(index in layers for index in deltas):
+            raise LayerfoldError(f"expected layers from 0 to {len(layers) - 1}, got {list(deltas)}")
+        if not 1 <= examples <= MAX_EXAMPLES:
+            raise LayerfoldError(f"examples must be from 1 to {MAX_EXAMPLES}, got {examples}")
+        sender = envelope.Sender(self.voucher.strip(), self.key, ticket.profile.device_class, examples)
+        contents = _score_slots(invitation, report)
+        for index in map(int, deltas):
+            frame = round.frame(layout, index, gains.get(index, b""))
+            contents[index] = body.of_delta(round, ticket.maker, sender, index, frame, deltas[index])
+        return body.encode(round, sender, contents)
+
+
+def fingerprint(
+    invitation: Invitation, deltas: Mapping[int, Floats], examples: int, report: Mapping[int, Score | None]
+) -> str:
+    """Tells a retry from another update."""
+    hasher = blake3(repr((invitation.terms, sorted(deltas), examples, sorted(report.items()))).encode())
+    for index in sorted(deltas):
+        hasher.update(np.ascontiguousarray(deltas[index], np.float32).reshape(-1).view(np.uint8).data)
+    return hasher.hexdigest()
+
+
+def _ticket(invitation: Invitation) -> tickets.Ticket:
+    if not (ticket := tickets.peek(invitation.ticket)):
+        raise NotMasked("the invitation's ticket cannot be read")
+    return ticket
+
+
+def bound(invitation: Invitation, round: Round) -> Invitation:
+    """With what the terms say of training. By the invitation's own, an operator could silence some phones."""
+    agreed, compare = round.terms, invitation.compare
+    usual = tuple(portion.usual_norm for portion in agreed.makers[_ticket(invitation).maker])
+    is_agreed = compare and tuple(ref.manifest for ref in compare.versions) == agreed.compared
+    return replace(
+        invitation,
+        recipe=agreed.recipe,
+        max_layers=agreed.most_layers,
+        usual_norms=usual if any(usual) else (),
+        compare=compare if is_agreed else None,
+    )
+
+
+def _score_slots(invitation: Invitation, report: Mapping[int, Score | None]) -> dict[int, body.Content]:
+    def rows(version: int) -> list[tuple[float, ...]]:
+        """For tokens, and then for words, as far as it has them."""
+        if not (given := report.get(version)):
+            return []
+        score = scores.bounded(given)
+        return [score.tokens, *([(0.0, *score.words)] if score.words else [])]
+
+    found = dict(zip((terms.SCORES, terms.WORDS), rows(scores.BASE), strict=False))
+    if invitation.compare:
+        slots, both = (terms.COMPARED, terms.COMPARED_WORDS), invitation.compare.versions
+        for slot, new, old in zip(slots, rows(both[0].version), rows(both[-1].version), strict=False):
+            found[slot] = tuple(a - b for a, b in zip(new, old, strict=True))
+    return {slot: body.of_score(row) for slot, row in found.items()}

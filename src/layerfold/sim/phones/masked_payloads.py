@@ -1,0 +1,78 @@
+"""Generated updates for masked rounds. Each has a real envelope of its own, and codes from a small pool.
+
+Masking is linear, so a layer's negative opens under the key's negative. With both signs drawn at random, a
+bucket's sum and its key grow about as those of distinct phones do. Servers do all their usual work on them.
+"""
+
+import functools
+import mmap
+import shutil
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+from blake3 import blake3
+
+from layerfold.client.body import Piece
+from layerfold.masks import arithmetic, body, envelope, figures, sharing
+from layerfold.masks.terms import Round
+from layerfold.protocol.layout import Layout
+from layerfold.protocol.messages import Receipt
+from layerfold.support import files
+
+_VARIANTS = 4
+_BUCKET_DEVIATIONS = 24
+"""So many of a full bucket's fit in the codes' range, which is over twice as many as a step allows for."""
+_KEY_BYTES = 4 * arithmetic.DEGREE
+_FIGURES = sharing.elements(figures.of_layer(arithmetic.Prepared(np.empty(0, np.int32), -512, 1.0)))
+
+
+class MaskedPool:
+    """Of one round, since a mask depends on the terms. Any process makes the same files."""
+
+    def __init__(self, directory: Path, layout: Layout, round: Round) -> None:
+        self._directory, self._layout, self.round = directory / round.digest.hex(), layout, round
+        self._mapped = functools.cache(self._map)
+
+    def delete(self) -> None:
+        shutil.rmtree(self._directory, ignore_errors=True)
+
+    def _map(self, layer: int, variant: int) -> memoryview:
+        if not (path := self._directory / f"{layer}-{variant}").exists():
+            self._directory.mkdir(exist_ok=True)
+            files.write(path, self._make(layer, variant), synced=False)
+        with path.open("rb") as file:
+            return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+
+    def _make(self, layer: int, variant: int) -> bytes:
+        """The key, the codes, and their negative."""
+        round, bits = self.round, self.round.terms.bits
+        frame = arithmetic.Frame(round.digest, layer, self._layout.layers[layer], b"", bits)
+        rng = np.random.default_rng([layer, variant])
+        plain = rng.standard_normal(arithmetic.padded(frame.values), np.float32)
+        plain *= arithmetic.MODULUS / _BUCKET_DEVIATIONS / round.terms.most_phones**0.5
+        codes, negative = bytearray(round.code_bytes(layer)), bytearray(round.code_bytes(layer))
+        key = frame.mask(memoryview(codes), plain.astype(np.int32), rng.bytes(32))
+        for _ in range(bits):  # times 2^bits - 1
+            arithmetic.fold(negative, bytes(negative), bits)
+            arithmetic.fold(negative, codes, bits)
+        return key.tobytes() + codes + negative
+
+    def _sent(self, phone: str, layer: int) -> tuple[arithmetic.Ints, memoryview]:
+        variant, is_negative = divmod(blake3(f"{phone}/{layer}".encode()).digest()[0] % (2 * _VARIANTS), 2)
+        data, size_bytes = self._mapped(layer, variant), self.round.code_bytes(layer)
+        key = np.frombuffer(data[:_KEY_BYTES], np.int32)
+        return -key if is_negative else key, data[_KEY_BYTES + is_negative * size_bytes :][:size_bytes]
+
+    def pieces(self, phone: str, sender: envelope.Sender, layers: Sequence[int]) -> list[Piece]:
+        sent = {layer: self._sent(phone, layer) for layer in sorted(layers)}
+        rows = {layer: np.append(self.round.packing.pack(key), _FIGURES) for layer, (key, _) in sent.items()}
+        first = memoryview(body.padded(envelope.seal(self.round, sender, rows)))
+        return [Piece(first), *(Piece(codes) for _, codes in sent.values())]
+
+    def total_hash(self, layer: int, receipts: Sequence[Receipt]) -> str:
+        total = bytearray(self.round.code_bytes(layer))
+        for receipt in receipts:
+            if any(one.layer == layer for one in receipt.layers):
+                arithmetic.fold(total, self._sent(receipt.phone, layer)[1], self.round.terms.bits)
+        return blake3(total).hexdigest()

@@ -1,0 +1,247 @@
+"""Masked rounds through real aggregators and holders. The world checks each version against the bodies."""
+
+import asyncio
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from layerfold.aggregator.reports.status import Reporter
+from layerfold.protocol import names, records
+from layerfold.protocol.learning_settings import LearningSettings
+from layerfold.protocol.messages import CheckIn, ComeBack, Compare
+from layerfold.protocol.scores import BASE, Comparison, RoundScores, Score
+from layerfold.protocol.weights import decode_layer
+from layerfold.storage import garbage
+from layerfold.storage.interfaces import under
+from tests.kit.masked_world import MASKS, MaskedStorm, masked_rounds, simulated
+from tests.simulation.world import PROFILE, Update, World, counted, simulate, token, why_late
+
+
+async def fill(world, phones=4, name="p", layers=(0, 1), **how):
+    await world.terms()
+    updates = [world.update(f"{name}{at}", layers, **how) for at in range(phones)]
+    return [await counted(world.servers[at % len(world.servers)], one) for at, one in enumerate(updates)]
+
+
+async def check_in(server, phone, maker="acme", masks=True):
+    await server.process.start(server.core.tracker.fresh())
+    asked = server.core.desk.answer(token(phone, maker), CheckIn(PROFILE, masks=masks))
+    return await server.process.start(asked)
+
+
+def stop(world, *holders):
+    for name in holders:
+        world.holders[name].is_up = False
+
+
+def fates(manifest, layer=0):
+    outcome = manifest.round.layers[layer]
+    return outcome.applied, outcome.opened, [(one.maker, one.why, one.phones) for one in outcome.dropped]
+
+
+def altered(world, update, body):
+    made = Update(update.ticket, body, names.digest(body))
+    phone = update.ticket.round, update.ticket.phone
+    world.history.sent[*phone, made.digest] = world.history.sent[*phone, update.digest]
+    world.bodies[made.digest] = body
+    return made
+
+
+@simulated
+async def test_a_version_moves_by_the_mean_of_what_phones_masked(world):
+    await world.start(servers=5, goal=20, aggregator={"bookkeepers": 1})
+    deltas = np.random.default_rng(0).normal(0.002, 0.005, (20, 4)).astype(np.float32)
+    for version in 1, 2, 3:
+        await world.terms()
+        for at, delta in enumerate(deltas):
+            await counted(world.servers[at % 5], world.update(f"p{at}", deltas={0: delta}))
+        assert fates(await world.published(version)) == (True, 20, [])
+    old, new = (world.history.manifests[version].layers[0] for version in (2, 3))
+    old_values, new_values = (
+        decode_layer(world.layout.layers[0], world.storage.find(one.float32.name)) for one in (old, new)
+    )
+    assert new_values - old_values == pytest.approx(deltas.mean(axis=0), abs=2e-5)
+    assert old.scales.name.endswith(world.rounds[3].terms.layers[0].scales)
+
+
+@simulated
+async def test_masks_go_on_and_off_between_rounds_and_only_phones_that_can_mask_are_invited(world):
+    [server] = await world.start(servers=1, masks="off", learning=LearningSettings())
+    for number, coming in enumerate([MASKS, MASKS, "off", "off"], 1):
+        world.configure(settings=replace(world.config.settings, masks=coming))
+        await world.terms()
+        old, new = await check_in(server, f"old{number}", masks=False), await check_in(server, f"new{number}")
+        assert isinstance(old, ComeBack) == bool(new.terms) == (number in (2, 3))
+        for at in range(4):
+            update = World.update(world, f"p{at}")
+            if new.terms:
+                world.history.answered, answered = lambda *_: None, world.history.answered
+                assert await server.deliver(update) == "bad_format"
+                world.history.answered, update = answered, world.update(f"p{at}")
+            await counted(server, update)
+        assert (await world.published(number)).round.layers[0].applied
+
+
+@simulated
+async def test_small_and_spoiled_buckets_are_named_and_only_opened_phones_count_for_the_quorum(world):
+    await world.start(goal=14, quorum=5, makers=("acme", "bolt", "core", "dune"))
+    world.may_drop.add("too_long")
+    small = await fill(world, 2, "b", maker="bolt")
+    await fill(world, 3, "c", maker="core")
+    hostile = world.update("hostile", (0, 1), maker="core")
+    await counted(world.servers[0], altered(world, hostile, hostile.body[:-8192] + bytes(8192)))
+    await fill(world, 4, "a")
+    await fill(world, 4, "d", [0], maker="dune")
+    manifest, dropped = await world.published(1), [("bolt", "too_small", 2), ("core", "too_long", 4)]
+    assert [fates(manifest, layer) for layer in (0, 1)] == [(True, 8, dropped), (False, 4, dropped)]
+    assert set(manifest.round.layers[0].dropped[0].cells) == {one.layers[0].cell for one in small}
+    assert "bolt" not in {maker for _, _, maker, _ in world.opened}
+
+
+@pytest.mark.parametrize("is_ended", [False, True])
+@simulated
+async def test_a_round_waits_for_silent_holders_and_loses_nothing_with_a_minority_wiped(world, is_ended):
+    first, second = await world.start(holders=9, goal=4 + is_ended)
+    stop(world, "h0", "h1", "h2", "h3")
+    await fill(world)
+    world.configure(ended_round=int(is_ended))
+    await asyncio.sleep(90)
+    assert "is sealed, and waits" in (why := await why_late(second)) and "h0, h1, h2, h3" in why
+    first.crash()
+    for name, holder in world.holders.items():  # None has an envelope in memory.
+        holder.start(is_wiped=name < "h4")
+    assert fates(await world.published(1)) == (True, 4, [])
+
+
+@simulated
+async def test_a_round_stays_open_while_no_bucket_could_be_opened(world):
+    await world.start(makers=("acme", "bolt"))
+    await fill(world, 2, "a")
+    await fill(world, 2, "b", maker="bolt")
+    await asyncio.sleep(30)
+    assert "from makers with 3 or more" in await why_late(world.servers[0])
+    assert (await check_in(world.servers[1], "last0")).terms
+    await fill(world, 1, "last")
+    assert fates(await world.published(1)) == (True, 3, [("bolt", "too_small", 2)])
+
+
+@simulated
+async def test_once_the_votes_are_stored_a_bare_majority_finishes_under_any_leader(world):
+    [server] = await world.start(servers=1, holders=9)
+    for holder in world.holders.values():
+        holder.silent_on = "release"
+    await fill(world)
+    await world.until(lambda: world.history.landed["votes"])
+    server.crash()
+    stop(world, "h0", "h1", "h2", "h3")
+    for holder in world.holders.values():
+        holder.silent_on = None
+    world.new_server(1)
+    assert fates(await world.published(1)) == (True, 4, [])
+
+
+@pytest.mark.parametrize("call", ["vote", "release"])
+@simulated
+async def test_a_revert_needs_no_holder_and_opens_nothing(world, call):
+    await world.start()
+    for holder in world.holders.values():
+        holder.silent_on = call
+    await fill(world)
+    await asyncio.sleep(30)
+    world.configure(ended_round=1, revert=records.Revert("id", 1, world.history.refs[0]))
+    assert (await world.published(1)).reverted_to == 0 and not world.opened
+
+
+@pytest.mark.parametrize("call", ["vote", "release"])
+@simulated
+async def test_keys_are_given_up_only_once_their_seats_are_gone_and_the_round_is_ended(world, call):
+    await world.start()
+    for name in "h0", "h1", "h2":
+        world.holders[name].silent_on = call
+    await fill(world)
+    await asyncio.sleep(30)
+    world.configure(holders={name: seat for name, seat in world.config.holders.items() if name > "h2"})
+    await asyncio.sleep(60)
+    assert 1 not in world.history.manifests
+    world.may_drop.add("no_key")
+    world.configure(ended_round=1)
+    assert fates(await world.published(1)) == (False, 0, [("acme", "no_key", 4)])
+
+
+@simulated
+async def test_a_lost_sum_costs_only_its_bucket_once_the_round_is_ended(world):
+    first, second = await world.start(goal=99, makers=("acme", "bolt"))
+    for at in range(3):
+        await counted(first, world.update(f"a{at}"))
+    await fill(world, 4, "b", [0], maker="bolt")
+    second.crash()
+    world.history.allows_loss = True
+    world.may_drop.add("lost")
+    for node in world.storage.nodes:
+        world.storage.remove(
+            node, garbage.live_sums(world.ledger.read(under(records.SUMS + second.core.me.id)))
+        )
+    world.configure(ended_round=1)
+    assert fates(await world.published(1)) == (True, 3, [("bolt", "lost", 4)])
+
+
+@simulated
+async def test_a_round_invites_nobody_until_enough_holders_answer_and_a_silent_one_keeps_its_seat(world):
+    [server] = await world.start(servers=1)
+    stop(world, "h0", "h1")
+    world.configure(ended_round=1)
+    await world.published(1)
+    await asyncio.sleep(20)
+    assert isinstance(await check_in(server, "early"), ComeBack)
+    status = await server.process.start(Reporter(server.core).status(await server.core.tracker.fresh(), 0))
+    assert status.stalled and "4 of the 5 key holders must answer" in status.waiting_for
+    assert [one.name for one in status.holders if one.trouble] == ["h0", "h1"]
+    world.holders["h1"].start()
+    await fill(world)
+    assert fates(await world.published(2)) == (True, 4, [])
+    assert world.rounds[2].terms.holders[0] == world.rounds[1].terms.holders[0]
+
+
+@simulated
+async def test_a_maker_whose_key_the_holders_do_not_pin_sits_out(world):
+    [server] = await world.start(servers=1, makers=("acme", "bolt"))
+    for name in "h0", "h1":
+        trust = world.holders[name].trust
+        world.holders[name].start(trust._replace(makers={"acme": trust.makers["acme"]}))
+    world.configure(ended_round=1)
+    await world.published(1)
+    await world.terms()
+    assert (await check_in(server, "a")).terms and isinstance(await check_in(server, "b", "bolt"), ComeBack)
+    status = await server.process.start(Reporter(server.core).status(await server.core.tracker.fresh(), 0))
+    assert any("of bolt" in warning for warning in status.warnings)
+
+
+@simulated
+async def test_scores_and_comparisons_come_from_sums(world):
+    await world.start()
+    await fill(world)
+    refs = world.history.refs
+    await world.published(1)
+    world.configure(comparison=Comparison(3, refs[1], refs[0], 60, "float32"), ended_round=2)
+    await world.published(2)
+    await world.terms()
+    for loss in range(1, 5):
+        report = {BASE: Score(loss, 0.25, 0.5, 0.125, 0.25), 0: Score(loss, 0, 0), 1: Score(loss - 0.5, 0, 0)}
+        update = world.update(f"p{loss}", report=report, compare=Compare((refs[1], refs[0]), "float32"))
+        await counted(world.servers[0], update)
+    found = msgspec.json.decode(
+        world.storage.find((await world.published(3)).round.scores.name), type=RoundScores
+    )
+    own = found.base.makers["acme"]
+    assert (own.phones, own.loss.mean, own.top3.mean, own.words.top1.mean) == (4, 2.5, 0.5, 0.125)
+    assert own.loss.margin == pytest.approx(3.182 * np.std([1, 2, 3, 4], ddof=1) / 2)
+    assert (found.compared.verdict, found.compared.makers["acme"].loss.mean) == ("better", -0.5)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_storms(seed):
+    with masked_rounds():
+        counts = simulate(lambda world: MaskedStorm(world).run(), seed)
+    assert counts["versions"] >= 2
