@@ -42,8 +42,12 @@ def _block(name: str, size: int) -> Layer:
     return Layer(name, tuple(TensorSpec(f"{name}.{part}", shape) for part, shape in shapes.items()))
 
 
+def of_sizes(sizes: list[int]) -> Layout:
+    return Layout(tuple(_block(f"blocks.{index}", size) for index, size in enumerate(sizes)))
+
+
 def layout(shape: Shape = "tallow") -> Layout:
-    return Layout(tuple(_block(f"blocks.{index}", size) for index, size in enumerate(_LAYER_SIZES[shape])))
+    return of_sizes(_LAYER_SIZES[shape])
 
 
 def generate(layer: Layer, scale: float, rng: np.random.Generator) -> Floats:
@@ -56,8 +60,11 @@ def generate(layer: Layer, scale: float, rng: np.random.Generator) -> Floats:
 
 
 def checkpoint(shape: Shape = "tallow", seed: int = 0) -> Checkpoint:
-    plan, rng = layout(shape), np.random.default_rng(seed)
-    tensors = {}
+    return filled(layout(shape), seed)
+
+
+def filled(plan: Layout, seed: int) -> Checkpoint:
+    tensors, rng = {}, np.random.default_rng(seed)
     for layer in plan.layers:
         tensors.update(split(layer, generate(layer, 0.02, rng)))
     return Checkpoint(plan, tensors)
