@@ -63,9 +63,11 @@ async def core_seconds_of_close(cluster, published):
     while not any('"sealed"' in node.log_path.read_text() for node in cluster.aggregators):
         await asyncio.sleep(0.05)
     roles = {"aggregator": cluster.aggregators, "storage": cluster.storage}
-    before = {node: node.core_seconds() for node in cluster.nodes}
+    before = {node.name: node.core_seconds() for node in cluster.nodes}
     await published.wait()
-    return {role: sum(node.core_seconds() - before[node] for node in nodes) for role, nodes in roles.items()}
+    return {
+        role: sum(node.core_seconds() - before[node.name] for node in nodes) for role, nodes in roles.items()
+    }
 
 
 async def is_served(cluster, manifest):
@@ -99,7 +101,10 @@ async def play(cluster, pool, options):
 
 
 async def measure(options, scratch):
-    layout, pool = shapes.of_sizes([options.millions * 10**6 // options.layers] * options.layers), scratch / "pool"
+    layout, pool = (
+        shapes.of_sizes([options.millions * 10**6 // options.layers] * options.layers),
+        scratch / "pool",
+    )
     async with LocalCluster(
         scratch / "cluster",
         options.storage_nodes,

@@ -45,10 +45,16 @@ WAYS = {
 torch.set_grad_enabled(False)
 for model in sys.argv[1:]:
     subject = subjects.load(model)
-    text = torch.from_numpy(subjects.windows(subjects.tokens(model, "overheard")[1], 8, 64, np.random.default_rng(0)))
+    text = torch.from_numpy(
+        subjects.windows(subjects.tokens(model, "overheard")[1], 8, 64, np.random.default_rng(0))
+    )
     live = subject.module.state_dict()
     exact, before = {name: each.clone() for name, each in live.items()}, subject.logits(text).log_softmax(-1)
-    print(model, {layer.kind: layer.size for layer in subject.layout.layers}, sum(s.size for s in subject.layout.frozen))
+    print(
+        model,
+        {layer.kind: layer.size for layer in subject.layout.layers},
+        sum(s.size for s in subject.layout.frozen),
+    )
     for way, (of_block, of_head) in WAYS.items():
         for layer in subject.layout.layers:
             for spec in filter(lambda spec: codes.is_worth_packing(spec.shape), layer.tensors):

@@ -216,3 +216,32 @@ async def test_each_new_version_is_sealed_and_an_old_one_is_fetched_by_name(star
     async with phone_of(cluster, asked := []) as phone:
         assert_same(await phone.download(first), tiny_checkpoint)
     assert [url for url in asked if "/v1/files/" in url]
+
+
+@pytest.mark.parametrize("setting", ["files_url", "sealed_url"])
+async def test_no_download_through_a_cdn_is_larger_than_it_caches(
+    start_cluster, checkpoint, tmp_path, setting
+):
+    sizes = []
+
+    async def relay(request):
+        ranged = {name: request.headers[name] for name in ["Range"] if name in request.headers}
+        async with aiohttp.request("GET", cluster.urls[0] + request.path, headers=ranged) as answer:
+            sizes.append(len(body := await answer.read()))
+            return web.Response(body=body, status=answer.status, headers=answer.headers)
+
+    (app := web.Application()).router.add_get("/{path:.*}", relay)
+    async with Server(app) as cdn:
+        place = {setting: str(cdn.make_url(f"/v1/{setting[:-4]}/")), "cdn_file_mb": 1}
+        cluster = await start_cluster(checkpoint=checkpoint, aggregator_settings=QUICK | place)
+        async with phone_of(cluster, [], cache_dir=tmp_path / "cache") as phone:
+            invitation = await phone.invitation(Profile(2))
+            assert_same(model := await phone.download(invitation, "float32"), checkpoint)
+            file = model.manifest.layers[1].float32
+            os.truncate(tmp_path / "cache" / file.name, file.size_bytes - 77)
+            assert_same(await phone.download(invitation, "float32"), checkpoint)
+    assert max(sizes) == 1 << 20 and sizes[-1] == 77
+    assert names.matches(file.name, await cluster.operator.file(file.name)), "for phones that know no parts"
+    for absent in f"{invitation.base.manifest}.float32", f"{file.name}.5-5", f"{file.name}.0-9999999":
+        async with aiohttp.request("GET", f"{cluster.urls[0]}/v1/files/{absent}") as answer:
+            assert answer.status == 404

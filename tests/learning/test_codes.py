@@ -205,3 +205,14 @@ def test_a_value_that_could_overflow_is_not_packed(position, value):
     values[position] = value
     assert codes.encode_int4(values) is None and codes.encode_int6(values, 1, "w") is None
     assert codes.encode_factored(values.reshape(100, 11)) is None
+
+
+@pytest.mark.parametrize("size", SIZES)
+def test_8_bits_are_laid_out_as_documented_and_off_by_half_a_step_at_most(size):
+    groups, decoded = codes.encode_int8(values := varied(size)), np.empty(size, np.float32)
+    codes.decode_int8(groups, decoded)
+    scales = groups[:, :2].copy().view(ml_dtypes.bfloat16).astype(np.float32)
+    np.testing.assert_equal(decoded, (groups[:, 2:] * scales).reshape(-1)[:size])
+    peaks = np.maximum.reduceat(np.abs(values, dtype=float), np.arange(0, size, 32)).repeat(32)[:size]
+    assert (np.abs(decoded - values) <= peaks / 250 + 2.0**-133).all()
+    assert codes.encode_int8(np.append(values, np.float32("nan"))) is None

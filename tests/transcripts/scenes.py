@@ -154,6 +154,26 @@ def releases(stage, phone):
 
 
 @scene
+def a_release_in_8_bits(stage, phone):
+    stage.ships_8_bits = True
+    stage.publish(2)
+    phone("release")
+    assert len(phone("download")) == 4 and stage.count("int8") == 1
+    stage.ships_8_bits = "forged"
+    assert phone("release") == "unsound"
+
+
+@scene
+def a_file_in_parts(stage, phone):
+    stage.invited_with = {"part_bytes": 40_000}
+    phone("check_in")
+    phone("plant", name=stage.asset.name, zeros=50_000)
+    stage.cue("80000-100000", CUT)
+    assert len(phone("download")) == 4
+    assert [stage.count(part) for part in ("-asset", "40000-80000", "80000-100000")] == [3, 1, 2]
+
+
+@scene
 def privacy_is_required(stage, phone):
     phone("open", **APP, required={"epsilon": 8, "delta": 1e-7})
     assert phone("check_in") == "not_private"

@@ -11,7 +11,7 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from layerfold.protocol import keyring, names, receipts, sealed_files, tickets, weights
+from layerfold.protocol import codes, keyring, names, receipts, sealed_files, tickets, weights
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.messages import (
     CountedLayer,
@@ -60,6 +60,7 @@ class Stage:
         self.ring = keyring.Keyring(number=1, manifest_key=public_hex(FIRST_KEY), cluster=CLUSTER)
         self.invited_with, self.release_number, self.cues, self.asked = {}, 1, [], []
         self.asset = self._stored(0, "asset", bytes(100_000))
+        self.ships_8_bits = False
         self.publish(1)
 
     def cue(self, pattern, *answers):
@@ -89,11 +90,15 @@ class Stage:
             self._stored(since, "weights", weights.encode_file({name: np.float32([since, 1])}))
             for name, since in (("x", version), ("y", 0))
         ]
+        lean = weights.encode_file({"x": codes.encode_int8(np.float32([version, 1]))})
+        files = [LayerFiles(file, file) for file in layers]
+        if self.ships_8_bits:
+            files[0] = replace(files[0], int8=self._stored(version, "weights", lean))
         manifest = Manifest(
             version=version,
             previous=None,
             layout=layout,
-            layers=tuple(LayerFiles(file, file) for file in layers),
+            layers=tuple(files),
             frozen=None,
             assets={"vocabulary": self.asset},
             learning=FileRef("", 0),
@@ -101,7 +106,9 @@ class Stage:
         )
         name = self._stored(version, "manifest", msgspec.json.encode(manifest)).name
         self.version, self.manifests[version] = version, name
-        self.files[f"{name}.float32"] = {file.name: self.files[file.name][file.name] for file in layers}
+        for precision in "float32", "int8":
+            parts = (file.name for file in manifest.layer_files(precision))
+            self.files[f"{name}.{precision}"] = {part: self.files[part][part] for part in parts}
 
     def replace_key(self):
         earlier = (keyring.EarlierKey(self.ring.manifest_key, self.version),)
@@ -138,6 +145,9 @@ class Stage:
                 return said(self.ref(int(number)))
             case ["v1", "release"]:
                 release = Release(self.release_number, self.ref(self.version))
+                if self.ships_8_bits:
+                    signed = release.int8_statement(TOKEN) * (self.ships_8_bits != "forged")
+                    release = replace(release, int8_signature=self.key.sign(signed).hex())
                 return said(replace(release, signature=self.key.sign(release.statement(TOKEN)).hex()))
             case ["v1", "updates", digest] if request["method"] == "GET":
                 return self.receipt(digest) if digest in self.counted else holding(0)
@@ -149,7 +159,9 @@ class Stage:
                 parts = [sealed_files.cipher(part).update(data) for part, data in self.files[name].items()]
                 return _ranged(request, b"".join(parts))
             case [*_, name]:
-                return _ranged(request, b"".join(self.files[name.removesuffix(".bin")].values()))
+                name, part = names.parse_part(name.removesuffix(".bin"))
+                data = b"".join(self.files[name].values())
+                return _ranged(request, data[part.start : part.stop] if part else data)
 
 
 def _ranged(request, data):

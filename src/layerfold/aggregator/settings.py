@@ -32,6 +32,8 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """Where phones download from: a CDN's address, or this server's."""
     sealed_url: Annotated[str, Meta(pattern=r"^$|^https?://[^/?#\s][^?#\s]*$")] = ""
     """Where phones first try for files that are encrypted once for all: a CDN, or `plain_listen`."""
+    cdn_file_mb: Positive = 450
+    """The largest file that the CDN caches. Phones fetch larger ones in parts."""
     plain_listen: Annotated[str, Meta(pattern=_HOST_AND_PORT)] = ""
     """HOST:PORT that serves those files without TLS, and nothing else. That takes most of the cost out of
     downloads, a round's largest part. It is off because Android and iOS refuse cleartext unless the app makes
@@ -100,6 +102,10 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     @property
     def sealed_folder(self) -> str:
         return self.sealed_url and self.sealed_url.rstrip("/") + "/"
+
+    @property
+    def part_bytes(self) -> int:
+        return self.cdn_file_mb << 20 if self.has_cdn else 0
 
     @property
     def has_cdn(self) -> bool:

@@ -23,8 +23,11 @@ def export(
     ] = None,
     release: Annotated[bool, typer.Option("--release", help="The released version.")] = False,
     precision: Annotated[
-        Literal["exact", "original"],
-        typer.Option(help="`original` rounds trained weights to the types that the model came in."),
+        Literal["exact", "original", "int8"],
+        typer.Option(
+            help="`original` rounds trained weights to the types that the model came in. "
+            "`int8` writes those that phones decode from a release in 8 bits."
+        ),
     ] = "exact",
     without_ledger: Annotated[
         bool,
@@ -71,19 +74,25 @@ def export(
                 return await save_from(salvage.Servers(cluster))
             try:
                 ref = await find_version(cluster.ledger, version, release)
-                shipped = shipping(await cluster.ledger.read(records.RELEASE)).target
+                shipped = (now := shipping(await cluster.ledger.read(records.RELEASE))).target
             except Unavailable as error:
                 raise Unavailable(f"{error}. --without-ledger or --disk reads what survives") from None
             if shipped and shipped.version != ref.version and may_ask:
                 both = f"The release is version {shipped.version}, and the latest is {ref.version}."
                 ref = shipped if typer.confirm(f"{both} Write the release?", default=True) else ref
             exported = await save(ref, cluster.blobs.get)
-            return replace(exported, released_version=shipped.version if shipped else None)
+            if not shipped:
+                return exported
+            return replace(
+                exported, released_version=shipped.version, released_in_8_bits=now.is_8_bit(shipped)
+            )
 
     done = asyncio.run(work())
     lines = [f"Wrote version {done.version} to {done.directory} ({done.size_bytes / 1e6:,.1f} MB)."]
     if done.released_version == done.version:
         lines.append("It is the release.")
+        if done.released_in_8_bits and precision != "int8":
+            lines.append("Phones get it in 8 bits: `--precision int8` writes those weights.")
     elif done.released_version is not None:
         lines.append(
             f"It is not the release, which is version {done.released_version}: `--release` writes that."

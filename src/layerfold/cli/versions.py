@@ -2,7 +2,7 @@
 
 import asyncio
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
 
@@ -55,13 +55,16 @@ def release(
         list[str] | None, typer.Option("--maker", help="Only to this maker's phones. May be repeated.")
     ] = None,
     share: Annotated[str | None, typer.Option(help="Only to this share of phones: 5% or 0.05.")] = None,
+    precision: Annotated[
+        Literal["average", "int8"], typer.Option(help="`average` is float32. `int8` has 27% of its bytes.")
+    ] = "average",
     yes: YesOption = False,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Show or set the version that phones should use. Training carries on from the latest."""
-    if version is None and (makers or share):
-        raise LayerfoldError("--maker and --share need a version to release")
+    if version is None and (makers or share or precision != "average"):
+        raise LayerfoldError("--maker, --share and --precision need a version to release")
     fraction = 1.0 if share is None else _fraction(share)
     if version is not None:
         shipping = with_aggregators(config, lambda client: client.shipping())
@@ -69,7 +72,7 @@ def release(
 
     async def work(client: "OperatorClient") -> "Shipping":
         if version is not None:
-            await client.release(version, makers or (), fraction)
+            await client.release(version, makers or (), fraction, precision)
         return await client.shipping()
 
     _show_shipping(as_json, with_aggregators(config, work), with_history=version is None)

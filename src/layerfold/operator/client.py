@@ -22,7 +22,7 @@ from layerfold.protocol.messages import Receipt, Release, ServerInfo, Unhonoured
 from layerfold.protocol.operator import REACHES_HEADER, Deletions, Evaluation, Status
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.receipts import Proof
-from layerfold.protocol.recipe import Precision
+from layerfold.protocol.recipe import Precision, ReleasePrecision
 from layerfold.protocol.scores import Comparison, ComparisonResult
 from layerfold.protocol.shipping import Shipping
 
@@ -127,9 +127,15 @@ class OperatorClient:
         path = f"/v1/admin/retention/deletions{query}"
         return _decoded(await self._call("POST", path, changes), Deletions, path)
 
-    async def release(self, version: int, makers: Sequence[str] = (), share: float = 1.0) -> Release:
+    async def release(
+        self,
+        version: int,
+        makers: Sequence[str] = (),
+        share: float = 1.0,
+        precision: ReleasePrecision = "average",
+    ) -> Release:
         """To every phone, or as a trial to a share of the phones of some makers."""
-        message = {"version": version, "makers": makers, "share": share}
+        message = {"version": version, "makers": makers, "share": share, "precision": precision}
         return await self._order("POST", "/v1/admin/release", Release, message)
 
     async def shipping(self) -> Shipping:

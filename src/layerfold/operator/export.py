@@ -24,12 +24,14 @@ from layerfold.protocol import names
 from layerfold.protocol.layout import Layer, Layout
 from layerfold.protocol.messages import FileRef, Manifest
 from layerfold.protocol.names import Bytes
+from layerfold.protocol.weights import decode_tensors
 from layerfold.support import files
 from layerfold.support.tasks import each
 
 Fetch = Callable[[str], Awaitable[Bytes]]
 """Gives a file's bytes, checked against its name."""
-Precision = Literal["exact", "original"]
+Precision = Literal["exact", "original", "int8"]
+"""`int8` gives, in float32, the weights that phones decode from a release in 8 bits."""
 
 SHARD_BYTES = 1 << 29
 _DRAFT = ".export-"
@@ -40,6 +42,7 @@ class _Piece(NamedTuple):
     file: FileRef
     layer: Layer | None
     """None for the frozen tensors."""
+    int8: FileRef | None = None
 
 
 class Exported(msgspec.Struct):
@@ -52,6 +55,7 @@ class Exported(msgspec.Struct):
     """Trained weights were rounded to 16 bits, as asked, or will be as they load."""
     released_version: int | None = None
     """The version that phones use. None if there is no release, or if the ledger was not read."""
+    released_in_8_bits: bool = False
 
 
 async def export(
@@ -62,11 +66,13 @@ async def export(
     travelling = {name: file for name, file in manifest.assets.items() if not assets.is_weights(name)}
     others = {name: bytes(await fetch(file.name)) for name, file in travelling.items()}
     is_transformers, trained = bool(config_of(others).model_type), _trained_layers(manifest)
+    if precision == "int8":
+        trained = list(manifest.layout.layers)
     types = {spec.dtype for layer in trained for spec in layer.tensors}
     if trained and is_transformers:
         types |= _loaded_types(manifest.layout, others[assets.CONFIG])
     outgrown = bool(types - {"F32"})
-    widen = outgrown and precision == "exact"
+    widen = outgrown and precision != "original"
     if widen and assets.CONFIG in others:
         others[assets.CONFIG] = _as_float32(others[assets.CONFIG], is_transformers)
     if config_of(others).transformers_weights:  # An export's weights have the usual names.
@@ -75,7 +81,7 @@ async def export(
         others[assets.CONFIG] = json.dumps(config, indent=2).encode()
     try:
         with _draft_of(directory) as draft:
-            await _write_weights(manifest, fetch, draft, widen, others)
+            await _write_weights(manifest, fetch, draft, widen, others, precision == "int8")
             for name, data in others.items():
                 assets.write(draft, name, data)
             size_bytes = sum(path.stat().st_size for path in draft.rglob("*") if path.is_file())
@@ -142,7 +148,7 @@ def _loaded_types(layout: Layout, config: bytes) -> set[str]:
 
 
 async def _write_weights(
-    manifest: Manifest, fetch: Fetch, folder: Path, widen: bool, others: Mapping[str, bytes]
+    manifest: Manifest, fetch: Fetch, folder: Path, widen: bool, others: Mapping[str, bytes], is_8_bit: bool
 ) -> None:
     layout, is_adapter = manifest.layout, assets.ADAPTER_CONFIG in others
     # Only transformers reads shards.
@@ -159,7 +165,11 @@ async def _write_weights(
     weight_map: dict[str, str] = {}
 
     async def read(piece: _Piece) -> dict[str, Tensor]:
-        arrays = tensor_files.decode(await fetch(piece.file.name))
+        if is_8_bit and piece.layer and piece.int8:
+            data = await fetch(piece.int8.name)
+            arrays: dict[str, Tensor] = dict(await asyncio.to_thread(decode_tensors, piece.layer, data))
+        else:
+            arrays = tensor_files.decode(await fetch(piece.file.name))
         if piece.layer and not widen:
             arrays = await asyncio.to_thread(_narrowed, piece.layer, arrays)
         return arrays | {alias: arrays[name] for alias, name in copies.items() if name in arrays}
@@ -180,7 +190,9 @@ async def _write_weights(
 
 def _plan_shards(manifest: Manifest, shard_bytes: float) -> list[list[_Piece]]:
     pieces = [_Piece(manifest.frozen, None)] if manifest.frozen else []
-    pieces += map(_Piece, manifest.layer_files("average"), manifest.layout.layers)
+    pieces += map(
+        _Piece, manifest.layer_files("average"), manifest.layout.layers, manifest.layer_files("int8")
+    )
     shards: list[list[_Piece]] = [[]]
     for piece in pieces:
         if sum(earlier.file.size_bytes for earlier in shards[-1]) >= shard_bytes:

@@ -2,6 +2,7 @@
 
 import time
 
+from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.settings import Retention
 from layerfold.protocol.shipping import Shipping
 
@@ -10,10 +11,14 @@ def utc(date_s: float) -> str:
     return time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(date_s))
 
 
+def _named(shipping: Shipping, ref: VersionRef) -> str:
+    return f"{ref.version}{' in 8 bits' * shipping.is_8_bit(ref)}"
+
+
 def lines(shipping: Shipping) -> list[str]:
     target, trial = shipping.target, shipping.trial
     found = [
-        f"Release {shipping.number} is version {target.version}."
+        f"Release {shipping.number} is version {_named(shipping, target)}."
         if target
         else "No version is released to every phone."
     ]
@@ -29,7 +34,9 @@ def trial_lines(shipping: Shipping) -> list[str]:
     if (trial := shipping.trial) is None:
         return []
     makers, percent = ", ".join(trial.audience.makers) or "every maker", 100 * trial.audience.share
-    return [f"Version {trial.target.version} is on trial with {percent:g}% of the phones of {makers}."]
+    return [
+        f"Version {_named(shipping, trial.target)} is on trial with {percent:g}% of the phones of {makers}."
+    ]
 
 
 def history_lines(shipping: Shipping) -> list[str]:

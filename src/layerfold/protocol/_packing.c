@@ -130,11 +130,29 @@ INLINE int pack6_batch(uint8_t *restrict out, const float *restrict values, Choi
     return 1;
 }
 
+INLINE int pack8_batch(uint8_t *restrict out, const float *restrict values) {
+    float lows[BATCH], highs[BATCH];
+    if (!find_extremes(lows, highs, values, INT8_VALUES)) return 0;
+    for (int group = 0; group < BATCH; group++, out += INT8_BYTES, values += INT8_VALUES) {
+        float scale = bfloat16_above(__builtin_fabsf(MAX(highs[group], -lows[group])) / 127);
+        float divisor = scale ? scale : 1;
+        write_bfloat16(out, scale);
+#pragma GCC unroll 1
+        for (int j = 0; j < INT8_VALUES; j++) out[2 + j] = clamp(values[j] / divisor + 128.5f, 255) - 128;
+    }
+    return 1;
+}
+
+INLINE int pack_batch(uint8_t *out, const float *values, Choice *choice, int bits) {
+    return bits == 4 ? pack4_batch(out, values) : bits == 6 ? pack6_batch(out, values, choice) : pack8_batch(out, values);
+}
+
 /* The last group is filled with its last value, which changes neither of its extremes. */
 INLINE int pack_as(uint8_t *out, const float *values, ptrdiff_t count, Choice *choice, int bits) {
-    const int size = bits == 4 ? INT4_VALUES : INT6_VALUES, size_bytes = bits == 4 ? INT4_BYTES : INT6_BYTES;
+    const int size = bits == 4 ? INT4_VALUES : bits == 6 ? INT6_VALUES : INT8_VALUES;
+    const int size_bytes = bits == 4 ? INT4_BYTES : bits == 6 ? INT6_BYTES : INT8_BYTES;
     for (; count >= BATCH * size; count -= BATCH * size) {
-        if (!(bits == 4 ? pack4_batch(out, values) : pack6_batch(out, values, choice))) return 0;
+        if (!pack_batch(out, values, choice, bits)) return 0;
         values += BATCH * size;
         out += BATCH * size_bytes;
     }
@@ -142,12 +160,13 @@ INLINE int pack_as(uint8_t *out, const float *values, ptrdiff_t count, Choice *c
     float filled[BATCH * INT6_VALUES];
     uint8_t packed[BATCH * INT6_BYTES];
     for (int j = 0; j < BATCH * size; j++) filled[j] = values[j < count ? j : count - 1];
-    if (!(bits == 4 ? pack4_batch(packed, filled) : pack6_batch(packed, filled, choice))) return 0;
+    if (!pack_batch(packed, filled, choice, bits)) return 0;
     memcpy(out, packed, (count + size - 1) / size * size_bytes);
     return 1;
 }
 
 VECTORISED static int pack_groups(uint8_t *out, const float *values, ptrdiff_t count, Choice choice, int bits) {
+    if (bits == 8) return pack_as(out, values, count, NULL, 8);
     return bits == 4 ? pack_as(out, values, count, NULL, 4) : pack_as(out, values, count, &choice, 6);
 }
 
@@ -189,3 +208,15 @@ int lf_pack6(uint8_t *groups, const float *values, size_t count, uint32_t seed, 
 }
 
 void lf_unpack6(float *values, const uint8_t *groups, size_t count) { unpack6_groups(values, groups, count); }
+
+int lf_pack8(uint8_t *groups, const float *values, size_t count) {
+    return pack_groups(groups, values, count, (Choice){0}, 8);
+}
+
+void lf_unpack8(float *restrict values, const uint8_t *restrict groups, size_t count) {
+    for (size_t start = 0; start < count; start += INT8_VALUES, groups += INT8_BYTES) {
+        float scale = read_bfloat16(groups);
+        size_t size = count - start < INT8_VALUES ? count - start : INT8_VALUES;
+        for (size_t j = 0; j < size; j++) values[start + j] = (int8_t)groups[2 + j] * scale;
+    }
+}

@@ -1,4 +1,4 @@
-"""The two packed codes: 4 bits a value for uploads, and 6 for downloads. `docs/protocol.md` defines them.
+"""The packed codes of `docs/protocol.md`: 4 bits a value for uploads, 6 to train from, and 8 for a release.
 
 A packed tensor is an array of bytes with one row for each group of its values.
 """
@@ -104,3 +104,14 @@ def decode_int6(groups: NDArray[np.generic], shape: tuple[int, ...], into: Float
     weights = np.empty(shape, np.float32) if into is None else into
     _codes.unpack6(weights, groups)
     return weights
+
+
+def encode_int8(weights: Floats) -> NDArray[np.int8] | None:
+    """Round to the nearest. None if a value is not finite, or nearly so."""
+    weights = np.require(weights, np.float32, ["C", "A"])
+    groups = np.empty((-(-weights.size // 32), 34), np.uint8)
+    return groups.view(np.int8) if _codes.pack(groups, weights, 8) else None
+
+
+def decode_int8(groups: NDArray[np.generic], into: Floats) -> None:
+    _codes.unpack8(into, groups)

@@ -87,6 +87,8 @@ class Invitation(Struct, frozen=True, tag_field="status", tag="invited"):
     """Asks for gradient importance. By layer: the norm of a usual delta of this maker, or 0 if unknown."""
     sealed_url: str = ""
     """Where to try first for a file, in the form of `sealed_files`. Empty if there is no such place."""
+    part_bytes: int = 0
+    """If not 0, a larger file should be fetched in parts of this size, since the CDN would not cache it."""
     terms: str = ""
     """In a masked round: the name of the file of its terms."""
 
@@ -146,12 +148,17 @@ class LayerFiles(Struct, frozen=True):
     """The recent mean of the weights, in float32, which is what to ship. None while that is `float32`."""
     scales: FileRef | UnsetType = UNSET
     """The gains under which phones mask this layer, if a masked round made it."""
+    int8: FileRef | UnsetType = UNSET
+    """What to ship, in 8 bits. Releases up to 0.4.0 stored none."""
 
     def weights(self) -> list[FileRef]:
-        return [file for file in (self.float32, self.bfloat16, self.int6, self.average, self.scales) if file]
+        files = self.float32, self.bfloat16, self.int6, self.average, self.scales, self.int8
+        return [file for file in files if file]
 
     def file(self, precision: Precision) -> FileRef:
-        if precision == "average":
+        if precision == "int8" and self.int8:
+            return self.int8
+        if precision in ("average", "int8"):
             return self.average or self.float32
         if precision == "int6" and self.int6:
             return self.int6
@@ -259,6 +266,12 @@ class Release(Struct, frozen=True, omit_defaults=True):
     """As in an invitation. None for the server that answered."""
     files_suffix: str = ""
     sealed_url: str = ""
+    part_bytes: int = 0
+    int8_signature: str = ""
+    """Over `int8_statement`, if the release ships in 8 bits. A phone that ignores it gets float32."""
+
+    def int8_statement(self, token: str) -> bytes:
+        return self.statement(token) + b" int8"
 
     def statement(self, token: str) -> bytes:
         """It names who asked, because during a trial one number has two targets."""
@@ -287,3 +300,4 @@ class ServerInfo(Struct, frozen=True):
     cluster: str = ""
     """What tokens name. A phone believes only the keyring's word for it."""
     sealed_url: str = ""
+    part_bytes: int = 0

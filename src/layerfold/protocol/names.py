@@ -42,6 +42,7 @@ FIRST_SCOPE = ""
 
 _SCOPED = re.compile(r"([^._]*)_([0-9a-f]{16})(\..*)")
 _VERSION_FILE = re.compile(r"v([0-9]{1,18})-([a-z]{1,16})\.[0-9a-f]{64}")
+_PART = re.compile(r"(.*)\.([0-9]{1,18})-([0-9]{1,18})")
 _SUM = re.compile(
     r"(?:sum|log)-([0-9]{1,18})-([0-9a-f]{1,32})-([0-9]{1,18})-(?:[0-9]{1,5}-)?[0-9]{1,9}\.[0-9a-f]{32}"
 )
@@ -74,6 +75,16 @@ class Bundle(NamedTuple):
 def parse_bundle(name: str) -> Bundle | None:
     manifest, _, precision = name.rpartition(".")
     return Bundle(manifest, cast(Precision, precision)) if precision in get_args(Precision) else None
+
+
+def part_of(name: str, span: range | None) -> str:
+    """Those bytes of a file are served under this name, for a CDN that would not cache it whole."""
+    return f"{name}.{span.start}-{span.stop}" if span else name
+
+
+def parse_part(name: str) -> tuple[str, range | None]:
+    found = _PART.fullmatch(name)
+    return (found[1], range(int(found[2]), int(found[3]))) if found else (name, None)
 
 
 def digest(data: Bytes) -> str:

@@ -8,8 +8,10 @@ from msgspec.structs import force_setattr
 Wire = Literal["float32", "bfloat16", "int4", "factored"]
 """`factored` is `int4` with a factor for each column."""
 TrainingPrecision = Literal["float32", "bfloat16", "int6"]
-Precision = Literal[TrainingPrecision, "average"]
-"""Which of a layer's files. `average` is for use, and not to train from."""
+ReleasePrecision = Literal["average", "int8"]
+"""For use, and not to train from. `int8` is the average in 8 bits."""
+Precision = Literal[TrainingPrecision, ReleasePrecision]
+"""Which of a layer's files."""
 
 
 class Recipe(Struct, frozen=True, kw_only=True):

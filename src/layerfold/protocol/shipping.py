@@ -31,6 +31,7 @@ class Trial(Struct, frozen=True):
 
     target: VersionRef
     audience: Audience
+    is_8_bit: bool = False
 
     def includes(self, maker: str, phone: str) -> bool:
         """A phone keeps its lot while the share grows, and draws again for another version."""
@@ -58,6 +59,8 @@ class Shipping(Struct, frozen=True):
     """Those of `earlier` from before a restore, which may have been rolled back since."""
     history: tuple[Change, ...] = ()
     pins: tuple[int, ...] = ()
+    in_8_bits: tuple[int, ...] = ()
+    """Those of `target` and `earlier` that were released to everyone in 8 bits."""
 
     @property
     def general(self) -> Release | None:
@@ -65,6 +68,11 @@ class Shipping(Struct, frozen=True):
 
     def target_for(self, maker: str, phone: str) -> VersionRef | None:
         return self.trial.target if self.trial and self.trial.includes(maker, phone) else self.target
+
+    def is_8_bit(self, ref: VersionRef) -> bool:
+        return (
+            self.trial.is_8_bit if self.trial and self.trial.target == ref else ref.version in self.in_8_bits
+        )
 
     def shipped(self) -> list[VersionRef]:
         return [ref for ref in (self.target, self.trial and self.trial.target) if ref]
@@ -74,21 +82,24 @@ class Shipping(Struct, frozen=True):
         past = (change.version for change in self.history if change.version is not None)
         return {*(ref.version for ref in self.shipped()), *self.earlier, *past, *self.pins}
 
-    def release(self, ref: VersionRef, audience: Audience, date_s: float) -> "Shipping":
+    def release(
+        self, ref: VersionRef, audience: Audience, date_s: float, is_8_bit: bool = False
+    ) -> "Shipping":
         """A release to everyone ends any trial, and a trial replaces another."""
         if audience == EVERYONE:
-            is_new = (self.target, self.trial) != (ref, None)
-            return self._to_everyone(ref)._noted("release", ref, date_s) if is_new else self
+            is_new = (self.target, self.trial, self.is_8_bit(ref)) != (ref, None, is_8_bit)
+            return self._to_everyone(ref, is_8_bit)._noted("release", ref, date_s) if is_new else self
         self._require_release()
         if ref == self.target:
             raise LayerfoldError(f"version {ref.version} is already released to every phone")
-        trial = Trial(ref, audience)
+        trial = Trial(ref, audience, is_8_bit)
         return self if trial == self.trial else replace(self, trial=trial)._noted("trial", ref, date_s)
 
     def promote(self, date_s: float) -> "Shipping":
         if self.trial is None:
             raise LayerfoldError("no version is on trial")
-        return self._to_everyone(self.trial.target)._noted("promote", self.trial.target, date_s)
+        after = self._to_everyone(self.trial.target, self.trial.is_8_bit)
+        return after._noted("promote", self.trial.target, date_s)
 
     def rollback_version(self) -> int | None:
         """The version that `roll_back` needs. None if it only ends a trial."""
@@ -127,11 +138,13 @@ class Shipping(Struct, frozen=True):
                 "first release one, such as the version that the app came with"
             )
 
-    def _to_everyone(self, ref: VersionRef | None) -> "Shipping":
+    def _to_everyone(self, ref: VersionRef | None, is_8_bit: bool = False) -> "Shipping":
         past = (*self.earlier, self.target.version) if self.target else self.earlier
         earlier = tuple(version for version in past if ref is None or version != ref.version)
         in_doubt = tuple(version for version in self.in_doubt if version in earlier[-HISTORY:])
-        return replace(self, target=ref, trial=None, earlier=earlier[-HISTORY:], in_doubt=in_doubt)
+        after = replace(self, target=ref, trial=None, earlier=earlier[-HISTORY:], in_doubt=in_doubt)
+        lean = tuple(version for version in self.in_8_bits if version in after.earlier)
+        return replace(after, in_8_bits=(*lean, ref.version) if ref and is_8_bit else lean)
 
     def _noted(self, action: Action, ref: VersionRef | None, date_s: float) -> "Shipping":
         change = Change(self.number + 1, action, ref.version if ref else None, date_s)

@@ -1,6 +1,6 @@
 """A version's files: its layers and its signed manifest."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import ml_dtypes
@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from layerfold.protocol import codes, formats, names, tensors
 from layerfold.protocol.layout import Layer
-from layerfold.protocol.messages import MANIFEST_FORMAT, LayerFiles, Manifest, VersionRef
+from layerfold.protocol.messages import MANIFEST_FORMAT, FileRef, LayerFiles, Manifest, VersionRef
 from layerfold.protocol.recipe import Precision
 from layerfold.protocol.records import Secrets
 from layerfold.support.pages import recycled_array
@@ -43,35 +43,52 @@ def encode_file(arrays: Mapping[str, NDArray[np.generic]]) -> memoryview:
 
 
 def encode_layer(
-    version: int, layer: Layer, flat: Floats, momentum: Floats | None = None
+    version: int, layer: Layer, flat: Floats, momentum: Floats | None = None, average: Floats | None = None
 ) -> tuple[LayerFiles, dict[str, memoryview]]:
     """`momentum` is the optimiser's, if it has any. It shows where the 6-bit file must be most exact."""
     exact, momenta = split(layer, flat), {} if momentum is None else split(layer, momentum)
+    shipped, blobs = exact if average is None else split(layer, average), dict[str, memoryview]()
+
+    def add(arrays: Mapping[str, NDArray[np.generic]]) -> FileRef:
+        file = names.version_file(version, "weights", data := encode_file(arrays))
+        blobs[file.name] = data
+        return file
+
+    def in_6_bits(name: str) -> codes.Groups | None:
+        return codes.encode_int6(exact[name], version, name, momenta.get(name))
+
+    return LayerFiles(
+        add(exact),
+        add(split(layer, flat.astype(ml_dtypes.bfloat16))),
+        int6=add(_packed(layer, exact, in_6_bits)),
+        average=None if average is None else add(shipped),
+        int8=add(_packed(layer, shipped, lambda name: codes.encode_int8(shipped[name]))),
+    ), blobs
+
+
+def _packed(
+    layer: Layer, exact: Mapping[str, Floats], pack: Callable[[str], NDArray[np.generic] | None]
+) -> dict[str, NDArray[np.generic]]:
     packed: dict[str, NDArray[np.generic]] = dict(exact)
     for name, tensor in exact.items():
         if codes.is_worth_packing(tensor.shape) and (layer.kind == "head" or name in layer.fragile):
             # Nothing after a head averages its error out: in 6 bits, pythia-70m's cost 0.19 nats.
             packed[name] = tensor.astype(ml_dtypes.bfloat16)
-        elif codes.is_worth_packing(tensor.shape):
-            groups = codes.encode_int6(tensor, version, name, momenta.get(name))
-            packed[name] = tensor if groups is None else groups
-    data = [encode_file(each) for each in (exact, split(layer, flat.astype(ml_dtypes.bfloat16)), packed)]
-    full, half, lean = files = [names.version_file(version, "weights", each) for each in data]
-    return LayerFiles(full, half, int6=lean), {
-        file.name: each for file, each in zip(files, data, strict=True)
-    }
+        elif codes.is_worth_packing(tensor.shape) and (groups := pack(name)) is not None:
+            packed[name] = groups
+    return packed
 
 
 def rounded_names(layer: Layer, files: LayerFiles, precision: Precision) -> list[str]:
     """The tensors that may not come out of that file as they were imported, even if they never move."""
     if (file := files.file(precision)) in (files.float32, files.average):
         return []
-    is_six_bit = file == files.int6 and layer.kind == "block"
+    is_packed = file in (files.int6, files.int8) and layer.kind == "block"
     return [
         spec.name
         for spec in layer.tensors
         if (file == files.bfloat16 or codes.is_worth_packing(spec.shape))
-        and (spec.dtype != "BF16" or (is_six_bit and spec.name not in layer.fragile))
+        and (spec.dtype != "BF16" or (is_packed and spec.name not in layer.fragile))
     ]
 
 
@@ -85,6 +102,8 @@ def decode_tensors(layer: Layer, data: names.Bytes) -> dict[str, Floats]:
     for name, into in found.items():
         if stored[name].dtype == "U8":
             codes.decode_int6(stored[name].array(), into.shape, into)
+        elif stored[name].dtype == "I8":
+            codes.decode_int8(stored[name].array(), into)
         else:
             into[...] = stored[name].array()
     return found

@@ -178,6 +178,7 @@ class Desk:
             files_url=cdn_url or OWN_FILES,
             files_suffix=suffix,
             sealed_url=self._settings.sealed_folder,
+            part_bytes=self._settings.part_bytes,
             recipe=book.settings.recipe,
             next_check_in_s=round(wait_s + self._rest_s(book.scheme.gap - 1), 3),
             compare=compare,

@@ -178,7 +178,7 @@ class Reducer:
     ) -> tuple[LayerFiles, dict[str, memoryview]]:
         book, layer = self.book, self.book.base.layout.layers[index]
         files, blobs = weights.encode_layer(
-            book.number, layer, stepped.weights, stepped.state.get("momentum")
+            book.number, layer, stepped.weights, stepped.state.get("momentum"), average
         )
 
         def add(kind: names.Kind, data: memoryview) -> FileRef:
@@ -187,8 +187,5 @@ class Reducer:
             return file
 
         state = add("state", weights.encode_file(optimiser.stored(stepped.state))) if stepped.state else None
-        shipped = (
-            None if average is None else add("weights", weights.encode_file(weights.split(layer, average)))
-        )
         steps = book.base.layers[index].steps + 1
-        return msgspec.structs.replace(files, state=state, steps=steps, average=shipped), blobs
+        return msgspec.structs.replace(files, state=state, steps=steps), blobs

@@ -9,9 +9,10 @@ from layerfold.aggregator import metrics
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import WithHeaders, as_refusal
 from layerfold.aggregator.http.door import Door
-from layerfold.aggregator.http.file_cache import File, FileCache
+from layerfold.aggregator.http.file_cache import File, FileCache, not_found
 from layerfold.aggregator.http.sealed_cache import SealedCache
 from layerfold.errors import Unavailable
+from layerfold.protocol import names
 from layerfold.protocol.names import CDN_SUFFIX
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.clock import now_s
@@ -72,6 +73,10 @@ class Found(NamedTuple):
 
 
 def _answer(name: str, parts: Parts, asked: Mapping[bytes, bytes]) -> Found:
+    if (part := names.parse_part(name)[1]) is not None:
+        if not part or part.stop > sum(map(len, parts)):
+            raise not_found()
+        parts = _cut(parts, part)
     headers = _headers_of(name)
     size_bytes, tag = sum(map(len, parts)), headers["ETag"].encode()
     if (known := asked.get(b"if-none-match")) and (known == b"*" or tag in known):
@@ -87,7 +92,7 @@ def _answer(name: str, parts: Parts, asked: Mapping[bytes, bytes]) -> Found:
 
 class Downloads:
     def __init__(self, aggregator: Aggregator, door: Door) -> None:
-        self._door, self._load = door, aggregator.load
+        self._door, self._load, self._part_bytes = door, aggregator.load, aggregator.settings.part_bytes
         self._files, self._patience = FileCache(aggregator.tracker), aggregator.patience(Reason.OVERLOADED)
         self._sealed = (
             SealedCache(aggregator.tracker, self._files) if aggregator.settings.sealed_url else None
@@ -96,16 +101,18 @@ class Downloads:
     async def find(self, name: str, asked: Mapping[bytes, bytes]) -> Found:
         """`asked` has the request's headers."""
         name = name.removesuffix(CDN_SUFFIX)
-        files = await self._patience.run(self._files.get, name)
+        files = await self._patience.run(self._files.get, whole := names.parse_part(name)[0])
+        if names.parse_bundle(name) and 0 < self._part_bytes < sum(len(file.data) for file in files):
+            raise not_found()  # The CDN would not cache it. Phones of any release then ask for each layer.
         found = _answer(name, [file.data for file in files], asked)
-        return found._replace(may_stay=partial(self._files.may_stay, name), files=files)
+        return found._replace(may_stay=partial(self._files.may_stay, whole), files=files)
 
     async def find_sealed(self, hidden: str, asked: Mapping[bytes, bytes]) -> Found:
         if not self._sealed:
             raise Refusal(Reason.NOT_FOUND, "this server has no sealed_url")
         hidden = hidden.removesuffix(CDN_SUFFIX)
         try:
-            parts = await self._patience.run(self._sealed.get, hidden)
+            parts = await self._patience.run(self._sealed.get, whole := names.parse_part(hidden)[0])
         except (Refusal, Unavailable) as error:  # Its words may hold a file's name, which is that file's key.
             problem = as_refusal(error).problem
             raise Refusal(
@@ -113,7 +120,7 @@ class Downloads:
             ) from None
         found = _answer(hidden, parts, asked)
         metrics.sealed_bytes.inc(found.size_bytes)
-        return found._replace(may_stay=partial(self._sealed.may_stay, hidden))
+        return found._replace(may_stay=partial(self._sealed.may_stay, whole))
 
     async def send(self, file: Found, connection: Connection, begin: Callable[[], Awaitable[object]]) -> None:
         """For one that is not small. `begin` writes the answer's head, once nothing can refuse it."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Awaitable, Callable
 from functools import partial
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -30,6 +31,8 @@ from layerfold.support.wire.connection import Connection
 
 Work = Callable[[], Awaitable[object]]
 """Gives a message, or a file that was `Found`."""
+
+_Placed = TypeVar("_Placed", Release, ServerInfo)
 
 
 class PhoneRoutes:
@@ -94,9 +97,9 @@ class PhoneRoutes:
         # A phone asks when a signature has failed, so the answer must not be older than that signature.
         view = (await self._aggregator.tracker.fresh_soon()).view
         key, ring = signing_key(view.secrets), view.secrets.keyring
-        info = ServerInfo(PROTOCOL_VERSION, tokens.public_hex(key), ring, *self._aggregator.settings.cdn)
+        info = self._with_places(ServerInfo(PROTOCOL_VERSION, tokens.public_hex(key), ring))
         cluster = keyring.cluster_id(ring, view.secrets.first_key)
-        info = replace(info, cluster=cluster, sealed_url=self._aggregator.settings.sealed_folder)
+        info = replace(info, cluster=cluster)
         if ring and view.secrets.retired:
             info = replace(info, countersignature=key.sign(keyring.to_countersign(ring)).hex())
         return info
@@ -119,5 +122,9 @@ class PhoneRoutes:
         if target is None:
             raise Refusal(Reason.NOT_FOUND, "no version is released")
         release = await self._aggregator.notary.release(state.view, shipping.number, target, token)
-        (cdn_url, suffix), sealed_url = self._aggregator.settings.cdn, self._aggregator.settings.sealed_folder
-        return replace(release, files_url=cdn_url, files_suffix=suffix, sealed_url=sealed_url)
+        return self._with_places(release)
+
+    def _with_places(self, answer: _Placed) -> _Placed:
+        settings = self._aggregator.settings
+        answer = replace(answer, files_url=settings.cdn[0], files_suffix=settings.cdn[1])
+        return replace(answer, sealed_url=settings.sealed_folder, part_bytes=settings.part_bytes)

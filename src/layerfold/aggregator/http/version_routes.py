@@ -21,10 +21,11 @@ from layerfold.protocol import records
 from layerfold.protocol.messages import Release, VersionRef
 from layerfold.protocol.operator import Deletions, Reverted
 from layerfold.protocol.reasons import Reason, Refusal, whole_number
-from layerfold.protocol.recipe import Precision
+from layerfold.protocol.recipe import Precision, ReleasePrecision
 from layerfold.protocol.scores import Comparison
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.shipping import Action, Audience, Shipping
+from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import paging, transactions
 from layerfold.storage.interfaces import Transaction
 from layerfold.support.clock import now_s
@@ -37,6 +38,7 @@ _QUORUMS_ASKED, _LEAST_PHONES, _PRIVATE_PHONES = 3, 60, 500
 
 class _Release(Audience, frozen=True, kw_only=True):
     version: int
+    precision: ReleasePrecision = "average"
 
 
 class _Follows(Struct, forbid_unknown_fields=True):
@@ -82,6 +84,7 @@ class VersionRoutes:
     def __init__(self, aggregator: Aggregator) -> None:
         self._archive, self._ledger = aggregator.archive, aggregator.tracker.ledger
         self._admission, self._scores = aggregator.admission, ScoreReports(aggregator.tracker)
+        self._blobs = aggregator.tracker.blobs
 
     async def _ship(
         self,
@@ -118,7 +121,14 @@ class VersionRoutes:
             known = state.view.config.makers
             if unknown := [maker for maker in audience.makers if maker not in known]:
                 raise LayerfoldError(f"there is no maker {unknown[0]!r:.80}. There are: {', '.join(known)}")
-            return shipping.release(await keep(asked.version), audience, time.time())
+            ref, is_8_bit = await keep(asked.version), asked.precision == "int8"
+            if is_8_bit and not any(
+                one.int8 for one in decode_manifest(await self._blobs.get(ref.manifest)).layers
+            ):
+                raise LayerfoldError(
+                    f"version {ref.version} is from before the upgrade, and has no 8-bit files"
+                )
+            return shipping.release(ref, audience, time.time(), is_8_bit)
 
         return await self._ship(
             request, change, "release", answer=lambda after: Release(after.number, after.shipped()[-1])

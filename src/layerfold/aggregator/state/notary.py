@@ -50,10 +50,10 @@ class Notary:
         return replace(ref, signature=await self._signature((ref.manifest, secrets.manifest_key)))
 
     async def release(self, view: View, number: int, target: VersionRef, token: str) -> Release:
-        release = Release(number, await self.version(view, target))
-        return replace(
-            release, signature=_key(view.secrets.manifest_key).sign(release.statement(token)).hex()
-        )
+        release, key = Release(number, await self.version(view, target)), _key(view.secrets.manifest_key)
+        if view.shipping.is_8_bit(target):
+            release = replace(release, int8_signature=key.sign(release.int8_statement(token)).hex())
+        return replace(release, signature=key.sign(release.statement(token)).hex())
 
     def receipt(self, receipt: Receipt) -> Receipt:
         assert self._tracker.state  # The receipt came from it, so it is at least as new as the round.

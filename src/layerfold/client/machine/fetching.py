@@ -22,6 +22,7 @@ logger = logging.getLogger(__name__)
 
 _STEP_BYTES = 256 << 10
 """The most of each file that a killed app fetches again."""
+_LEAST_PART_BYTES = 1024
 _FRESH_STARTS = 3
 """After this many, going over the same bytes again no longer counts as getting further."""
 
@@ -32,8 +33,8 @@ class SealedPlace:
     def __init__(self, url: str) -> None:
         self._url, self.has_failed = url, False
 
-    def address(self, name: str) -> str:
-        return self._url + sealed_files.hidden(name) + names.CDN_SUFFIX
+    def address(self, name: str, part: range | None = None) -> str:
+        return self._url + names.part_of(sealed_files.hidden(name), part) + names.CDN_SUFFIX
 
     @contextmanager
     def trying(self) -> Iterator[None]:
@@ -51,16 +52,21 @@ class Source(NamedTuple):
     suffix: str
     sealed: SealedPlace | None = None
     """Tried first."""
+    part_bytes: int = 0
 
     @classmethod
     def of(cls, answer: Invitation | Release | ServerInfo) -> "Source":
         url = (answer.files_url or SERVERS_OWN.url).rstrip("/") + "/"
         # A server does not know the path under which a front end shows it.
         url = SERVERS_OWN.url if url == "/" + SERVERS_OWN.url else url
-        return cls(url, answer.files_suffix, SealedPlace(answer.sealed_url) if answer.sealed_url else None)
+        sealed = SealedPlace(answer.sealed_url) if answer.sealed_url else None
+        return cls(url, answer.files_suffix, sealed, answer.part_bytes)
 
-    def address(self, name: str) -> str:
-        return self.url + name + self.suffix
+    def address(self, name: str, part: range | None = None) -> str:
+        return self.url + names.part_of(name, part) + self.suffix
+
+    def splits(self, size_bytes: int) -> bool:
+        return _LEAST_PART_BYTES <= self.part_bytes < size_bytes
 
     @property
     def usable_sealed(self) -> SealedPlace | None:
@@ -129,7 +135,7 @@ class _Download:
     def __init__(
         self, servers: Aggregators, source: Source, name: str, begun: Begun, cache: Store | None = None
     ) -> None:
-        self._servers, self._path, self._name = servers, source.address(name), name
+        self._servers, self._source, self._name = servers, source, name
         self.buffer, self.held_bytes = begun
         self.saver = _Saver(servers.world, cache, name, self.held_bytes)
         self._furthest_bytes, self._fresh_starts = 0, 0
@@ -160,7 +166,7 @@ class _Download:
             self.held_bytes = 0
         with place.trying():
             async with self._servers.briefly(patience_s):
-                await self._get_the_rest(place.address(self._name), is_sealed=True)
+                await self._get_the_rest(partial(place.address, self._name), is_sealed=True)
             if await self.is_whole():
                 return True
             self.held_bytes = 0
@@ -175,7 +181,9 @@ class _Download:
         self._furthest_bytes = max(self._furthest_bytes, self.held_bytes)
         has_ended_a_pass = False
         try:
-            is_to_the_end = await self._get_the_rest(urljoin(url + "/", self._path))
+            is_to_the_end = await self._get_the_rest(
+                lambda part: urljoin(url + "/", self._source.address(self._name, part))
+            )
             if await self.is_whole():
                 return
             if not is_to_the_end and self.held_bytes < len(self.buffer):
@@ -189,9 +197,20 @@ class _Download:
             setback.progressed = has_ended_a_pass or self.held_bytes >= self._furthest_bytes + PROGRESS_BYTES
             raise
 
-    async def _get_the_rest(self, address: str, is_sealed: bool = False) -> bool:
+    async def _get_the_rest(self, address: Callable[[range | None], str], is_sealed: bool = False) -> bool:
         """Whether the answer said that it reached the file's end. One with no length looks whole when cut."""
-        headers = {"Range": f"bytes={self.held_bytes}-"} if self.held_bytes else {}
+        whole, step = range(len(self.buffer)), self._source.part_bytes
+        if not self._source.splits(len(whole)):
+            return await self._get(address(None), whole, is_sealed)
+        for start in whole[self.held_bytes // step * step :: step]:
+            has_ended = await self._get(address(part := whole[start : start + step]), part, is_sealed)
+            if self.held_bytes < part.stop:
+                return has_ended
+        return True
+
+    async def _get(self, address: str, span: range, is_sealed: bool) -> bool:
+        offset = self.held_bytes - span.start
+        headers = {"Range": f"bytes={offset}-"} if offset else {}
         async with _ask(self._servers, address, headers, is_sealed) as answer:
             if answer.status == 416:
                 self.held_bytes = 0
@@ -201,8 +220,8 @@ class _Download:
             if headers and answer.headers.get("Content-Encoding", "identity") != "identity":
                 self.held_bytes = 0
                 raise Setback("a file that is kept compressed cannot be resumed", stay=True)
-            start, size_bytes = _place(answer, self.held_bytes)
-            if start > self.held_bytes:
+            start, size_bytes = _place(answer, offset)
+            if (start := span.start + start) > self.held_bytes:
                 self.held_bytes = 0
                 raise Setback("a range that leaves a gap", hopeless=True)
             self.held_bytes = start
@@ -210,13 +229,13 @@ class _Download:
             opener = sealed_files.cipher(self._name, start) if is_sealed else None
             async for chunk in answer.chunks:
                 end = self.held_bytes + len(chunk)
-                if end > len(self.buffer):
+                if end > span.stop:
                     self.held_bytes = 0
-                    raise Setback(f"{self._name} is over {len(self.buffer)} bytes", hopeless=True)
+                    raise Setback(f"{self._name} is over {span.stop} bytes", hopeless=True)
                 _put(chunk, self.buffer[self.held_bytes : end], opener)
                 self.held_bytes = end
                 await self.saver.keep_up(self.held)
-            return size_bytes is not None and self.held_bytes >= size_bytes
+            return size_bytes is not None and self.held_bytes >= span.start + size_bytes
 
 
 def _put(chunk: names.Bytes, into: memoryview, opener: CipherContext | None) -> None:
@@ -250,6 +269,8 @@ async def fetch(
     if not begun:
         buffer = uncleared_buffer(most_bytes)
         begun = Begun(buffer, await servers.world.aside(cache.read_into, name, buffer) if cache else 0)
+    if may_fall_back:  # A manifest, whose size is not known.
+        source = source._replace(part_bytes=0)
     download = _Download(servers, source, name, begun, cache)
     try:
         is_whole = bool(cache or begun.held_bytes) and await download.is_whole()
@@ -317,6 +338,8 @@ async def begin_all(
                 if held_bytes < len(buffer):
                     return
 
+    if source.splits(sum(part.size_bytes for part in parts)):
+        return
     if sealed := source.usable_sealed:
         with sealed.trying():
             return await read(sealed.address(bundle.name), is_sealed=True)

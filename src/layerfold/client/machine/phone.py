@@ -84,7 +84,7 @@ class Phone:
         self.next_check_in_at = 0.0
         """The Unix time at which the phone is wanted next, often hours away. Save it too."""
         self._manifests: dict[VersionRef, Manifest] = {}
-        self._released: VersionRef | None = None
+        self._released: dict[VersionRef, Precision] = {}
         self._profile: Profile | None = None
         self._deadline = "", 0.0
         """The last invitation's ticket, and the Unix time at which its round is due to close."""
@@ -222,12 +222,16 @@ class Phone:
         token = self.token
 
         async def check(got: Release) -> None:
-            if not await self._anchor.believes(got.signature, got.statement(token)):
+            if not await self._anchor.believes(got.signature, got.statement(token)) or (
+                got.int8_signature
+                and not await self._anchor.believes(got.int8_signature, got.int8_statement(token))
+            ):
                 raise LayerfoldError(f"release {got.number} is not signed by manifest_key")
             _require_no_older(got.number, self.seen_release)
 
         release: Release = await self._servers.call("/v1/release", Release, token, check=check)
-        self._files_source, self._released = fetching.Source.of(release), release.target
+        self._files_source = fetching.Source.of(release)
+        self._released = {release.target: "int8" if release.int8_signature else "average"}
         self.seen_release, self.seen_version = release.number, max(self.seen_version, release.target.version)
         return release
 
@@ -282,7 +286,7 @@ class Phone:
             self._note_deadline(source, self._world.unix_s())
         if precision is None and isinstance(source, Invitation):
             precision = source.recipe.known_precision
-        precision = precision or ("average" if source == self._released else "float32")
+        precision = precision or self._released.get(_ref(source), "float32")
         ref, manifest, origin = _ref(source), await self.manifest(source), await self._origin(source)
         if precision == "average" and not any(layer.average for layer in manifest.layers):
             precision = "float32"  # The same files, under a bundle's name that every server knows.
