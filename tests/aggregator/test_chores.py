@@ -12,7 +12,7 @@ from tests.aggregator.conftest import AGGREGATOR, LAYOUT, SETTINGS
 from tests.aggregator.connection import connect
 from tests.aggregator.phones import Phones, until
 
-CHORES = ["watching the load and the certificate", "closing idle connections"]
+CHORES = ["watching the load and the certificate", "batching requests"]
 CHORES += ["forgetting absent aggregators", "collecting garbage"]
 SLACK = 20
 """Connections to storage come and go."""

@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 import socket
 import ssl
+import struct
 import time
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 import pytest
 from aiohttp import web
@@ -28,7 +29,7 @@ async def serving(handler, load=None, **settings):
     )
     with socket.create_server(("127.0.0.1", 0)) as free:
         address = free.getsockname()
-    door.listen(*address, server)
+    door.listen(*address, lambda connection: connection.attach(server()))
     watching = asyncio.create_task(door.watch() if load else asyncio.sleep(0))
     await asyncio.sleep(0)
     try:
@@ -146,42 +147,102 @@ async def test_the_request_of_a_phone_that_left_while_it_waited_is_not_read():
     assert served == ["/here"]
 
 
-@pytest.mark.parametrize("is_secure", [False, True])
-async def test_a_connection_that_is_given_back_gets_its_answer_and_is_heard_again(tmp_path, is_secure):
-    given_back = []
+@pytest.fixture(params=["plain", "tls", "plain in batches", "tls in batches"])
+async def answering(request, tmp_path):
+    """Opens a door for a function that answers, and gives the door and a way to connect."""
+    ours, is_secure = Authority.open_or_create(tmp_path).issue("node", ["127.0.0.1"]), "tls" in request.param
+    tls, trust = Identity(ours.cert, ours.key), ssl.create_default_context(cafile=ours.ca)
 
-    class Echo(asyncio.Protocol):
-        def connection_made(self, transport):
-            self.connection = transport
+    def open_door(welcome, **more):
+        async def connect():
+            reader, writer = await asyncio.open_connection(*address, ssl=trust if is_secure else None)
+            ends.callback(writer.close)
+            return reader, writer
 
-        def data_received(self, data):
-            given_back.append(self.connection.answer_and_give_back(data * (64 << 20 if data == b"!" else 1)))
+        settings = AggregatorSettings(storage=["unused"], tls=tls if is_secure else None, **more)
+        door = doors.Door(settings, Load(settings), 1000)
+        ends.callback(door.close)
+        ends.callback(door.stop_listening)
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            address = free.getsockname()
+        door.listen(*address, welcome)
+        door.batch(0.01 * ("batches" in request.param))
+        return door, connect
 
-    ours = Authority.open_or_create(tmp_path).issue("node", ["127.0.0.1"])
-    settings = AggregatorSettings(
-        storage=["unused"], tls=Identity(ours.cert, ours.key) if is_secure else None
-    )
-    door, trust = doors.Door(settings, Load(settings), 1000), ssl.create_default_context(cafile=ours.ca)
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = free.getsockname()
-    door.listen(*address, Echo)
+    with contextlib.ExitStack() as ends:
+        yield open_door
+
+
+async def test_a_connection_gets_its_whole_answer_and_is_heard_again_or_closed(answering):
+    def echo(connection):
+        data = connection.held
+        connection.answer(data * (20 << 20 if len(data) == 1 else 1), keeps_alive=b"." not in data)
 
     async def talk(number):
-        reader, writer = await asyncio.open_connection(*address, ssl=trust if is_secure else None)
-        with contextlib.closing(writer):
-            for turn in range(20):
-                writer.write(line := b"%d %s\n" % (number, b"a" * 50 * turn))
-                assert await reader.readline() == line
-            if number == 0:  # An answer that the socket has no room for ends the connection.
-                writer.write(b"!")
-                assert len(await reader.read()) < 64 << 20
+        reader, writer = await connect()
+        for turn in range(20):
+            writer.write(line := b"%d %s\n" % (number, b"a" * 50 * turn))
+            assert await reader.readline() == line
+        if number == 0:  # More than the socket has room for.
+            writer.write(b"!")
+            assert await reader.readexactly(20 << 20) == b"!" * (20 << 20)
+        writer.write(b"." if number < 2 else b"the end.")
+        assert await reader.read() == (b"." * (20 << 20) if number < 2 else b"the end.")
 
-    try:
-        await asyncio.gather(*map(talk, range(10)))
-    finally:
+    _, connect = answering(echo)
+    await asyncio.gather(*map(talk, range(10)))
+
+
+async def test_a_connection_that_is_silent_after_its_answer_is_closed(answering):
+    door, connect = answering(lambda connection: connection.answer(b"answer", keeps_alive=True), idle_s=3600)
+    reader, writer = await connect()
+    door.idle_s = 0.2
+    writer.write(b"request")
+    assert await asyncio.wait_for(reader.read(), 60) == b"answer"
+
+
+@pytest.mark.parametrize("is_stopped_first", [False, True])
+async def test_an_answer_is_sent_though_the_door_stops_listening(answering, is_stopped_first):
+    door, connect = answering((welcomed := asyncio.Future()).set_result)
+    reader, writer = await connect()
+    writer.write(b"request")
+    connection = await welcomed
+    if is_stopped_first:
         door.stop_listening()
-        door.close()
-    assert given_back == [True] * 201
+    connection.answer(b"receipt", keeps_alive=False)
+    door.stop_listening()
+    assert await reader.read() == b"receipt"
+
+
+async def test_words_go_before_the_next_transfer_and_are_not_counted_in_it(answering):
+    _, connect = answering((welcomed := asyncio.Future()).set_result)
+    reader, writer = await connect()
+    writer.write(b"request")
+    (connection := await welcomed).say(b"go on")
+    receiving = asyncio.create_task(connection.receive(body := memoryview(bytearray(4)), 0, 3600))
+    assert await reader.readexactly(5) == b"go on"
+    writer.write(b"body")
+    assert (await receiving, body) == (4, b"body")
+    connection.say(b"head ")
+    await connection.send([body])
+    connection.answer(b"", keeps_alive=False)
+    assert await reader.read() == b"head body"
+
+
+async def test_a_whole_body_is_read_though_its_sender_has_reset_and_cannot_be_told_to_go_on(answering):
+    _, connect = answering((welcomed := asyncio.Future()).set_result)
+    _, writer = await connect()
+    writer.write(b"request")
+    connection = await welcomed
+    writer.write(b"body")
+    while not connection.has_unread():
+        await asyncio.sleep(0.01)
+    writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    writer.transport.abort()
+    await writer.wait_closed()
+    connection.say(b"go on")
+    assert await connection.receive(memoryview(bytearray(4)), 0, 3600) == 4
+    connection.answer(b"receipt", keeps_alive=False)
 
 
 async def test_a_download_of_an_old_file_has_idle_s_before_the_cache_may_end_it():
@@ -191,7 +252,7 @@ async def test_a_download_of_an_old_file_has_idle_s_before_the_cache_may_end_it(
     answers, load = [], Load(AggregatorSettings(storage=["unused"]))
     for idle_s in (3600, 0):
         downloads = Downloads(Mock(load=load), Mock(idle_s=idle_s, download_share=int))
-        await downloads.send(Found(200, {}, [], 1, lambda: False), Mock(send=send), AsyncMock())
+        await downloads.send(Found(200, {}, [], 1, lambda: False), Mock(send=send))
     assert answers == [True, False]
 
 

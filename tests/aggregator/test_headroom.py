@@ -96,7 +96,7 @@ async def test_downloads_keep_to_the_headroom_and_new_ones_are_refused_meanwhile
     load.headroom.downloads_bytes_per_s = 1
     with socket.create_server(("127.0.0.1", 0)) as free:
         address = free.getsockname()
-    door.listen(*address, server)
+    door.listen(*address, lambda connection: connection.attach(server()))
     watching = asyncio.create_task(door.watch())
     try:
         await until(lambda: observe.called)

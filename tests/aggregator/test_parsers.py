@@ -21,6 +21,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
+from layerfold.aggregator.http import plain_requests
 from layerfold.aggregator.http.answers import json_body
 from layerfold.learning import fixed_point
 from layerfold.protocol import codes, names, tensors, tickets, tokens
@@ -28,6 +29,7 @@ from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.messages import CheckIn, Profile
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.update import UpdateFormat
+from layerfold.support.heard import Heard
 from tests.kit.bodies import encode_update
 
 CASES = int(os.environ.get("LAYERFOLD_FUZZ_CASES", 4000))
@@ -256,6 +258,32 @@ async def test_fuzzed_check_ins_are_refused_or_within_their_limits():
         assert request.seen_version >= 0
         outcomes.add("accepted")
     assert outcomes == {"accepted", "bad_request"}
+
+
+def test_a_fuzzed_request_is_left_to_aiohttp_or_read_as_llhttp_reads_it():
+    rng, taken = random.Random(0), 0
+    starts = [b"POST /v1/check-in", b"GET /v1/versions/latest?seen=1", b"PUT /v1/updates/ab"]
+    odd = [b"Content-Length: 4", b"content-length: +4", b"Content-Length : 1", b"Transfer-Encoding: chunked"]
+    odd += [b"Connection: Close", b"Connection: a, close", b"Proxy-Connection: close", b"Upgrade: h2c"]
+    odd += [b" folded", b"A: b\nContent-Length: 1", b"A: b\rc", b"A:\tb", b"A:", b"Expect: 100-continue"]
+    for _ in range(5 * CASES):
+        lines = [
+            b"Host: a",
+            b"Authorization: Bearer t",
+            b"Content-Length: 4",
+            *rng.sample(odd, rng.randrange(3)),
+        ]
+        data = b"\r\n".join([rng.choice(starts) + b" HTTP/1.1", *rng.sample(lines, len(lines)), b"", b"body"])
+        data = mangled(data, rng)
+        with contextlib.suppress(plain_requests.Unusual):
+            if call := plain_requests.parse(data):
+                heard, taken = Heard(data, is_request=True), taken + 1
+                assert (heard.method.decode(), heard.messages_begun) == (call.method, 1)
+                assert heard.target_pieces[0].partition(b"?")[0].decode() == call.path
+                assert {name.lower(): value.strip() for name, value in heard.headers.items()} == call.headers
+                assert b"".join(heard.body_pieces) == call.body
+                assert call.method == "PUT" or (heard.has_ended and heard.keeps_alive == call.keeps_alive)
+    assert taken > CASES / 10
 
 
 def test_a_fuzzed_name_that_parses_is_safe_as_a_file_name():

@@ -207,15 +207,15 @@ async def test_a_token_that_holds_half_a_character_is_a_bad_token_on_both_paths(
 async def test_an_error_in_a_refusal_ends_its_connection(monkeypatch, caplog, fails_in):
     settings = AggregatorSettings(storage=["unused"])
     door = Door(settings, Load(settings), 1000)
-    routes = quick_routes.QuickRoutes(mock.Mock(settings=settings), mock.Mock(), None)
+    routes = quick_routes.QuickRoutes(mock.Mock(settings=settings), phones := mock.Mock(), None)
     failing = mock.AsyncMock(side_effect=Refusal(Reason.BAD_TOKEN, "no"))
-    routes.phones.route = mock.Mock(
+    phones.route = mock.Mock(
         return_value=failing, side_effect=(fails_in == "route" and failing.side_effect) or None
     )
     monkeypatch.setattr(quick_routes, "note_refusal", mock.Mock(side_effect=ValueError))
     with socket.create_server(("127.0.0.1", 0)) as free:
         address = free.getsockname()
-    door.listen(*address, routes)
+    door.listen(*address, routes.welcome)
     try:
         reader, writer = await asyncio.open_connection(*address)
         writer.write(get("/v1/release", "token"))

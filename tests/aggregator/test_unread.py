@@ -86,7 +86,7 @@ async def test_the_door_can_hand_over_every_upload_before_its_batch_is_due():
     heard, server = [], web.Server(note)
     with socket.create_server(("127.0.0.1", 0)) as free:
         address = free.getsockname()
-    door.listen(*address, server)
+    door.listen(*address, lambda connection: connection.attach(server()))
     door.batch(1e12)
     phones = [ask(address, f"PUT /v1/updates/{number}") for number in range(40)]
 

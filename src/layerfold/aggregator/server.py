@@ -157,7 +157,7 @@ def _listen(door: Door, address: str, routes: QuickRoutes, is_plain: bool) -> No
     host, port = _address(address)
     try:
         for each in serving.hosts_to_bind(host):
-            door.listen(each, port, routes, is_plain)
+            door.listen(each, port, routes.welcome, is_plain)
     except OSError as error:
         raise LayerfoldError(f"cannot listen on {address}: {error.strerror}") from None
 
@@ -214,7 +214,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     loops: dict[str, Callable[[], Awaitable[None]]] = {
         "watching the load and the certificate": door.watch,
         "watching the scratch disk": lambda: _watch_scratch(scratch, aggregator.fitness),
-        "closing idle connections": lambda: quick.run(door),
+        "batching requests": lambda: quick.run(door),
         "forgetting absent aggregators": lambda: absences.forget_old(cluster.ledger),
         "collecting garbage": lambda: _collect_by_the_clock(aggregator.tracker),
         "trimming the heap": heap.keep_trimmed,

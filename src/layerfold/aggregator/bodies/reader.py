@@ -72,7 +72,7 @@ class BodyReader:
         """
         if self._awaits_continue and self.connection:
             self._awaits_continue, self._heard_s = False, now_s()
-            self.connection.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+            self.connection.say(b"HTTP/1.1 100 Continue\r\n\r\n")
         count = min(len(space), len(self._early))
         space[:count], self._early = self._early[:count], self._early[count:] or memoryview(b"")
         heard_s = now_s()

@@ -47,12 +47,14 @@ def as_refusal(error: Exception) -> Refusal:
     return Refusal(Reason.UNAVAILABLE, "this server failed; see its log")
 
 
-def note_refusal(aggregator: Aggregator, refusal: Refusal, counts: bool = True) -> dict[str, str]:
-    """Counts it, and returns the headers that go with it."""
+def note_refusal(aggregator: Aggregator, refusal: Refusal) -> None:
+    if refusal.reason is not Reason.NOT_RECEIVED:
+        aggregator.refusals[refusal.problem.reason] += 1
+        metrics.refusals.labels(refusal.problem.reason).inc()
+
+
+def headers_of(refusal: Refusal) -> dict[str, str]:
     problem = refusal.problem
-    if counts and refusal.reason is not Reason.NOT_RECEIVED:
-        aggregator.refusals[problem.reason] += 1
-        metrics.refusals.labels(problem.reason).inc()
     headers = {"Layerfold-Reason": problem.reason}
     if isinstance(refusal, WithHeaders):
         headers |= refusal.headers
@@ -64,8 +66,9 @@ def note_refusal(aggregator: Aggregator, refusal: Refusal, counts: bool = True) 
 def problem_answer(request: web.Request, refusal: Refusal) -> web.Response:
     response = json_answer(refusal.problem, refusal.reason.status)
     # Operators' own polls would show them phones that were never turned away.
-    is_own = refusal.reason is Reason.UNAVAILABLE and request.path.startswith("/v1/admin/")
-    response.headers.update(note_refusal(request.app[AGGREGATOR], refusal, counts=not is_own))
+    if not (refusal.reason is Reason.UNAVAILABLE and request.path.startswith("/v1/admin/")):
+        note_refusal(request.app[AGGREGATOR], refusal)
+    response.headers.update(headers_of(refusal))
     return response
 
 

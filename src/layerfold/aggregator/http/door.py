@@ -12,10 +12,9 @@ import time
 from collections import deque
 from collections.abc import Callable
 
-import msgspec
-
 from layerfold.aggregator import metrics
 from layerfold.aggregator.admission.load import Load
+from layerfold.aggregator.http import plain_requests
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.clock import now_s
@@ -42,8 +41,6 @@ QUEUE_LIMIT = 4096
 _A_TURN = 16
 _TURNS_TO_A_HANDLER = 8
 """Of the loop. aiohttp takes three."""
-_DIRECT_EVERY_S = 0.001
-"""On a quiet server a request skips the queue, which saves a turn of the loop."""
 _TRANSFER_BATCHES = 2.5
 """For each batch of requests."""
 _LONG_WAIT_S = 0.05
@@ -52,25 +49,8 @@ _TICK_S = 1.0
 _DOWNLOAD_LAG_S = 0.25
 _UPLOAD_LAG_S = 1.0
 """When transfers wait this long for a thread, new ones are refused."""
-
-
-def _refusal() -> bytes:
-    body = msgspec.json.encode(Refusal(Reason.OVERLOADED, "this server has too many requests", 2).problem)
-    return (
-        "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nCache-Control: no-store\r\n"
-        "Retry-After: 2\r\nLayerfold-Reason: overloaded\r\nContent-Type: application/json\r\n"
-        f"Content-Length: {len(body)}\r\n\r\n"
-    ).encode() + body
-
-
-_REFUSAL = _refusal()
-
-
-def _kind(opening: bytes) -> int:
-    for prefix, kind in _KINDS.items():
-        if opening.startswith(prefix):
-            return kind
-    return 0
+_TOO_MANY = Refusal(Reason.OVERLOADED, "this server has too many requests", 2)
+_REFUSAL = plain_requests.refusal(_TOO_MANY, b"", keeps_alive=False)
 
 
 class Door:
@@ -85,17 +65,18 @@ class Door:
         self.uploads = Lane(self._transfers, "uploads", threads, 0, gathering_bytes=settings.kernel_bytes)
         self.downloads = Lane(self._transfers, "downloads", threads, 6, gathering_bytes=settings.kernel_bytes)
         self.greetings.native.expect(_KINDS, QUEUE_LIMIT, _REFUSAL, settings.idle_s, open_files * 7 // 8)
+        self.hearing.add(self.greetings.native.loops_poller(), self._hear_kept)
         self._queues = [deque[Connection]() for _ in range(1 + max(_KINDS.values()))]
-        """Of connections that the loop already has."""
+        """Of connections that have a protocol."""
         self._listeners: list[socket.socket] = []
-        self._is_admitting, self._direct_s = False, 0.0
-        self._make_protocol: Callable[[], asyncio.Protocol] = asyncio.Protocol
+        self._is_admitting = False
+        self._welcome: Callable[[Connection], None] = Connection.close
 
     def listen(
-        self, host: str, port: int, make_protocol: Callable[[], asyncio.Protocol], is_plain: bool = False
+        self, host: str, port: int, welcome: Callable[[Connection], None], is_plain: bool = False
     ) -> None:
         """A plain port has no TLS, and its connections say where they came from."""
-        self._make_protocol = make_protocol
+        self._welcome = welcome
         self._use_credentials()
         for family, *_, address in set(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)):
             self._listeners.append(listener := socket.create_server(address, family=family, backlog=_BACKLOG))
@@ -128,17 +109,21 @@ class Door:
         return self.uploads.figures().lag_s / _UPLOAD_LAG_S
 
     def has_spoken(self, connection: Connection) -> None:
-        queue = self._queues[_kind(connection.held)]
-        if not self._is_admitting and now_s() > self._direct_s + _DIRECT_EVERY_S:
-            self._direct_s = now_s()
-            connection.deliver()
-        elif len(queue) < QUEUE_LIMIT:
+        kinds = (kind for prefix, kind in _KINDS.items() if connection.held.startswith(prefix))
+        queue = self._queues[next(kinds, 0)]
+        if len(queue) < QUEUE_LIMIT:
             queue.append(connection)
             self._admit_soon()
         else:
             self._count_refusals(1)
             connection.write(_REFUSAL)
             connection.close()
+
+    def _hear_kept(self) -> None:
+        """Those that were answered in a batch. A crowd of them ends the batches."""
+        if self.greetings.native.hear_by_loop():
+            self.hearing.batch(0)
+        self.greetings.collect()
 
     def _on_greeted(self) -> None:
         if not self._is_admitting:
@@ -161,7 +146,12 @@ class Door:
         for _ in range(_A_TURN):
             if greeted := take_greeted(kind):
                 link, opening, since_s = greeted
-                self._welcome(Connection(link, opening, self), time.monotonic() - since_s)
+                connection = Connection(link, opening, self)
+                # An upload that is whole counts, even if nobody waits for its receipt.
+                if time.monotonic() > since_s + _LONG_WAIT_S and not opening.startswith((b"PUT ", b"PATCH ")):
+                    connection.read()  # which finds out if the phone has gone
+                if connection.held:
+                    self._welcome(connection)
             if queue:
                 queue.popleft().deliver()
             elif not greeted:
@@ -172,19 +162,12 @@ class Door:
         """Return once every upload that has spoken has reached its handler."""
         self.hearing.hear_all()
         for _ in range(QUEUE_LIMIT // _A_TURN):
-            if not self._admit_some(_KINDS[b"PUT /v1/updates"]):
+            has_more = self.greetings.native.hear_by_loop()
+            if not (self._admit_some(_KINDS[b"PUT /v1/updates"]) or has_more):
                 break
             await asyncio.sleep(0)
         for _ in range(_TURNS_TO_A_HANDLER):
             await asyncio.sleep(0)
-
-    def _welcome(self, connection: Connection, waited_s: float) -> None:
-        # An upload that is whole counts, even if nobody waits for its receipt.
-        if waited_s > _LONG_WAIT_S and not connection.held.startswith((b"PUT ", b"PATCH ")):
-            connection.read()  # which finds out if the phone has gone
-        if not connection.is_closing():
-            connection.attach(self._make_protocol())
-            connection.deliver()
 
     def _use_credentials(self) -> None:
         self.greetings.native.use_context(self._credentials.context() if self._credentials else 0)

@@ -1,7 +1,7 @@
 """Sends a file, or a range of it."""
 
 import re
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -122,21 +122,12 @@ class Downloads:
         metrics.sealed_bytes.inc(found.size_bytes)
         return found._replace(may_stay=partial(self._sealed.may_stay, whole))
 
-    async def send(self, file: Found, connection: Connection, begin: Callable[[], Awaitable[object]]) -> None:
-        """For one that is not small. `begin` writes the answer's head, once nothing can refuse it."""
-
-        def may_go_on() -> bool:
-            return now_s() < grace_ends_s or file.may_stay()
-
-        self.require_room()
+    async def send(self, file: Found, connection: Connection) -> None:
+        """For one that is not small, after `require_room` and the answer's head."""
         grace_ends_s = now_s() + self._door.idle_s
-        try:
-            with self._load.downloads.carrying(file.size_bytes) as transfer:
-                await begin()
-                await connection.send(file.parts, may_go_on)
-                transfer.has_finished = not connection.is_closing()
-        except ConnectionError:
-            connection.abort()
+        with self._load.downloads.carrying(file.size_bytes) as transfer:
+            await connection.send(file.parts, lambda: now_s() < grace_ends_s or file.may_stay())
+            transfer.has_finished = not connection.is_closing()
 
     def require_room(self) -> None:
         if not self._load.has_room_for_download(now_s(), self._door.download_share() >= 1):

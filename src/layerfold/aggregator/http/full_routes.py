@@ -1,6 +1,6 @@
 """Brings the phones' routes a request that aiohttp has parsed: an unusual one, or any that follows one."""
 
-import functools
+import contextlib
 
 from aiohttp import web
 
@@ -45,10 +45,11 @@ async def answer(phones: PhoneRoutes, request: web.Request) -> web.StreamRespons
 async def _send(downloads: Downloads, file: Found, request: web.Request) -> web.StreamResponse:
     if file.is_small:
         return web.Response(body=b"".join(file.parts), status=file.status, headers=file.headers)
+    downloads.require_room()
     response = web.StreamResponse(status=file.status, headers=file.headers)
     response.content_length = file.size_bytes
     if request.method == "GET" and (connection := connection_of(request)):
-        await downloads.send(file, connection, functools.partial(response.prepare, request))
-    else:
-        downloads.require_room()
+        with contextlib.suppress(ConnectionError):
+            await response.prepare(request)
+            await downloads.send(file, connection)
     return response

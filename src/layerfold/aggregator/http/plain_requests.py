@@ -1,24 +1,34 @@
-"""Reads a request with httptools, if it is one of a phone's usual few and is plain in every way."""
+"""Reads a request if it is one of a phone's usual few and is plain in every way, and writes its answer.
 
+This is no parser of HTTP. It knows one narrow form, on which all parsers agree, and refuses nothing.
+"""
+
+import re
 from collections.abc import Mapping
-from typing import NamedTuple
+from http import HTTPStatus
 from urllib.parse import parse_qsl
 
-from layerfold.aggregator.http.answers import MAX_HEADERS
-from layerfold.support.heard import Heard, NotHttp
+import msgspec
+
+from layerfold.aggregator.http.answers import JSON_HEADERS, MAX_HEADERS, headers_of
+from layerfold.protocol.reasons import Refusal
 
 _UPLOADS = (b"PUT /v1/updates/", b"PATCH /v1/updates/")
 _OPENINGS = b"POST /v1/check-in ", b"GET /v1/", *_UPLOADS
+_HEAD = re.compile(rb"(\w+) ([\w./~-]+)(?:\?([\w.~=&%+-]*))? HTTP/1\.1\r\n((?:[\w-]+:[ -~]*\r\n)+)\r\n")
 _MOST_BYTES = 8000
 """Less than aiohttp allows one line. An upload's body does not count."""
+_ODD_HEADERS = frozenset([b"transfer-encoding", b"upgrade", b"proxy-connection"])
+_KEEPS_ALIVE = {b"keep-alive": True, b"close": False}
+_STATUS_LINES = {one.value: f"HTTP/1.1 {one.value} {one.phrase}\r\n".encode() for one in HTTPStatus}
 
 
 class Unusual(Exception):
     """The request is for aiohttp to judge."""
 
 
-class Call(NamedTuple):
-    """A phone's request, whichever parser read it."""
+class Call(msgspec.Struct, gc=False):
+    """A phone's request, whoever read it."""
 
     method: str
     path: str
@@ -36,29 +46,51 @@ def parse(data: bytes) -> Call | None:
     is_upload = data.startswith(_UPLOADS)
     if not (is_upload or (len(data) <= _MOST_BYTES and data.startswith(_OPENINGS))):
         raise Unusual
-    try:
-        heard = Heard(data, is_request=True)
-    except NotHttp:
-        raise Unusual from None
-    if heard.offers_upgrade or heard.messages_begun > 1:
-        raise Unusual
-    names = {name.lower(): value.rstrip(b" \t") for name, value in heard.headers.items()}
-    body = b"".join(heard.body_pieces)
-    head_bytes, expected = len(data) - len(body), names.get(b"expect")
-    if head_bytes > _MOST_BYTES or b"transfer-encoding" in names:
-        raise Unusual
-    if expected is not None and not (is_upload and expected == b"100-continue"):
-        raise Unusual
-    if not (heard.has_head if is_upload else heard.has_ended):
+    if not (head := _HEAD.match(data, 0, _MOST_BYTES)):
+        if len(data) >= _MOST_BYTES or b"\n\r\n" in data or b"\n\n" in data:
+            raise Unusual
         return None
-    authorization = names.get(b"authorization", b"")
-    is_plain = b"host" in names and authorization.isascii() and heard.version == "1.1"
-    # One line for each name, so that no header came twice.
-    if not is_plain or data.count(b"\r\n", 0, head_bytes) != len(names) + 2 or len(names) > MAX_HEADERS // 2:
+    (method, path, query, fields), body, headers = head.groups(), data[head.end() :], {}
+    for line in (lines := fields.splitlines()):
+        name, _, value = line.partition(b":")
+        headers[name.lower()] = value.strip()
+    length, expected = headers.get(b"content-length", b"0"), headers.get(b"expect")
+    keeps_alive = _KEEPS_ALIVE.get(headers.get(b"connection", b"keep-alive").lower())
+    if not (
+        len(lines) == len(headers) <= MAX_HEADERS // 2
+        and b"host" in headers
+        and _ODD_HEADERS.isdisjoint(headers)
+        and keeps_alive is not None
+        and (expected is None or (is_upload and expected == b"100-continue"))
+        and length.isdigit()
+        and len(length) < 19
+        and len(body) <= int(length)
+    ):
         raise Unusual
-    token = authorization.decode().partition(" ")[2].strip()
-    path, _, query = heard.target_pieces[0].decode("latin-1").partition("?")
-    if "%" in path or "#" in query:
-        raise Unusual
-    asked = dict(reversed(parse_qsl(query, keep_blank_values=True))) if query else {}
-    return Call(heard.method.decode(), path, asked, names, token, body, heard.keeps_alive)
+    if not is_upload and len(body) < int(length):
+        return None
+    token = headers.get(b"authorization", b"").partition(b" ")[2].strip().decode()
+    asked = dict(reversed(parse_qsl(query.decode(), keep_blank_values=True))) if query else {}
+    return Call(method.decode(), path.decode(), asked, headers, token, body, keeps_alive and not is_upload)
+
+
+def lines_of(headers: Mapping[str, str]) -> bytes:
+    return "".join([f"{name}: {value}\r\n" for name, value in headers.items()]).encode()
+
+
+_JSON = lines_of(JSON_HEADERS)
+
+
+def head(status: int, lines: bytes, size_bytes: int, keeps_alive: bool) -> bytes:
+    length = b"" if status == 304 else b"Content-Length: %d\r\n" % size_bytes
+    closing = b"" if keeps_alive else b"Connection: close\r\n"
+    return b"%b%b%b%b\r\n" % (_STATUS_LINES[status], lines, closing, length)
+
+
+def message(content: object, lines: bytes, keeps_alive: bool, status: int = 200) -> bytes:
+    body = msgspec.json.encode(content)
+    return head(status, _JSON + lines, len(body), keeps_alive) + body
+
+
+def refusal(why: Refusal, lines: bytes, keeps_alive: bool) -> bytes:
+    return message(why.problem, lines_of(headers_of(why)) + lines, keeps_alive, why.reason.status)

@@ -24,6 +24,8 @@ class Link:
         """After a short count, the next call must go on with the same bytes."""
     def move_bare(self, parts: Sequence[ReadableBuffer], is_send: bool, silence_s: float, /) -> int:
         """Past TLS, so neither secret nor authentic. After a short count, the link is of no more use."""
+    def say(self, text: bytes, /) -> None:
+        """It is sent at the start of the next call or job."""
     def say_goodbye(self) -> None: ...
 
 class Lane:
@@ -41,8 +43,14 @@ class Lane:
         token: object,
         /,
     ) -> None: ...
-    def answer(self, link: Link, text: bytes, /) -> None:
-        """Takes a link that it greeted, and its descriptor. It sends `text`, and then greets it again."""
+    def answer(self, link: Link, text: bytes, patience_s: float, is_last: bool, is_by_loop: bool, /) -> None:
+        """Takes a link that it greeted, and its descriptor. It sends `text`, and closes it or greets it anew.
+
+        With `is_by_loop` no thread is woken: this call sends, and `hear_by_loop` reads the next request.
+        """
+    def hear_by_loop(self) -> bool:
+        """Call it when `loops_poller` is readable. Returns whether more may have spoken."""
+    def loops_poller(self) -> int: ...
     def take_finished(self) -> tuple[object, int] | None:
         """A job's token, and the bytes that it moved."""
     def expect(

@@ -1,4 +1,7 @@
-"""An asyncio transport on a link. Small messages move on the loop, and large ones in a lane."""
+"""A link while the loop has it: for one request, or for good as an asyncio transport, after `attach`.
+
+Small messages move on the loop, and large ones in a lane.
+"""
 
 import asyncio
 import contextlib
@@ -10,10 +13,11 @@ import socket
 import struct
 import sys
 import termios
-from collections.abc import Callable, Iterator
+import time
+from collections.abc import Callable
 from typing import Any, Protocol
 
-from layerfold.support.sharing import spawn
+from layerfold.support.sharing import spawn, wait_for_event
 from layerfold.support.wire import openssl
 from layerfold.support.wire._wire import Link
 from layerfold.support.wire.hearing import Hearing
@@ -54,22 +58,20 @@ def after(parts: Parts, count: int) -> Parts:
 
 
 class Connection(asyncio.Transport):
+    # Most connections are answered at once, and never get these for themselves.
+    _protocol: asyncio.Protocol | None = None
+    _flushing: asyncio.Task[None] | None = None
+    _unsent: tuple[bytes, ...] = ()
+    _has_descriptor = True
+    was_stopped = _is_watched = _is_paused = _is_taken = _is_in_lane = _is_closing = False
+    _linger_until_s, _dropped_bytes = 0.0, 0
+    on_drained: Callable[[int], None] | None = None
+    """Is told at the end how many bytes had come and were not read, or a few more."""
+    _moved: int | None = None
+    """By the last job, once it has ended."""
+
     def __init__(self, link: Link, opening: bytes, owner: Owner) -> None:
-        super().__init__()
-        self._link, self._owner, self._loop = link, owner, asyncio.get_running_loop()
-        self._has_descriptor = True
-        self._protocol: asyncio.Protocol | None = None
-        self._rank_s = self._loop.time()
-        self.held = opening
-        self.was_stopped = False
-        self._unsent: list[bytes] = []
-        self._flushing: asyncio.Task[None] | None = None
-        self._is_watched = self._is_paused = self._is_taken = self._is_in_lane = self._is_closing = False
-        self._linger_until_s, self._dropped_bytes = 0.0, 0
-        self.on_drained: Callable[[int], None] | None = None
-        """Is told at the end how many bytes had come and were not read, or a few more."""
-        self._moved: list[int] = []
-        """By the last job, once it has ended."""
+        self._link, self.held, self._owner, self._rank_s = link, opening, owner, time.monotonic()
 
     @functools.cached_property
     def _socket(self) -> socket.socket:
@@ -101,7 +103,7 @@ class Connection(asyncio.Transport):
         if poller.poll(0):
             return True
         self._owner.uploads.collect()
-        return self._is_in_lane and bool(self._moved)
+        return self._is_in_lane and self._moved is not None
 
     def silent_s(self) -> float:
         return 0.0 if self._is_closing else self._ask_kernel(_LAST_DATA_MS) / 1000
@@ -118,16 +120,31 @@ class Connection(asyncio.Transport):
         elif self._link.has_ended:
             self.close()
 
+    async def read_more(self, patience_s: float) -> None:
+        """Without a protocol."""
+        self._owner.hearing.add(fd := self._link.fd, (has_spoken := asyncio.Event()).set)
+        try:
+            await wait_for_event(has_spoken, patience_s)
+        finally:
+            self._owner.hearing.remove(fd)
+        self.read()
+
     def attach(self, protocol: asyncio.Protocol) -> None:
+        """It gets what is held, and all that follows."""
         self._protocol = protocol
-        with self.ending_on_failure():
+        try:
             protocol.connection_made(self)
+        except Exception:
+            self.fail()
+        self.deliver()
 
     def deliver(self) -> None:
         held, self.held = self.held, b""
         if held and self._protocol and not self._is_closing:
-            with self.ending_on_failure():
+            try:
                 self._protocol.data_received(held)
+            except Exception:
+                self.fail()
         self._watch()
 
     def _on_readable(self) -> None:
@@ -139,6 +156,8 @@ class Connection(asyncio.Transport):
             self._watch()
 
     def _watch(self) -> None:
+        if not self._protocol:
+            return
         is_elsewhere = self._is_taken or self._is_in_lane or self._is_closing
         is_wanted = not (is_elsewhere or self._is_paused or len(self.held) >= _MAX_HELD_BYTES)
         if is_wanted and not self._is_watched:
@@ -180,20 +199,15 @@ class Connection(asyncio.Transport):
         await self._send(parts, is_wanted)
 
     async def _send(self, parts: Parts, is_wanted: Callable[[], bool] = lambda: True) -> None:
-        lane, idle_s, acknowledged_bytes, moved_s = (
-            self._owner.downloads,
-            self._owner.idle_s,
-            0,
-            self._loop.time(),
-        )
-        deadline_s = self._loop.time() + idle_s + sum(map(len, parts)) / _SLOWEST_BYTES_S
+        lane, idle_s, moved_s = self._owner.downloads, self._owner.idle_s, time.monotonic()
+        acknowledged_bytes, deadline_s = 0, moved_s + idle_s + sum(map(len, parts)) / _SLOWEST_BYTES_S
         while parts := after(parts, count := await self._run(lane, Job.SEND, parts, idle_s / _LOOKS)):
-            if not self._has_descriptor or self._link.error or self._loop.time() > deadline_s:
+            if not self._has_descriptor or self._link.error or time.monotonic() > deadline_s:
                 return self.abort()
             # The kernel may take nothing more until the peer has read a megabyte of what it holds.
             before_bytes, acknowledged_bytes = acknowledged_bytes, self._ask_kernel(_ACKNOWLEDGED_BYTES)
-            moved_s = self._loop.time() if count or acknowledged_bytes > before_bytes else moved_s
-            if not is_wanted() or self._loop.time() - moved_s >= idle_s:
+            moved_s = time.monotonic() if count or acknowledged_bytes > before_bytes else moved_s
+            if not is_wanted() or time.monotonic() - moved_s >= idle_s:
                 return self.abort()
 
     async def _run(
@@ -204,29 +218,46 @@ class Connection(asyncio.Transport):
             await asyncio.wait([self._flushing])
         if not self._has_descriptor:
             return 0
-        self._moved = moved = []
-        cancelled, waiter = None, self._loop.create_future()
-
-        def on_end(count: int) -> None:
-            moved.append(count)
-            if not waiter.done():
-                waiter.set_result(None)
-
-        self._is_in_lane = True
+        cancelled, self._moved, self._is_in_lane = None, None, True
         self._watch()
-        lane.start(self._link, job, parts, self._rank_s, patience_s, on_end, following_bytes)
-        while not moved:
+        lane.start(self._link, job, parts, self._rank_s, patience_s, self._end_job, following_bytes)
+        while self._moved is None:
+            self._waiter = asyncio.get_running_loop().create_future()
             try:
-                await waiter
+                await self._waiter
             except asyncio.CancelledError as error:
-                cancelled, waiter = error, self._loop.create_future()
+                cancelled = error
                 self.abort()
         self._is_in_lane = False
         self._watch()
         self._finish_closing()
         if cancelled:
             raise cancelled
-        return moved[0]
+        return self._moved
+
+    def _end_job(self, count: int) -> None:
+        self._moved = count
+        if not self._waiter.done():
+            self._waiter.set_result(None)
+
+    def say(self, data: bytes) -> None:
+        """A few bytes to begin the `send` or the `receive` that comes next."""
+        if self._flushing or self._is_closing:
+            self.write(data)
+        else:
+            self._link.say(data)
+
+    def answer(self, data: bytes, keeps_alive: bool) -> None:
+        """Ends a connection that has no protocol. If it is kept alive, its next request makes a new one."""
+        if self._is_closing or self._flushing or self._linger_until_s or self.on_drained:
+            self.write(data)
+            return self.close()
+        self._is_closing, self._has_descriptor, owner = True, False, self._owner
+        if "_socket" in vars(self):
+            self._socket.detach()
+        patience_s = owner.idle_s + len(data) / _SLOWEST_BYTES_S
+        is_by_loop = owner.hearing.is_in_batches  # Waking a thread for each request would undo them.
+        owner.greetings.native.answer(self._link, data, patience_s, not keeps_alive, is_by_loop)
 
     # Writing on the loop
 
@@ -238,28 +269,15 @@ class Connection(asyncio.Transport):
         if self._link.error:
             self.abort()
         elif data:
-            self._unsent.append(bytes(data))
-            if not self._flushing and self._protocol:
-                self._flushing = spawn(self._flush(self._protocol))
-                self._protocol.pause_writing()
-
-    def answer_and_give_back(self, data: bytes) -> bool:
-        """If it can, a lane sends a short answer, and makes a new connection of this one at its next request.
-
-        The protocol then hears no more, not even that it is lost. In batches, waking a lane would cost more.
-        """
-        is_busy = self._is_closing or self._is_taken or self._flushing or self.held or "_socket" in vars(self)
-        if is_busy or self._owner.hearing.is_in_batches:
-            return False
-        self._is_closing, self._has_descriptor, self._protocol = True, False, None
-        self._watch()
-        self._owner.greetings.native.answer(self._link, data)
-        return True
+            self._unsent += (bytes(data),)
+            if not self._flushing:
+                self._flushing = spawn(self._flush(protocol := self._protocol or asyncio.Protocol()))
+                protocol.pause_writing()
 
     async def _flush(self, protocol: asyncio.Protocol) -> None:
         try:
             while self._unsent:
-                unsent, self._unsent = self._unsent, []
+                unsent, self._unsent = self._unsent, ()
                 await self._send(unsent)
         finally:
             self._flushing = None
@@ -268,14 +286,10 @@ class Connection(asyncio.Transport):
 
     # Closing
 
-    @contextlib.contextmanager
-    def ending_on_failure(self) -> Iterator[None]:
-        """Around a protocol's work. After an error nothing would close this, or serve those behind it."""
-        try:
-            yield
-        except Exception:
-            logger.exception("connection_failed")
-            self.abort()
+    def fail(self) -> None:
+        """For an error in its handler. Otherwise nothing would close this, or serve those behind it."""
+        logger.exception("connection_failed")
+        self.abort()
 
     def is_closing(self) -> bool:
         return self._is_closing
@@ -283,7 +297,7 @@ class Connection(asyncio.Transport):
     def linger(self) -> None:
         """On closing, drop what the peer still sends. Otherwise a reset could destroy the answer."""
         self.take_over()
-        self._linger_until_s = self._loop.time() + _LINGER_S
+        self._linger_until_s = time.monotonic() + _LINGER_S
 
     def close(self) -> None:
         if not self._is_closing:
@@ -294,8 +308,7 @@ class Connection(asyncio.Transport):
     def abort(self) -> None:
         if not self._has_descriptor:
             return
-        self._unsent.clear()
-        self._linger_until_s = 0.0
+        self._unsent, self._linger_until_s = (), 0.0
         with contextlib.suppress(OSError):  # so that the kernel does not keep what is unsent
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         self._shut_down(socket.SHUT_RDWR)
@@ -310,11 +323,11 @@ class Connection(asyncio.Transport):
         if not self._is_closing or self._is_in_lane or self._flushing or not self._has_descriptor:
             return
         if self._protocol:
-            self._loop.call_soon(self._protocol.connection_lost, None)
+            asyncio.get_running_loop().call_soon(self._protocol.connection_lost, None)
             self._protocol = None
-        if self._loop.time() < self._linger_until_s and not self._link.has_ended:
+        if time.monotonic() < self._linger_until_s and not self._link.has_ended:
             self._is_in_lane = True
-            lane, now_s = self._owner.uploads, self._loop.time()
+            lane, now_s = self._owner.uploads, time.monotonic()
             return lane.start(
                 self._link, Job.DISCARD, sys.maxsize // 2, now_s, _LINGER_SILENCE_S, self._lingered
             )

@@ -39,6 +39,7 @@ typedef struct {
     PyObject_HEAD
     char name[16];
     int niceness, poller, kick, news, thread_count;
+    int loops_poller; /* for the links whose next step is the loop's, and wakes no thread */
     pthread_t threads[MAX_THREADS];
     pthread_mutex_t lock;
     pthread_cond_t needed;
@@ -123,13 +124,13 @@ static Link *take_oldest(Lane *lane) {
     return oldest;
 }
 
-static bool watch(Lane *lane, int fd, uint32_t events, uint64_t mark) {
+static bool watch(int poller, int fd, uint32_t events, uint64_t mark) {
     struct epoll_event event = {events, {.u64 = mark << 32 | fd}};
-    return !epoll_ctl(lane->poller, EPOLL_CTL_MOD, fd, &event) || !epoll_ctl(lane->poller, EPOLL_CTL_ADD, fd, &event);
+    return !epoll_ctl(poller, EPOLL_CTL_MOD, fd, &event) || !epoll_ctl(poller, EPOLL_CTL_ADD, fd, &event);
 }
 
-static void make_wait(Lane *lane, Link *link, Progress why) {
-    if (watch(lane, link->fd, (why == WANTS_READ ? EPOLLIN : EPOLLOUT) | EPOLLONESHOT, 0)) {
+static void make_wait(Lane *lane, Link *link, Progress why, int poller) {
+    if (watch(poller, link->fd, (why == WANTS_READ ? EPOLLIN : EPOLLOUT) | EPOLLONESHOT, 0)) {
         link_go(link, WAITING);
         lane->waiting[link->fd] = link, lane->waiting_count++, link->waiting_s = now_s();
         lane->sweep_s = Py_MIN(lane->sweep_s, link->deadline_s);
@@ -150,12 +151,6 @@ static void sweep(Lane *lane, double at_s) {
     lane->sweep_s = Py_MAX(next_s, at_s + SWEEP_S);
 }
 
-/* Without the lock. */
-static void drop(Link *link) {
-    close(link->fd);
-    link_free(link);
-}
-
 /* Without the lock. The kernel gives out the lowest free descriptor, so all below a new one are in use. */
 static void accept_some(Lane *lane, int listener, int mark) {
     for (int i = 0, fd; i < EVENTS; i++) {
@@ -174,7 +169,7 @@ static void accept_some(Lane *lane, int listener, int mark) {
         pthread_mutex_unlock(&lane->lock);
         if (!link) close(fd);
     }
-    watch(lane, listener, EPOLLIN | EPOLLONESHOT, mark);
+    watch(lane->poller, listener, EPOLLIN | EPOLLONESHOT, mark);
 }
 
 /* Lets go of the lock meanwhile. An event may be about a link that has left, and then costs at most a step. */
@@ -211,7 +206,7 @@ static Queue *queue_for(Lane *lane, Link *link) {
 }
 
 /* Lets go of the lock meanwhile. */
-static void serve(Lane *lane, Link *link) {
+static void serve(Lane *lane, Link *link, bool is_by_loop) {
     double began_s = now_s();
     bool is_greeting = link->job == GREET, is_new = is_greeting && !link->has_begun;
     bool is_shed = is_new && lane->ready_count > CROWD && began_s - link->ready_s > HANDSHAKE_WAIT_S;
@@ -226,8 +221,6 @@ static void serve(Lane *lane, Link *link) {
     Py_ssize_t before = link->moved;
     link->has_begun = true;
     bool has_failed = is_shed || (is_new && !link_secure(link, context, true));
-    if (link->answer) has_failed = !link_say(link, link->answer, link->answer_bytes, GREET);
-    free(link->answer), link->answer = NULL;
     Progress why = has_failed ? FINISHED : link_step(link);
     double ended_s = now_s();
     if (ended_s >= link->deadline_s) why = FINISHED;
@@ -240,15 +233,14 @@ static void serve(Lane *lane, Link *link) {
     lane->gathering_bytes += link_held_bytes(link) - reserved_bytes;
     REQUIRE(0 <= lane->gathering_bytes && lane->gathering_bytes <= lane->most_gathering_bytes);
     if (why == YIELDED) make_ready(lane, link, ended_s);
-    else if (why != FINISHED) make_wait(lane, link, why);
+    else if (why != FINISHED) make_wait(lane, link, why, is_by_loop && why == WANTS_READ ? lane->loops_poller : lane->poller);
     else if (!is_greeting) enqueue(lane, &lane->finished, link);
     else if (link->moved && queue_for(lane, link)->length < lane->queue_limit) enqueue(lane, queue_for(lane, link), link);
     else {
         lane->refused += is_shed || link->moved > 0;
         pthread_mutex_unlock(&lane->lock);
-        if (link->moved && link_say(link, PyBytes_AS_STRING(lane->refusal), PyBytes_GET_SIZE(lane->refusal), DISCARD))
-            link_step(link); /* What has arrived is dropped, or closing would reset. */
-        drop(link);
+        if (link->moved) link_say(link, PyBytes_AS_STRING(lane->refusal), PyBytes_GET_SIZE(lane->refusal));
+        link_close(link);
         pthread_mutex_lock(&lane->lock);
     }
 }
@@ -274,7 +266,7 @@ static void *work(void *argument) {
         if (lane->ready_count > 1 && now_s() > Py_MAX(lane->rested_s + BEHIND_S, lane->called_s + CALLING_S))
             lane->called_s = now_s(), pthread_cond_signal(&lane->needed);
         if (lane->ready_count && !(lane->byte_s && now_s() < lane->held_until_s)) {
-            serve(lane, take_oldest(lane));
+            serve(lane, take_oldest(lane), false);
         } else if (lane->ready_count && is_first) {
             pthread_mutex_unlock(&lane->lock);
             usleep(1e6 * NAP_S);
@@ -301,7 +293,7 @@ static PyObject *hand_back(Link *link) {
 }
 
 static void abandon(Lane *lane, Link *link) {
-    if (link->job == GREET) drop(link);
+    if (link->job == GREET) link_close(link);
     else link_rest(link), enqueue(lane, &lane->finished, link);
 }
 
@@ -315,14 +307,14 @@ static PyObject *Lane_stop(Lane *lane, PyObject *unused) {
     sweep(lane, INFINITY);
     while (lane->ready_count) abandon(lane, take_oldest(lane));
     for (int kind = 0; kind < MAX_KINDS; kind++)
-        while (lane->greeted[kind].length) drop(dequeue(&lane->greeted[kind]));
+        while (lane->greeted[kind].length) link_close(dequeue(&lane->greeted[kind]));
     Py_RETURN_NONE;
 }
 
 static void Lane_dealloc(Lane *lane) {
     Py_DECREF(Lane_stop(lane, NULL));
     while (lane->finished.length) Py_XDECREF(hand_back(dequeue(&lane->finished)));
-    close(lane->poller), close(lane->kick), close(lane->news);
+    close(lane->poller), close(lane->loops_poller), close(lane->kick), close(lane->news);
     free(lane->waiting), free(lane->ready);
     Py_XDECREF(lane->refusal);
     Py_TYPE(lane)->tp_free(lane);
@@ -340,9 +332,9 @@ static PyObject *Lane_create(PyTypeObject *type, PyObject *args, PyObject *keywo
     pthread_mutex_init(&lane->lock, NULL), pthread_cond_init(&lane->needed, NULL);
     pthread_attr_t attributes;
     pthread_attr_init(&attributes), pthread_attr_setstacksize(&attributes, STACK_BYTES);
-    lane->poller = epoll_create1(EPOLL_CLOEXEC);
+    lane->poller = epoll_create1(EPOLL_CLOEXEC), lane->loops_poller = epoll_create1(EPOLL_CLOEXEC);
     lane->kick = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), lane->news = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
-    if (lane->news >= 0 && watch(lane, lane->kick, EPOLLIN | EPOLLET, KICK))
+    if (lane->news >= 0 && watch(lane->poller, lane->kick, EPOLLIN | EPOLLET, KICK))
         while (lane->thread_count < Py_MIN(threads, MAX_THREADS) && !(errno = pthread_create(&lane->threads[lane->thread_count], &attributes, work, lane)))
             lane->thread_count++;
     pthread_attr_destroy(&attributes);
@@ -356,7 +348,7 @@ static bool submit(Lane *lane, Link *link) {
     pthread_mutex_lock(&lane->lock);
     bool is_taken = !lane->is_stopping && make_room(lane, link->fd), needs_kick = lane->is_resting;
     if (is_taken) lane->is_for_sending = link->job == SEND, make_ready(lane, link, now_s());
-    if (is_taken && link->answer) lane->answered_s = link->ready_s;
+    if (is_taken && link->job == GREET) lane->answered_s = link->ready_s;
     lane->is_resting = false;
     pthread_mutex_unlock(&lane->lock);
     if (needs_kick) eventfd_write(lane->kick, 1);
@@ -383,21 +375,48 @@ static PyObject *Lane_start(Lane *lane, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-/* Sending, waiting and closing cost the loop more than the answer did. So the link goes back to being greeted. */
+/* With the lock. A thread is woken only if the step leaves it work, or an earlier deadline. */
+static void serve_by_loop(Lane *lane, Link *link) {
+    double sweep_s = lane->sweep_s;
+    if (link->place == WAITING) lane->waiting[link->fd] = NULL, lane->waiting_count--;
+    link_go(link, READY), link_go(link, RUNNING), link->ready_s = now_s();
+    serve(lane, link, true);
+    if (lane->ready_count || lane->sweep_s < sweep_s) rouse(lane);
+}
+
+/* Sending, waiting and closing cost Python more than the answer did. So the link goes back to being greeted. */
 static PyObject *Lane_answer(Lane *lane, PyObject *args) {
     LinkObject *owner;
     const char *text;
     Py_ssize_t size;
-    if (!PyArg_ParseTuple(args, "O!y#", &LinkType, &owner, &text, &size)) return NULL;
-    if (owner->is_busy || !owner->link->has_begun || !lane->refusal || !size)
-        return PyErr_Format(PyExc_RuntimeError, "this needs an answer, and a link that was greeted and is not in use");
+    int is_last, is_by_loop;
+    double patience_s;
+    if (!PyArg_ParseTuple(args, "O!y#dpp", &LinkType, &owner, &text, &size, &patience_s, &is_last, &is_by_loop)) return NULL;
+    if (owner->is_busy || !owner->link->has_begun || !lane->refusal)
+        return PyErr_Format(PyExc_RuntimeError, "this needs a link that was greeted and is not in use");
     Link *link = owner->link, *husk = link_new(-1);
-    if (!husk || !(link->answer = malloc(size))) return free(husk), PyErr_NoMemory();
+    if (!husk) return PyErr_NoMemory();
     husk->has_ended = true, husk->error = ECONNABORTED, owner->link = husk;
-    memcpy(link->answer, text, link->answer_bytes = size);
-    link->job = GREET, link->moved = 0, link->deadline_s = now_s() + lane->greeting_s;
-    if (!submit(lane, link)) drop(link);
+    link_say(link, text, size);
+    link->job = GREET, link->wanted = 1, link->moved = link->coming = 0;
+    link->is_last = is_last, link->deadline_s = now_s() + patience_s;
+    if (is_by_loop) {
+        pthread_mutex_lock(&lane->lock);
+        if ((is_by_loop = !lane->is_stopping && make_room(lane, link->fd))) serve_by_loop(lane, link);
+        pthread_mutex_unlock(&lane->lock);
+    }
+    if (!is_by_loop && !submit(lane, link)) link_close(link);
     Py_RETURN_NONE;
+}
+
+static PyObject *Lane_hear_by_loop(Lane *lane, PyObject *unused) {
+    struct epoll_event events[CROWD];
+    int count = epoll_wait(lane->loops_poller, events, CROWD, 0);
+    pthread_mutex_lock(&lane->lock);
+    for (int i = 0; i < count; i++)
+        if (lane->waiting[events[i].data.u64]) serve_by_loop(lane, lane->waiting[events[i].data.u64]);
+    pthread_mutex_unlock(&lane->lock);
+    return PyBool_FromLong(count == CROWD);
 }
 
 static Link *take(Lane *lane, Queue *queue) {
@@ -465,7 +484,7 @@ static PyObject *Lane_listen(Lane *lane, PyObject *args) {
     if (!PyArg_ParseTuple(args, "Op", &listener, &is_plain) || (fd = PyObject_AsFileDescriptor(listener)) < 0) return NULL;
     if (!lane->refusal) return PyErr_Format(PyExc_RuntimeError, "call expect() first");
     int mark = is_plain ? PLAIN_LISTENER : LISTENER;
-    return watch(lane, fd, EPOLLIN | EPOLLONESHOT, mark) ? Py_NewRef(Py_None) : PyErr_SetFromErrno(PyExc_OSError);
+    return watch(lane->poller, fd, EPOLLIN | EPOLLONESHOT, mark) ? Py_NewRef(Py_None) : PyErr_SetFromErrno(PyExc_OSError);
 }
 
 static PyObject *Lane_figures(Lane *lane, PyObject *unused) {
@@ -478,6 +497,7 @@ static PyObject *Lane_figures(Lane *lane, PyObject *unused) {
 }
 
 static PyObject *Lane_fileno(Lane *lane, PyObject *unused) { return PyLong_FromLong(lane->news); }
+static PyObject *Lane_loops_poller(Lane *lane, PyObject *unused) { return PyLong_FromLong(lane->loops_poller); }
 
 PyTypeObject LaneType = {
     PyVarObject_HEAD_INIT(NULL, 0).tp_name = "Lane",
@@ -487,6 +507,8 @@ PyTypeObject LaneType = {
     .tp_methods = (PyMethodDef[]){
         {"start", (PyCFunction)Lane_start, METH_VARARGS},
         {"answer", (PyCFunction)Lane_answer, METH_VARARGS},
+        {"hear_by_loop", (PyCFunction)Lane_hear_by_loop, METH_NOARGS},
+        {"loops_poller", (PyCFunction)Lane_loops_poller, METH_NOARGS},
         {"take_finished", (PyCFunction)Lane_take_finished, METH_NOARGS},
         {"expect", (PyCFunction)Lane_expect, METH_VARARGS},
         {"use_context", (PyCFunction)Lane_use_context, METH_O},

@@ -116,7 +116,7 @@ void link_go(Link *link, Place to) {
 void link_free(Link *link) {
     REQUIRE(!link->parts && (link->place == IDLE || (link->place == RUNNING && !link->owner)));
     if (link->tls) ssl.free(link->tls);
-    free(link->unsent), free(link->answer), free(link->opening);
+    free(link->unsent), free(link->words), free(link->opening);
     free(link);
 }
 
@@ -127,6 +127,9 @@ static Progress end(Link *link, int error) {
 }
 
 static bool would_block(Py_ssize_t count) { return count < 0 && (errno == EAGAIN || errno == EINTR); }
+
+/* Last words, the goodbye and the stream's end then leave in one packet. */
+static int send_flags(Link *link) { return MSG_NOSIGNAL | (link->is_last ? MSG_MORE : 0); }
 
 static void wake_at(Link *link, Py_ssize_t size) {
     int wake_bytes = Py_MAX(1, Py_MIN(size, Py_MIN(WAKE_BYTES, 1 + link->share_bytes)));
@@ -149,9 +152,10 @@ static void limit_queue(Link *link) {
 
 int link_held_bytes(Link *link) { return link->wake_bytes - 1 + link->queue_bytes; }
 
+static char nowhere[SLICE_BYTES]; /* MSG_TRUNC never writes to it */
+
 /* Where the job goes on, and how much lies there in one piece. */
 static char *next_piece(Link *link, Py_ssize_t *size) {
-    static char nowhere[SLICE_BYTES]; /* MSG_TRUNC never writes to it */
     REQUIRE(link->moved < link->wanted);
     if (link->job == GREET) return *size = PLAIN_BYTES, link->opening;
     if (link->job == DISCARD) return *size = Py_MIN(link->wanted - link->moved, SLICE_BYTES), nowhere;
@@ -169,7 +173,7 @@ static Progress move_plainly(Link *link, Py_ssize_t until) {
         char *at = next_piece(link, &size);
         Origin from = link->origins ? link->origins[link->part] : (Origin){0};
         if (from.start) count = sendfile(link->fd, from.fd, &(off_t){at - from.start}, size);
-        else count = link->job == SEND ? send(link->fd, at, size, MSG_NOSIGNAL) : recv(link->fd, at, size, flags);
+        else count = link->job == SEND ? send(link->fd, at, size, send_flags(link)) : recv(link->fd, at, size, flags);
         if (would_block(count)) return link->job == SEND ? WANTS_WRITE : WANTS_READ;
         if (count <= 0) return end(link, count ? errno : 0);
     }
@@ -179,7 +183,7 @@ static Progress move_plainly(Link *link, Py_ssize_t until) {
 /* Returns YIELDED if the socket took all the records. Otherwise the link keeps the rest. */
 static Progress send_records(Link *link, char *records, Py_ssize_t size, Py_ssize_t plain_bytes) {
     REQUIRE(!link->unsent || records == link->unsent);
-    Py_ssize_t sent = send(link->fd, records, size, MSG_NOSIGNAL);
+    Py_ssize_t sent = send(link->fd, records, size, send_flags(link));
     /* A peer that has gone needs no answer, and all that it sent before can still be read. */
     if (sent < 0 && link->is_open && link->job != SEND && (errno == EPIPE || errno == ECONNRESET)) sent = size;
     if (sent < 0 && !would_block(sent)) return end(link, errno);
@@ -343,10 +347,40 @@ static Progress greet(Link *link) {
     return FINISHED;
 }
 
+void link_say(Link *link, const char *text, Py_ssize_t size) {
+    char *longer = size ? realloc(link->words, link->words_bytes + size) : NULL;
+    if (longer) memcpy(longer + link->words_bytes, text, size), link->words = longer, link->words_bytes += size;
+    else if (size) end(link, ENOMEM);
+}
+
+/* A peer that hung up on a send may have said why first, or sent its whole body. */
+static void forget_failed_send(Link *link) {
+    if (link->error == EPIPE || link->error == ECONNRESET) link->error = 0, link->has_ended = false;
+}
+
+/* Sends the words as a job of their own, and puts the real one back. False if the rest must wait for room. */
+static bool say_words(Link *link) {
+    if (!link->words || link->error) return true;
+    Link real = *link;
+    Py_buffer words = {.buf = link->words, .len = link->words_bytes};
+    link->job = SEND, link->parts = &words, link->part_count = 1, link->origins = NULL, link->wanted = words.len;
+    link->part = 0, link->offset = link->moved = link->said_bytes;
+    bool is_over = move(link, words.len) != WANTS_WRITE;
+    link->said_bytes = link->moved;
+    if (is_over) free(link->words), link->words = NULL, link->words_bytes = link->said_bytes = 0;
+    link->job = real.job, link->parts = real.parts, link->part_count = real.part_count, link->origins = real.origins;
+    link->wanted = real.wanted, link->part = real.part, link->offset = real.offset, link->moved = real.moved;
+    if (link->job == RECEIVE) forget_failed_send(link);
+    return is_over;
+}
+
 /* Goes on with the job for as long as the socket allows, up to a slice. */
 Progress link_step(Link *link) {
     REQUIRE(link->place == CALLED || link->place == RUNNING);
-    if (link->error || (link->has_ended && link->job != SEND) || link->moved >= link->wanted) return FINISHED;
+    bool is_answer = link->words && link->job == GREET;
+    if (!say_words(link)) return WANTS_WRITE;
+    if (link->error || link->is_last || (link->has_ended && link->job != SEND) || link->moved >= link->wanted) return FINISHED;
+    if (is_answer && !(link->tls && ssl.pending(link->tls))) return WANTS_READ; /* it is too soon to look */
     Py_ssize_t until = link->moved + Py_MIN(SLICE_BYTES, link->wanted - link->moved);
     if (link->job == SEND && link->owner) limit_queue(link);
     Progress why = link->job == GREET ? greet(link) : move(link, until);
@@ -365,17 +399,24 @@ void link_rest(Link *link) {
     if (link->tls) ssl.set_mode(link->tls, SSL_MODE_RELEASE_BUFFERS);
 }
 
-/* A few words between two jobs that Python knows nothing of. False unless the socket had room for them all. */
-bool link_say(Link *link, const char *text, Py_ssize_t size, Job next) {
-    REQUIRE(!link->parts && (next == GREET || next == DISCARD));
-    Py_buffer words = {.buf = (char *)text, .len = size};
-    link->job = SEND, link->parts = &words, link->part_count = 1, link->wanted = size;
-    link->part = link->offset = link->moved = 0;
-    link_step(link);
-    bool is_said = link->moved == size;
-    link->job = next, link->parts = NULL, link->wanted = next == GREET ? 1 : SLICE_BYTES;
-    link->part_count = link->moved = link->coming = 0;
-    return is_said;
+static void say_goodbye(Link *link) {
+    if (!link->tls || !link->is_open || link->has_ended || link->unsent || link->words) return;
+    void *written = lend(link);
+    if (written) ssl.shutdown(link->tls), send_answers(link, written, own_batch());
+    take_back(link);
+    ssl.clear_errors();
+}
+
+/* Says what the socket has room for, closes it, and frees the link. */
+void link_close(Link *link) {
+    if (link->is_open && !link->error) {
+        link->is_last = true;
+        say_words(link), say_goodbye(link);
+        shutdown(link->fd, SHUT_WR);
+        recv(link->fd, nowhere, sizeof nowhere, MSG_TRUNC); /* or closing would reset */
+    }
+    close(link->fd);
+    link_free(link);
 }
 
 Py_ssize_t job_end(LinkObject *self) {
@@ -403,9 +444,7 @@ bool job_begin(LinkObject *self, Job job, PyObject *what) {
     Link *link = self->link;
     if (self->is_busy) return PyErr_SetString(PyExc_RuntimeError, "the link is in use"), false;
     REQUIRE(link->place == IDLE && !link->parts);
-    /* A peer that hung up on a send may have said why first. */
-    if (job == RECEIVE && link->job == SEND && (link->error == EPIPE || link->error == ECONNRESET))
-        link->error = 0, link->has_ended = false;
+    if (job == RECEIVE && link->job == SEND) forget_failed_send(link);
     link->job = job, link->part = link->offset = link->moved = link->wanted = 0;
     if (job == DISCARD) {
         link->wanted = PyLong_AsSsize_t(what);
@@ -422,7 +461,7 @@ bool job_begin(LinkObject *self, Job job, PyObject *what) {
         Py_DECREF(what);
     }
     if (PyErr_Occurred()) return job_end(self), false;
-    if (job == SEND && link->unsent && link->wanted < link->unsent_plain_bytes) end(link, EINVAL);
+    if (job == SEND && link->unsent && !link->words && link->wanted < link->unsent_plain_bytes) end(link, EINVAL);
     link->coming = link->wanted;
     return self->is_busy = true;
 }
@@ -481,18 +520,20 @@ static PyObject *Link_move_bare(LinkObject *self, PyObject *args) {
     if (!PyArg_ParseTuple(args, "Opd", &parts, &is_send, &silence_s)) return NULL;
     if (!job_begin(self, is_send ? SEND : RECEIVE, parts)) return NULL;
     Link *link = self->link;
-    if (!link->is_open || link->unsent || (link->tls && ssl.pending(link->tls))) end(link, EPROTO);
+    if (!link->is_open || link->unsent || link->words || (link->tls && ssl.pending(link->tls))) end(link, EPROTO);
     link->is_bare = true;
     return run(self, silence_s);
 }
 
+static PyObject *Link_say(LinkObject *self, PyObject *text) {
+    if (self->is_busy || !self->link->is_open || self->link->unsent_plain_bytes || !PyBytes_Check(text))
+        return PyErr_Format(PyExc_RuntimeError, "this needs bytes, and an open link that is between two messages");
+    link_say(self->link, PyBytes_AS_STRING(text), PyBytes_GET_SIZE(text));
+    Py_RETURN_NONE;
+}
+
 static PyObject *Link_say_goodbye(LinkObject *self, PyObject *unused) {
-    Link *link = self->link;
-    if (self->is_busy || !link->tls || !link->is_open || link->has_ended || link->unsent) Py_RETURN_NONE;
-    void *written = lend(link);
-    if (written) ssl.shutdown(link->tls), send_answers(link, written, own_batch());
-    take_back(link);
-    ssl.clear_errors();
+    if (!self->is_busy) say_goodbye(self->link);
     Py_RETURN_NONE;
 }
 
@@ -537,6 +578,7 @@ PyTypeObject LinkType = {
         {"receive", (PyCFunction)Link_receive, METH_VARARGS},
         {"send", (PyCFunction)Link_send, METH_VARARGS},
         {"move_bare", (PyCFunction)Link_move_bare, METH_VARARGS},
+        {"say", (PyCFunction)Link_say, METH_O},
         {"say_goodbye", (PyCFunction)Link_say_goodbye, METH_NOARGS},
         {NULL},
     },

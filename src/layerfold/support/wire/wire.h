@@ -21,6 +21,8 @@
  *   DONE      a lane's queue     IDLE      Lane.take_finished
  *   GREETED   a lane's queue     IDLE      Lane.take_greeted                 There is none.
  *
+ * The loop's thread may stand in for a lane's, for one step of GREET: see Lane.answer.
+ *
  * Wherever it is, a link goes through its life one way: shaking hands, `is_open`, `has_ended` (the peer sends no
  * more, though it may listen), `error` (nothing moves). The one way back is that a send's error is forgotten for a
  * receive, since the peer may have said why it hung up. `unsent` is records that must leave before any other. */
@@ -63,6 +65,11 @@ typedef struct Link {
     char *unsent;
     Py_ssize_t unsent_bytes, unsent_plain_bytes;
 
+    /* A head or a short answer. It goes first in the next step of any job, and counts for none. */
+    char *words;
+    Py_ssize_t words_bytes, said_bytes;
+    bool is_last; /* nothing follows them but link_close */
+
     Job job;
     bool is_bare; /* it passes by TLS */
     Py_buffer *parts;
@@ -75,8 +82,6 @@ typedef struct Link {
     /* For a lane. */
     double rank_s, ready_s, waiting_s, deadline_s;
     bool has_begun, is_from_plain_port;
-    char *answer; /* to send before GREET goes on */
-    Py_ssize_t answer_bytes;
     PyObject *owner, *token;
     struct Link *next;
 } Link;
@@ -98,7 +103,8 @@ PyObject *link_wrap(Link *link);
 Progress link_step(Link *link);
 void link_rest(Link *link);
 int link_held_bytes(Link *link);
-bool link_say(Link *link, const char *text, Py_ssize_t size, Job next);
+void link_say(Link *link, const char *text, Py_ssize_t size);
+void link_close(Link *link);
 
 /* These two need the GIL. `what` is a sequence of buffers, or for DISCARD a number of bytes. */
 bool job_begin(LinkObject *self, Job job, PyObject *what);
