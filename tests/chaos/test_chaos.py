@@ -45,6 +45,18 @@ async def test_the_checker_catches_a_planted_bug(bug, tmp_path):
     assert not report.passed
 
 
+def test_four_of_nine_holders_wiped_in_a_close_lose_nothing():
+    status, report = chaos("--masked", "--fault", "wipe_four_*ing_holders", "--seconds", 8, *PATIENT)
+    assert (status, report["violations"], report["stall"]) == (0, 0, None), report
+    assert report["faults_fired"] > 0 and report["layers_stepped"] > 0
+
+
+@pytest.mark.parametrize(("bug", "promise"), [("second_plan", "privacy"), ("double_count", "counted_once")])
+async def test_the_checker_catches_a_planted_bug_under_masks(bug, promise, tmp_path):
+    plan = Plan(seed=2, seconds=0, storage_nodes=1, faults=(), plant=bug, masked=True, stall_s=120)
+    assert promise in (report := await launch(False, plan, tmp_path)).promises_broken, report
+
+
 async def test_a_zombie_is_caught_though_the_first_closes_take_its_shares_from_storage(tmp_path):
     (tmp_path / "switches").mkdir()
     (tmp_path / "switches" / LATE_LIVE_SUMS).write_text("3")

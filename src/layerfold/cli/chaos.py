@@ -34,6 +34,9 @@ def chaos(
     private: Annotated[
         bool, typer.Option("--private", help="Run private rounds, and check their noise.")
     ] = False,
+    masked: Annotated[
+        bool, typer.Option("--masked", help="Run masked rounds, and make their nine key holders fail too.")
+    ] = False,
     plant: Annotated[
         str | None, typer.Option(help="Put this bug in the aggregators, to see it caught.")
     ] = None,
@@ -62,10 +65,12 @@ def chaos(
 
     from layerfold.sim.chaos import launch, network, plan, run
 
-    if cluster and (seeds > 1 or fault or plant or private or storage_nodes):
+    if cluster and (seeds > 1 or fault or plant or private or masked or storage_nodes):
         raise LayerfoldError(
-            "--cluster goes with none of --seeds, --fault, --plant, --private, --storage-nodes"
+            "--cluster goes with none of --seeds, --fault, --plant, --private, --masked, --storage-nodes"
         )
+    if masked and private:
+        raise LayerfoldError("--masked does not go with --private")
     if init and not cluster:
         raise LayerfoldError("--init needs --cluster")
     if check:
@@ -81,6 +86,7 @@ def chaos(
                 check_ins_per_s=check_ins_per_s,
                 stall_s=stall_seconds,
                 private=private,
+                masked=masked,
                 plant=plant,
             )
             for number in range(seed, seed + seeds)
@@ -108,7 +114,7 @@ def _tell(report: "Report") -> None:
         "stall": report.stall,
         "not seen to fire": ", ".join(report.faults_unconfirmed),
         "left out": ", ".join(report.faults_left_out),
-        "layer steps whose optimiser state dates from before the run": report.layers_not_recomputed,
+        "layer steps whose optimiser state the checker cannot know": report.layers_not_recomputed,
         "record and logs": report.kept,
     }
     print(*lines, *(f"{name}: {note}" for name, note in notes.items() if note), sep="\n  ", flush=True)

@@ -22,6 +22,8 @@ class Content(NamedTuple):
     figures: list[int]
     frame: Frame | None = None
     plain: Ints | None = None
+    seed: bytes | None = None
+    """Of its key and its errors. Only for a checker, which must know them."""
 
 
 def of_delta(
@@ -54,7 +56,7 @@ def encode(round: Round, sender: envelope.Sender, contents: Mapping[int, Content
         rows[slot] = sharing.elements(content.figures)
         if content.frame and content.plain is not None:
             codes.append(memoryview(bytearray(round.code_bytes(slot))))
-            key = content.frame.mask(codes[-1], content.plain)
+            key = content.frame.mask(codes[-1], content.plain, content.seed)
             rows[slot] = np.concatenate([round.packing.pack(key), rows[slot]])
     return b"".join([padded(envelope.seal(round, sender, rows)), *codes])
 

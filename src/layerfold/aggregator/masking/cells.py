@@ -71,6 +71,10 @@ class Cells:
         is_last = number == len(self._parts) - 1
         return SumPart(self._parts[number][: self._last_bytes if is_last else None], "cells", 0)
 
+    def phones(self, cells: Iterable[int]) -> int:
+        records = (self._records[cell][1] for cell in cells if cell in self._records)
+        return sum(np.frombuffer(record, "<u8", 2).item(1) for record in records)
+
     def whole(self) -> list[SumPart]:
         return list(map(self._part, range(len(self._parts))))
 
@@ -96,10 +100,6 @@ class CellTotals(Cells):
         """In one, since an answer to a peer has few frames."""
         joined = b"".join(part.data for part in self.whole())
         return [SumPart(memoryview(joined), "cells", 0)] if joined else []
-
-    def phones(self, cells: Iterable[int]) -> int:
-        records = (self._records[cell][1] for cell in cells if cell in self._records)
-        return sum(np.frombuffer(record, "<u8", 2).item(1) for record in records)
 
     def codes(self, cells: Iterable[int]) -> Bytes:
         first, *others = (self._records[cell][1][_LABEL_BYTES:] for cell in cells)

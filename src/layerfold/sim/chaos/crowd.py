@@ -6,24 +6,29 @@ import secrets
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager, closing
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 
 import aiohttp
 import msgspec
+import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from xxhash import xxh3_128_hexdigest
 
+from layerfold.errors import Unavailable
 from layerfold.protocol import tokens
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import CheckIn, Invitation, ServerInfo
 from layerfold.protocol.names import digest
 from layerfold.protocol.settings import RoundSettings
 from layerfold.sim.chaos.bare_http import Stall, Upload, Wire, said
-from layerfold.sim.chaos.phones import Visit, make_body
+from layerfold.sim.chaos.masked_phones import Masker
+from layerfold.sim.chaos.phones import Visit, make_body, make_deltas
 from layerfold.sim.chaos.reader import Reader
 from layerfold.sim.chaos.record import Recorder, Start, Update
 from layerfold.sim.phones.population import Population
+from layerfold.support.sharing import Memo
 
 CHECK_INS_PER_S = 100.0
 STALL_S = 45.0
@@ -44,6 +49,7 @@ class Load:
         self._keys, self._layout, self._rng = list(keys.items()), layout, random.Random(f"phones/{seed}")
         self._population = Population(_POPULATION, seed, len(layout.layers))
         self._uploads: list[Upload] = []
+        self._masker = Memo(partial(Masker.fetch, wire), 4)
         self._files: set[str] = set()
         self.longest_gap_s = 0.0
         """From one update's first receipt to the next one's. Set when the load stops."""
@@ -113,14 +119,30 @@ class Load:
         name = f"{self.prefix}{phone.index % (_POPULATION // 3)}"
         maker, key = self._keys[phone.true_maker % len(self._keys)]
         token = tokens.sign(key, "phone", maker=maker, subject=name, valid_s=_TOKEN_S)
-        message = CheckIn(phone.profile, rng.choice((0, self.reader.seen_version)))
+        message = CheckIn(phone.profile, rng.choice((0, self.reader.seen_version)), masks=True)
         reply = await wire.check_in(wire.server(), token, message)
         if (invitation := said(reply, Invitation)) is None:
             return
 
-        def train() -> Upload:
-            while digest(body := make_body(self._layout, phone.profile, invitation, rng)) in self._files:
+        try:
+            masker = (
+                await self._masker((invitation.terms, invitation.base.manifest)) if invitation.terms else None
+            )
+        except Unavailable:
+            return
+
+        def make() -> tuple[bytes, str]:
+            given = self._layout, phone.profile, invitation, rng
+            if masker:
+                deltas, _ = make_deltas(*given, np.random.default_rng(rng.getrandbits(64)))
+                body, hidden = masker.mask(key, maker, name, phone.profile, deltas, rng)
+                return body, wire.recorder.keep(msgspec.msgpack.encode(hidden))
+            while digest(body := make_body(*given)) in self._files:
                 pass
+            return body, ""
+
+        def train() -> Upload:
+            body, hidden = make()
             file = wire.recorder.keep(body)
             self._files.add(file)
             update = Update(
@@ -130,6 +152,7 @@ class Load:
                 profile=phone.profile,
                 digest=rng.choice((file, xxh3_128_hexdigest(body))),
                 file=file,
+                secrets=hidden,
             )
             wire.recorder.add(update)
             self._uploads.append(Upload(update, invitation.ticket, body))

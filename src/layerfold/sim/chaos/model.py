@@ -5,6 +5,7 @@ import numpy as np
 from layerfold.models import Checkpoint
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.learning_settings import LearningSettings
+from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.protocol.settings import RoundSettings
 
@@ -12,6 +13,8 @@ _SHAPES = ((3, 2), (61, 17), (1, 1), (9, 31), (5, 5), (33, 8))
 """The second is just large enough to be packed, and ends in part of a group."""
 OPTIMISERS = ("mean", "muon", "mean", "adam", "mean", "momentum")
 """Taken in turn by seed. Half are `mean`, whose versions the checker can recompute to the bit."""
+LEAST_PHONES = 4
+"""In a bucket. A round has only a dozen phones of its largest maker."""
 _BUDGET = BudgetSettings(epsilon=8, rounds=3000, turns=1000, layers=6)
 """A phone may count every third round, and the smallest makers' phones often ask sooner."""
 
@@ -32,7 +35,7 @@ def checkpoint(seed: int) -> Checkpoint:
     return Checkpoint(layout, tensors, {"config.json": b"{}"})
 
 
-def settings(seed: int, private: bool = False) -> RoundSettings:
+def settings(seed: int, private: bool = False, masked: bool = False) -> RoundSettings:
     """Rounds of about a second, some closed by the goal and some by the deadline, with layers below Q."""
     return RoundSettings(
         goal=50,
@@ -44,6 +47,9 @@ def settings(seed: int, private: bool = False) -> RoundSettings:
         return_rate=0.4,
         max_layers=4,
         privacy=_BUDGET if private else "off",
+        masks=MaskSettings(bits=(8, 8, 10, 13)[seed // 2 % 4], least_phones=LEAST_PHONES, most_phones=12)
+        if masked
+        else "off",
         simulated_phones=True,
         max_maker_share=(0.5, 0.2, 1.0, 0.3)[seed % 4],
         learning=LearningSettings(optimiser=OPTIMISERS[seed % len(OPTIMISERS)]),  # type: ignore[arg-type]

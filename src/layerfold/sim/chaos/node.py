@@ -18,10 +18,13 @@ from pathlib import Path
 from typing import Any, TypeVar
 from unittest.mock import patch
 
+import msgspec
+
 from layerfold.errors import Unavailable
 from layerfold.protocol import names
 from layerfold.protocol.records import StorageMap
 from layerfold.sim.chaos import switches
+from layerfold.sim.chaos.record import Given
 from layerfold.storage import Cluster
 from layerfold.storage.interfaces import Snapshot, Span, Transaction
 
@@ -47,7 +50,7 @@ class Wrapper:
     def __init__(self, name: str, board: switches.Switches) -> None:
         self.name = name
         self.read, self.take = partial(board.read, node=name), partial(board.take, node=name)
-        self.mark = board.mark
+        self.mark, self._switches = board.mark, board.directory
         self._late_writes: set[asyncio.Task[None]] = set()
 
     def spring(self, point: str) -> str | None:
@@ -114,6 +117,34 @@ class Wrapper:
         if hasattr(os, "posix_fadvise"):
             real_fadvise = os.posix_fadvise
             patch.object(os, "posix_fadvise", posix_fadvise).start()
+
+    def wrap_holder(self) -> None:
+        from layerfold.holder.core import Holder
+        from layerfold.sim.chaos.planted import vote_for_anything
+
+        real_vote, real_release = Holder.vote, Holder.release
+        vote_for_anything(self._switches)
+
+        async def wait(call: str) -> None:
+            while self.read(switches.HOLD + call) is not None:
+                await asyncio.sleep(_CLOCK_POLL_S)
+
+        async def vote(holder: Holder, request: Any) -> Any:
+            await wait("vote")
+            return await real_vote(holder, request)
+
+        async def release(holder: Holder, request: Any) -> Any:
+            await wait("release")
+            answer, asked = await real_release(holder, request), (request.terms_digest.hex(), request.slot)
+            with (self._switches.parent / f"{self.name}.given").open("ab") as file:
+                for at, share in zip(request.wanted, answer.shares, strict=False):
+                    if share:
+                        roll, name = request.rolls[at], holder.trust.settings.name
+                        given = Given(name, *asked, roll.maker, roll.phones, roll.marks, share)
+                        file.write(b"\n" + msgspec.json.encode(given))
+            return answer
+
+        patch.multiple(Holder, vote=vote, release=release).start()
 
     def _wrap_peers(self) -> None:
         from layerfold.aggregator.closing.closer import Closer
@@ -195,4 +226,4 @@ def _put_step(blobs: Mapping[str, names.Bytes]) -> str:
 def wrap(role: str, config: Path) -> None:
     wrapper = Wrapper(config.parent.name, switches.Switches(Path(os.environ[switches.VARIABLE])))
     wrapper.wrap_clock()
-    (wrapper.wrap_disk if role == "storage" else wrapper.wrap_aggregator)()
+    {"storage": wrapper.wrap_disk, "holder": wrapper.wrap_holder}.get(role, wrapper.wrap_aggregator)()

@@ -11,15 +11,17 @@ import safetensors.numpy
 from layerfold.protocol import update
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Invitation, Profile
+from layerfold.protocol.weights import Floats
 from layerfold.sim.chaos.bare_http import Upload, Wire, is_settled, reason
 from layerfold.sim.phones.population import skewed_layers
 
 _TRIES = 200
 
 
-def make_body(layout: Layout, profile: Profile, invitation: Invitation, rng: random.Random) -> bytes:
-    """Skewed layers of very different sizes. A few are all zero, far past the clip, or hold a NaN."""
-    values, wire = np.random.default_rng(rng.getrandbits(64)), rng.choice(get_args(update.Wire))
+def make_deltas(
+    layout: Layout, profile: Profile, invitation: Invitation, rng: random.Random, values: np.random.Generator
+) -> tuple[dict[int, Floats], list[float]]:
+    """Skewed layers of very different sizes, with those. A few are all zero, or far past the clip."""
     layers = skewed_layers(profile, len(layout.layers), rng)
     layers = rng.sample(layers, rng.randint(1, min(len(layers), invitation.max_layers)))
     layers = list(invitation.private_layers) or layers
@@ -28,9 +30,16 @@ def make_body(layout: Layout, profile: Profile, invitation: Invitation, rng: ran
         layer: values.standard_normal(layout.layers[layer].size, np.float32) * np.float32(scale)
         for layer, scale in zip(layers, scales, strict=True)
     }
+    return deltas, scales
+
+
+def make_body(layout: Layout, profile: Profile, invitation: Invitation, rng: random.Random) -> bytes:
+    """A few hold a NaN."""
+    values, wire = np.random.default_rng(rng.getrandbits(64)), rng.choice(get_args(update.Wire))
+    deltas, scales = make_deltas(layout, profile, invitation, rng, values)
     examples, spoiled = rng.randint(1, 200), wire == "float32" and rng.random() < 0.03
     if wire in ("int4", "factored") and rng.random() < 0.5:
-        return _packed_by_hand(layout, dict(zip(layers, scales, strict=True)), examples, values)
+        return _packed_by_hand(layout, dict(zip(deltas, scales, strict=True)), examples, values)
     body = update.encode_update(layout, deltas, examples, wire)
     return body[:-4] + np.float32("nan").tobytes() if spoiled else body
 

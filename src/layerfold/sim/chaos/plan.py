@@ -16,6 +16,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     check_ins_per_s: float = CHECK_INS_PER_S
     stall_s: float = STALL_S
     private: bool = False
+    masked: bool = False
     plant: str | None = None
     """A bug to put in the aggregators, which the checker must then find."""
 
@@ -30,7 +31,8 @@ class Plan(Struct, frozen=True, kw_only=True):
 
     @property
     def tls(self) -> bool:
-        return self.seed % 5 == 4
+        """Off loopback, a key holder takes nothing else."""
+        return self.seed % 5 == 4 or self.masked
 
 
 class Report(Struct, kw_only=True):

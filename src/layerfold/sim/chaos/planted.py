@@ -1,6 +1,9 @@
 """Bugs to put in real aggregators, so that the checker can be seen to fail. Each is as quiet as it can be."""
 
+import contextlib
+import copy
 from collections.abc import Callable, Collection
+from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
@@ -12,9 +15,16 @@ from layerfold.aggregator.closing.holdings import Holding
 from layerfold.aggregator.closing.shares import Shares
 from layerfold.aggregator.counting import log
 from layerfold.aggregator.counting.tally import Tally
+from layerfold.aggregator.masking.cells import CellSums
+from layerfold.aggregator.masking.keys import Keys
+from layerfold.errors import LayerfoldError
+from layerfold.holder.voter import Voter
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.sums import OwnSum, RunningSum, Summed
+from layerfold.masks.envelope import split_marks
+from layerfold.masks.plan import Cell, Member, Plan
 from layerfold.protocol import records, tickets
+from layerfold.sim.chaos.switches import ASK_TWICE
 from layerfold.storage.coding import rule
 from layerfold.storage.interfaces import Ledger, Snapshot, Span, Transaction
 
@@ -32,6 +42,8 @@ BUGS = {
 """Each bug, and the promise that it breaks."""
 PIECE_TOO_FEW = "piece_too_few"
 """No answer shows this one until disks are lost, and the run then stops at the blob that is gone."""
+SECOND_PLAN = "second_plan"
+"""For masked rounds: aggregators ask for one, and holders have forgotten the first."""
 LOST_COMMIT = "lost_commit"
 """The switch that makes a zombie."""
 WRONG, FROM_STORAGE = "wrong_share-", "stored_share-"
@@ -41,6 +53,8 @@ WRONG, FROM_STORAGE = "wrong_share-", "stored_share-"
 def plant(ledger: Ledger, is_on: Switch, once: Switch, mark: Callable[[str], None]) -> None:
     _miscount_one_layer(once)
     _replay_twice(is_on)
+    _miscount_one_cell(once)
+    _ask_for_a_second_plan(is_on)
     _serve_uncommitted_updates(is_on, once, mark)
     _misread_the_round(ledger, is_on)
     _cache_latest(is_on)
@@ -58,6 +72,47 @@ def _miscount_one_layer(once: Switch) -> None:
         real_add(self, *kept, *doubled, own=own)
 
     patch.object(RunningSum, "add", add).start()
+
+
+def _miscount_one_cell(once: Switch) -> None:
+    real_add = CellSums.add
+
+    def add(self: CellSums, *updates: Scaled) -> None:
+        """Only in a cell that is large enough to be opened."""
+        real_add(self, *updates)
+        for one in updates:
+            if self.phones([one.counted.cell]) >= 6 and once("double_count"):
+                self._fold(one.counted.cell, 0, one.values[0][0])
+
+    patch.object(CellSums, "add", add).start()
+
+
+def _ask_for_a_second_plan(is_on: Switch) -> None:
+    """One bucket of scores again, less one phone."""
+    real_open = Keys.open
+
+    async def open_twice(self: Keys, slot: int, *more: Any) -> Any:
+        found, round = await real_open(self, slot, *more), self._round
+        bucket = max(self.plan.buckets[slot], key=lambda one: (not one.flaw, one.size))
+        if bucket.flaw or bucket.size <= round.terms.least_phones or slot >= 0:
+            return found
+        if is_on(ASK_TWICE) is not None or is_on(SECOND_PLAN):
+            members = list(map(Member, bucket.roll.phones, split_marks(bucket.roll.marks), bucket.weights))
+            second = copy.copy(self)
+            second.plan = Plan(round, [Cell(slot, bucket.maker, "", members[1:])])
+            with contextlib.suppress(LayerfoldError):
+                second._votes = await self._holders.certify(round, second.plan.digest, 2.0)
+                await second._shares(slot, False, None)
+        return found
+
+    patch.object(Keys, "open", open_twice).start()
+
+
+def vote_for_anything(switches: Path) -> None:
+    real_commit = Voter.commit
+    patch.object(
+        Voter, "commit", lambda *given: (switches / SECOND_PLAN).exists() or real_commit(*given)
+    ).start()
 
 
 def _replay_twice(is_on: Switch) -> None:

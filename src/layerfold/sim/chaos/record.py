@@ -39,6 +39,28 @@ class Update(Struct, tag=True, frozen=True, kw_only=True):
     digest: str
     """As the phone names it, which may be XXH3."""
     file: str
+    secrets: str = ""
+    """The file of its `Secrets`, if it is masked."""
+
+
+class Secrets(Struct, frozen=True):
+    terms: str
+    mark: bytes
+    examples: int
+    layers: dict[int, tuple[bytes, bytes]]
+    """Its key in int32, and in float32 what its codes open to under that."""
+
+
+class Given(Struct, frozen=True):
+    """A holder's share of one bucket. Each holder notes these in a file of its own, before it answers."""
+
+    holder: str
+    terms: str
+    slot: int
+    maker: str
+    phones: tuple[str, ...]
+    marks: bytes
+    share: bytes
 
 
 class Exchange(Struct, tag=True, kw_only=True, omit_defaults=True):
@@ -101,6 +123,11 @@ class Record:
         if [event.format for event in events if isinstance(event, Start)] != [RECORD_FORMAT]:
             raise LayerfoldError(f"{self._events} is not a record of format {RECORD_FORMAT}")
         return list(events)
+
+    def given(self) -> list[Given]:
+        """A line that a kill cut short was never sent."""
+        lines = (line for path in self._events.parent.glob("*.given") for line in path.read_bytes().split())
+        return [msgspec.json.decode(line, type=Given) for line in lines if line.endswith(b"}")]
 
     def read(self, name: str) -> bytes:
         """Raises FileNotFoundError if no answer had the hash that `name` ends in."""

@@ -21,7 +21,7 @@ from layerfold.sim.chaos.faults.pieces import destroy_largest_holders
 from layerfold.sim.chaos.faults.steps import cause_replays
 from layerfold.sim.chaos.plan import Plan, Report
 from layerfold.sim.chaos.record import Record
-from layerfold.sim.chaos.stage import Fault, Role, Stage, open_stage
+from layerfold.sim.chaos.stage import Fault, Stage, open_stage
 from layerfold.storage import connect
 from layerfold.trust.keys import load_key
 
@@ -45,7 +45,7 @@ def require_known_names(plan: Plan) -> None:
         if not any(fnmatch(fault.name, pattern) for fault in FAULTS):
             known = ", ".join(fault.name for fault in FAULTS)
             raise LayerfoldError(f"no fault is named {pattern}. There are: {known}")
-    if plan.plant not in (None, *(bugs := [*planted.BUGS, planted.PIECE_TOO_FEW])):
+    if plan.plant not in (None, *(bugs := [*planted.BUGS, planted.PIECE_TOO_FEW, planted.SECOND_PLAN])):
         raise LayerfoldError(f"no bug is named {plan.plant}. There are: {', '.join(bugs)}")
 
 
@@ -57,15 +57,15 @@ def _deal(faults: Sequence[Fault], rng: Random) -> Iterator[Fault]:
 
 
 async def _inject(stage: Stage, plan: Plan, faults: Sequence[Fault], report: Report) -> None:
-    """Aggregators and storage nodes each get their own series of faults, and the two overlap."""
+    """Aggregators, storage nodes and key holders each get their own series of faults, and those overlap."""
     end_s, fired, aggregators = time.monotonic() + plan.seconds, Counter[str](), asyncio.Lock()
 
-    async def series(role: Role) -> None:
-        own = [fault for fault in faults if (fault.role == "aggregator") == (role == "aggregator")]
+    async def series(role: str) -> None:
+        own = [fault for fault in faults if role == ("storage" if fault.role == "all" else fault.role)]
         for index, fault in enumerate(_deal(own, Random(f"{plan.seed}/{role}"))):
             rng = Random(f"{plan.seed}/{role}/{index}")
             async with AsyncExitStack() as turn:
-                if fault.role != "storage":
+                if fault.role in ("aggregator", "all"):
                     await turn.enter_async_context(aggregators)
                 await asyncio.sleep(rng.uniform(0, 0.5))
                 if time.monotonic() > end_s:
@@ -78,8 +78,9 @@ async def _inject(stage: Stage, plan: Plan, faults: Sequence[Fault], report: Rep
                         report.faults_unconfirmed.append(fault.name)
                     stage.note(f"healed {fault.name}")
                     healed_s = time.monotonic()
-                    await stage.ready(stage.storage if fault.role != "aggregator" else ())
-                    await stage.ready(stage.aggregators if fault.role != "storage" else ())
+                    await stage.ready(stage.storage if role == "storage" else ())
+                    await stage.ready(stage.aggregators if fault.role in ("aggregator", "all") else ())
+                    await stage.ready(stage.cluster.holders if role == "holder" else ())
                     await stage.load.progress()
                 except Stall as stall:
                     raise Stall(f"{fault.name}: {stall}") from None
@@ -89,7 +90,7 @@ async def _inject(stage: Stage, plan: Plan, faults: Sequence[Fault], report: Rep
 
     try:
         async with asyncio.TaskGroup() as group:
-            for role in ("aggregator", "storage"):
+            for role in ("aggregator", "storage", "holder"):
                 group.create_task(series(role))
             await asyncio.sleep(plan.seconds)
     except* Stall as stalls:
@@ -124,6 +125,12 @@ async def _make_zombies(stage: Stage) -> None:
 
 async def run_local(isolated: bool, plan: Plan, directory: Path) -> Report:
     faults = [fault for fault in FAULTS if any(fnmatch(fault.name, pattern) for pattern in plan.faults)]
+    if not plan.masked:
+        faults = [
+            fault
+            for fault in faults
+            if not fault.name.endswith(("_terms", "_votes")) and fault.role != "holder"
+        ]
     report = Report(seed=plan.seed, storage_nodes=plan.storage_nodes)
     report.faults_left_out = [fault.name for fault in faults if fault.needs_namespaces and not isolated]
     faults = [fault for fault in faults if fault.name not in report.faults_left_out]

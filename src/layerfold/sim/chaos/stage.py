@@ -17,6 +17,7 @@ from layerfold.sim.chaos.crowd import Load, open_load
 from layerfold.sim.chaos.network import Network
 from layerfold.sim.chaos.plan import Plan
 from layerfold.sim.chaos.switches import Switches
+from layerfold.sim.phones.population import MAKERS
 from layerfold.storage import roles
 from layerfold.trust import seal
 
@@ -39,13 +40,14 @@ class Hosts:
 
     def place(self, name: str) -> Placement:
         env = {switches.VARIABLE: str(self.switches.directory), "OMP_NUM_THREADS": "1"}
+        own = {"least_phones": model.LEAST_PHONES} if name.startswith("holder") else {}
         if self.network is None:
-            return Placement(env=env)
+            return Placement(env=env, settings=own)
         if name.startswith(("storage", "ledger")):
             disk = self.directory / name / "data"
             disk.mkdir(parents=True)
             network.run("mount", "-t", "tmpfs", "-o", DISK_SIZE, name, str(disk))
-        return Placement(*self.network.add_host(name), env=env)
+        return Placement(*self.network.add_host(name), env=env, settings=own)
 
 
 @dataclass
@@ -137,7 +139,7 @@ class Stage:
 @dataclass(frozen=True)
 class Fault:
     name: str
-    role: Role | Literal["all"]
+    role: Role | Literal["all", "holder"]
     inject: Callable[[Stage, random.Random], Awaitable[bool]]
     """Injects and heals it, and says whether it was seen to fire."""
     needs_namespaces: bool = False
@@ -147,7 +149,7 @@ class Fault:
 
 @asynccontextmanager
 async def open_stage(directory: Path, plan: Plan, isolated: bool) -> AsyncIterator[Stage]:
-    settings = model.settings(plan.seed, plan.private)
+    settings = model.settings(plan.seed, plan.private, plan.masked)
     (directory / "switches").mkdir(parents=True, exist_ok=True)
     if plan.logs:
         (directory / "switches" / switches.LOGS).touch()
@@ -161,6 +163,7 @@ async def open_stage(directory: Path, plan: Plan, isolated: bool) -> AsyncIterat
         *(f"ledger-{i}" for i in range(roles.usual_ledger_nodes(plan.storage_nodes))),
         *(f"aggregator-{i}" for i in range(plan.aggregators)),
     ]
+    holders = [f"holder-{i}" for i in range(len(MAKERS) if plan.masked else 0)]
     async with LocalCluster(
         hosts.directory,
         plan.storage_nodes,
@@ -169,7 +172,8 @@ async def open_stage(directory: Path, plan: Plan, isolated: bool) -> AsyncIterat
         ledger="etcd",
         aggregator_settings=AGGREGATOR_SETTINGS | {"bookkeepers": 1 + plan.seed % 2},
         storage_settings=STORAGE_SETTINGS,
-        placements={name: hosts.place(name) for name in names},
+        placements={name: hosts.place(name) for name in names + holders},
+        holders=len(holders),
         module="layerfold.cli._chaos_node",
     ) as cluster:
         try:

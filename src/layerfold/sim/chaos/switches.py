@@ -8,6 +8,9 @@ from layerfold.support import files
 
 VARIABLE = "LAYERFOLD_CHAOS_SWITCHES"
 LOGS = "commit_logs"
+ASK_TWICE = "ask_twice"
+HOLD = "hold_"
+"""Before a call that holders are to leave waiting."""
 
 
 class Switches:

@@ -14,7 +14,7 @@ class Verdict(NamedTuple):
     layers_stepped: int
     layers_carried_over: int
     layers_not_recomputed: int
-    """Their optimiser's state dates from before the record."""
+    """Their optimiser's state dates from before the record, or follows from a masked round's credits."""
     answers: dict[str, int]
     violations: list[Violation]
 

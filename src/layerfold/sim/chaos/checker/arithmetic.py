@@ -146,9 +146,9 @@ def multiplier_and_shift(
 class Total:
     """One layer's total, in Python's unbounded integers."""
 
-    def __init__(self, size: int) -> None:
+    def __init__(self, size: int, phones: int = 0) -> None:
         self._values = np.zeros(size, dtype=object)
-        self.phones = 0
+        self.phones = phones
         self.weight = 0
 
     def add(self, values: Floats, weight: int, multiplier: float, shift: int) -> None:

@@ -9,6 +9,7 @@ from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Manifest, Receipt, RoundRecord
 from layerfold.sim.chaos.checker import arithmetic
 from layerfold.sim.chaos.checker.arithmetic import Total
+from layerfold.sim.chaos.checker.buckets import Buckets, in_large_groups
 from layerfold.sim.chaos.checker.history import History, Violation, describe
 from layerfold.sim.chaos.checker.optimisers import Optimiser, is_average
 
@@ -19,11 +20,13 @@ class Audit:
         self._manifests = manifests
         self._settings = history.start.settings
         self._optimisers: dict[int, Optimiser] = {}
+        self._buckets = Buckets(history) if self._settings.get("masks", "off") != "off" else None
         self.recomputed: set[int] = set()
         self.tally: Counter[str] = Counter()
 
     def violations(self) -> Iterator[Violation]:
         history = self._history
+        yield from self._buckets.leaks() if self._buckets else ()
         for number, manifest in sorted(self._manifests.items()):
             before, receipts = self._manifests.get(number - 1), history.listed(number)
             # The check of answers names a receipt that was never sent, unless an earlier run sent it.
@@ -59,6 +62,9 @@ class Audit:
             totals = privacy.totals(before, after, counted, self._settings["quorum"])
             for problem in privacy.problems(before, after, self._settings["privacy"], receipts):
                 yield Violation("privacy", f"{name} {problem}")
+        elif self._buckets:
+            yield from self._buckets.violations(before, after, receipts)
+            totals = [Total(0, layer.toward_quorum) for layer in outcome.layers]
         else:
             totals = [Total(layer.size) for layer in after.layout.layers]
             for receipt in set(receipts):
@@ -72,7 +78,10 @@ class Audit:
             yield Violation("clear_answers", f"{name} says that it was ended, and no operator asked")
         if outcome.unhonoured or any(layer.lost for layer in outcome.layers):
             yield Violation("durable", f"{name} gave up updates, and only a minority of disks was lost")
-        if not outcome.ended and all(total.phones < self._settings["quorum"] for total in totals):
+        due = [total.phones for total in totals]
+        if self._buckets:  # What a bucket holds shows only once the round is sealed.
+            due = in_large_groups(receipts, len(totals), self._settings["masks"]["least_phones"])
+        if not outcome.ended and max(due) < self._settings["quorum"]:
             yield Violation("quorum", f"{name} was published with no layer at quorum")
         for index, total in enumerate(totals):
             yield from self._layer(before, after, index, total)
@@ -118,7 +127,7 @@ class Audit:
         is_withheld = self._history.privacy and total.phones < self._settings["quorum"]
         total_hash = None if is_withheld else total.hash()
         recomputed = total.phones, total.weight, arithmetic.unit_exponent(outcome.clip), total_hash
-        if stated != recomputed:
+        if stated != recomputed and not self._buckets:
             yield Violation(
                 "counted_once", f"{name} states the total {stated}. Its receipts give {recomputed}"
             )
@@ -158,6 +167,9 @@ class Audit:
         kind = self._settings["learning"]["optimiser"]
         if not is_average(kind, new.steps, start if last is None else last, weights, average):
             yield Violation("counted_once", f"{name} has not the average that its weights give")
+        if self._buckets:
+            self.tally["stepped" if kind == "mean" else "not_recomputed"] += 1
+            return
         optimiser = self._optimisers.setdefault(index, Optimiser(self._settings["learning"], layer))
         if not optimiser.knows_state(old.steps):
             self.tally["not_recomputed"] += 1

@@ -88,7 +88,7 @@ def _chain(
 def _losses(history: History) -> Iterator[str]:
     for answer in history.refusals:
         exchange = answer.exchange
-        if answer.said in ("not_found", "no_longer_known"):
+        if answer.said in ("not_found", "no_longer_known") and "-terms." not in exchange.subject:
             asked_by_number = exchange.ask in ("version", "receipts")
             if not asked_by_number or exchange.number <= history.version_known_at(exchange.began_s):
                 yield f"{exchange.ask} {exchange.subject} {exchange.number} was {answer.said} ({answer})"

@@ -6,6 +6,7 @@ round has been published around it. The others heal after a time that the seed s
 
 from layerfold.sim.chaos.faults import (
     disks,
+    holders,
     ledger,
     membership,
     operators,
@@ -26,4 +27,5 @@ FAULTS = (
     *steps.FAULTS,
     *strangers.FAULTS,
     *operators.FAULTS,
+    *holders.FAULTS,
 )

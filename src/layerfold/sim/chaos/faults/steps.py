@@ -85,4 +85,15 @@ FAULTS = (
     *(_fault("lose_reply", f"after_{step}") for step in _STEPS),
     *(_fault("delay", f"before_{step}") for step in _WRITES),
     *(_fault("crash", f"{when}_disk_write", "storage") for when in ("before", "after")),
+    *(
+        _fault(action, f"{when}_{step}")
+        for step in ("terms", "votes")
+        for action, when in (
+            ("crash", "before"),
+            ("crash", "after"),
+            ("freeze", "before"),
+            ("lose_reply", "after"),
+            ("delay", "before"),
+        )
+    ),
 )

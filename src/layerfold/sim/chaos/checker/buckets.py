@@ -1,0 +1,258 @@
+"""Opens a masked round's buckets again, from the phones' own secrets and all that the holders ever gave."""
+
+import json
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from layerfold.protocol.layout import Layer
+from layerfold.protocol.messages import CountedLayer, LayerOutcome, Manifest, Receipt
+from layerfold.sim.chaos.checker import arithmetic
+from layerfold.sim.chaos.checker.history import History, Violation
+from layerfold.sim.chaos.record import Given, Secrets
+
+_MODULUS, _FIELD, _MARK_BYTES, _PADDED = 8_380_417, 2**61 - 1, 16, 4096
+"""No layer of the tiny model is longer than that."""
+_KEY_BITS, _GARBAGE, _MARGIN = 10, (0.24 * _MODULUS) ** 2, 1.001
+
+Doubles = NDArray[np.float64]
+
+
+class _Sent(NamedTuple):
+    """One layer of one counted update."""
+
+    maker: str
+    counted: CountedLayer
+    codes: NDArray[np.int64]
+    key: NDArray[np.int32]
+    alone: Doubles
+    """What its codes open to under its own key."""
+
+
+class Buckets:
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._given: dict[tuple[str, int], dict[bytes, list[Given]]] = defaultdict(lambda: defaultdict(list))
+        """By the terms and the slot, and then by the bucket's marks."""
+        for one in history.record.given():
+            self._given[one.terms, one.slot][one.marks].append(one)
+
+    def _terms(self, digest: str) -> Any:
+        return json.loads(self._history.record.read(digest))
+
+    def leaks(self) -> Iterator[Violation]:
+        for (digest, slot), buckets in self._given.items():
+            terms, rolls = self._terms(digest), [answers[0] for answers in buckets.values()]
+            phones = [(roll.maker, phone) for roll in rolls for phone in roll.phones]
+            if len(set(phones)) < len(phones):
+                yield Violation(
+                    "privacy", f"slot {slot} of round {terms['round']} has a phone in two opened buckets"
+                )
+            if any(len(roll.phones) < terms["least_phones"] for roll in rolls):
+                yield Violation("privacy", f"slot {slot} of round {terms['round']} opened too small a bucket")
+
+    def violations(
+        self, before: Manifest, after: Manifest, receipts: Sequence[Receipt]
+    ) -> Iterator[Violation]:
+        assert after.round
+        record, digest, sent = self._history.record, "", defaultdict[int, dict[bytes, _Sent]](dict)
+        terms: Any = None
+        for receipt in set(receipts):
+            update = self._history.updates[receipt.digest]
+            secrets = msgspec.msgpack.decode(record.read(update.secrets), type=Secrets)
+            digest, terms = secrets.terms, terms or self._terms(secrets.terms)
+            due = [(layer, _weight(terms, receipt, layer)) for layer in sorted(secrets.layers)]
+            if (receipt.examples, [(one.layer, one.weight) for one in receipt.layers]) != (
+                secrets.examples,
+                due,
+            ):
+                yield Violation("counted_once", f"{receipt} does not describe the update that was sent")
+                continue
+            codes = _unpacked(
+                record.read(update.file)[-len(due) * _PADDED // 8 * terms["bits"] :], terms["bits"]
+            )
+            for one, own in zip(receipt.layers, codes.reshape(-1, _PADDED), strict=True):
+                key, alone = secrets.layers[one.layer]
+                numbers = (
+                    own,
+                    np.frombuffer(key, np.int32),
+                    np.frombuffer(alone, np.float32).astype(np.float64),
+                )
+                sent[one.layer][secrets.mark] = _Sent(receipt.maker, one, *numbers)
+        for index, outcome in enumerate(after.round.layers):
+            name, phones = f"layer {index} of version {after.version}", sent[index]
+            if (outcome.phones, outcome.weight) != (
+                len(phones),
+                sum(one.counted.weight for one in phones.values()),
+            ):
+                yield Violation("counted_once", f"{name} states other phones than its receipts")
+            if any(one.why in ("no_key", "lost") for one in outcome.dropped or ()):
+                yield Violation("durable", f"{name} gave up {outcome.dropped}, with only a minority lost")
+            elif phones and outcome.opened:
+                for problem in self._layer(before, after, index, phones, digest):
+                    yield Violation("counted_once", f"{name} {problem}")
+            elif phones and after.reverted_to is None:
+                for problem in _unopened(
+                    outcome, phones, self._given[digest, index], terms, after.round.quorum
+                ):
+                    yield Violation("counted_once", f"{name} {problem}")
+
+    def _layer(
+        self, before: Manifest, after: Manifest, index: int, sent: Mapping[bytes, _Sent], digest: str
+    ) -> Iterator[str]:
+        assert after.round
+        terms, outcome, given = self._terms(digest), after.round.layers[index], self._given[digest, index]
+        yield from _misjudged(outcome, sent, given, terms)
+        fates = _fates(outcome)
+        kept = [one for one in sent.values() if (one.maker, one.counted.cell) not in fates]
+        total = _packed(sum(one.codes for one in kept), terms["bits"]) if kept else b""
+        if (outcome.opened, outcome.total_hash) != (len(kept), blake3(total).hexdigest()):
+            yield "is not the sum of the codes in its opened buckets"
+        if not (outcome.applied and after.round.optimiser == "mean"):
+            return
+        read, layer, old = self._history.record.read, after.layout.layers[index], before.layers[index]
+        start, end = (
+            arithmetic.read_weights(layer, read(one.float32.name)) for one in (old, after.layers[index])
+        )
+        gains = _gains(layer, read(old.scales.name)) if old.scales else np.ones(layer.size)
+        means = [
+            _unrotated(_opened(bucket), digest, index)[: layer.size]
+            / gains
+            * (outcome.clip * terms["makers"][bucket[0].maker][index]["step"] * 2 ** terms["bits"] / _MODULUS)
+            / sum(one.counted.weight for one in bucket)
+            for bucket in (_members(marks, sent) for marks in given)
+            if bucket and (bucket[0].maker, bucket[0].counted.cell) not in fates
+        ]
+        slack = float(np.linalg.norm(np.spacing(np.abs(end)))) / outcome.rate
+        if not _is_blend((end.astype(np.float64) - start) / outcome.rate, means, slack):
+            yield "did not move by a blend of its buckets' means"
+
+
+def in_large_groups(receipts: Sequence[Receipt], layers: int, least: int) -> list[int]:
+    """By layer, the phones whose maker has enough there for a bucket."""
+    groups = Counter((one.layer, receipt.maker) for receipt in set(receipts) for one in receipt.layers)
+    return [sum(n for (at, _), n in groups.items() if at == layer and n >= least) for layer in range(layers)]
+
+
+def _weight(terms: Any, receipt: Receipt, layer: int) -> int:
+    most, factor = (
+        terms["most_examples"],
+        terms["makers"][receipt.maker][layer]["factors"][receipt.profile.device_class],
+    )
+    return int(max(1, min(min(receipt.examples, most) * factor, most * 256) * 256 // most))
+
+
+def _fates(outcome: LayerOutcome) -> dict[tuple[str, int], str]:
+    return {(one.maker, cell): one.why for one in outcome.dropped or () for cell in one.cells}
+
+
+def _members(marks: bytes, sent: Mapping[bytes, _Sent]) -> list[_Sent]:
+    each = (marks[at : at + _MARK_BYTES] for at in range(0, len(marks), _MARK_BYTES))
+    return [sent[mark] for mark in each if mark in sent]
+
+
+def _opened(bucket: Sequence[_Sent]) -> Doubles:
+    return np.asarray((sum(one.alone for one in bucket) + _MODULUS // 2) % _MODULUS - _MODULUS // 2)
+
+
+def _unopened(
+    outcome: LayerOutcome,
+    sent: Mapping[bytes, _Sent],
+    given: Mapping[bytes, list[Given]],
+    terms: Any,
+    quorum: int,
+) -> Iterator[str]:
+    yield from _misjudged(outcome, sent, given, terms)
+    if len(sent) - sum(one.phones for one in outcome.dropped or ()) >= quorum:
+        yield "opened nothing, though Q phones are in no dropped bucket"
+
+
+def _misjudged(
+    outcome: LayerOutcome, sent: Mapping[bytes, _Sent], given: Mapping[bytes, list[Given]], terms: Any
+) -> Iterator[str]:
+    """An update that is folded twice, or not at all, would pass for a hostile phone's garbage."""
+    fates, seats = _fates(outcome), [offer["holder"] for offer in terms["holders"]]
+    unasked = {cell for cell, why in fates.items() if why in ("too_long", "too_faint")}
+    for marks, answers in given.items():
+        if len(bucket := _members(marks, sent)) != len(answers[0].phones):
+            yield "opened an envelope that has no receipt"
+            continue
+        shares = {seats.index(one.holder) + 1: one.share for one in answers}
+        if 2 * len(shares) > len(seats) and not _is_key(shares, sum(one.key for one in bucket)):
+            yield "has a bucket whose shares do not give the sum of its phones' keys"
+        variance, cut = (
+            np.mean(_opened(bucket) ** 2),
+            len(bucket) * ((_MODULUS / 2 ** terms["bits"]) ** 2 / 12 + 40.5),
+        )
+        allowed = {None} if 1.1 * cut / _MARGIN < variance < _GARBAGE * _MARGIN else set[str | None]()
+        allowed |= {"too_long"} if variance > _GARBAGE / _MARGIN else set()
+        allowed |= {"too_faint"} if variance < 1.1 * cut * _MARGIN else set()
+        unasked -= (cells := {(one.maker, one.counted.cell) for one in bucket})
+        if not (stated := set(map(fates.get, cells))) <= allowed:
+            yield f"says {stated} of a bucket of {bucket[0].maker}, and its phones' secrets give {allowed}"
+    if unasked:
+        yield "judges a bucket that no holder opened"
+    for one in outcome.dropped or ():
+        sizes = [
+            sum((each.maker, each.counted.cell) == (one.maker, cell) for each in sent.values())
+            for cell in one.cells
+        ]
+        if sum(sizes) != one.phones or (one.why == "too_small" and max(sizes) >= terms["least_phones"]):
+            yield f"misstates {one}"
+
+
+def _is_key(shares: Mapping[int, bytes], key: Any) -> bool:
+    """Lagrange's formula at 0. Six of a key's values share a word."""
+    found = 0
+    for point, share in shares.items():
+        weight = math.prod(other * pow(other - point, -1, _FIELD) for other in shares if other != point)
+        found += weight % _FIELD * np.frombuffer(share, "<u8").astype(object)
+    words = (np.append(key, [0, 0]).reshape(-1, 6) << _KEY_BITS * np.arange(6)).sum(axis=1).astype(object)
+    return not ((np.asarray(found)[: len(words)] - words) % _FIELD).any()
+
+
+def _is_blend(moved: Doubles, means: Sequence[Doubles], slack: float) -> bool:
+    """Makers' credits are never served, and a bucket may be clipped. So only the parts' bounds are known."""
+    if not means or len(moved) < 8 * len(means):
+        return bool(means)
+    columns = np.transpose(means)
+    parts, slack = np.linalg.lstsq(columns, moved)[0], slack + 1e-4 * float(np.linalg.norm(moved))
+    doubts = slack * np.linalg.norm(np.linalg.pinv(columns), axis=1)
+    is_bounded = (parts >= -doubts).all() and (parts - doubts).sum() <= 1
+    return bool(is_bounded and np.linalg.norm(columns @ parts - moved) <= slack)
+
+
+def _unpacked(data: bytes, bits: int) -> NDArray[np.int64]:
+    planes = (
+        np.frombuffer(data, "<u4").astype(np.int64).reshape(-1, bits, 1, 16) >> np.arange(32)[:, None] & 1
+    )
+    return np.asarray((planes << np.arange(bits)[:, None, None]).sum(axis=1).ravel())
+
+
+def _packed(codes: Any, bits: int) -> bytes:
+    planes = np.reshape(codes, (-1, 1, 32, 16)) >> np.arange(bits)[:, None, None] & 1
+    return bytes((planes << np.arange(32)[:, None]).sum(axis=2).astype("<u4").tobytes())
+
+
+def _unrotated(values: Doubles, digest: str, index: int) -> Doubles:
+    seed = bytes.fromhex(digest) + index.to_bytes(4, "little")
+    signs = blake3(seed, derive_key_context="layerfold masks 1 signs").digest(_PADDED // 4)
+    mixer = np.array([[(-1) ** (row & column).bit_count() / 8 for column in range(64)] for row in range(64)])
+    for flips in (1 - 2 * _unpacked(signs, 1)).reshape(2, -1)[::-1]:
+        values = (mixer @ values.reshape(64, 64) @ mixer).ravel() * flips
+    return values
+
+
+def _gains(layer: Layer, data: bytes) -> Doubles:
+    lines, found = (np.frombuffer(data, "<u2").astype(np.uint32) << 16).view(np.float32), []
+    for spec in layer.tensors:
+        rows = spec.shape[0] if len(spec.shape) > 1 else 1
+        own, lines = np.split(lines, [rows + spec.size // rows])
+        found.append(np.outer(own[:rows], own[rows:]).ravel())
+    return np.concatenate(found).astype(np.float64)

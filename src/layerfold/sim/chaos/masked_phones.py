@@ -1,0 +1,61 @@
+"""Masked bodies, each with the secrets that let the checker open its bucket again."""
+
+import random
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from layerfold.errors import Unavailable
+from layerfold.masks import body, envelope, vouchers
+from layerfold.masks.arithmetic import Frame
+from layerfold.masks.terms import SCORES, Round
+from layerfold.protocol.messages import Manifest, Profile
+from layerfold.protocol.weights import Floats
+from layerfold.sim.chaos.bare_http import Wire
+from layerfold.sim.chaos.record import Secrets
+
+
+class Masker(NamedTuple):
+    """For one round."""
+
+    round: Round
+    frames: list[Frame]
+
+    @classmethod
+    async def fetch(cls, wire: Wire, terms_and_manifest: tuple[str, str]) -> "Masker":
+        async def read(name: str) -> bytes:
+            if (await wire.file(wire.server(), name)).status != 200:
+                raise Unavailable(f"{name} did not come")
+            return wire.recorder.read(name)
+
+        terms, data = [await read(name) for name in terms_and_manifest]
+        round, base = Round(terms), msgspec.json.decode(data, type=Manifest)
+        gains = [await read(files.scales.name) if files.scales else b"" for files in base.layers]
+        return cls(round, [round.frame(base.layout, at, own) for at, own in enumerate(gains)])
+
+    def mask(
+        self,
+        key: Ed25519PrivateKey,
+        maker: str,
+        phone: str,
+        profile: Profile,
+        deltas: Mapping[int, Floats],
+        rng: random.Random,
+    ) -> tuple[bytes, Secrets]:
+        """`key` is the maker's."""
+        round, own = self.round, Ed25519PrivateKey.generate()
+        voucher = vouchers.sign(key, maker, phone, own.public_key())
+        sender = envelope.Sender(voucher, own, profile.device_class, rng.randint(30, 60))
+        contents, secrets = {SCORES: body.of_score((rng.uniform(1, 9), 0, 0))}, {}
+        for at, delta in deltas.items():
+            frame, seed = self.frames[at], rng.randbytes(32)
+            made = contents[at] = body.of_delta(round, maker, sender, at, frame, delta)._replace(seed=seed)
+            assert made.plain is not None
+            codes, alone = memoryview(bytearray(round.code_bytes(at))), np.empty(len(made.plain), np.float32)
+            frame.unmask(alone, codes, secret := frame.mask(codes, made.plain, seed))
+            secrets[at] = secret.tobytes(), alone.tobytes()
+        data = body.encode(round, sender, contents)
+        return data, Secrets(round.digest.hex(), envelope.Head(round, data).mark, sender.examples, secrets)
