@@ -1,4 +1,4 @@
-"""A reducer's arithmetic on one layer of a long run, by stage: `reducer_stages.py VALUES [THREADS]`."""
+"""A reducer's arithmetic on one layer of a long run, by stage: `reducer_stages.py VALUES`."""
 
 import sys
 import time
@@ -29,10 +29,12 @@ settings, steps, spent, now = (
 
 
 def timed(name, work):
+    clock = time.thread_time if name.startswith(" ") else time.process_time
+
     def run(*arguments):
-        began_s = time.process_time()
+        began_s = clock()
         result = work(*arguments)
-        now[name] += time.process_time() - began_s
+        now[name] += clock() - began_s
         return result
 
     return run
@@ -47,7 +49,9 @@ def reduce():
     total = timed("add", Total)(layer.size)
     timed("add", lambda: [total.add(share), total.add(share)])()
     mean = timed("digest and mean", lambda: total.digest() and total.mean(-40, 1))()
-    flat, average = (timed("decode", weights.decode_layer)(layer, old) for _ in range(2))
+    flat, average = (
+        timed("decode", getattr(weights, "view_layer", weights.decode_layer))(layer, old) for _ in range(2)
+    )
     state, rule = timed("decode", weights.decode_state)(kept), rates.Rule(1.0, Pace(0.01, steps=steps))
     step = timed("step", optimiser.step)(settings, layer, flat, mean, state, steps, rule)
     average = timed("average", optimiser.averaged)(settings, average, step.weights, steps)

@@ -12,7 +12,9 @@ from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.recipe import RecipeSettings
 from layerfold.protocol.settings import RoundSettings
+from layerfold.protocol.weights import encode_layer, view_layer
 from layerfold.sim.chaos.checker.optimisers import Optimiser
+from layerfold.support import threads
 from tests.audit import formats
 
 OPTIMISERS = ["mean", "momentum", "adam", "muon"]
@@ -241,3 +243,24 @@ def test_raising_the_phones_rate_leaves_adams_steps_about_as_long(before, sent):
         return np.linalg.norm(after - start)
 
     assert 0.6 < moved(before) / moved([3e-5] * 100) < 1.4
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("first", [1.0, np.inf])
+def test_threads_change_no_bit_of_a_step_or_its_files(monkeypatch, first):
+    layer, results = layer_of((40, 4500), (4500, 40), (530, 520), (99,)), []
+    old, mean = normal(layer.size, 1), normal(layer.size, 2)
+    mean[0] = first
+    for least_bytes in 0, np.inf:
+        monkeypatch.setattr(threads, "_WORTH_THREADS_BYTES", least_bytes)
+        new, state = step(LearningSettings(), layer, old, mean, {"momentum": old}, 60, 0.1)
+        files, data = encode_layer(1, layer, new, state.get("momentum"), old)
+        assert view_layer(layer, data[files.average.name]).tobytes() == old.tobytes()
+        results.append(files)
+    assert results[0] == results[1]
+
+
+def test_a_strip_that_is_taken_in_parts_steps_as_the_checker_says():
+    layer, settings = layer_of((40, 4500), (4500, 3), (5000,)), LearningSettings()
+    moved = first_move("muon", layer, mean := normal(layer.size))
+    assert Optimiser(to_builtins(settings), layer).explains(np.zeros_like(mean), moved, mean, 1.0)

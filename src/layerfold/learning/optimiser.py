@@ -3,21 +3,22 @@
 import contextlib
 import math
 from collections.abc import Iterator, Mapping
+from functools import partial
 from typing import NamedTuple
 
-import ml_dtypes
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from layerfold.learning import probe
+from layerfold.learning import _passes, probe
+from layerfold.learning._passes import product as product
 from layerfold.learning.rates import SEARCH_STEPS, SMALLEST_RATE, Rule, trace_decay
-from layerfold.learning.sums import blocks
 from layerfold.protocol.layout import Layer
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.pace import Pace
-from layerfold.protocol.weights import Floats, split
-from layerfold.support.pages import recycled_array
+from layerfold.protocol.weights import Floats, halved, split
+from layerfold.support.pages import Number, recycled_array
+from layerfold.support.threads import side_by_side
 
 MOMENTUM = 0.9
 MUON_MOMENTUM = (0.8, 0.95)
@@ -40,6 +41,8 @@ QUIET_COLUMN = 0.01
 """Of the mean column's squared length. Shorter ones are not brought up to the others."""
 MAX_STRIP_ROWS = 512
 """Taller matrices are orthogonalised in strips, which keeps the cost linear in the model's size."""
+_COLUMNS_AT_ONCE = 2048
+"""Of a strip, so that a thread's memory does not grow with the model."""
 _FLOAT32_RANK = 32
 """float32 errs by about the same length on any strip, which is too much of a step with fewer directions."""
 _FLOAT32_RANGE = 1e40
@@ -74,6 +77,7 @@ def step(
         mean = mean if rule.damping == 1 else mean * np.float32(rule.damping)
         remembered = remembered if rule.rising == 1 else _risen(remembered, mean, steps, rule.rising)
         moved, kept = _direction(settings, layer, mean, remembered, steps)
+        del remembered
         rate, pace = rule.factor, None
         if rule.pace:
             trace = state.get("trace") if rule.pace.steps else None
@@ -84,7 +88,7 @@ def step(
         rate = max(rate, SMALLEST_RATE)
         moved *= np.float32(rate)
         moved += weights
-        if all(np.isfinite(values).all() for values in (moved, *kept.values())):
+        if all(math.isfinite(product(values, values)) for values in (moved, *kept.values())):
             return Step(moved, kept, rate, pace)
     return Step(weights.copy(), {}, 0.0, rule.pace)
 
@@ -97,16 +101,14 @@ def averaged(settings: LearningSettings, average: Floats, weights: Floats, steps
     if settings.optimiser == "mean" or steps < SEARCH_STEPS:
         return None
     length = min(LONGEST_AVERAGE, 1 + (steps + 1 - SEARCH_STEPS) / AVERAGE_FROM_LAST)
-    blended = _blend(average, weights, 1 - 1 / length)
-    np.copyto(blended, weights, where=average == weights)  # Rounding must not move a constant.
+    blended = recycled_array(len(weights), np.float32)
+    _passes.blend(blended, average, weights, 1 - 1 / length, True)  # Rounding must not move a constant.
     return blended
 
 
 def stored(state: Mapping[str, Floats]) -> dict[str, NDArray[np.generic]]:
     """The trace only steers the rate, so half its bits do. That is a quarter of Muon's state."""
-    return {
-        name: each.astype(ml_dtypes.bfloat16) if name == "trace" else each for name, each in state.items()
-    }
+    return {name: halved(each) if name == "trace" else each for name, each in state.items()}
 
 
 def method(settings: LearningSettings, layer: Layer) -> str:
@@ -114,9 +116,20 @@ def method(settings: LearningSettings, layer: Layer) -> str:
     return "adam" if (settings.optimiser, layer.kind) == ("muon", "head") else settings.optimiser
 
 
-def product(one: Floats, other: Floats) -> float:
-    """In float64, in which no product of two float32 values vanishes or overflows."""
-    return sum(float(one[block].astype(np.float64) @ other[block]) for block in blocks(len(one)))
+def _squares(strip: Floats) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """The squared lengths of its rows, and of its columns."""
+    by_row, by_column = np.zeros(len(strip)), np.zeros(strip.shape[1])
+    if strip[0].flags.contiguous:
+        _passes.squares(strip, by_row, by_column)
+    else:
+        _passes.squares(strip.T, by_column, by_row)
+    return by_row, by_column
+
+
+def _room_like(strip: Floats, dtype: type[Number]) -> NDArray[Number]:
+    return recycled_array(strip.size, dtype).reshape(
+        strip.shape, order="C" if strip[0].flags.contiguous else "F"
+    )
 
 
 def _agreement(mean: Floats, trace: Floats | None, least: float, most: float) -> float:
@@ -156,10 +169,9 @@ def _borne_out(layer: Layer, mean: Floats, state: Mapping[str, Floats]) -> Mappi
         return state
     momentum = np.positive(state["momentum"], out=recycled_array(len(mean), np.float32))
     for old, new in zip(strips(layer, momentum), strips(layer, mean), strict=True):
-        is_asked = new != 0
-        old[~is_asked.any(axis=1)] = 0
-        old[:, ~is_asked.any(axis=0)] = 0
-        length, asked = (math.sqrt(np.einsum("ij,ij", each, each, dtype=np.float64)) for each in (old, new))
+        by_row, by_column = _squares(new)
+        old[by_row == 0] = old[:, by_column == 0] = 0
+        length, asked = math.sqrt(_squares(old)[0].sum()), math.sqrt(by_row.sum())
         if length > LONGEST_MEMORY * asked:
             old *= np.float64(LONGEST_MEMORY * asked / length)
     return {"momentum": momentum}
@@ -173,16 +185,18 @@ def _direction(
     keep = _muon_momentum(steps) if method(settings, layer) == "muon" else MOMENTUM
     momentum = _blend(state.get("momentum"), mean, keep)
     if method(settings, layer) == "adam":
-        variance = _blend(state.get("variance"), mean * mean, VARIANCE_DECAY)
-        spread = np.sqrt(variance / np.float32(1 - VARIANCE_DECAY ** (steps + 1)))
+        spread, ratio = (recycled_array(len(mean), np.float32) for _ in range(2))
+        variance = _blend(state.get("variance"), np.square(mean, out=spread), VARIANCE_DECAY)
+        np.sqrt(np.divide(variance, np.float32(1 - VARIANCE_DECAY ** (steps + 1)), out=spread), out=spread)
         spread += np.float32(ADAM_FLOOR * spread.sum() / max(1, len(spread)) + ADAM_EPSILON)
         # Momentum inherited from another optimiser has no variance to match, and could be any size.
-        ratio = np.clip(momentum / np.float32(1 - MOMENTUM ** (steps + 1)) / spread, -3, 3)
+        np.divide(momentum, np.float32(1 - MOMENTUM ** (steps + 1)), out=ratio)
+        np.clip(np.divide(ratio, spread, out=ratio), -3, 3, out=ratio)
         return ratio, {"momentum": momentum, "variance": variance}
     ahead = _blend(momentum, mean, keep)
     if settings.optimiser == "muon":
-        for strip in strips(layer, ahead):
-            (_orthogonalise if steps < SEARCH_STEPS else _orthogonalise_evenly)(strip)
+        work = _orthogonalise if steps < SEARCH_STEPS else _orthogonalise_evenly
+        side_by_side([partial(work, strip) for strip in strips(layer, ahead)], ahead.nbytes)
     return ahead, {"momentum": momentum}
 
 
@@ -192,10 +206,10 @@ def _muon_momentum(steps: int) -> float:
 
 
 def _blend(old: Floats | None, new: Floats, keep: float) -> Floats:
-    blended = np.multiply(new, np.float32(1 - keep), out=recycled_array(len(new), np.float32))
-    if old is not None:
-        for block in blocks(len(old)):
-            blended[block] += old[block] * np.float32(keep)
+    blended = recycled_array(len(new), np.float32)
+    if old is None:
+        return np.multiply(new, np.float32(1 - keep), out=blended)
+    _passes.blend(blended, old, new, keep, False)
     return blended
 
 
@@ -210,25 +224,31 @@ def strips(layer: Layer, flat: Floats) -> Iterator[Floats]:
 
 def _orthogonalise(strip: Floats) -> None:
     """Bring every singular value near 1, in place. A vector is only rescaled."""
-    # float32 would lose the small singular values when it squares them.
-    x: NDArray[np.floating] = strip.astype(np.float64)
-    gram = x @ x.T
+    parts, gram = (
+        np.array_split(strip, -(-strip.shape[1] // _COLUMNS_AT_ONCE), 1),
+        np.zeros((len(strip),) * 2),
+    )
+    for part in parts:  # float32 would lose the small singular values when it squares them.
+        (wide := _room_like(part, np.float64))[:] = part
+        gram += wide @ wide.T
     if not 0 < gram.trace() < np.inf:
         return
-    if len(x) == 1:
-        strip[:] = x * (VECTOR_NORM / np.sqrt(gram))
+    if len(strip) == 1:
+        strip[:] = strip * (VECTOR_NORM / np.sqrt(gram))
         return
     squares, vectors = np.linalg.eigh(gram)
     gains = _newton_schulz_gains(squares)
     root = vectors * np.sqrt(gains)
     if squares @ gains**2 >= _FLOAT32_RANK and 1 / _FLOAT32_RANGE < gram.trace() < _FLOAT32_RANGE:
-        x, root = strip, root.astype(np.float32)
-    strip[:] = root @ root.T @ x
+        root = root.astype(np.float32)
+    mixing = root @ root.T
+    for part in parts:
+        part[:] = np.matmul(mixing, part, out=_room_like(part, np.float32))
 
 
 def _orthogonalise_evenly(strip: Floats) -> None:
     """Muon evens out only a matrix's shorter side. This also slows the busy neurons on its longer one."""
-    squares = np.einsum("ij,ij->j", strip, strip, dtype=np.float64)
+    squares = _squares(strip)[1]
     if len(strip) == 1 or not 0 < squares.sum() < np.inf:
         return _orthogonalise(strip)
     gains = ((squares / squares.mean() + QUIET_COLUMN) ** -0.5).astype(np.float32)

@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from layerfold.learning import _passes
 from layerfold.learning.sums import SumPart, blocks
 from layerfold.protocol import names
 from layerfold.protocol.weights import Floats
@@ -30,6 +31,8 @@ class Total:
         if self._high is not None and part.shift == 32:  # such as another total's high half
             self._high += values
             return
+        if self._high is None and part.dtype == "<i4" and part.shift < 64:
+            return _passes.add_shifted(self._low, values, part.shift)
         for block in blocks(len(values)):
             shifted = np.left_shift(values[block], part.shift, dtype=np.int64)
             if self._high is not None:

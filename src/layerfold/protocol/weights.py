@@ -14,7 +14,8 @@ from layerfold.protocol.layout import Layer
 from layerfold.protocol.messages import MANIFEST_FORMAT, FileRef, LayerFiles, Manifest, VersionRef
 from layerfold.protocol.recipe import Precision
 from layerfold.protocol.records import Secrets
-from layerfold.support.pages import recycled_array
+from layerfold.support.pages import Number, recycled_array
+from layerfold.support.threads import side_by_side
 
 Floats = NDArray[np.float32]
 
@@ -25,7 +26,7 @@ class Downloaded(dict[str, NDArray[Any]]):
     rounded: frozenset[str] = frozenset()
 
 
-def split(layer: Layer, flat: Floats) -> dict[str, Floats]:
+def split(layer: Layer, flat: NDArray[Number]) -> dict[str, NDArray[Number]]:
     """The layer's tensors, as views of `flat`."""
     pieces = np.split(flat, np.cumsum([tensor.size for tensor in layer.tensors])[:-1])
     return {spec.name: piece.reshape(spec.shape) for spec, piece in zip(layer.tensors, pieces, strict=True)}
@@ -34,6 +35,15 @@ def split(layer: Layer, flat: Floats) -> dict[str, Floats]:
 def join(layer: Layer, arrays: Mapping[str, NDArray[np.generic]]) -> Floats:
     pieces = [arrays[tensor.name].reshape(-1) for tensor in layer.tensors]
     return np.concatenate(pieces, out=recycled_array(layer.size, np.float32), casting="unsafe")
+
+
+def _converted(array: NDArray[np.generic], dtype: type[Number]) -> NDArray[Number]:
+    (into := recycled_array(array.size, dtype).reshape(array.shape))[...] = array
+    return into
+
+
+def halved(array: Floats) -> NDArray[np.generic]:
+    return _converted(array, ml_dtypes.bfloat16)
 
 
 def encode_file(arrays: Mapping[str, NDArray[np.generic]]) -> memoryview:
@@ -57,13 +67,16 @@ def encode_layer(
     def in_6_bits(name: str) -> codes.Groups | None:
         return codes.encode_int6(exact[name], version, name, momenta.get(name))
 
-    return LayerFiles(
-        add(exact),
-        add(split(layer, flat.astype(ml_dtypes.bfloat16))),
-        int6=add(_packed(layer, exact, in_6_bits)),
-        average=None if average is None else add(shipped),
-        int8=add(_packed(layer, shipped, lambda name: codes.encode_int8(shipped[name]))),
-    ), blobs
+    jobs = [
+        lambda: add(exact),
+        lambda: add(split(layer, halved(flat))),
+        lambda: add(_packed(layer, exact, in_6_bits)),
+        lambda: add(_packed(layer, shipped, lambda name: codes.encode_int8(shipped[name]))),
+        *[lambda: add(shipped)] * (average is not None),
+    ]
+    full, half, six, eight, *mean = files = side_by_side(jobs, flat.nbytes)
+    listed = LayerFiles(full, half, int6=six, average=mean[0] if mean else None, int8=eight)
+    return listed, {file.name: blobs[file.name] for file in files}
 
 
 def _packed(
@@ -73,7 +86,7 @@ def _packed(
     for name, tensor in exact.items():
         if codes.is_worth_packing(tensor.shape) and (layer.kind == "head" or name in layer.fragile):
             # Nothing after a head averages its error out: in 6 bits, pythia-70m's cost 0.19 nats.
-            packed[name] = tensor.astype(ml_dtypes.bfloat16)
+            packed[name] = halved(tensor)
         elif codes.is_worth_packing(tensor.shape) and (groups := pack(name)) is not None:
             packed[name] = groups
     return packed
@@ -113,10 +126,19 @@ def decode_layer(layer: Layer, data: names.Bytes) -> Floats:
     return join(layer, decode_tensors(layer, data))
 
 
+def view_layer(layer: Layer, data: names.Bytes) -> Floats:
+    """`decode_layer` for one who only reads. A float32 file in the layout's order needs no copy."""
+    stored = [(name, tensor.dtype, tensor.shape) for name, tensor in tensors.view(data).tensors.items()]
+    if stored != [(spec.name, "F32", spec.shape) for spec in layer.tensors]:
+        return decode_layer(layer, data)
+    return np.frombuffer(data, np.float32, offset=len(data) - 4 * layer.size)
+
+
 def decode_state(data: names.Bytes) -> dict[str, Floats]:
+    arrays = {name: tensor.array() for name, tensor in tensors.view(data).tensors.items()}
     return {
-        name: tensor.array().astype(np.float32, copy=False)
-        for name, tensor in tensors.view(data).tensors.items()
+        name: array.view(np.float32) if array.dtype == np.float32 else _converted(array, np.float32)
+        for name, array in arrays.items()
     }
 
 

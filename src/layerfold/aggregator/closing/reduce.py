@@ -164,11 +164,11 @@ class Reducer:
         def step() -> tuple[optimiser.Step, Floats | None] | None:
             average = old.pop() if files.average else None
             state = weights.decode_state(old.pop()) if files.state else {}
-            flat, settings = weights.decode_layer(layer, old.pop()), self.book.settings.learning
+            flat, settings = weights.view_layer(layer, old.pop()), self.book.settings.learning
             stepped = self._scheme.step(self._final, index, flat, mean, state)
             if not (stepped and self._scheme.keeps_average):
                 return stepped and (stepped, None)
-            shipped = flat if average is None else weights.decode_layer(layer, average)
+            shipped = flat if average is None else weights.view_layer(layer, average)
             return stepped, optimiser.averaged(settings, shipped, stepped.weights, files.steps)
 
         return await self._compute(unless_passed, f"the step of {layer.name}", is_ended, step, None)

@@ -24,7 +24,7 @@ from layerfold.aggregator.schemes.scheme import LayerTotal
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import State, Tracker
-from layerfold.aggregator.state.workers import CORES, compute
+from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Lost, Unavailable
 from layerfold.learning.sums import SumPart
 from layerfold.protocol import records
@@ -33,6 +33,7 @@ from layerfold.support import logs
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import Memo, spawn
 from layerfold.support.tasks import each
+from layerfold.support.threads import CORES
 from layerfold.trust.seal import Seal
 
 T = TypeVar("T")

@@ -1,20 +1,18 @@
 """Threads for folding, committing and closing. Nothing else uses them, so no stalled file can take them."""
 
 import asyncio
-import os
 from collections import deque
 from collections.abc import Callable, Mapping
 from typing import TypeVar, TypeVarTuple
 
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.errors import Unavailable
-from layerfold.support.threads import Pool
+from layerfold.support.threads import CORES, Pool
 
 K = TypeVar("K")
 T = TypeVar("T")
 Ts = TypeVarTuple("Ts")
 
-CORES = min(8, os.cpu_count() or 1)
 _SLOWEST_BYTES = 4_000_000
 """Work on this many bytes may take `give_up_s`. That is hundreds of times what the optimiser needs."""
 _SLOWEST_PASSED_BYTES = 400_000_000
