@@ -59,6 +59,14 @@ def peak_gb(node):
     return max(int(re.search(r"VmHWM:\s*(\d+)", status)[1]) for status in statuses) * 1024 / 1e9
 
 
+async def overflow_gb(cluster, node):
+    async with (
+        aiohttp.ClientSession() as session,
+        session.get(f"{node.url}/metrics", ssl=cluster.ssl_context) as answer,
+    ):
+        return float(re.search(r"\nlayerfold_memory_overflow_bytes (.*)", await answer.text())[1]) / 1e9
+
+
 async def core_seconds_of_close(cluster, published):
     while not any('"sealed"' in node.log_path.read_text() for node in cluster.aggregators):
         await asyncio.sleep(0.05)
@@ -95,6 +103,7 @@ async def play(cluster, pool, options):
         "close_core_seconds": core_s,
         "layers_stepped": sum(layer.applied for layer in record.manifest.round.layers),
         "served": await is_served(cluster, record.manifest),
+        "overflow_gb": [await overflow_gb(cluster, node) for node in cluster.aggregators],
         "peak_memory_gb": max(map(peak_gb, cluster.nodes)),
         "peak_memory_gb_by_node": {node.name: peak_gb(node) for node in cluster.nodes},
     }

@@ -2,11 +2,21 @@
 
 import pytest
 
+from layerfold.aggregator import memory
 from layerfold.aggregator.http import file_cache
 from layerfold.protocol import records
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.shipping import EVERYONE, Shipping
 from tests.simulation.world import counted, simulate
+
+
+@pytest.fixture(autouse=True)
+def room_for_one_more_layer(monkeypatch):
+    def room(tracker, usual=file_cache.room):
+        return usual(tracker)._replace(others_bytes=tracker.state.book.base.layers[0].float32.size_bytes)
+
+    monkeypatch.setattr(file_cache, "room", room)
+    monkeypatch.setattr(memory, "OLDER_FILES_BYTES", 1)
 
 
 async def six_versions(world):
@@ -21,13 +31,10 @@ async def six_versions(world):
     return file_cache.FileCache(server.core.tracker), files
 
 
-def test_a_layer_of_the_release_is_sent_while_old_downloads_hold_all_the_room(monkeypatch):
-    monkeypatch.setattr(file_cache, "_VERSIONS", 0)
-    monkeypatch.setattr(file_cache, "_SPARE_BYTES", 1)
-
+def test_a_layer_of_the_release_is_sent_while_old_downloads_hold_all_the_room():
     async def main(world):
         cache, files = await six_versions(world)
-        downloading = await cache.get(files[2].name)
+        downloading = [await cache.get(file.name) for file in (files[0], files[2])]
         with pytest.raises(Refusal, match="no room"):
             await cache.get(files[3].name)
         assert await cache.get(files[1].name) and downloading
@@ -36,14 +43,26 @@ def test_a_layer_of_the_release_is_sent_while_old_downloads_hold_all_the_room(mo
     simulate(main)
 
 
-def test_current_files_alone_do_not_keep_an_older_version_out(monkeypatch):
-    monkeypatch.setattr(file_cache, "_VERSIONS", 0)
-    monkeypatch.setattr(file_cache, "_SPARE_BYTES", 1)
-
+def test_current_files_alone_do_not_keep_an_older_version_out():
     async def main(world):
         cache, files = await six_versions(world)
         await cache.get(files[5].name)
         for older in files[2:4]:
             assert len((await cache.get(older.name))[0].data) == older.size_bytes
+
+    simulate(main)
+
+
+def test_the_rounds_own_files_are_sent_while_a_release_holds_all_the_room():
+    async def main(world):
+        cache, files = await six_versions(world)
+        latest, downloading = world.history.refs[5].manifest, await cache.get(files[1].name)
+        with pytest.raises(Refusal, match="no room"):
+            await cache.get(files[4].name)
+        with pytest.raises(Refusal, match="no such file"):
+            await cache.get(f"{latest}.bfloat16")
+        assert await cache.get(latest) and await cache.get(f"{latest}.int6")
+        del downloading
+        assert await cache.get(files[4].name)
 
     simulate(main)

@@ -38,9 +38,15 @@ def test_a_borrowed_buffer_goes_back_with_its_block():
 def test_buffers_never_overlap_even_when_more_are_wanted_than_is_kept():
     rng, held = random.Random(0), []
     for step in range(2000):
-        pages.keep_room_for("more", step // 500 << 20)
+        pages.keep_at_most(32 + step // 250 << 20)
         held.append(recycled_buffer(size_bytes := rng.randrange(5 << 20)))
         assert len(held[-1]) == size_bytes
         spans = sorted((address(view), address(view) + len(view)) for view in held)
         assert all(one[1] <= other[0] for one, other in itertools.pairwise(spans))
         held = rng.sample(held, min(len(held), rng.randrange(12, 20)))
+
+
+def test_what_is_not_filled_goes_back_at_once_and_what_does_not_fit_is_counted():
+    held = [recycled_buffer(20 << 20, lambda _: 1 << 20) for _ in range(13)]
+    assert [len(view) for view in held] == [1 << 20] * 13 and not pages.overflow_bytes()
+    assert len(recycled_buffer(20 << 20)) == pages.overflow_bytes()

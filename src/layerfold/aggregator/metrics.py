@@ -2,6 +2,8 @@
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
 
+from layerfold.support import pages
+
 registry = CollectorRegistry()
 ProcessCollector(registry=registry)
 _SECONDS = (0.05, 0.1, 0.25, 0.5, 1, 2, 3, 5, 10, 30)
@@ -36,5 +38,9 @@ round_seconds = _gauge("round_seconds", "Time since the current round opened.")
 starved_layers = _gauge("layers_below_quorum", "Layers of the current round that are below Q.")
 open_uploads = _gauge("open_uploads", "Uploads that are arriving or waiting for a receipt.")
 upload_kernel_bytes = _gauge("upload_kernel_bytes", "The most that the kernel is gathering for uploads.")
+least_memory_bytes = _gauge("least_memory_bytes", "The least `memory_gb` that the round needs, in bytes.")
+_gauge("memory_overflow_bytes", "All that was ever taken beyond its planned memory.").set_function(
+    pages.overflow_bytes
+)
 is_leader = _gauge("is_leader", "1 if this aggregator leads.")
 certificate_expiry = _gauge("certificate_expiry_seconds", "In Unix time. Infinite without TLS.")

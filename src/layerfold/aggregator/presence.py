@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from layerfold.aggregator import absences, metrics
+from layerfold.aggregator import absences, memory, metrics
 from layerfold.aggregator.fitness import Ailment, Fitness
 from layerfold.aggregator.in_force import InForce
 from layerfold.aggregator.settings import AggregatorSettings
@@ -90,11 +90,18 @@ class Presence:
     async def join(self, fingerprint: str, member: records.Member) -> Incarnation:
         """Register a new id and fence the former ones. An id gets one try, whatever its outcome."""
         settings, view = self._settings, await self._first_view()
+        # One that has served goes on, so that no change of a round's settings can stop a whole cluster.
+        why = (
+            memory.shortage(settings, self._tracker.state.book)
+            if self._tracker.state and not self.me
+            else None
+        )
         if view.seal not in (None, fingerprint):
             why = (
                 f"its seal key ({fingerprint}) is not the cluster's ({view.seal}). Copy the file "
                 "from another aggregator, or if no copy is left see `layerfold replace-seal-key --help`"
             )
+        if why:
             self._fitness.note(Ailment.BARRED, why)
             if now_s() >= self._excuse_at_s:
                 self._excuse_at_s = now_s() + _EXCUSE_EVERY_S

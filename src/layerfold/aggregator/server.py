@@ -15,7 +15,7 @@ import msgspec
 from aiohttp import web
 from yarl import URL
 
-from layerfold.aggregator import absences
+from layerfold.aggregator import absences, memory, metrics
 from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.bodies.scratch import ScratchDisk
 from layerfold.aggregator.core import Aggregator
@@ -29,9 +29,9 @@ from layerfold.aggregator.http.quick_routes import SHUTDOWN_S, QuickRoutes
 from layerfold.aggregator.peers.sockets import Sockets
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import Tracker
-from layerfold.errors import LayerfoldError
+from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.storage.interfaces import Blobs, Ledger
-from layerfold.support import descriptors, heap, logs, serving, tls
+from layerfold.support import descriptors, heap, logs, pages, serving, tls
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import tick
 from layerfold.support.wire import openssl
@@ -39,6 +39,7 @@ from layerfold.trust import seal
 
 logger = logging.getLogger(__name__)
 
+_SHARE_MEMORY_EVERY_S = 10.0
 _COLLECT_CHECK_S = 5.0
 _CHECKS_A_COLLECTION, _CHECKS_A_FULL_COLLECTION = 4, 120
 
@@ -174,6 +175,23 @@ async def _drain(aggregator: Aggregator) -> None:
         await asyncio.sleep(0.02)
 
 
+async def _share_memory(aggregator: Aggregator, bodies: Bodies) -> None:
+    """A new round may have other needs. If they are too large it goes on with the least, and says so."""
+    while True:
+        if state := aggregator.tracker.state:
+            plan, why = (
+                aggregator.tracker.memory(state.book),
+                memory.shortage(aggregator.settings, state.book),
+            )
+            pages.keep_at_most(plan.pool_bytes)
+            bodies.resize(plan.parts.transfers_bytes)
+            metrics.least_memory_bytes.set(plan.least_bytes)
+            if why and aggregator.me:
+                raise Unavailable(why)
+        wait_s, state = _SHARE_MEMORY_EVERY_S if state else aggregator.settings.poll_s / 2, None
+        await tick(wait_s)
+
+
 async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     """Return after SIGTERM or SIGINT."""
     require_safe(settings)
@@ -217,6 +235,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
         "batching requests": lambda: quick.run(door),
         "forgetting absent aggregators": lambda: absences.forget_old(cluster.ledger),
         "collecting garbage": lambda: _collect_by_the_clock(aggregator.tracker),
+        "sharing out the memory": lambda: _share_memory(aggregator, bodies),
         "trimming the heap": heap.keep_trimmed,
     }
     chores = [asyncio.create_task(aggregator.supervisor.keep(*loop)) for loop in loops.items()]

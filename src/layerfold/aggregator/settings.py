@@ -6,9 +6,11 @@ from urllib.parse import urlsplit
 from msgspec import Meta, Struct
 
 from layerfold.protocol.names import CDN_SUFFIX
+from layerfold.support.heap import machine_bytes
 from layerfold.support.tls import Identity, is_loopback
 
 OWN_FILES = "/v1/files/"
+KERNEL_SHARE = 0.02
 _PORT = r"([1-5]?[0-9]{1,4}|6[0-4][0-9]{3}|65[0-4][0-9]{2}|655[0-2][0-9]|6553[0-5])"
 _HOST_AND_PORT = rf"^$|^([\w.-]+|\[[0-9a-fA-F:.]+\]):{_PORT}$"
 
@@ -71,8 +73,10 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """A phone's small request that waits this long for storage is told to try again."""
     idle_s: Period = 30.0
     max_open_uploads: Positive = 12_000
+    memory_gb: Annotated[float, Meta(ge=0, le=100_000)] = 0
+    """For the whole process. The default is four fifths of what the machine, or its control group, has."""
     memory_mb: Positive = 1440
-    """For uploads' bodies, and for transfers in the kernel. The slowest go to files when it runs short."""
+    """The most of that for transfers. The slowest uploads go to files when it runs short."""
     spool_mb: Positive = 32_768
     """Scratch disk for the bodies of slow and cut uploads."""
     resume_s: Interval = 120.0
@@ -89,9 +93,13 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
         return self.proxy_ends_tls or not is_loopback(host)
 
     @property
+    def memory_bytes(self) -> int:
+        return int(self.memory_gb * 1e9 or 0.8 * machine_bytes())
+
+    @property
     def kernel_bytes(self) -> int:
-        """The part of `memory_mb` that the kernel may hold for uploads. It gets as much for downloads."""
-        return (self.memory_mb // 10) << 20
+        """What the kernel may hold for uploads. It gets as much for downloads."""
+        return min((self.memory_mb // 10) << 20, int(KERNEL_SHARE * self.memory_bytes))
 
     @property
     def cdn(self) -> tuple[str | None, str]:

@@ -1,7 +1,8 @@
 """Exact sums of a layer's updates. Nothing here can overflow: each addition first checks a bound."""
 
+import functools
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -10,7 +11,7 @@ from numpy.typing import NDArray
 from layerfold.learning import _kernel
 from layerfold.learning.fixed_point import Scaled
 from layerfold.protocol.update import Values
-from layerfold.support.pages import huge_buffer, recycled_buffer
+from layerfold.support.pages import huge_buffer, recycled_buffer, recycled_zeros
 
 MOST_PARTS = 3
 _NARROW_LIMIT = 1 << 31
@@ -54,14 +55,13 @@ class Summed(NamedTuple):
     """Squeezed. Empty if the peak is 0."""
 
 
-def _room_to_squeeze(size_bytes: int) -> memoryview:
-    return recycled_buffer(size_bytes + size_bytes // 1024 + 2048)
+def _squeezed_by(fill: Callable[[memoryview], int], size_bytes: int) -> memoryview:
+    return recycled_buffer(size_bytes + size_bytes // 1024 + 2048, fill)
 
 
 def squeezed(narrow: memoryview) -> memoryview:
     """The same 32-bit integers in the bits that they need. The length depends on the values."""
-    into = _room_to_squeeze(len(narrow))
-    return into[: _kernel.squeeze(narrow, into)]
+    return _squeezed_by(lambda into: _kernel.squeeze(narrow, into), len(narrow))
 
 
 def unsqueezed(data: memoryview, size_bytes: int) -> memoryview:
@@ -101,12 +101,17 @@ class RunningSum:
 
     def __init__(self, size: int, hides_lengths: bool = False) -> None:
         self._hides_lengths = hides_lengths
-        self._narrow = np.frombuffer(huge_buffer(4 * size), np.int32)
+        self._size = size
         self._shift = 0
         self._narrow_bound = 0
         self._wide: list[NDArray[np.int64]] = []
         self._wide_bound = 0
         self._unsaved = {0}
+
+    @functools.cached_property
+    def _narrow(self) -> NDArray[np.int32]:
+        """Cleared by the thread that first folds, and not by the event loop."""
+        return recycled_zeros(self._size, np.int32)
 
     def add(self, *updates: Scaled, own: OwnSum | None = None) -> None:
         """Several at once cost less than each alone. They also go into `own`."""
@@ -126,7 +131,7 @@ class RunningSum:
 
     def own_bytes(self, updates: Sequence[Scaled]) -> float:
         """About what an `OwnSum` of these would take. Their values are not read."""
-        size, shift = len(self._narrow), min((one.counted.shift for one in updates if one.peak), default=0)
+        size, shift = self._size, min((one.counted.shift for one in updates if one.peak), default=0)
         if self._hides_lengths:
             bits = sum(one.peak for one in updates).bit_length() + 1.0
         else:
@@ -183,14 +188,15 @@ class RunningSum:
         if own.has_overflowed:
             return False
         least_bits = own.peak.bit_length() + 1 if self._hides_lengths else 0
-        into = _room_to_squeeze(self._narrow.nbytes)
-        second = own.data, before - shift, self._shift - shift, least_bits, into
-        own.data = into[: _kernel.fold(self._narrow, terms, second)]
+        second = own.data, before - shift, self._shift - shift, least_bits
+        own.data = _squeezed_by(
+            lambda into: _kernel.fold(self._narrow, terms, (*second, into)), 4 * self._size
+        )
         return True
 
     def _empty_narrow(self) -> None:
         bound, narrow = self._narrow_bound << self._shift, self._narrow
-        self._wide = self._wide or [np.zeros(len(narrow), np.int64)]
+        self._wide = self._wide or [recycled_zeros(len(narrow), np.int64)]
         if self._wide_bound + bound >= _WIDE_LIMIT:
             self._carry()
         for block in blocks(len(narrow)):

@@ -7,7 +7,7 @@ from layerfold.learning import _passes
 from layerfold.learning.sums import SumPart, blocks
 from layerfold.protocol import names
 from layerfold.protocol.weights import Floats
-from layerfold.support.pages import recycled_array
+from layerfold.support.pages import recycled_array, recycled_zeros
 
 _LOW_BITS = (1 << 32) - 1
 _PLAIN_LIMIT = 1 << 62
@@ -18,8 +18,7 @@ class Total:
     """The sum of any number of parts, as `high * 2^32 + low`. Only the heaviest rounds need `high`."""
 
     def __init__(self, size: int) -> None:
-        self._low = recycled_array(size, np.int64)
-        self._low.fill(0)
+        self._low = recycled_zeros(size, np.int64)
         self._high: NDArray[np.int64] | None = None
         self._plain_bound = 0
 
@@ -27,7 +26,7 @@ class Total:
         values = np.frombuffer(part.data, part.dtype)
         self._plain_bound += max(int(values.max()), -int(values.min())) << part.shift
         if self._high is None and self._plain_bound > _PLAIN_LIMIT:
-            self._high = np.zeros_like(self._low)
+            self._high = recycled_zeros(len(self._low), np.int64)
         if self._high is not None and part.shift == 32:  # such as another total's high half
             self._high += values
             return

@@ -15,11 +15,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 Number = TypeVar("Number", bound=np.generic)
-Extent = tuple[int, int]
+Extent = list[int]
+"""A start and an end."""
 
 HUGE_PAGE_BYTES = 2 << 20
 RECYCLED_BYTES = 384 << 20
-"""The most that a process keeps for `recycled_buffer`, unless it is asked to keep room for more."""
+"""The most that a process keeps for `recycled_buffer`, unless it calls `keep_at_most`."""
 _LEAST_RECYCLED_BYTES = 256 << 10
 _PAGE_BYTES = 4096
 _MADV_COLLAPSE = 25
@@ -79,54 +80,70 @@ class _Pool:
         self._arena, self._lock = _Arena(memoryview(b""), []), threading.Lock()
         self._returned = deque[tuple[_Arena, Extent]]()
         """A view may go at any moment, also in a thread that holds the lock."""
-        self.rooms = {"anything": RECYCLED_BYTES}
+        self.size_bytes, self.overflow_bytes = RECYCLED_BYTES, 0
 
-    def lend(self, size_bytes: int) -> tuple[memoryview, Callable[[], None]]:
+    def lend(self, size_bytes: int) -> tuple[memoryview, Callable[[], None], Extent]:
         """The memory, and what gives it back. It is fresh if there is no gap."""
         with self._lock:
             while self._returned:
                 (_, lent), extent = self._returned.pop()
                 del lent[bisect.bisect_left(lent, extent)]
-            if len(self._arena.memory) < (room_bytes := sum(self.rooms.copy().values())):
-                self._arena = _Arena(huge_buffer(room_bytes), [])
+            if len(self._arena.memory) < self.size_bytes:
+                self._arena = _Arena(huge_buffer(self.size_bytes + self.size_bytes // 8), [])
             (memory, lent), start = (arena := self._arena), 0
             for next_start, next_end in lent:
                 if next_start - start >= size_bytes:
                     break
                 start = next_end
-            if start + size_bytes > len(memory):
-                return uncleared_buffer(size_bytes), lambda: None
-            bisect.insort(lent, extent := (start, start + size_bytes + -size_bytes % _PAGE_BYTES))
-        return memory[start : start + size_bytes], functools.partial(self._returned.append, (arena, extent))
+            if start + size_bytes > self.size_bytes:
+                self.overflow_bytes += size_bytes
+                return uncleared_buffer(size_bytes), lambda: None, [0, 0]
+            bisect.insort(lent, extent := [start, start + _in_pages(size_bytes)])
+        give_back = functools.partial(self._returned.append, (arena, extent))
+        return memory[start : start + size_bytes], give_back, extent
+
+
+def _in_pages(size_bytes: int) -> int:
+    return size_bytes + -size_bytes % _PAGE_BYTES
 
 
 _pool = _Pool()
 
 
-def keep_room_for(purpose: str, size_bytes: int) -> None:
-    """For a purpose that may need this much at once, beside all others."""
-    _pool.rooms[purpose] = max(_pool.rooms.get(purpose, 0), size_bytes)
+def keep_at_most(size_bytes: int) -> None:
+    """Set the pool's size. It can grow by an eighth and keep its pages."""
+    _pool.size_bytes = size_bytes
+
+
+def overflow_bytes() -> int:
+    """All that was ever lent beyond the pool, for lack of a gap."""
+    return _pool.overflow_bytes
 
 
 @contextlib.contextmanager
 def borrowed(size_bytes: int) -> Iterator[memoryview]:
     """A recycled buffer that goes back when the block ends, whatever views of it linger."""
-    memory, give_back = _pool.lend(size_bytes)
+    memory, give_back, _ = _pool.lend(size_bytes)
     try:
         yield memory
     finally:
         give_back()
 
 
-def recycled_buffer(size_bytes: int) -> memoryview:
+def recycled_buffer(size_bytes: int, fill: Callable[[memoryview], int] = len) -> memoryview:
     """Not cleared. Its pages are kept when the last view of it goes, so it suits what is needed again soon.
 
     Fresh pages cost more than most work on them: they were a fifth of an aggregator's working threads.
+    `fill` writes its start and returns that length, and the rest then goes back at once.
     """
     if size_bytes < _LEAST_RECYCLED_BYTES:
-        return uncleared_buffer(size_bytes)
-    memory, give_back = _pool.lend(size_bytes)
-    weakref.finalize(lent := np.frombuffer(memory, np.uint8), give_back)
+        return (small := uncleared_buffer(size_bytes))[: fill(small)]
+    memory, give_back, extent = _pool.lend(size_bytes)
+    try:
+        size_bytes = fill(memory)
+    finally:
+        weakref.finalize(lent := np.frombuffer(memory[:size_bytes], np.uint8), give_back)
+    extent[1] = extent[0] + _in_pages(size_bytes or 1)
     return lent.data
 
 
@@ -148,3 +165,8 @@ def is_ciphertext(view: memoryview) -> bool:
 
 def recycled_array(size: int, dtype: type[Number]) -> NDArray[Number]:
     return np.frombuffer(recycled_buffer(size * np.dtype(dtype).itemsize), dtype)
+
+
+def recycled_zeros(size: int, dtype: type[Number]) -> NDArray[Number]:
+    (zeros := recycled_array(size, dtype)).view(np.uint8).fill(0)
+    return zeros

@@ -22,17 +22,21 @@ class BufferPool:
     Each kind waits in a line of its own.
     """
 
-    def __init__(self, budget_bytes: int, least_kept_bytes: int = 0, purpose: str = "bodies") -> None:
-        pages.keep_room_for(purpose, budget_bytes)
+    def __init__(self, budget_bytes: int, least_kept_bytes: int = 0) -> None:
         self.budget_bytes, self._lent_bytes = budget_bytes, 0
-        self._kept = Counter([least_kept_bytes])
+        self._least_kept_bytes = least_kept_bytes
+        self._kept = Counter[int]()
         """By size. The largest counts."""
         self._arriving, self._read_back = _Line(), _Line()
         self._read_back_bytes = 0
 
+    def resize(self, budget_bytes: int, least_kept_bytes: int) -> None:
+        self.budget_bytes, self._least_kept_bytes = budget_bytes, least_kept_bytes
+        self._serve()
+
     @property
     def _for_arriving_bytes(self) -> int:
-        return self.budget_bytes - max(self._kept)
+        return self.budget_bytes - max(self._kept, default=self._least_kept_bytes)
 
     @property
     def spare_share(self) -> float:
@@ -46,7 +50,7 @@ class BufferPool:
     @contextlib.contextmanager
     def keeping(self, size_bytes: int) -> Iterator[None]:
         """From the start of a body's file, so that there is room to read it back once it is whole."""
-        if is_larger := min(self._kept) < size_bytes <= self.budget_bytes:
+        if is_larger := self._least_kept_bytes < size_bytes <= self.budget_bytes:
             self._kept[size_bytes] += 1
         try:
             yield

@@ -24,7 +24,7 @@ _RECALL_S = 4.0
 _SMALL_BYTES = 64 << 10
 _CHUNK_BYTES = 2 << 20
 _FOR_FILES = 0.1
-"""Of `memory_mb`, for chunks on their way to files. At least as much is kept to read bodies back."""
+"""Of transfers' memory, for chunks on their way to files. At least as much is kept to read bodies back."""
 
 
 class Reader(Protocol):
@@ -53,16 +53,18 @@ class Bodies:
     ) -> None:
         """`is_lagging` says whether this server is what holds uploads back."""
         self.spools = Spools(disk, settings.spool_mb << 20, settings.resume_s, most_files)
-        self._for_files_bytes = kept_bytes = int(_FOR_FILES * (settings.memory_mb << 20))
-        self._pool = BufferPool(
-            (settings.memory_mb << 20) - 2 * settings.kernel_bytes - kept_bytes, kept_bytes
-        )
-        self._outsize = BufferPool(1, purpose="bodies over the budget")
+        self._pool, self._outsize = BufferPool(0), BufferPool(1)
+        self.resize(settings.memory_mb << 20)
         self._is_lagging, self.idle_s, self.has_tls = is_lagging, settings.idle_s, bool(settings.tls)
         self.disk, self._headers = disk, HeaderRation()
         self._chunks_bytes = 0
         self._slow_share = 0.0
         """Of the last few uploads that had memory."""
+
+    def resize(self, transfers_bytes: int) -> None:
+        """Two tenths are the kernel's."""
+        self._for_files_bytes = kept_bytes = int(_FOR_FILES * transfers_bytes)
+        self._pool.resize(transfers_bytes - 2 * (transfers_bytes // 10 >> 20 << 20) - kept_bytes, kept_bytes)
 
     @contextlib.asynccontextmanager
     async def receive(

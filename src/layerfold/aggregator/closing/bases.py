@@ -9,15 +9,14 @@ from layerfold.storage.interfaces import Blobs
 from layerfold.support.sharing import spawn
 from layerfold.support.tasks import each
 
-_AHEAD_BYTES = 512 << 20
 _LAYERS_AT_ONCE = 4
 
 
 class Bases:
     """After the seal, links are full of sums. So this begins a little before the round closes."""
 
-    def __init__(self, blobs: Blobs, base: Manifest) -> None:
-        self.base, self._blobs = base, blobs
+    def __init__(self, blobs: Blobs, base: Manifest, ahead_bytes: int) -> None:
+        self.base, self._blobs, self._ahead_bytes = base, blobs, ahead_bytes
         self._expected: Sequence[int] = ()
         self._ahead: dict[int, asyncio.Task[list[Bytes]]] = {}
         self._turns = asyncio.Semaphore(_LAYERS_AT_ONCE)
@@ -26,7 +25,7 @@ class Bases:
         """They change if an aggregator comes or goes before the seal."""
         if layers == self._expected:
             return
-        before, self._ahead, self._expected, left_bytes = self._ahead, {}, layers, _AHEAD_BYTES
+        before, self._ahead, self._expected, left_bytes = self._ahead, {}, layers, self._ahead_bytes
         for layer in layers:
             left_bytes -= sum(file.size_bytes for file in self._files(layer))
             if left_bytes >= 0:

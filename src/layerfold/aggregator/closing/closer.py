@@ -135,7 +135,8 @@ class Closer:
     def _fetch_bases(self, state: State) -> Bases:
         view, book = state
         shares = plan.assignments(book, view.reducers)
-        self._bases = self._bases or Bases(self._tracker.blobs, book.base)
+        if not self._bases:
+            self._bases = Bases(self._tracker.blobs, book.base, self._tracker.memory(book).parts.ahead_bytes)
         self._bases.expect([i for i, owner in shares.items() if owner == self._me.id and book.by_layer[i]])
         return self._bases
 

@@ -27,11 +27,6 @@ from layerfold.storage import transactions
 from layerfold.storage.interfaces import Snapshot
 from layerfold.support.clock import now_s
 
-_LAYERS_AT_ONCE = 12
-"""More than the cores, because a layer spends much of its time waiting for the network."""
-_VALUES_AT_ONCE = 80_000_000
-"""A layer being reduced takes up to about 30 bytes a value."""
-
 
 class Reducer:
     """For one sealed round, whose book has its final counts."""
@@ -45,8 +40,7 @@ class Reducer:
         self._scheme, self._final = book.scheme, book.final
         self.reached_s: dict[str, float] = {}
         """When a layer last got to each stage."""
-        largest = max(layer.size for layer in book.base.layout.layers)
-        self._slots = asyncio.Semaphore(max(1, min(_LAYERS_AT_ONCE, _VALUES_AT_ONCE // largest)))
+        self._slots = asyncio.Semaphore(tracker.memory(book).parts.layers_at_once)
 
     async def reduce(self, view: View, layers: Iterable[int]) -> None:
         """Storage's failures count only if no layer got done: a long close that moves must not give up."""

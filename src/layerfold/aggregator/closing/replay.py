@@ -34,7 +34,6 @@ from layerfold.trust.seal import SealKey
 
 logger = logging.getLogger(__name__)
 
-_LOGS_AT_ONCE = 3
 _LOGS_AT_ONCE_IN_AN_OPEN_ROUND = 2
 """Nothing waits for that replay, and each log takes twice its size in memory beside the uploads."""
 _ATTEMPTS = 20
@@ -83,7 +82,7 @@ class Replayer:
         sequences: Collection[int],
         layers: Collection[int],
         is_wanted: Callable[[], bool] = lambda: True,
-        at_once: int = _LOGS_AT_ONCE,
+        is_open: bool = False,
     ) -> Replayed:
         """What these commits' logs add to the stored shares of these layers."""
         seal = self._key.for_round(book.number).salted(book.seal_salt)
@@ -105,6 +104,8 @@ class Replayer:
             async with turn:
                 await sums.replay(found)
 
+        at_once = self._tracker.memory(book).parts.logs_at_once
+        at_once = min(at_once, _LOGS_AT_ONCE_IN_AN_OPEN_ROUND) if is_open else at_once
         await each([(one, name) for one in sequences for name in holding.logs[one]], fold, at_once)
         return Replayed(sums, lost)
 
@@ -122,14 +123,13 @@ class Replayer:
             if not holding.logs:
                 return
             every_layer = range(len(holding.counted))
-            at_once = _LOGS_AT_ONCE_IN_AN_OPEN_ROUND if view.round.phase == "open" else _LOGS_AT_ONCE
             sums, lost = await self.fold(
                 book,
                 holding,
                 holding.logs,
                 every_layer,
                 lambda: is_wanted((tracker.state or state).view),
-                at_once,
+                view.round.phase == "open",
             )
             if lost and not await holdings.with_logs(tracker.ledger, [owner]):
                 return  # Another has been first, and the logs were swept.

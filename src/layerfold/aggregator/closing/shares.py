@@ -40,8 +40,6 @@ T = TypeVar("T")
 Ts = TypeVarTuple("Ts")
 logger = logging.getLogger(__name__)
 
-_FETCHES_AT_ONCE = range(4, 17)
-_BYTES_AT_ONCE = 300 << 20
 _LONGEST_WAIT = 12
 """In `rules.patience_s`, for one who is heard from. When all are slow, going by storage only adds bytes."""
 _LATE_TIMES = 3
@@ -87,7 +85,7 @@ class Shares:
         self._layers = layers = {layer: reducer for layer, reducer in planned.items() if layer in trained}
         self._my_layers = frozenset(layer for layer, reducer in layers.items() if reducer == me.id)
         self._groups = plan.groups(layers, sizes, self._reducers, list(counted))
-        at_once = min(max(_BYTES_AT_ONCE // (4 * max(sizes)), _FETCHES_AT_ONCE[0]), _FETCHES_AT_ONCE[-1])
+        at_once = tracker.memory(self.book).parts.fetches_at_once
         # One that waits for a helper holds no turn that the helper could be waiting for.
         self._fetches, self._replays = asyncio.Semaphore(at_once), asyncio.Semaphore(at_once)
         self._flows = Flows()

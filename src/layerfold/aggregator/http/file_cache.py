@@ -1,35 +1,31 @@
 """Keeps in memory the version files that phones are asking for."""
 
 import asyncio
+import math
 import weakref
 from collections import OrderedDict
+from typing import NamedTuple
 
+from layerfold.aggregator import memory
 from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.errors import Missing
 from layerfold.protocol import names
-from layerfold.protocol.messages import FileRef, Manifest
+from layerfold.protocol.messages import Manifest
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.weights import decode_manifest
 from layerfold.support.clock import now_s
-from layerfold.support.pages import HUGE_PAGE_BYTES, huge_buffer
 from layerfold.support.sharing import Memo
 from layerfold.support.tasks import each
 
 _FETCHES_AT_ONCE = 4
 _MAX_FETCHING = 1024
 _KEPT_S = 120.0
-_VERSIONS = 3
-"""The budget has room for this many in every precision: the latest, the release, and a trial."""
-_SPARE_BYTES = 64 << 20
 
 
 class File:
     """It stays in memory for as long as the cache or a download refers to it."""
 
     def __init__(self, data: names.Bytes) -> None:
-        if len(data) >= HUGE_PAGE_BYTES // 2:  # It is read thousands of times, and from these more cheaply.
-            pages = huge_buffer(len(data))
-            pages[:], data = data, pages
         self.data = data
 
 
@@ -45,13 +41,28 @@ def bundled(state: State) -> list[str | None]:
     return [view.round.base.manifest, state.book.base.previous, *others]
 
 
-def _beside_layers(manifest: Manifest) -> list[FileRef]:
-    return [*manifest.assets.values(), *filter(None, [manifest.frozen])]
+def files_of(manifest: Manifest) -> dict[str, int]:
+    """With their sizes."""
+    weights = (file for layer in manifest.layers for file in layer.weights())
+    return {
+        file.name: file.size_bytes for file in (*weights, *manifest.assets.values(), manifest.frozen) if file
+    }
 
 
-def files_of(manifest: Manifest) -> set[str]:
-    weights = [file for layer in manifest.layers for file in layer.weights()]
-    return {file.name for file in weights + _beside_layers(manifest)}
+class Room(NamedTuple):
+    training: set[str]
+    """The round's own files and bundle, which always have room."""
+    others_bytes: float
+    """For the other files of the bundled manifests."""
+
+
+def room(tracker: Tracker) -> Room:
+    if not (state := tracker.state):
+        return Room(set(), math.inf)
+    files = {file.name: file.size_bytes for file in memory.training_files(state.book)}
+    bundle = names.Bundle(state.view.round.base.manifest, state.book.settings.recipe.known_precision)
+    left_bytes = tracker.memory(state.book).parts.files_bytes - memory.OLDER_FILES_BYTES - sum(files.values())
+    return Room({bundle.name, *files}, left_bytes)
 
 
 class FileCache:
@@ -62,8 +73,10 @@ class FileCache:
         self._gather, self._fetch = Memo(self._gather_once, 0), Memo(self._fetch_once, 0)
         self._turns = asyncio.Semaphore(_FETCHES_AT_ONCE)
         self._fetching = 0
-        self._listed: dict[str, set[str]] = {}
-        """A bundled manifest -> its files. It is read only once room is short."""
+        self._listed: dict[str, dict[str, int]] = {}
+        """A bundled manifest -> its files. It is read only once a file of another version is wanted."""
+        self._coming: dict[str, list[str]] = {}
+        """The files of each name that is being fetched."""
 
     async def get(self, name: str) -> list[File]:
         """A file, or the files of a bundle."""
@@ -81,7 +94,9 @@ class FileCache:
 
     def may_stay(self, name: str) -> bool:
         """Whether a slow download may go on holding its files."""
-        return self._is_current(name) or not self._is_over_budget()
+        if self._is_current(name):
+            return name in room(self._tracker).training or not self._is_crowded()
+        return not self._is_over_budget()
 
     def _keep(self, name: str, files: list[File]) -> None:
         self._recent[name] = files, now_s()
@@ -89,27 +104,33 @@ class FileCache:
         while now_s() - next(iter(self._recent.values()))[1] > _KEPT_S:
             self._recent.popitem(last=False)
 
-    def _current(self) -> set[str]:
-        """The bundled manifests, and their files as far as those are known."""
+    def _current(self) -> dict[str, int]:
+        """The bundled manifests, which count as empty, and their files as far as those are known."""
         if (state := self._tracker.state) is None:
-            return set()
-        manifests = set(filter(None, [*bundled(state), state.view.terms]))
-        return manifests.union(files_of(state.book.base), *(self._listed.get(one, ()) for one in manifests))
+            return {}
+        current = dict.fromkeys(filter(None, [*bundled(state), state.view.terms]), 0)
+        for manifest in list(current):
+            current |= self._listed.get(manifest, {})
+        return current | files_of(state.book.base)
 
     def _is_current(self, name: str) -> bool:
         bundle = names.parse_bundle(name)
         return self._tracker.state is None or (bundle.manifest if bundle else name) in self._current()
 
+    def _others_bytes(self, training: set[str]) -> int:
+        current, held = self._current(), set(self._alive).union(*self._coming.values())
+        return sum(current.get(name, 0) for name in held - training)
+
+    def _is_crowded(self) -> bool:
+        """By current files alone."""
+        training, most_bytes = room(self._tracker)
+        return self._others_bytes(training) > most_bytes
+
     def _is_over_budget(self) -> bool:
-        """Current files are never refused, so they alone must not leave the others without room."""
-        budget_bytes, current = _SPARE_BYTES, self._current()
-        if state := self._tracker.state:
-            base = state.book.base
-            budget_bytes += _VERSIONS * sum(file.size_bytes for one in base.layers for file in one.weights())
-            budget_bytes += sum(file.size_bytes for file in _beside_layers(base))
-        sizes = {name: len(file.data) for name, file in self._alive.items()}
-        older_bytes = sum(size for name, size in sizes.items() if name not in current)
-        return sum(sizes.values()) > budget_bytes and older_bytes > _SPARE_BYTES
+        """Older files have a little room of their own, and whatever the current ones leave."""
+        (training, most_bytes), current = room(self._tracker), self._current()
+        older_bytes = sum(len(file.data) for name, file in self._alive.items() if name not in current)
+        return older_bytes > memory.OLDER_FILES_BYTES + max(0, most_bytes - self._others_bytes(training))
 
     async def _list_the_bundled(self) -> None:
         manifests = list(filter(None, bundled(state))) if (state := self._tracker.state) else []
@@ -119,7 +140,7 @@ class FileCache:
                 try:
                     files = files_of(decode_manifest((await self._fetch(name)).data))
                 except Missing:  # As the version before a restore.
-                    files = set()
+                    files = {}
                 self._listed[name] = files
 
     async def _gather_once(self, name: str) -> list[File]:
@@ -128,14 +149,15 @@ class FileCache:
         self._fetching, has_model = self._fetching + 1, self._tracker.state is not None
         try:
             async with self._turns:
-                if self._is_over_budget():
-                    await self._list_the_bundled()
-                self._make_room(name)
                 parts = [name]
                 if bundle := names.parse_bundle(name):
                     manifest = decode_manifest((await self._fetch(bundle.manifest)).data)
                     parts = [file.name for file in manifest.layer_files(bundle.precision)]
-                files = await each(parts, self._fetch)
+                if "-manifest." not in parts[0] and {*parts, *self._alive} - self._current().keys():
+                    await self._list_the_bundled()
+                self._coming[name] = parts
+                self._make_room(name)
+                files = await each(parts, self._fetch, _FETCHES_AT_ONCE)
         except Missing:
             if not has_model:  # A restore may be about to bring the file.
                 raise Refusal(
@@ -144,17 +166,26 @@ class FileCache:
             raise not_found() from None
         finally:
             self._fetching -= 1
+            self._coming.pop(name, None)
         self._keep(name, files)  # for those who were told to ask again meanwhile
         return files
 
     def _make_room(self, name: str) -> None:
+        (training, most_bytes), current = room(self._tracker), self._current()
+        size_bytes = sum(current.get(part, 0) for part in set(self._coming[name]) - training)
+        if size_bytes > most_bytes and names.parse_bundle(name):
+            raise not_found()  # Phones then ask for each layer.
         for old in list(self._recent):
             if not self._is_over_budget():
-                return
+                break
             if not self._is_current(old):
                 del self._recent[old]
-        if not self.may_stay(name):
-            raise Refusal(Reason.OVERLOADED, "this server has no room for a file of an older version", 5)
+        for other in [one for one in self._recent if one not in training]:
+            if not self._is_crowded():
+                break
+            del self._recent[other]
+        if (size_bytes or not self._is_current(name)) and not self.may_stay(name):
+            raise Refusal(Reason.OVERLOADED, "this server has no room for that file now", 5)
 
     async def _fetch_once(self, name: str) -> File:
         if (file := self._alive.get(name)) is None:

@@ -3,7 +3,8 @@
 import asyncio
 from typing import get_args
 
-from layerfold.aggregator.http.file_cache import FileCache, bundled, files_of, not_found
+from layerfold.aggregator import memory
+from layerfold.aggregator.http.file_cache import FileCache, bundled, files_of, not_found, room
 from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.protocol import names, sealed_files
 from layerfold.protocol.messages import Precision
@@ -46,7 +47,20 @@ class SealedCache:
         return await each(parts, self._seal, _SEALED_AT_ONCE)
 
     def may_stay(self, hidden: str) -> bool:
-        return hidden in self._parts
+        return all(name in self._sealed for name in self._parts.get(hidden, [""]))
+
+    def _make_room(self, name: str, size_bytes: int) -> None:
+        """Only the round's own files push others out. Phones get the rest unsealed if there is no room."""
+        training, most_bytes = room(self._tracker)
+        others = {other: len(data) for other, data in self._sealed.items() if other not in training}
+        if (
+            name not in training
+            and name not in self._manifests
+            and sum(others.values()) + size_bytes > most_bytes
+        ):
+            raise Refusal(Reason.OVERLOADED, "this server has no room for that file now", 5)
+        while sum(others.values()) > most_bytes + memory.OLDER_FILES_BYTES:
+            del self._sealed[others.popitem()[0]]
 
     async def _follow(self, state: State) -> None:
         if (manifests := _manifests(state)) != self._manifests:
@@ -75,6 +89,7 @@ class SealedCache:
     async def _seal_once(self, name: str) -> memoryview:
         if (data := self._sealed.get(name)) is None:
             (file,) = await self._files.get(name)
+            self._make_room(name, len(file.data))
             data = await asyncio.to_thread(_sealed, name, file.data)
             if sealed_files.hidden(name) in self._parts:
                 self._sealed[name] = data

@@ -15,7 +15,7 @@ from layerfold.learning.sums import SumPart
 from layerfold.masks import arithmetic, plan
 from layerfold.masks.terms import Terms
 from layerfold.protocol.names import Bytes
-from layerfold.support.pages import huge_buffer
+from layerfold.support.pages import recycled_zeros
 
 _LABEL_BYTES = 64
 _GROWTH = 16
@@ -56,7 +56,8 @@ class Cells:
     def _fold(self, cell: int, phones: int, codes: Bytes) -> None:
         if cell not in self._records:
             if not self._parts or self._last_bytes == len(self._parts[-1]):
-                self._parts.append(huge_buffer((1 + len(self._records) // _GROWTH) * self._record_bytes))
+                size_bytes = (1 + len(self._records) // _GROWTH) * self._record_bytes
+                self._parts.append(recycled_zeros(size_bytes, np.uint8).data)
                 self._last_bytes = 0
             record = self._parts[-1][self._last_bytes :][: self._record_bytes]
             self._records[cell] = len(self._parts) - 1, record

@@ -6,6 +6,10 @@ from layerfold.learning.total import Total
 
 
 class IntegerScheme(Scheme[Total]):
+    @property
+    def has_wide_sums(self) -> bool:
+        return self.hides_lengths or self.settings.recipe.wire != "int4"
+
     def new_sum(self, layer: int) -> RunningSum:
         return RunningSum(self.base.layout.layers[layer].size, self.hides_lengths)
 

@@ -201,6 +201,11 @@ class Scheme(ABC, Generic[TotalT]):
     @abstractmethod
     def new_total(self, layer: int) -> TotalT: ...
 
+    @property
+    def has_wide_sums(self) -> bool:
+        """Whether a sum usually outgrows its 32 bits."""
+        return False
+
     def sum_bytes(self, layer: int) -> int:
         """About what a sum takes to store."""
         return 4 * self.base.layout.layers[layer].size

@@ -7,6 +7,7 @@ leader's digest among them, and the list of members only when that has changed.
 import asyncio
 import contextlib
 import copy
+import functools
 import math
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
@@ -14,6 +15,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from layerfold.aggregator import memory
 from layerfold.aggregator.schemes.opening import Schemes
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state import digest
@@ -79,6 +81,7 @@ class Tracker:
         key: SealKey,
     ) -> None:
         self.ledger, self.blobs, self._settings = ledger, blobs, settings
+        self.memory = functools.partial(memory.plan, settings)
         self.holders = Holders(settings.cluster_tls)
         self._pooling, self._fingerprint, self.schemes = (
             Pooling(process),

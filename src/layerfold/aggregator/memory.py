@@ -1,0 +1,147 @@
+"""Shares `memory_gb` out among all that grows with the model. journal/one-memory-setting.md has the sums."""
+
+import functools
+import math
+from typing import NamedTuple
+
+from layerfold.aggregator.settings import KERNEL_SHARE, AggregatorSettings
+from layerfold.aggregator.state.book import Book
+from layerfold.protocol.messages import FileRef
+
+_PROGRAM_BYTES = 400_000_000
+"""The interpreter, its threads' temporaries, and the records of a round of 200,000 phones."""
+_USABLE_SHARE = 0.97
+"""Of the pool. The rest is gaps."""
+_STEP_BYTES, _FETCH_BYTES, _NOISE_BYTES = 38, 12, 40
+"""For each value of a layer: to step it, to fetch a share and give one, and to noise or unmask it."""
+_WIDE_TIMES = 3
+"""A sum that is not on the 4-bit grid soon has a 64-bit part too."""
+_WIRE_BYTES = {"float32": 4, "bfloat16": 2, "masked": 2, "int4": 0.6}
+_BODIES_SHARE = 0.7
+"""Of the transfers' memory. The kernel has two tenths, and chunks for files one."""
+_LOG_ROOM_BYTES = 1 << 19
+_VERSIONS = 3
+"""Worth keeping in every precision: the latest, the release, and a trial."""
+OLDER_FILES_BYTES = 64 << 20
+
+
+class Parts(NamedTuple):
+    """What can give way, at a cost in time."""
+
+    layers_at_once: int
+    fetches_at_once: int
+    commit_bytes: int
+    """Of the bodies that wait for one commit."""
+    transfers_bytes: int
+    files_bytes: int
+    """For served files. Their sealed forms get as much again."""
+    logs_at_once: int
+    ahead_bytes: int
+    """For old weights that are fetched before their layer's turn."""
+
+
+class _Needs(NamedTuple):
+    sums_bytes: int
+    wide_times: int
+    layer_values: int
+    body_bytes: int
+    """The largest that the recipe asks for."""
+    outsize_bytes: int
+    """The largest that is allowed, if `memory_mb` has no room for it."""
+    is_noised: bool
+    has_sealed_files: bool
+    kernel_bytes: int
+
+    def log_bytes(self, parts: Parts) -> int:
+        return min(self.sums_bytes, parts.commit_bytes + self.body_bytes) + _LOG_ROOM_BYTES
+
+    def pool_bytes(self, parts: Parts) -> int:
+        """An open round and a close take turns in the same memory. Either may have to replay a dead peer."""
+        log_bytes = self.log_bytes(parts)
+        counting = (_BODIES_SHARE + 0.1) * parts.transfers_bytes + self.outsize_bytes + 3 * log_bytes
+        a_value = _STEP_BYTES * parts.layers_at_once + _FETCH_BYTES * self.wide_times * parts.fetches_at_once
+        replay = self.sums_bytes + 2 * parts.logs_at_once * log_bytes
+        always = self.wide_times * self.sums_bytes + replay + parts.files_bytes + parts.ahead_bytes
+        return math.ceil((always + max(counting, a_value * self.layer_values)) / _USABLE_SHARE)
+
+    def total_bytes(self, parts: Parts) -> int:
+        noise = self.is_noised * _NOISE_BYTES * parts.layers_at_once * self.layer_values
+        sealed = self.has_sealed_files * parts.files_bytes
+        return _PROGRAM_BYTES + 2 * self.kernel_bytes + noise + sealed + self.pool_bytes(parts)
+
+
+class Plan(NamedTuple):
+    parts: Parts
+    log_bytes: int
+    commit_bytes: float
+    """Infinite if there is room for the sums, since no commit stores more than those."""
+    pool_bytes: int
+    least_bytes: int
+
+
+def training_files(book: Book) -> list[FileRef]:
+    """What the round's phones download. The layers come first."""
+    base = book.base
+    beside = base.frozen, *base.assets.values(), *(layer.scales for layer in base.layers)
+    return base.layer_files(book.settings.recipe.known_precision) + [file for file in beside if file]
+
+
+def plan(settings: AggregatorSettings, book: Book) -> Plan:
+    sizes = sorted((layer.size for layer in book.base.layout.layers), reverse=True)
+    sums_bytes, wire = sum(map(book.scheme.sum_bytes, range(len(sizes)))), book.settings.recipe.wire
+    transfers_bytes, any_body_bytes = settings.memory_mb << 20, book.format.max_bytes
+    needs = _Needs(
+        sums_bytes,
+        _WIDE_TIMES if book.scheme.has_wide_sums else 1,
+        sizes[0],
+        int(
+            _WIRE_BYTES["masked" if book.scheme.has_terms else wire] * sum(sizes[: book.settings.max_layers])
+        ),
+        any_body_bytes * (any_body_bytes > _BODIES_SHARE * transfers_bytes),
+        book.scheme.hides_lengths,
+        bool(settings.sealed_url),
+        settings.kernel_bytes,
+    )
+    files = [file.size_bytes for layer in book.base.layers for file in layer.weights()]
+    training_bytes = sum(file.size_bytes for file in training_files(book)) + OLDER_FILES_BYTES
+    one_body_bytes = min(transfers_bytes, math.ceil(any_body_bytes / _BODIES_SHARE) + (1 << 20))
+    last_rounds_bytes = sum(file.size_bytes for file in training_files(book)[: len(sizes)])
+    files_bytes = training_bytes + max(last_rounds_bytes, *files)
+    least = Parts(1, 1, min(sums_bytes, needs.body_bytes), one_body_bytes, files_bytes, 1, 0)
+    ample = Parts(
+        # More than the cores, because a small layer spends most of its time waiting for the network.
+        layers_at_once=min(12, max(4, 80_000_000 // sizes[0])),
+        fetches_at_once=min(16, max(4, 80_000_000 // sizes[0])),
+        commit_bytes=sums_bytes,
+        transfers_bytes=transfers_bytes,
+        files_bytes=training_bytes + _VERSIONS * sum(files),
+        logs_at_once=3,
+        ahead_bytes=min(512 << 20, 2 * sum(files)),
+    )
+    return _grown(settings.memory_bytes, needs, least, ample)
+
+
+@functools.lru_cache(16)
+def _grown(memory_bytes: int, needs: _Needs, least: Parts, ample: Parts) -> Plan:
+    """Each part in turn gets a quarter more, while that fits."""
+    parts, before = least, None
+    while parts != before:
+        before = parts
+        for name, now, most in zip(Parts._fields, before, ample, strict=True):
+            more = parts._replace(**{name: min(most, now + now // 4 + 1)})
+            parts = more if needs.total_bytes(more) <= memory_bytes else parts
+    commit_bytes = math.inf if parts.commit_bytes == ample.commit_bytes else max(1, parts.commit_bytes)
+    return Plan(
+        parts, needs.log_bytes(parts), commit_bytes, needs.pool_bytes(parts), needs.total_bytes(least)
+    )
+
+
+def shortage(settings: AggregatorSettings, book: Book) -> str | None:
+    if (least_bytes := plan(settings, book).least_bytes) <= settings.memory_bytes:
+        return None
+    enough_bytes = (least_bytes - 2 * settings.kernel_bytes) / (1 - 2 * KERNEL_SHARE)
+    return (
+        f"this model's rounds need a memory_gb of {math.ceil(enough_bytes / 1e8) / 10:g}, and it has "
+        f"{settings.memory_bytes / 1e9:.3g}{'' if settings.memory_gb else ' by default on this machine'}. "
+        "Raise that setting, and restart it"
+    )
