@@ -67,11 +67,26 @@ async def overflow_gb(cluster, node):
         return float(re.search(r"\nlayerfold_memory_overflow_bytes (.*)", await answer.text())[1]) / 1e9
 
 
-async def core_seconds_of_close(cluster, published):
+async def restart(node):
+    await node.kill()
+    await asyncio.sleep(5)  # so that the others replay its logs
+    await node.start()
+
+
+async def kill_late(cluster, phones, options):
+    if options.kill == "round":
+        while phones.counted < 0.6 * options.phones:
+            await asyncio.sleep(0.05)
+        await restart(cluster.aggregators[-1])
+
+
+async def core_seconds_of_close(cluster, published, kills):
     while not any('"sealed"' in node.log_path.read_text() for node in cluster.aggregators):
         await asyncio.sleep(0.05)
     roles = {"aggregator": cluster.aggregators, "storage": cluster.storage}
     before = {node.name: node.core_seconds() for node in cluster.nodes}
+    if kills:
+        await restart(cluster.aggregators[-1])
     await published.wait()
     return {
         role: sum(node.core_seconds() - before[node.name] for node in nodes) for role, nodes in roles.items()
@@ -97,7 +112,11 @@ async def play(cluster, pool, options):
     fleet = FleetSettings(workers=16, most_open=128, quota=options.phones, downloads="int6")
     load = Load(seed=options.seed, population=2_000_000, wire="int4", choice="skewed", fleet=fleet)
     async with prepare(operator_settings.load(cluster.config_path), pool, load, 4) as phones:
-        record, core_s = await asyncio.gather(phones.run(), core_seconds_of_close(cluster, phones.published))
+        record, core_s, _ = await asyncio.gather(
+            phones.run(),
+            core_seconds_of_close(cluster, phones.published, options.kill == "close"),
+            kill_late(cluster, phones, options),
+        )
     return record, {
         "close_seconds": max((await cluster.status()).history, key=lambda one: one.version).close_s,
         "close_core_seconds": core_s,
@@ -118,7 +137,7 @@ async def measure(options, scratch):
         scratch / "cluster",
         options.storage_nodes,
         options.aggregators,
-        aggregator_settings={"memory_mb": int(options.memory_gb * 1e9) >> 20},
+        aggregator_settings={"memory_gb": options.memory_gb},
         tls=True,
     ) as cluster:
         say(f"Loading the model into {cluster.directory}")
@@ -152,6 +171,7 @@ def main():
     parser.add_argument("--aggregators", type=int, default=3)
     parser.add_argument("--storage-nodes", type=int, default=3)
     parser.add_argument("--memory-gb", type=float, default=6, help="each aggregator's setting")
+    parser.add_argument("--kill", choices=["round", "close"], help="an aggregator, during that")
     parser.add_argument("--untrained", action="store_true", help="a model's first close, which is lighter")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 31))
     parser.add_argument("--directory", type=Path, help="put the cluster's disks under this")

@@ -95,6 +95,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A storage disk will be full in {{ $value | humanizeDuration }}. See `layerfold retention --help`.
+      - alert: LayerfoldDiskFullToday
+        expr: min(layerfold_cluster_disks_full_in_seconds) < 12 * 3600
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: In {{ $value | humanizeDuration }} a storage disk will have no room for a round. See `layerfold retention --help`.
       - alert: LayerfoldDiskNearlyFull
         expr: min by (node) (layerfold_cluster_storage_free_bytes) < 10e9
         for: 5m

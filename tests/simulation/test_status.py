@@ -354,6 +354,24 @@ async def test_the_forecast_counts_receipts_until_they_expire(world):
 
 
 @simulated
+async def test_a_disk_without_room_for_a_rounds_logs_is_full_under_any_retention(world):
+    [server] = await world.start(1)
+    health, sums_bytes = (
+        server.link.health,
+        sum(map(server.core.tracker.state.book.scheme.sum_bytes, range(3))),
+    )
+
+    async def nearly_full():
+        return [replace(node, free_bytes=8 * sums_bytes) for node in await health()]
+
+    server.link.health = nearly_full
+    world.configure(retention=Retention(versions=1, receipt_days=0))
+    for _ in range(3):
+        status = await play(world, server, acme=4)
+    assert status.disks_full_in_s == 0 and any("no room for a busy round" in one for one in status.warnings)
+
+
+@simulated
 async def test_the_forecast_counts_every_file_that_goes_with_the_weights(world):
     [server] = await world.start(1)
     status, manifest = await play(world, server, acme=4), server.core.tracker.state.book.base

@@ -123,13 +123,18 @@ def plan(settings: AggregatorSettings, book: Book) -> Plan:
 
 @functools.lru_cache(16)
 def _grown(memory_bytes: int, needs: _Needs, least: Parts, ample: Parts) -> Plan:
-    """Each part in turn gets a quarter more, while that fits."""
-    parts, before = least, None
-    while parts != before:
-        before = parts
-        for name, now, most in zip(Parts._fields, before, ample, strict=True):
-            more = parts._replace(**{name: min(most, now + now // 4 + 1)})
-            parts = more if needs.total_bytes(more) <= memory_bytes else parts
+    """Each part in turn gets a quarter more, while that fits. What a round's pace depends on goes first."""
+    parts, halfway_bytes = least, (least.transfers_bytes + ample.transfers_bytes) // 2
+    brisk = ample._replace(
+        transfers_bytes=halfway_bytes, files_bytes=least.files_bytes, logs_at_once=1, ahead_bytes=0
+    )
+    for goal in brisk, ample:
+        before = None
+        while parts != before:
+            before = parts
+            for name, now, most in zip(Parts._fields, before, goal, strict=True):
+                more = parts._replace(**{name: min(most, now + now // 4 + 1)})
+                parts = more if needs.total_bytes(more) <= memory_bytes else parts
     commit_bytes = math.inf if parts.commit_bytes == ample.commit_bytes else max(1, parts.commit_bytes)
     return Plan(
         parts, needs.log_bytes(parts), commit_bytes, needs.pool_bytes(parts), needs.total_bytes(least)

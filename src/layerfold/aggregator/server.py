@@ -177,12 +177,15 @@ async def _drain(aggregator: Aggregator) -> None:
 
 async def _share_memory(aggregator: Aggregator, bodies: Bodies) -> None:
     """A new round may have other needs. If they are too large it goes on with the least, and says so."""
+    last = None
     while True:
         if state := aggregator.tracker.state:
             plan, why = (
                 aggregator.tracker.memory(state.book),
                 memory.shortage(aggregator.settings, state.book),
             )
+            if last != (last := plan):
+                logs.event(logger, "memory_shared", least_bytes=plan.least_bytes, **plan.parts._asdict())
             pages.keep_at_most(plan.pool_bytes)
             bodies.resize(plan.parts.transfers_bytes)
             metrics.least_memory_bytes.set(plan.least_bytes)

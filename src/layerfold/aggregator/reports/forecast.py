@@ -6,10 +6,12 @@ from collections.abc import Sequence
 from itertools import pairwise
 from statistics import fmean
 
+from layerfold.aggregator.counting.backlog import LOG_OVER_SUMS
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.operator import NodeHealth, VersionSummary
 from layerfold.protocol.settings import Retention
 from layerfold.storage.garbage import number_in
+from layerfold.storage.messages import majority
 
 DAY_S = 86_400
 _WARN_S = 14 * DAY_S
@@ -26,6 +28,13 @@ def record_bytes(manifest: Manifest, manifest_bytes: int) -> int:
     record = manifest.round
     files = [*record.receipts, record.scores, record.unhonoured] if record else []
     return manifest_bytes + sum(file.size_bytes for file in filter(None, files))
+
+
+def working_bytes(base: Manifest, sums_bytes: int, aggregators: int, nodes: int) -> int:
+    """What a round may hold on a node for a while: its logs and sums, and a version, in pieces and whole."""
+    version_bytes = sum(file.size_bytes for layer in base.layers for file in layer.stored())
+    in_pieces_bytes = version_bytes + aggregators * (1 + LOG_OVER_SUMS) * sums_bytes
+    return version_bytes + in_pieces_bytes // majority(nodes)
 
 
 def _versions_after(rounds: float, retention: Retention) -> float:
@@ -48,6 +57,7 @@ def full_in_s(
     retention: Retention,
     kept: int,
     with_receipts: int = 0,
+    reserve_bytes: int = 0,
 ) -> float | None:
     """`kept` is how many versions the retention keeps now, and `with_receipts` how many still have those."""
     steps = [(old, new) for old, new in pairwise(history) if new.version == old.version + 1 and new.new_bytes]
@@ -64,14 +74,15 @@ def full_in_s(
         more_versions = _versions_after(age + rounds, retention) - _versions_after(age, retention)
         return weights * more_versions + record * min(rounds, more_records)
 
-    seconds = bisect.bisect_left(range(_HORIZON_S), float(min(rooms)), key=added_bytes)
+    seconds = bisect.bisect_left(range(_HORIZON_S), float(min(rooms) - reserve_bytes), key=added_bytes)
     return float(seconds) if seconds < _HORIZON_S else None
 
 
 def warnings(seconds: float | None) -> list[str]:
     if seconds is None or seconds >= _WARN_S:
         return []
+    when = f"will be full within {_WARN_S // DAY_S} days" if seconds else "may have no room for a busy round"
     return [
-        f"A storage disk will be full within {_WARN_S // DAY_S} days. "
+        f"A storage disk {when}. "
         "`layerfold retention --versions N --thin` keeps fewer versions, and `--receipt-days` fewer receipts."
     ]

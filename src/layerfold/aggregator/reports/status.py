@@ -112,7 +112,11 @@ class Reporter:
             if me is None or incarnation != me.id:
                 refusals.update(beat.refusals)
         rule, shown = view.config.retention, history[max(0, len(history) - history_length) :]
-        full_in_s = forecast.full_in_s(history, storage, rule, *await self._kept((rule, book.number)))
+        sums_bytes = sum(map(book.scheme.sum_bytes, book.open_layers))
+        working_bytes = forecast.working_bytes(book.base, sums_bytes, len(members), len(view.storage.nodes))
+        full_in_s = forecast.full_in_s(
+            history, storage, rule, *await self._kept((rule, book.number)), working_bytes
+        )
         certificates = trust_warnings.certificates(self._aggregator.settings, storage)
         distrust = trust_warnings.warnings(view, self._aggregator.settings, certificates, date_s)
         scores = self._scores.until(until_s)
