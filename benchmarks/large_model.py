@@ -43,13 +43,12 @@ def say(words):
 
 async def write_as_if_trained(blobs, storage, checkpoint, write=initialise.write_version_0):
     """A model's first closes are its lightest: they have no state to read, and keep no average."""
-    manifest, rng, layers = await write(blobs, storage, checkpoint), np.random.default_rng(), []
-    for layer, files in zip(manifest.layout.layers, manifest.layers, strict=True):
-        momentum = shapes.generate(layer, 1e-5, rng)
-        data = weights.encode_file(optimiser.stored({"momentum": momentum, "trace": momentum}))
-        state = names.version_file(0, "state", data)
-        await blobs.put({state.name: data}, storage)
-        layers.append(replace(files, state=state, average=files.float32, steps=2 * rates.SEARCH_STEPS))
+    manifest, steps = await write(blobs, storage, checkpoint), 2 * rates.SEARCH_STEPS
+    momentum = shapes.generate(manifest.layout.layers[0], 1e-5, np.random.default_rng())
+    data = weights.encode_file(optimiser.stored({"momentum": momentum, "trace": momentum}))
+    state = names.version_file(0, "state", data)  # Every layer fetches this one, which saves disk.
+    await blobs.put({state.name: data}, storage)
+    layers = (replace(files, state=state, average=files.float32, steps=steps) for files in manifest.layers)
     return replace(manifest, layers=tuple(layers))
 
 
@@ -110,7 +109,7 @@ async def is_served(cluster, manifest):
 
 async def play(cluster, pool, options):
     fleet = FleetSettings(workers=16, most_open=128, quota=options.phones, downloads="int6")
-    load = Load(seed=options.seed, population=2_000_000, wire="int4", choice="skewed", fleet=fleet)
+    load = Load(seed=options.seed, population=2_000_000, wire="int4", choice="priced", fleet=fleet)
     async with prepare(operator_settings.load(cluster.config_path), pool, load, 4) as phones:
         record, core_s, _ = await asyncio.gather(
             phones.run(),
@@ -121,6 +120,7 @@ async def play(cluster, pool, options):
         "close_seconds": max((await cluster.status()).history, key=lambda one: one.version).close_s,
         "close_core_seconds": core_s,
         "layers_stepped": sum(layer.applied for layer in record.manifest.round.layers),
+        "phones_by_layer": [layer.phones for layer in record.manifest.round.layers],
         "served": await is_served(cluster, record.manifest),
         "overflow_gb": [await overflow_gb(cluster, node) for node in cluster.aggregators],
         "peak_memory_gb": max(map(peak_gb, cluster.nodes)),
@@ -167,7 +167,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--millions", type=int, default=351, help="of parameters")
     parser.add_argument("--layers", type=int, default=24)
-    parser.add_argument("--phones", type=int, default=240)
+    parser.add_argument("--phones", type=int, default=160)
     parser.add_argument("--aggregators", type=int, default=3)
     parser.add_argument("--storage-nodes", type=int, default=3)
     parser.add_argument("--memory-gb", type=float, default=6, help="each aggregator's setting")

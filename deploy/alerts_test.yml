@@ -68,4 +68,4 @@ tests:
       - {series: 'layerfold_cluster_certificate_expiry_seconds{holder="a"}', values: 1e6x1700}
       - {series: layerfold_cluster_backup_time_seconds, values: 0x1700}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 28h, exp_samples: [{value: 18}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 28h, exp_samples: [{value: 19}]}

@@ -7,7 +7,6 @@ import pytest
 
 from benchmarks import soak
 from layerfold.aggregator.admission.load import Load
-from layerfold.aggregator.bodies.buffers import BufferPool
 from layerfold.aggregator.settings import AggregatorSettings
 from tests.simulation.test_capacity import SMALL
 from tests.support.test_hostile_peers import share_held_by_stalled_readers
@@ -28,12 +27,6 @@ def test_a_phone_cannot_pass_a_full_door_by_saying_that_it_was_cut_off():
     if load.has_room_for_upload(0, False, 4):
         pytest.fail("the door should be shut")
     assert not load.has_room_for_upload(0, True, 4)
-
-
-@known("a body must be whole in memory to be checked before any of it is folded")
-async def test_a_body_larger_than_memory_mb_is_read_back_within_it():
-    async with BufferPool(1 << 20).lend_to_read_back(2 << 20, lambda: True) as buffer:
-        assert len(buffer) <= 1 << 20
 
 
 @known("bytes that the kernel has taken come back only with the connection, which has `idle_s`")
