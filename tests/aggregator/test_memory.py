@@ -46,10 +46,12 @@ async def test_an_aggregator_with_too_little_stays_out_and_names_a_setting_that_
     await enough.ready()
 
 
-def test_a_round_is_exact_and_within_a_tight_setting():
+def test_a_round_is_exact_and_within_a_tight_setting(pytestconfig):
     small = "--millions=24 --phones=40 --aggregators=2 --storage-nodes=1 --memory-gb=0.9 --json"
     run = subprocess.run(
-        [sys.executable, "-m", "benchmarks.large_model", *small.split()], capture_output=True
+        [sys.executable, "-m", "benchmarks.large_model", *small.split()],
+        capture_output=True,
+        cwd=pytestconfig.rootpath,
     )
     assert not run.returncode, run.stderr.decode()
     assert (result := json.loads(run.stdout))["verified"] and result["peak_memory_gb"] <= 0.9

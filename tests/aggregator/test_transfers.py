@@ -260,7 +260,7 @@ async def test_a_bundle_is_the_layer_files_of_one_of_the_two_newest_versions(pho
         assert (await phones.ask("GET", path, headers={"Range": "bytes=9-"}))[::2] == (206, whole[9:])
     for name in (
         f"{before.previous}.float32",
-        f"{manifest.previous}.int8",
+        f"{manifest.previous}.int5",
         f"{manifest.learning.name}.float32",
     ):
         assert (await phones.ask("GET", f"/v1/files/{name}")).reason == "not_found"
