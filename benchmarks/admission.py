@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from benchmarks.admission_model import (
     DAY_S,
     FLOAT32,
+    FULL_COMMIT_MB,
     LEAN,
     MAKERS,
     TICK_S,
@@ -104,6 +105,17 @@ def _overload(new, stage):
                 f"{name}, {servers}, 1/{times}, {start} (at best {best:.0f})",
                 rounds + play(cluster, crowds, 2),
             )
+
+
+def sums(new):
+    """Commits that store sums, on storage that carries only a part of the bodies or is slow at any load."""
+    run = functools.partial(_run, new, rounds=2, sizes_mb=LEAN, full_commit_mb=FULL_COMMIT_MB)
+    for times in (1.5, 2, 3, 5, 10):
+        run(f"lean, 1/{times}", capacity_per_s={"storage": NEED_PER_S / times})
+    run("float32, 1/3", sizes_mb=FLOAT32, full_commit_mb=140, capacity_per_s={"storage": NEED_PER_S / 3})
+    for seconds in (0.4, 1.25, 2.5):
+        large = {"settings": replace(USUAL, goal=30_000), "servers": 1, "per_s": 170}
+        run(f"30,000 on one, every commit {seconds} s", commit_latency_s=seconds, **large)
 
 
 def slow(new):
@@ -281,7 +293,21 @@ def reach(new):
 
 STUDIES = {
     study.__name__: study
-    for study in (calm, short, large, slow, outage, site, makers, surges, small, nagging, roaming, reach)
+    for study in (
+        calm,
+        short,
+        large,
+        sums,
+        slow,
+        outage,
+        site,
+        makers,
+        surges,
+        small,
+        nagging,
+        roaming,
+        reach,
+    )
 } | {
     **{
         stage: functools.partial(_overload, stage=stage) for stage in ("storage", "download", "upload", "cdn")

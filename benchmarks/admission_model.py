@@ -18,6 +18,8 @@ import numpy as np
 from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.admission.lots import Applicant
+from layerfold.aggregator.counting import cadence
+from layerfold.aggregator.counting.speed import FULL_OF_SUMS
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state import maker_caps
 from layerfold.aggregator.state.others import pool
@@ -31,6 +33,8 @@ PROFILES = {reach: Profile(4, reach) for reach in range(LAYERS)}
 DAY_S = 86_400
 LEAN, FLOAT32 = (37.0, 4.2), (188.0, 30.0)
 """Megabytes down and up."""
+FULL_COMMIT_MB = 72.0
+"""Of lean updates."""
 SERVER = AggregatorSettings(storage=["unused"])
 _OVERLOADED = Setback("overloaded", retry_after_s=1)
 
@@ -133,7 +137,6 @@ class Server:
         self.admission = rule(name, WINDOW_S, self.load)
         self.downloads, self.uploads = Pipe(), Pipe()
         self.waiting, self.batch, self.commit_began_s, self.commit_left = [], [], -math.inf, 0.0
-        self.stores_per_s = math.inf
         self.commits_per_s, self.is_lost, self.counted = math.inf, False, 0
 
 
@@ -145,6 +148,8 @@ class Cluster:
         self._rule, self._load = rule, load
         self.capacity_per_s, self.vanish, self.slowness, self.sizes_mb = {}, 0.17, 1.0, FLOAT32
         self.commit_latency_s, self.lag_s, self.sets_files_url = 0.15, 2.0, True
+        self.full_commit_mb = math.inf
+        """The most that a commit stores. With no ceiling, longer commits save nothing: the worst case."""
         self.view = SimpleNamespace(
             config=SimpleNamespace(paused=False, makers=makers),
             secrets=SimpleNamespace(ticket_key=self.rng.randbytes(32)),
@@ -185,7 +190,7 @@ class Cluster:
             for visit in server.downloads.visits:
                 visit.carrying.close()
             for visit in (*server.uploads.visits, *server.waiting, *server.batch):
-                visit.upload.end(False)
+                visit.upload.end()
             server.downloads, server.uploads, server.waiting, server.batch = Pipe(), Pipe(), [], []
             server.counted = 0
         self.book, self._cdn = Book(number, self.settings, expected, self.now_s), Pipe()
@@ -298,14 +303,13 @@ class Cluster:
         for step in range(steps):
             now_s, step_s = self.now_s + step * TICK_S / steps, TICK_S / steps
             for server in self.servers:
-                is_busy = len(server.waiting) >= SERVER.busy_updates
-                interval_s = SERVER.busy_commit_interval_s if is_busy else SERVER.commit_interval_s
-                if not is_busy and len(server.waiting) > 0.2 * interval_s * server.stores_per_s:
-                    interval_s /= 4  # As in `Tally`, heavy commits come early.
-                is_due = now_s >= server.commit_began_s + interval_s or self.view.round.phase != "open"
+                is_due = (
+                    now_s >= server.commit_began_s + self.interval_s(server)
+                    or self.view.round.phase != "open"
+                )
                 if server.waiting and not server.batch and is_due:
                     server.batch, server.waiting = server.waiting, []
-                    server.commit_began_s, server.commit_left = now_s, len(server.batch)
+                    server.commit_began_s, server.commit_left = now_s, self._size(server.batch)
             if storing := [one for one in self.servers if one.batch and one.commit_left > 1e-9]:
                 wanted = np.array([min(one.commit_left, one.commits_per_s * step_s) for one in storing])
                 for server, moved in zip(storing, _evenly(wanted, storage_per_s * step_s), strict=True):
@@ -318,14 +322,22 @@ class Cluster:
                 if lands_s and lands_s <= now_s + step_s:
                     self._count(server, lands_s)
 
+    def interval_s(self, server):
+        last_s = server.load.commits.speed.last.seconds
+        return cadence.interval_s(SERVER, len(server.waiting), last_s, self.settings.invite_s > 0)
+
+    def _size(self, batch):
+        """In updates. It is close to the sums of real gradients with skewed layers."""
+        return len(batch) / (1 + (len(batch) - 1) * self.sizes_mb[1] / self.full_commit_mb)
+
     def _count(self, server, now_s):
-        book, storing_s = self.book, server.stored_s - server.commit_began_s
-        server.stores_per_s = len(server.batch) / storing_s if storing_s else math.inf
-        server.load.commits.speed.counted(len(server.batch), server.commit_began_s, now_s)
+        book, fullness = self.book, self._size(server.batch) * self.sizes_mb[1] / self.full_commit_mb
+        speed = server.load.commits.speed
+        speed.counted(len(server.batch), FULL_OF_SUMS * fullness, server.commit_began_s, now_s)
         for visit in server.batch:
             applicant, limit = visit.applicant, book.maker_limit(now_s)
             is_counted = not visit.is_over and (limit is None or book.by_maker[applicant.maker] < limit)
-            visit.upload.end(is_counted)
+            visit.upload.end()
             if is_counted:
                 book.record(applicant.phone, applicant.maker, applicant.reach, now_s)
                 server.admission.counted(book.number, visit.invited_s, now_s)
@@ -353,7 +365,7 @@ class Cluster:
                 self._closed_s, view.round.phase = now_s, "closing"
                 for server in self.servers:  # Bodies that are not whole are cut off.
                     for visit in server.uploads.visits:
-                        visit.upload.end(False)
+                        visit.upload.end()
                     server.uploads = Pipe()
         is_flushed = not any(server.waiting or server.batch for server in self.servers)
         if self._closed_s and is_flushed and now_s >= self._closed_s + CLOSE_S:

@@ -43,6 +43,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Admitting by the slowest stage](slowest-stage.md)
 - [A phone that keeps asking](nagging.md)
 - [A rate at the door of commits](door-of-commits.md)
+- [Longer commits before a smaller round](longer-commits-first.md)
 - [Downloads give way to commits](headroom.md)
 
 ## Moving bytes

@@ -1,5 +1,7 @@
 # Committing early on a slow link
 
+*Early commits have gone: see [longer commits first](longer-commits-first.md).*
+
 **Problem.** At the pace of 50,000 phones the receipt's p99 was 3.5 to 11 s against a target of 3. Each aggregator wrote down the steps of every update, on
 [separate machines](../benchmarks/scaling.md) with TLS, 1,500-byte packets and 15 storage nodes.
 

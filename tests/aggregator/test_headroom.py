@@ -21,7 +21,7 @@ COMMITS_SHARE = 0.03
 """Of a full link: three connections beside a hundred."""
 
 
-def play(wanted, storage=math.inf, settings=RoundSettings(), seconds=300):  # noqa: B008
+def play(wanted, storage=math.inf, settings=RoundSettings(), seconds=300, most_updates=math.inf):  # noqa: B008
     """Return each receipt's wait, and the downloads' rate in each second. `wanted` gives their demand."""
     load = Load(AggregatorSettings(storage=["unused"]))
     load.plan(settings)
@@ -33,15 +33,16 @@ def play(wanted, storage=math.inf, settings=RoundSettings(), seconds=300):  # no
             waiting.append((upload := load.let_upload_in(1), now_s))
             upload.arrived(now_s)
         if waiting and not batch and now_s >= due_s + 1.5:
-            batch, waiting, due_s, left_bytes = waiting, [], now_s, len(waiting) * UPDATE_BYTES * COPIES
+            batch, waiting, due_s = waiting, [], now_s
+            left_bytes = min(most_updates, len(batch)) * UPDATE_BYTES * COPIES
         downloads = min(wanted(now_s), load.headroom.downloads_bytes_per_s, LINK)
         storing = min(storage, max(LINK - downloads, COMMITS_SHARE * LINK)) if batch else 0
         sent_bytes += min(downloads, LINK - storing) * STEP_S
         if batch and (left_bytes := left_bytes - storing * STEP_S) <= 0:
             speed.stored(now_s - due_s, len(batch) * UPDATE_BYTES)
-            speed.counted(len(batch), due_s, now_s)
+            speed.counted(len(batch), 0.0, due_s, now_s)
             for upload, arrived_s in batch:
-                upload.end(True)
+                upload.end()
                 waits_s.append(now_s - arrived_s)
             batch = []
         if step % steps == 0:
@@ -71,6 +72,11 @@ def test_downloads_that_leave_room_are_never_held():
 def test_commits_that_are_late_for_another_cause_cost_downloads_a_bounded_part_however_they_grow():
     _, rates = play(lambda now_s: LINK / 20 if now_s < 100 else LINK / 2, storage=LINK / 100)
     assert min(rates[120:]) > 0.39 * LINK / 2
+
+
+def test_commits_that_are_long_whatever_downloads_do_cost_those_only_seconds():
+    _, rates = play(lambda _: LINK / 2, storage=LINK / 10, most_updates=3)
+    assert min(rates[30:]) == LINK / 2
 
 
 def test_the_limit_is_lifted_once_the_crowd_has_gone():

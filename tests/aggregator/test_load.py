@@ -7,7 +7,7 @@ import statistics
 
 import pytest
 
-from layerfold.aggregator.admission.load import Link
+from layerfold.aggregator.admission.link import Link
 
 FILE_BYTES, STEP_S = 188e6, 0.25
 

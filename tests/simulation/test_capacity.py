@@ -8,7 +8,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.admission_model import LEAN, Cluster, WalkIns, play
+from benchmarks.admission_model import FULL_COMMIT_MB, LEAN, Cluster, WalkIns, play
 from layerfold.aggregator.admission import limits
 from layerfold.aggregator.counting.commit import Committer
 from layerfold.aggregator.counting.speed import CommitSpeed
@@ -62,12 +62,21 @@ class Crowd:
 
 
 def limit_commits(monkeypatch, servers, per_s):
-    """These servers' commits share one link, which carries so many updates a second."""
+    """These servers' commits share one link, which carries so many updates a second.
+
+    So each update adds its bytes, as with a model that no commit comes near filling.
+    """
+    counted = CommitSpeed.counted
+    monkeypatch.setattr(CommitSpeed, "counted", lambda speed, n, _, *times: counted(speed, n, 0.0, *times))
+    delay_commits(monkeypatch, servers, lambda updates: updates / per_s[0])
+
+
+def delay_commits(monkeypatch, servers, seconds_for):
     link = asyncio.Lock()
 
     async def slowly(commit, receipts, *rest):
         async with link:
-            await asyncio.sleep(len(receipts) / per_s[0])
+            await asyncio.sleep(seconds_for(len(receipts)))
         return await commit(receipts, *rest)
 
     async def commit(committer, receipts, *rest):
@@ -246,7 +255,7 @@ def test_a_resend_does_not_keep_the_waits_of_the_line_that_it_stood_in():
         play(cluster, crowds := [WalkIns(cluster, 16)], seconds=100)
         resending = [*cluster.servers[0].waiting, *cluster.servers[0].batch]
         cluster.lose_server(with_its_phones=False)
-        play(cluster, crowds, seconds=10)
+        play(cluster, crowds, seconds=5 + max((visit.needs_s[2] for visit in resending), default=0))
         assert all(visit.is_over for visit in resending), seed
 
 
@@ -350,16 +359,61 @@ def test_what_fewer_phones_would_not_cure_leaves_the_first_round_whole(changes):
     assert first.on_time_counted >= 0.97
 
 
-@pytest.mark.parametrize("is_link_slow", [False, True])
-def test_commits_come_early_on_a_slow_link_and_the_door_keeps_up(monkeypatch, is_link_slow):
+@pytest.mark.parametrize(("commit_s", "longest_wait_s"), [(0.02, 2.1), (0.9, 2.1), (1.25, 2.7), (4, 8.5)])
+def test_slow_commits_lengthen_and_keep_the_pace_from_the_first_phone(monkeypatch, commit_s, longest_wait_s):
     async def main(world):
-        servers = await world.start(1, aggregator={"commit_interval_s": 1.5}, **ROUND)
-        update_bytes, per_s = len(world.update("any").body), 20 if is_link_slow else 500
-        monkeypatch.setattr(CommitSpeed, "bytes_per_s", per_s * update_bytes)
-        limit_commits(monkeypatch, servers, [per_s])
+        servers = await world.start(1, aggregator={"commit_interval_s": 1.5, "busy_updates": 10}, **ROUND)
+        delay_commits(monkeypatch, servers, lambda _: commit_s)
         crowd = Crowd(world)
-        assert (await world.published(1, 85)).round.phones >= ROUND["goal"]
-        return crowd.p99_s(), world.history.landed["commit"]
+        await asyncio.sleep(40 + 2 * commit_s)
+        assert len(crowd.waits_s) > NEEDED_PER_S * (40 - 15)
+        assert (await world.published(1, 45)).round.phones >= ROUND["goal"]
+        assert crowd.p99_s() < longest_wait_s
+        assert world.history.landed["commit"] < (55 if commit_s < 0.5 else 70)
 
-    p99_s, commits = simulate(main)
-    assert p99_s < 1.5 if is_link_slow else commits < 55
+    simulate(main)
+
+
+def test_the_line_is_in_and_invitations_are_at_full_pace_within_seconds_of_a_faults_end(monkeypatch):
+    async def main(world):
+        servers = await world.start(**ROUND, aggregator={"commit_interval_s": 1.5})
+        with monkeypatch.context() as fault:
+            limit_commits(fault, servers, [NEEDED_PER_S / 5])
+            crowd = Crowd(world)
+            await asyncio.sleep(40)
+            assert await warnings(servers[0])
+        invited = crowd.invited[1]
+        await asyncio.sleep(10)
+        assert len(crowd.waits_s) > 0.9 * invited
+        assert crowd.invited[1] - invited > 6 * NEEDED_PER_S
+        assert (await world.published(1, within_s=55)).round.phones >= ROUND["goal"]
+
+    simulate(main)
+
+
+def test_a_line_does_not_swamp_commits_whose_time_grows_though_their_bytes_do_not(monkeypatch):
+    async def main(world):
+        servers = await world.start(**ROUND, aggregator={"commit_interval_s": 1.5})
+        delay_commits(monkeypatch, servers, lambda updates: updates / (NEEDED_PER_S / 2))
+        crowd = Crowd(world)
+        assert (await world.published(1, within_s=130)).round.phones >= 0.8 * NEEDED_PER_S / 2 * (100 - 12)
+        assert max(crowd.waits_s) < 30
+
+    simulate(main)
+
+
+@pytest.mark.parametrize("servers", [1, 6])
+@pytest.mark.parametrize("from_s", [0, 60])
+@pytest.mark.parametrize("commit_s", [0.9, 1.3, 2, 5])
+def test_no_fixed_time_of_a_commit_holds_the_door_shut(servers, from_s, commit_s):
+    cluster, crowds = model(servers=servers, full_commit_mb=FULL_COMMIT_MB)
+    play(cluster, crowds, seconds=from_s + 0.5)
+    cluster.commit_latency_s = commit_s
+    assert play(cluster, crowds, 1)[0].counted >= 980
+
+
+def test_storage_that_carries_a_third_of_the_bodies_takes_the_whole_round_as_sums():
+    cluster, crowds = model(replace(SMALL, goal=4000), full_commit_mb=FULL_COMMIT_MB)
+    cluster.capacity_per_s = {"storage": 4000 / 180 / 3}
+    [whole] = play(cluster, crowds * 3, 1)
+    assert whole.counted >= 4000 and whole.kept_out_s < 1 and whole.longest_wait_s < 10

@@ -31,6 +31,7 @@ from layerfold.support.sharing import Memo
 _LONGEST_REST_S = 3 * 86_400
 """Between private turns. Nothing can call a phone back, and a change of the budget gives it a new turn."""
 _MOST_PROVEN = 100_000
+_answers = functools.cache(metrics.check_ins.labels)
 
 
 class Candidate(NamedTuple):
@@ -62,7 +63,7 @@ def require_version(state: State, seen: int) -> None:
 
 
 def _come_back(reason: ComeBackReason, wait_s: float) -> ComeBack:
-    metrics.check_ins.labels(reason).inc()
+    _answers(reason).inc()
     return ComeBack(reason, round(wait_s * (1 - LEEWAY), 3), round(wait_s * (1 + LEEWAY), 3))
 
 
@@ -101,14 +102,15 @@ class Desk:
         if self._round != book.number:
             self._round, self._proven = book.number, set()
         is_known, at_s = hash(token) in self._proven, now_s()
-        prove = functools.cache(lambda: self._prove(state, token))
-        caller = prove() if not is_known and admission.has_time_to_check(view, book, at_s) else None
+        is_checked = is_known or admission.has_time_to_check(view, book, at_s)
+        caller = self._prove(state, token) if is_checked and not is_known else None
         applicant = Applicant.of(view, *claim, request.profile, is_known or bool(caller), token)
         admission.arrived(applicant, at_s)
         reason = admission.refusal(view, book, applicant, at_s)
         if not applicant.is_proven and reason in (None, "not_sampled"):
             is_spot_checked = admission.spot_checks(view, token)
-            caller = prove() if is_spot_checked or not reason else None
+            if not is_checked and (is_checked := is_spot_checked or not reason):
+                caller = self._prove(state, token)
             if caller is None and is_spot_checked:
                 return Candidate(token, request)
             applicant = applicant._replace(is_proven=bool(caller))
@@ -116,8 +118,14 @@ class Desk:
         if not reason:
             admission.offer(view, book, applicant, at_s)
             return Candidate(token, request, caller)
-        wait_s = admission.send_away_s(view, book, applicant, lambda: is_known or bool(prove()), at_s)
-        return _come_back(reason, wait_s)
+
+        def is_genuine() -> bool:
+            nonlocal is_checked, caller
+            if not is_checked:
+                is_checked, caller = True, self._prove(state, token)
+            return is_known or bool(caller)
+
+        return _come_back(reason, admission.send_away_s(view, book, applicant, is_genuine, at_s))
 
     def _prove(self, state: State, token: str) -> tokens.Caller | None:
         try:
@@ -156,7 +164,7 @@ class Desk:
             return _come_back(reason, wait_s + self._rest_s(resting_rounds))
         invitation = await self._invitation(state, caller, request, wait_s)
         await self._announce(book.number)
-        metrics.check_ins.labels("invited").inc()
+        _answers("invited").inc()
         return invitation
 
     async def _invitation(

@@ -1,74 +1,102 @@
-"""The door of commits: uploads are let in at the rate that keeps a commit short. It reads no clock.
+"""The door of commits. It reads no clock, and judges only by the last few commits.
 
-A phone waits for the commit under way and then for its own. So the rate is what commits have been storing,
-times the root of how much longer they could take. The root keeps it from swinging, since an upload that is
-let in now reaches a commit only seconds later.
+A commit's bytes have a ceiling, however many updates it holds. So slow storage makes commits longer and each
+update cheaper, and the door stays open as long as a full commit would be bearable. Only past that does it
+ration uploads, to the rate that keeps commits short. See journal/longer-commits-first.md.
 """
 
+import itertools
 import math
+from statistics import fmean
 
-from layerfold.aggregator.counting.speed import CommitSpeed
+from layerfold.aggregator.counting.speed import Commit, CommitSpeed
 
-_AIM_S = 1.3
-"""For a commit. Heavy commits come early, so that keeps storage busy, and nearly every wait under 5 s."""
-_OVER_FIXED, _OVER_OTHERS, _OF_INTERVAL, _LEAST_AIM_S = 1.4, 2, 0.6, 0.9
-_STALLED_AIMS, _LATE, _AMPLE = 1.3, 1.5, 2
-_BURST_S, _LEAST_PER_S = 0.5, 0.05
-_IDLE_S = 4.0
+_LONGEST_S = 8.0
+"""For a full commit. A phone waits for up to two."""
+_FILLING_UPDATES = 32
+"""More than these add few bytes to a commit."""
+_RATION_S = 0.7
+"""What rationed updates may add to the part of a commit that fewer would not shorten."""
+_OVER_OTHERS, _QUICK_S = 2, 0.9
+_STALLED, _OF_INTERVAL = 1.3, 0.6
+_BURST_S, _LEAST_PER_S, _LINE_S = 0.5, 0.1, 10.0
 
 
 class Commits:
-    def __init__(self, speed: CommitSpeed) -> None:
-        self.speed = speed
-        self._waiting: dict[object, float] = {}
-        self._per_s, self._credit, self._credited_s = math.inf, 0.0, 0.0
-        self.others_s = 0.0
-        """What the other servers' commits take, or 0 if that is unknown."""
+    def __init__(self, interval_s: float) -> None:
+        self.speed, self._interval_s = CommitSpeed(), interval_s
+        self.waiting: dict[object, float] = {}
+        """Since when each upload has been waiting for its receipt, the oldest first."""
+        self.others_s = math.inf
+        """What the other servers' commits take."""
+        self._credit, self._credited_s, self._kept_out_s = 0.0, 0.0, -math.inf
 
-    def usual_s(self, now_s: float) -> float:
-        """What a commit has taken here of late, or 0 if there was none."""
-        return self.speed.usual_s if now_s < self.speed.ended_s + _IDLE_S else 0.0
+    @property
+    def usual_s(self) -> float:
+        """What the commit of a recent update took."""
+        recent = self.speed.recent
+        return fmean([one.seconds for one in recent], [one.updates for one in recent]) if recent else 0.0
 
-    def _aim_s(self) -> float:
-        """It is shorter while other servers are quick, since steering phones to them is then free."""
-        speed = self.speed
-        aim_s = min(max(_AIM_S, _OVER_FIXED * speed.fixed_s), _OVER_OTHERS * (self.others_s or math.inf))
-        return max(aim_s, _LEAST_AIM_S, _OF_INTERVAL * speed.interval_s)
+    @property
+    def are_long(self) -> bool:
+        """Then receipts have no time to spare."""
+        return self.usual_s > _QUICK_S
 
-    def _first_s(self) -> float:
-        return next(iter(self._waiting.values()), math.inf)
+    def _unless_others_are_quick(self, seconds: float) -> float:
+        """Steering phones to them is then free."""
+        return min(seconds, max(_QUICK_S, _OVER_OTHERS * self.others_s))
 
-    def were_late(self, since_s: float, now_s: float) -> bool:
-        """One that is a little over the aim only because it is large is for this door to mend."""
-        speed, aim_s = self.speed, self._aim_s()
-        is_slow = speed.last_bytes_per_s * _LATE < (speed.bytes_per_s or math.inf)
-        if speed.ended_s > since_s and speed.last_s > aim_s * (1 if is_slow else _LATE):
-            return True
-        return now_s - max(self._first_s(), speed.ended_s, speed.due_s + speed.interval_s) > _LATE * aim_s
+    @property
+    def promising(self) -> Commit | None:
+        """The later of the last two that shows a full commit to be bearable. One bad commit shuts nothing."""
+        for one in itertools.islice(reversed(self.speed.recent), 2):
+            if one.seconds <= self._unless_others_are_quick(
+                max(one.fullness, self.speed.is_flat) * _LONGEST_S
+            ):
+                return one
+        return None
 
-    def has_room(self, seniority: float, now_s: float) -> bool:
+    def _longest_wait_s(self, now_s: float) -> float:
+        return now_s - next(iter(self.waiting.values()), now_s)
+
+    def latest_s(self, since_s: float, now_s: float) -> float:
+        """The least that the commit under way has taken, or what the last took if it ended since then."""
+        last = self.speed.last
+        began_s = last.ended_s + max(0.0, self._interval_s - last.seconds)
+        return max(min(self._longest_wait_s(now_s), now_s - began_s), last.seconds * (last.ended_s > since_s))
+
+    def admits(self, seniority: float, now_s: float) -> bool:
         """A phone may run ahead of the rate by `seniority` bursts, so the first in line gets in first."""
-        aim_s = self._aim_s()
-        if now_s - self._first_s() > max(aim_s, self.speed.interval_s) + _STALLED_AIMS * aim_s:
+        last_s, fixed_s, promising = self.speed.last.seconds, self.speed.fixed_s, self.promising
+        aim_s = self._unless_others_are_quick(fixed_s + max(_RATION_S, fixed_s / 2))
+        aim_s = max(aim_s, _OF_INTERVAL * self._interval_s)
+        turn_s = max(aim_s, min(promising.seconds + _RATION_S, _LONGEST_S * 2 / 3) if promising else 0.0)
+        has_stalled = self._longest_wait_s(now_s) > max(turn_s, self._interval_s) + _STALLED * turn_s
+        # A line must not come in all at once, even when its cause has gone.
+        is_rationed = last_s > aim_s or (last_s and now_s < self._kept_out_s + _LINE_S)
+        if has_stalled or (is_rationed and not self._takes_credit(self._per_s(aim_s), seniority, now_s)):
+            self._kept_out_s = now_s
             return False
-        if self._per_s == math.inf:
-            return True
-        burst = 1 + self._per_s * _BURST_S
-        self._credit = min(burst, self._credit + self._per_s * (now_s - self._credited_s))
-        self._credited_s = now_s
-        return self._credit + seniority * burst >= 1
+        return True
 
-    def let_in(self) -> None:
-        self._credit -= self._per_s < math.inf
+    def _per_s(self, aim_s: float) -> float:
+        if self.promising:
+            # The next commit is then bearable even if every update costs as much as the last ones did.
+            last = self.speed.last
+            most = max(_FILLING_UPDATES, last.updates * _LONGEST_S / last.seconds)
+            return most / max(last.seconds, 2 * self._interval_s)
+        recent = self.speed.recent
+        seconds = recent[0].seconds + sum(
+            max(one.seconds, min(self._interval_s, one.ended_s - before.ended_s))
+            for before, one in itertools.pairwise(recent)
+        )
+        stored_per_s = sum(one.updates for one in recent) / seconds
+        # The root keeps it from swinging, since an upload reaches a commit seconds after it is let in.
+        return max(_LEAST_PER_S, stored_per_s * math.sqrt(aim_s / self.usual_s))
 
-    def arrived(self, upload: object, now_s: float) -> None:
-        """Its last byte has."""
-        self._waiting[upload] = now_s
-
-    def answered(self, upload: object, is_counted: bool) -> None:
-        del self._waiting[upload]
-        if is_counted and self.speed.usual_s:
-            room = self._aim_s() / self.speed.usual_s
-            # Commits that are quick because few phones came are no sign that fewer could.
-            least_per_s = self._per_s if room > _AMPLE and self._per_s < math.inf else _LEAST_PER_S
-            self._per_s = max(least_per_s, self.speed.updates_per_s * math.sqrt(room))
+    def _takes_credit(self, per_s: float, seniority: float, now_s: float) -> bool:
+        burst = 1 + per_s * _BURST_S
+        credit = min(burst, self._credit + per_s * (now_s - self._credited_s))
+        is_enough = credit + seniority * burst >= 1
+        self._credit, self._credited_s = credit - is_enough, now_s
+        return is_enough

@@ -13,7 +13,6 @@ from layerfold.aggregator.admission.draw import Draw
 from layerfold.aggregator.admission.invitations import Invitations
 from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.admission.lots import Applicant
-from layerfold.aggregator.admission.pace import Pace
 from layerfold.aggregator.admission.quota import Quota
 from layerfold.aggregator.admission.returns import Returns
 from layerfold.aggregator.state.book import Book
@@ -24,12 +23,13 @@ from layerfold.protocol.records import Beat, Limit
 from layerfold.protocol.settings import RoundSettings
 from layerfold.support.supervisor import Supervisor
 
-_OFFER_S = 5.0
+_OFFER_S, _IDLE_S = 5.0, 4.0
 _CHECKS_PER_S = 500
 """Under a tenth of the event loop."""
 _LEAST_UNPLANNED = 4
 """Places in a window whose plan failed. The last good plan may have had none."""
 _CATCHING_UP_WINDOWS = 3
+_GUESS_EVERY = 64
 _RARE_QUORUMS, _PLACES_IN_QUORUMS, _LARGE_IN_QUORUMS = 6, 5, 30
 _RECALLED_A_PLACE = 2
 """More rare phones would win enough lots to seem common, and then all be sent away for a day."""
@@ -86,8 +86,7 @@ class Admission:
     ) -> None:
         self.process, self._window_s, self._load = process, window_s, load
         self._supervisor, self._places = supervisor or Supervisor(fatal=(Exception,)), 0
-        self._pace, self._draw = Pace(load), Draw()
-        self._returns = Returns(window_s)
+        self._draw, self._returns = Draw(), Returns(window_s)
         self._round: _Round | None = None
         self._limit: Limit | None = None
         self._limited_s = self._window_began_s = self._catches_up_s = -math.inf
@@ -169,8 +168,9 @@ class Admission:
         """When this phone should check in next, whether or not it was invited just now."""
         current = self._follow(view, book, now_s)
         if current.check_ins is not None and applicant.is_proven:
-            current.check_ins[min(applicant.reach, len(book.by_layer))] += 1
-            current.rare_reach = guessed_rare_reach(current.check_ins, book.settings)
+            current.check_ins[reach := min(applicant.reach, len(book.by_layer))] += 1
+            if (seen := current.check_ins[reach]) < _GUESS_EVERY or seen % _GUESS_EVERY == 0:
+                current.rare_reach = guessed_rare_reach(current.check_ins, book.settings)
         has_room = len(current.rare_recalled) < _RECALLED_A_PLACE * self._rare_places
         is_rare = applicant.reach <= current.rare_reach and is_genuine()
         if is_needed := is_rare and (has_room or applicant.mark in current.rare_recalled):
@@ -197,7 +197,7 @@ class Admission:
             limit=self._limit,
             trips=current.trips,
             trip_s=round(current.trips_s / max(1, current.trips), 2),
-            receipt_s=round(commits.usual_s(now_s), 2),
+            receipt_s=round(commits.usual_s, 2) if now_s < commits.speed.last.ended_s + _IDLE_S else 0.0,
         )
 
     def invited(self, view: View, book: Book, now_s: float) -> int:
@@ -219,14 +219,13 @@ class Admission:
             is_late = book.elapsed_s(now_s) > _CATCHING_UP_WINDOWS * self._window_s
             self._catches_up_s = now_s + _CATCHING_UP_WINDOWS * self._window_s if is_late else -math.inf
             self._returns.new_round(now_s - last.seen_s if last else math.inf)
-            self._pace.new_round()
             self._load.plan(book.settings)
         assert self._round
         is_current = book.number == self._round.book.number  # An older view's counts are of its own round.
         if self._round is not last or (is_current and now_s >= self._window_began_s + self._window_s):
             seconds, others = max(self._window_s, now_s - self._window_began_s), view.others
             self._window_began_s, self._checks_left = now_s, _CHECKS_PER_S * self._window_s
-            self._load.commits.others_s = others.commits_s / max(1, others.committing)
+            self._load.commits.others_s = others.commits_s / max(1, others.committing) or math.inf
             with self._supervisor.containing("spacing check-ins"):
                 self._plan_returns(view, self._round, seconds, now_s)
             places, self._left_by_maker = max(self._places, _LEAST_UNPLANNED), {}
@@ -256,7 +255,7 @@ class Admission:
         window_s = min(seconds, 2 * self._window_s)  # It ends with a check-in, and those come in batches.
         places = quota.places(servers, len(current.offered), window_s)
         places = min(places, 1) if is_catching_up and quota.spread_s else places
-        limit, per_s = self._slowest_stage(current, servers, seconds, now_s)
+        limit, per_s = self._load.slowest_stage(seconds, now_s)
         if (most := per_s * window_s / settings.return_rate + self._odd_place) < places:
             places, self._odd_place = int(most), most % 1
             self._limit, self._limited_s, quota.was_held = limit, now_s, True
@@ -266,13 +265,3 @@ class Admission:
         self._left_by_maker = quota.places_by_maker(view.config.makers, places, servers, now_s)
         self._rare_places = math.ceil(_PLACES_IN_QUORUMS * current.book.quorum / servers)
         return places
-
-    def _slowest_stage(
-        self, current: _Round, servers: int, seconds: float, now_s: float
-    ) -> tuple[Limit, float]:
-        """A download follows its invitation at once, so that stage needs no forecast."""
-        load, most_per_s = self._load, current.quota.most_per_s(servers)
-        per_s = (
-            self._pace.per_s(most_per_s, seconds, load.uploads.allowed_s / 2) if load.is_paced else math.inf
-        )
-        return ("downloads", 0.0) if load.downloads_wait(now_s) else (load.kept_out_by, per_s)

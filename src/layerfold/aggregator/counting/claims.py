@@ -31,7 +31,7 @@ class Claims:
 
     def __init__(self, tracker: Tracker, me: Incarnation, round_number: int, patience_s: float) -> None:
         """A claim waits up to `patience_s` for others to share its transaction."""
-        self._tracker, self._me, self._round, self._patience_s = tracker, me, round_number, patience_s
+        self._tracker, self._me, self._round, self.patience_s = tracker, me, round_number, patience_s
         self._finder = Finder(tracker)
         self._batch: _Batch | None = None
 
@@ -50,10 +50,10 @@ class Claims:
         without an owner. If it cannot find out, the incarnation retires, which frees all of its claims.
         """
         if self._batch is None or self.waiting >= _MAX_BATCH:
-            phones, gathering = list[str](), Gathering(self._patience_s)
+            phones, gathering = list[str](), Gathering(self.patience_s)
             self._batch = _Batch(phones, gathering, spawn(self._claim_together(phones, gathering)))
         self._batch.phones.append(phone)
-        self._batch.gathering.join(0.0 if now or self.waiting >= _MAX_BATCH else self._patience_s)
+        self._batch.gathering.join(0.0 if now or self.waiting >= _MAX_BATCH else self.patience_s)
         return phone in await asyncio.shield(self._batch.claimed)
 
     async def _claim_together(self, phones: list[str], gathering: Gathering) -> set[str]:

@@ -44,7 +44,8 @@ class QuickRoutes:
         """Has phones heard in batches while the round has more than it needs."""
         while True:
             await tick(1.0)
-            door.batch(self._aggregator.settings.poll_s * (self._turned_away in _BATCHED_PER_S))
+            has_time = not self._aggregator.load.commits.are_long
+            door.batch(self._aggregator.settings.poll_s * (has_time and self._turned_away in _BATCHED_PER_S))
             self._date, self._turned_away = _date(), 0
 
     async def close(self) -> None:

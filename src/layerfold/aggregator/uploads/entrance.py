@@ -109,10 +109,8 @@ class Entrance:
     def let_out(self, attempt: Attempt, is_counted: bool) -> None:
         """At its answer, whether or not it was let in."""
         if upload := self._open.pop(attempt, None):
-            ticket, state = attempt.ticket, self._tracker.state
+            ticket = attempt.ticket
             self.received -= upload.has_arrived
-            # A close slows every commit, which says nothing of the next round.
-            is_open = state and (state.book.number, state.view.round.phase) == (ticket.round, "open")
-            upload.end(is_counted and bool(is_open))
+            upload.end()
             if is_counted:
                 self._admission.counted(ticket.round, ticket.invited_s, now_s())

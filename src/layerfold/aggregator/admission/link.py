@@ -1,0 +1,115 @@
+"""The door of a link, in one direction. It reads no clock."""
+
+import contextlib
+import math
+from collections import OrderedDict, deque
+from collections.abc import Iterator
+from dataclasses import dataclass
+from statistics import fmean
+
+_FEW = 8
+"""So many transfers are always let in."""
+_STEADY, _JUMP = 0.75, 4
+_LEAST_ALLOWED_S = 4.0
+_TRIAL_S = 2.0
+
+
+@dataclass(eq=False)
+class Transfer:
+    size_bytes: int
+    began_s: float
+    has_finished: bool = False
+    """Set this once all of its bytes have moved, so that its time says what the link can do."""
+
+
+class Link:
+    """One direction of the phones' traffic. It holds no more bytes than it moves in `allowed_s`.
+
+    Slow phones look the same as a full link, so it experiments. With newcomers kept out, a full link moves
+    bytes as fast as before. If the rate changes instead, phones set the pace, and are allowed twice their
+    time. And a shut door still lets single transfers in. One that ends quickly shows that those which it
+    overtook are slow by themselves, and they no longer count.
+    """
+
+    def __init__(self) -> None:
+        self.allowed_s = _LEAST_ALLOWED_S
+        self._transfers = OrderedDict[Transfer, None]()
+        """Those that count, the oldest first."""
+        self._open_bytes, self._trials = 0, 0
+        self._most_bytes, self._slow_phones_s = math.inf, 0.0
+        self._looks_when_full = deque[tuple[float, int]](maxlen=_FEW * _FEW)
+        self._let_in_s = -math.inf
+        self._now_s = self._step_s = self._moved_bytes = self._byte_seconds = self._seconds = 0.0
+
+    def plan(self, allowed_s: float) -> None:
+        """A round's last phones are its slowest, so what they showed is forgotten."""
+        self.allowed_s, self._most_bytes, self._trials = max(_LEAST_ALLOWED_S, allowed_s), math.inf, 0
+
+    @property
+    def is_full(self) -> bool:
+        return self.holds(1)
+
+    def holds(self, times_its_limit: float) -> bool:
+        """Trials come quickly until they are half of the transfers. More would sink a small, full link."""
+        wait_s = _TRIAL_S if 2 * self._trials < len(self._transfers) else self.allowed_s / 2
+        return self._is_crowded(times_its_limit) and self._now_s < self._let_in_s + wait_s
+
+    def _is_crowded(self, times_its_limit: float = 1) -> bool:
+        return len(self._transfers) >= _FEW and self._open_bytes >= times_its_limit * self._most_bytes
+
+    @contextlib.contextmanager
+    def carrying(self, size_bytes: int) -> Iterator[Transfer]:
+        self._trials += self._is_crowded()
+        self._transfers[transfer := Transfer(size_bytes, self._now_s)] = None
+        self._open_bytes, self._let_in_s = self._open_bytes + size_bytes, self._now_s
+        try:
+            yield transfer
+        finally:
+            self._forget(transfer)
+            if transfer.has_finished:
+                self._excuse_those_overtaken_by(transfer)
+
+    def _forget(self, transfer: Transfer) -> None:
+        if transfer in self._transfers:
+            del self._transfers[transfer]
+            self._open_bytes -= transfer.size_bytes
+
+    def _excuse_those_overtaken_by(self, quick: Transfer) -> None:
+        """A far smaller one shows nothing, since a socket's buffer may have taken much of it."""
+        took_s = self._now_s + self._step_s - quick.began_s
+        while slow := next(iter(self._transfers), None):
+            needs_s = took_s * max(1.0, slow.size_bytes / max(1, quick.size_bytes))
+            is_overtaken = needs_s <= self.allowed_s / 2 and self._now_s - slow.began_s > _JUMP * needs_s
+            if not is_overtaken or slow.size_bytes > _FEW * quick.size_bytes:
+                return
+            self._forget(slow)
+            self._trials = 0
+
+    def observe(self, moved_bytes: float, seconds: float) -> None:
+        self._moved_bytes += moved_bytes
+        self._byte_seconds += self._open_bytes * seconds
+        self._seconds, self._now_s, self._step_s = self._seconds + seconds, self._now_s + seconds, seconds
+        if self._seconds >= self.allowed_s / _FEW:
+            self._judge(self._moved_bytes / self._seconds, self._byte_seconds / max(1, self._moved_bytes))
+            self._moved_bytes = self._byte_seconds = self._seconds = 0.0
+
+    def _judge(self, rate: float, transfer_s: float) -> None:
+        looks, count = self._looks_when_full, len(self._transfers)
+        was_bound = self._open_bytes >= self._most_bytes
+        if (was_bound and transfer_s > _STEADY * self._slow_phones_s) or not count:
+            self._slow_phones_s = 0.0
+        if transfer_s < _STEADY * self.allowed_s or self._slow_phones_s or not count:
+            looks.clear()
+        elif looks or (was_bound and count >= _FEW):
+            looks.append((rate + 1, count))
+            rates, opens = zip(*looks, strict=True)
+            change = (lately := fmean(rates[-2:])) / fmean(rates)
+            # Sockets' buffers make the rate jump, so a small change counts only if their number changed too.
+            has_fallen = change < _STEADY and count < _STEADY * max(opens)
+            has_risen = rates[0] < _STEADY * lately and opens[0] < _STEADY * count
+            if has_fallen or has_risen or count < _FEW or not 1 / _JUMP < change < _JUMP:
+                self._slow_phones_s = 2 * self._open_bytes / lately
+        allowed_s = max(self.allowed_s, self._slow_phones_s)
+        # A link that is not crowded shows only a part of what it can move.
+        is_crowded = count >= _FEW and transfer_s > _STEADY * allowed_s
+        self._most_bytes = max(rate * allowed_s, 0 if is_crowded else self._most_bytes)
