@@ -4,7 +4,6 @@ import asyncio
 import json
 import sys
 from asyncio.subprocess import PIPE
-from pathlib import Path
 
 import msgspec
 import tokenizers
@@ -14,7 +13,7 @@ from benchmarks.phone_task import Task, run
 from layerfold.client import Client
 from layerfold.models.layers import Patterns
 from layerfold.models.sources import open_checkpoint
-from layerfold.protocol import names, tokens
+from layerfold.protocol import tokens
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.recipe import RecipeSettings
 from layerfold.protocol.scores import BASE
@@ -23,24 +22,26 @@ from layerfold.sim.standin import model as standin
 from tests.kit.phones import WORDS, llama, needs_library, text
 
 
-async def kit_command(cluster, folder):
+async def kit_command(cluster, *options):
     """What it printed, as JSON if it succeeded."""
-    command = ["-m", "layerfold", "kit", folder, "--config", cluster.config_path, "--json"]
+    command = ["-m", "layerfold", "kit", *options, "--config", cluster.config_path, "--json"]
     process = await asyncio.create_subprocess_exec(sys.executable, *command, stdout=PIPE, stderr=PIPE)
     out, errors = await process.communicate()
     return errors.decode() if process.returncode else json.loads(out)
 
 
-async def test_the_stand_ins_kit_is_named_by_its_hash(start_cluster, tmp_path):
+async def test_the_stand_ins_kit_goes_to_a_file_or_to_phones(start_cluster, tmp_path):
     module = standin.StandIn(standin.Shape(width=16, blocks=2, words=40, context=12))
-    made = await kit_command(await start_cluster(checkpoint=standin.checkpoint(module)), tmp_path / "new")
-    [path] = (tmp_path / "new").iterdir()
-    assert (made["path"], made["window"]) == (str(path), 12)
-    assert path.name == f"kit.{names.digest(path.read_bytes())}"
+    cluster = await start_cluster(checkpoint=standin.checkpoint(module))
+    assert (await kit_command(cluster, "--out", tmp_path / "kit"))["window"] == 12
+    assert (await cluster.status()).kit is None
+    name, status = (await kit_command(cluster))["name"], await cluster.status()
+    assert status.kit == name and not any("kit" in warning for warning in status.warnings)
+    assert await cluster.operator.file(name) == (tmp_path / "kit").read_bytes()
 
 
 async def test_a_model_that_cannot_be_built_gets_a_sentence_and_no_file(start_cluster, tmp_path):
-    said = await kit_command(await start_cluster(), tmp_path / "new")
+    said = await kit_command(await start_cluster(), "--out", tmp_path / "new")
     assert said.startswith("layerfold: the model has no usable config") and not (tmp_path / "new").exists()
 
 
@@ -56,8 +57,8 @@ async def test_bodies_from_the_library_get_receipts_and_lower_the_loss(
     )
     cluster = await start_cluster(settings, open_checkpoint(str(tmp_path / "model"), Patterns(), {}))
 
-    made = await kit_command(cluster, tmp_path / "phone")
-    kit, operator, batches, losses = Path(made["path"]), cluster.operator, text(32, 20), {}
+    made = await kit_command(cluster)
+    kit, operator, batches, losses = tmp_path / made["name"], cluster.operator, text(32, 20), {}
     assert made["window"] == 32
 
     maker, key = min(cluster.maker_keys.items())
@@ -67,7 +68,7 @@ async def test_bodies_from_the_library_get_receipts_and_lower_the_loss(
             invitation = await client.invitation(profile := Profile(2))
             manifest = await client.manifest(invitation)
             files = [manifest.frozen, *manifest.layer_files(invitation.recipe.known_precision)]
-            for name in (invitation.base.manifest, *(file.name for file in files)):
+            for name in (kit.name, invitation.base.manifest, *(file.name for file in files)):
                 (kit.parent / name).write_bytes(await operator.file(name))
             task = Task(invitation, profile, batches, batches, seed=number)
             done = await asyncio.to_thread(run, task.described(kit.parent, kit.name, tmp_path / "body"))

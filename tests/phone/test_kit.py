@@ -97,3 +97,16 @@ def test_triangular_solves_and_searches_are_rewritten():
         return solved + torch.searchsorted(torch.linspace(-1, 1, 5), stream.detach(), right=True)
 
     assert made(before=in_a_block(mixed)).error < 1e-4
+
+
+@pytest.mark.parametrize("is_wrong", [False, True])
+def test_rounding_that_the_trainer_shares_is_allowed_and_nothing_more(is_wrong):
+    def coarse(module, stream):
+        fault = 1 + 0.03 * is_wrong * (stream.shape[1] < SHAPE.context)
+        return torch.sin((stream + (0 if is_wrong else 1000)) / 0.03) * 0.3 * fault
+
+    if is_wrong:
+        with pytest.raises(LayerfoldError, match=r"0\.3% is allowed"):
+            made(before=in_a_block(coarse))
+    else:
+        assert 0.003 < made(before=in_a_block(coarse)).error < 0.03

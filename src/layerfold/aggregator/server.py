@@ -237,6 +237,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
         "watching the scratch disk": lambda: _watch_scratch(scratch, aggregator.fitness),
         "batching requests": lambda: quick.run(door),
         "forgetting absent aggregators": lambda: absences.forget_old(cluster.ledger),
+        "noting phones' reports": aggregator.desk.turns.run,
         "collecting garbage": lambda: _collect_by_the_clock(aggregator.tracker),
         "sharing out the memory": lambda: _share_memory(aggregator, bodies),
         "trimming the heap": heap.keep_trimmed,

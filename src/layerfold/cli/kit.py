@@ -1,4 +1,4 @@
-"""`layerfold kit`. It is hidden until a phone can take a whole turn with the library."""
+"""`layerfold kit`."""
 
 import asyncio
 import importlib.util
@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from layerfold.cli._operator import load, show
+from layerfold.cli._operator import load, show, with_storage
 from layerfold.cli._options import ConfigOption, JsonOption
 from layerfold.errors import LayerfoldError
 
@@ -17,25 +17,28 @@ if TYPE_CHECKING:
 
 
 def register(app: typer.Typer) -> None:
-    app.command(hidden=True)(kit)
+    app.command()(kit)
 
 
 def kit(
-    directory: Annotated[Path, typer.Argument(file_okay=False, help="The folder to write the kit into.")],
     window: Annotated[
         int | None,
         typer.Option(min=2, max=1 << 14, help="The most tokens in a sequence. Default: the recipe's."),
     ] = None,
+    out: Annotated[
+        Path | None,
+        typer.Option(dir_okay=False, help="Write it to this file, and leave the cluster as it is."),
+    ] = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Export the kit from which the phone library trains the cluster's model, and check it."""
+    """Export the kit from which the phone library trains the model, check it, and give it to phones."""
     for name in ("torch", "onnxscript", "onnxruntime"):
         if importlib.util.find_spec(name) is None:
             raise LayerfoldError(f"`layerfold kit` needs {name}: install Layerfold with its `kit` extra")
     from layerfold.client import Client
+    from layerfold.operator import kits
     from layerfold.operator.client import OperatorClient
-    from layerfold.protocol import names
     from layerfold.support import files
 
     cluster = load(config)
@@ -50,18 +53,23 @@ def kit(
 
     model, asked = asyncio.run(download())
     made = _made(model, window or asked)
-    data, window = made.kit.encode(), made.kit.plan.window
-    path = directory / f"kit.{names.digest(data)}"
-    try:
-        files.make_directory(directory)
-        files.write(path, data)
-    except OSError as error:
-        raise LayerfoldError(f"cannot write the kit into {directory}: {error}") from None
+    data, length = made.kit.encode(), made.kit.plan.window
+    if out:
+        try:
+            files.write(out, data)
+        except OSError as error:
+            raise LayerfoldError(f"cannot write the kit to {out}: {error}") from None
+        name = str(out)
+    else:
+        name = with_storage(
+            cluster, lambda ledger, blobs: kits.publish(ledger, blobs, data, window or asked)
+        ).name
     show(
         as_json,
-        {"path": str(path), "size_bytes": len(data), "window": window, "error": made.error},
-        f"Wrote {path} ({len(data) / 1e6:,.2f} MB), for sequences of up to {window} tokens.",
-        f"On other tokens and weights, its gradients are within {made.error:.0e} of the Python trainer's.",
+        {"name": name, "size_bytes": len(data), "window": length, "error": made.error},
+        f"{'Wrote' if out else 'Invitations now name'} {name}.",
+        f"It has {len(data) / 1e6:,.2f} MB, and reads sequences of up to {length} tokens.",
+        f"On other tokens and weights, its gradients are within {made.error:.0e} of PyTorch's.",
     )
 
 
@@ -76,8 +84,8 @@ def _made(model: "Model", window: int) -> "Made":
         return make_kit(module, module, layout, model.tensors, window=length, sequences=window // length)
     from layerfold.client.training_text import context_length
     from layerfold.kit.hub import plain_logits
-    from layerfold.operator.evaluator_text import _build
+    from layerfold.operator.evaluator_text import build
 
-    built, _ = _build(model)
+    built, _ = build(model, with_tokenizer=False)
     length = min(window, context_length(built) or window)
     return make_kit(built, plain_logits(built), layout, model.tensors, window=length)

@@ -14,15 +14,20 @@ from torch.nn import functional
 from layerfold.client.training import Trainer
 from layerfold.errors import LayerfoldError
 from layerfold.kit.cutting import cut
+from layerfold.kit.exact import InFloat64
 from layerfold.kit.plan import Kit, Unsupported
 from layerfold.kit.reference import Reference
 from layerfold.kit.tracing import Trace
 from layerfold.models import tensor_files
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Profile
+from layerfold.protocol.weights import Floats
 
 MOST_ERROR = 3e-3
 """As a share of a layer's gradient. Rounding gives half of it on distilgpt2 (`journal/phone-trainer.md`)."""
+_TIMES_OWN_ERROR, _MOST_ROUNDING = 3, 0.03
+"""Beyond that, a kit may be so many times as far from float64 as the `Trainer` is, up to a third of what
+packing an upload loses."""
 _NUDGE = 0.02
 Tensors = Mapping[str, tensor_files.Tensor]
 
@@ -49,6 +54,14 @@ def make_kit(
             logits_of(batch[:, :-1]).flatten(0, 1).float(), batch[:, 1:].flatten()
         )
 
+    def exact_loss(batch: Tensor) -> Tensor:
+        with InFloat64():
+            return loss(batch)
+
+    def exact() -> Trainer[Tensor]:
+        (wide := Trainer(module, layout, exact_loss, rate=1)).load(others)
+        return wide
+
     trainer = Trainer(module.eval(), layout, loss, rate=1)
     trainer.load(tensors)
     with torch.no_grad(), _refusing(f"it does not run on {window} tokens"):
@@ -67,7 +80,7 @@ def make_kit(
         trainer.load(others)
         with _refusing("its graphs do not run"):
             reference = Reference(kit, others)
-            error = max(_compare(trainer, reference, torch.from_numpy(batch)) for batch in batches)
+            error = max(_compare(trainer, exact, reference, torch.from_numpy(batch)) for batch in batches)
     finally:
         trainer.load(tensors)
     return Made(kit, error)
@@ -84,25 +97,52 @@ def _nudged(trainer: Trainer[Tensor], tensors: Tensors, rng: np.random.Generator
     return moved
 
 
-def _compare(trainer: Trainer[Tensor], reference: Reference, batch: Tensor) -> float:
-    loss, gradients = reference.run(batch.numpy())
+class _Result(NamedTuple):
+    loss: float
+    gradients: dict[str, Floats]
+    """By layer."""
+
+    def errors(self, wanted: "_Result") -> dict[str, float]:
+        errors = {"the loss": abs(self.loss - wanted.loss) / max(wanted.loss, 1)}
+        for name, gradient in wanted.gradients.items():
+            distance = np.linalg.norm(self.gradients[name] - gradient)
+            errors[f"the gradient of {name}"] = float(distance / (np.linalg.norm(gradient) or 1))
+        return errors
+
+
+def _of_kit(reference: Reference, layout: Layout, batch: Tensor) -> _Result:
+    loss, found = reference.run(batch.numpy())
+    parts = {
+        one.name: [found.get(spec.name, np.zeros(spec.size)) for spec in one.tensors] for one in layout.layers
+    }
+    return _Result(loss, {name: np.concatenate(each) for name, each in parts.items()})
+
+
+def _of_trainer(trainer: Trainer[Tensor], batch: Tensor) -> _Result:
     layers = trainer.layout.layers
     with trainer.training(range(len(layers))):
-        wanted_loss = float(trainer.loss(batch).detach())
-    errors = {"the loss": abs(loss - wanted_loss) / max(wanted_loss, 1)}
+        loss = float(trainer.loss(batch).detach())
     everything = Profile(budget=len(layers)), [0.0] * len(layers), len(layers), np.random.default_rng(0)
     deltas = trainer.choose_and_train([batch], *everything)
-    for index, layer in enumerate(layers):
-        got = np.concatenate([gradients.get(spec.name, np.zeros(spec.size)) for spec in layer.tensors])
-        wanted = -deltas.get(index, np.zeros(layer.size, np.float32))
-        errors[f"the gradient of {layer.name}"] = float(
-            np.linalg.norm(got - wanted) / (np.linalg.norm(wanted) or 1)
-        )
+    return _Result(
+        loss, {one.name: -deltas.get(n, np.zeros(one.size, np.float32)) for n, one in enumerate(layers)}
+    )
+
+
+def _compare(
+    trainer: Trainer[Tensor], exact: Callable[[], Trainer[Tensor]], reference: Reference, batch: Tensor
+) -> float:
+    got, usual = _of_kit(reference, trainer.layout, batch), _of_trainer(trainer, batch)
+    errors, allowed = got.errors(usual), MOST_ERROR
+    if MOST_ERROR < max(errors.values()) <= 2 * _MOST_ROUNDING:
+        truth = _of_trainer(exact(), batch)
+        errors, own = got.errors(truth), max(usual.errors(truth).values())
+        allowed = min(max(MOST_ERROR, _TIMES_OWN_ERROR * own), _MOST_ROUNDING)
     for what, error in errors.items():
-        if not error <= MOST_ERROR:
+        if not error <= allowed:
             raise Unsupported(
                 f"on other tokens and weights than it was traced with, {what} is off by {error:.2%}, and "
-                f"{MOST_ERROR:.1%} is allowed. Its code may branch on them, look at later tokens, or "
+                f"{allowed:.1%} is allowed. Its code may branch on them, look at later tokens, or "
                 "magnify rounding"
             )
     return max(errors.values())

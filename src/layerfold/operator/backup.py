@@ -184,7 +184,7 @@ class _Copier:
         self._sizes: dict[str, int] = {}
 
     async def copy(self, index: Index) -> Summary:
-        wanted: dict[str, None] = {}
+        wanted: dict[str, None] = {index.config.kit.name: None} if index.config.kit else {}
 
         async def list_files(entry: records.VersionEntry) -> None:
             manifest = weights.decode_manifest(await self._fetch(entry.ref.manifest))

@@ -32,7 +32,7 @@ class TextScorer:
 
     def __init__(self, model: Model, folder: Path, sequences: int, makers: Collection[str]) -> None:
         files = files_by_maker(folder, makers)
-        self._module, tokenizer = _build(model)
+        self._module, tokenizer = build(model)
         self._check_causal()
         length = min(_LONGEST_WINDOW, context_length(self._module) or _LONGEST_WINDOW)
         rows = self._module.get_input_embeddings().weight.shape[0]
@@ -94,7 +94,7 @@ def files_by_maker(folder: Path, makers: Collection[str]) -> dict[str, list[Path
     return dict(sorted(found.items()))
 
 
-def _build(model: Model) -> tuple[Any, Any]:
+def build(model: Model, with_tokenizer: bool = True) -> tuple[Any, Any]:
     """The module and its tokenizer, from the files that travel with the weights."""
     if "standin.json" in model.assets:
         raise LayerfoldError("the stand-in has no tokenizer, and is scored on generated text: omit --text")
@@ -105,8 +105,10 @@ def _build(model: Model) -> tuple[Any, Any]:
         with tempfile.TemporaryDirectory() as scratch:
             for name, data in model.assets.items():
                 assets.write(Path(scratch), name, data)
-            build = _adapted if assets.ADAPTER_CONFIG in model.assets else _whole
-            module, source, revision = build(model, scratch)
+            make = _adapted if assets.ADAPTER_CONFIG in model.assets else _whole
+            module, source, revision = make(model, scratch)
+            if not with_tokenizer:
+                return module.eval(), None
             tokenizer = _tokenizer(source, revision)
     except ModuleNotFoundError as error:
         raise LayerfoldError(f"scoring this model needs `pip install {error.name}`") from None

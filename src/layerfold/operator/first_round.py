@@ -70,7 +70,11 @@ class FirstRound:
             records.CONFIG: config,
             records.SECRETS: self.secrets,
             records.version_key(ref.version): records.VersionEntry(
-                ref=ref, published_at=now, service_age_s=age_s, first_version=self.first_version
+                ref=ref,
+                published_at=now,
+                service_age_s=age_s,
+                first_version=self.first_version,
+                kit=config.kit,
             ),
         }
         encoded = {key: json.encode(record) for key, record in puts.items()}

@@ -81,7 +81,7 @@ async def versions(
         )
 
     old = [e for e in listed.values() if e.ref.version <= last.version and e.ref.manifest in manifests]
-    old = [replace(entry, has_weights=True) for entry in old]  # What the disks hold decides.
+    old = [replace(entry, has_weights=True, kit=None) for entry in old]  # What the disks hold decides.
     new = [await _with_unhonoured(source, entry_for(name), manifests[name]) for name in marked + unmarked]
     kept = await _as_kept(source, [*old, *new], manifests)
     if not (base := next((entry for entry in reversed(kept) if entry.has_weights), None)):

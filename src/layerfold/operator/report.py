@@ -15,6 +15,7 @@ from layerfold.protocol.operator import AggregatorHealth, HolderHealth, NodeHeal
 from layerfold.protocol.privacy import shown
 
 _BAR_CELLS = 30
+_FAILURES_SHOWN = 12
 
 
 def layout_lines(layout: Layout, assets: Iterable[str]) -> list[str]:
@@ -50,6 +51,7 @@ def status_lines(status: Status) -> list[str]:
         *([score_report.headline(status.comparison)] if status.comparison else []),
         *_privacy(status),
         *_masks(status),
+        *([f"Kit: {status.kit}"] if status.kit else []),
         *(f"Warning: {warning}" for warning in status.warnings),
     ]
     most = max(current.quorum, *current.by_layer)
@@ -61,6 +63,7 @@ def status_lines(status: Status) -> list[str]:
     for title, counts in (("By maker", current.by_maker), ("Refusals", status.refusals)):
         listed = ", ".join(f"{name} {count:,}" for name, count in sorted(counts.items()))
         lines.append(f"{title}: {listed or 'none'}")
+    lines += _last_turns(status)
     medians = {
         each.version: f"{each.median.loss:.4f}{score_report.basis_note(each, status.scores)}"
         for each in status.scores
@@ -94,6 +97,20 @@ def status_lines(status: Status) -> list[str]:
     if last := status.backup:
         return [*lines, f"Last backup: version {last.version}, at {shipping_report.utc(last.taken_at)} UTC."]
     return [*lines, "Last backup: none."]
+
+
+def _last_turns(status: Status) -> list[str]:
+    rows = [(maker, row) for maker, turns in status.last_turns.items() for row in turns]
+    if not rows:
+        return []
+    failed = sorted((one for one in rows if one[1].outcome != "finished"), key=lambda one: -one[1].phones)
+    count, total = (sum(row.phones for _, row in some) for some in (failed, rows))
+    cells = [[maker, row.app, row.outcome, row.stage, row.phones] for maker, row in failed[:_FAILURES_SHOWN]]
+    commonest = ["", *table(["Maker", "App", "Outcome", "During", "Phones"], cells)] if failed else []
+    return [
+        f"Turns that phones have reported since yesterday: {total:,}, of which {count:,} failed",
+        *commonest,
+    ]
 
 
 def _privacy(status: Status) -> list[str]:

@@ -151,6 +151,7 @@ async def finish(
         operators=trusted(operator_key),
         release_floor=number,
         kept_through=number,
+        kit=config.kit if config.kit and await source.whole([config.kit.name]) else None,
         revert=config.revert and config.revert.up_to(max(found.entries)),
     )
     more = {

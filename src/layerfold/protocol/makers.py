@@ -4,6 +4,7 @@ from msgspec import UNSET, Struct, UnsetType
 
 from layerfold.protocol.masking import Dropped
 from layerfold.protocol.scores import ComparisonResult, Figures, Rise, Score
+from layerfold.protocol.turn_reports import Turns
 
 
 class MakerRound(Struct, frozen=True):
@@ -29,3 +30,4 @@ class MakerFigures(Struct, frozen=True):
     rise: Rise | None = None
     comparison: ComparisonResult | None = None
     """With this maker's figures only, and its own verdict."""
+    last_turns: list[Turns] = []

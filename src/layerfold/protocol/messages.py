@@ -10,6 +10,7 @@ from layerfold.protocol.masking import Dropped
 from layerfold.protocol.privacy import Bound, Spending
 from layerfold.protocol.recipe import Precision as Precision
 from layerfold.protocol.recipe import Recipe
+from layerfold.protocol.turn_reports import TurnReport
 
 PROTOCOL_VERSION = 1
 MANIFEST_FORMAT = 1
@@ -33,6 +34,7 @@ class CheckIn(Struct, frozen=True):
     seen_version: Annotated[int, Meta(ge=0)] = 0
     masks: bool = False
     """It can take part in a masked round."""
+    last_turn: TurnReport | None = None
 
 
 class VersionRef(Struct, frozen=True):
@@ -63,6 +65,18 @@ class Compare(Struct, frozen=True):
         return Recipe(precision=self.precision).known_precision
 
 
+class SignedKit(Struct, frozen=True):
+    """The file from which the phone library trains this model."""
+
+    name: str
+    size_bytes: int
+    signature: str = ""
+
+    def statement(self, manifest: str) -> bytes:
+        """It names the base, so a kit that was replaced cannot be offered for a later version."""
+        return f"layerfold kit 1 {manifest} {self.name} {self.size_bytes}".encode()
+
+
 class Invitation(Struct, frozen=True, tag_field="status", tag="invited"):
     ticket: str
     round: int
@@ -91,6 +105,7 @@ class Invitation(Struct, frozen=True, tag_field="status", tag="invited"):
     """If not 0, a larger file should be fetched in parts of this size, since the CDN would not cache it."""
     terms: str = ""
     """In a masked round: the name of the file of its terms."""
+    kit: SignedKit | None = None
 
 
 class CountedLayer(Struct, frozen=True, omit_defaults=True, gc=False):

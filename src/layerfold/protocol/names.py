@@ -26,11 +26,12 @@ Kind = Literal[
     "turns",
     "published",
     "terms",
+    "kit",
     "scales",
 ]
 """A "published" blob holds a `VersionRef`. It lets disks alone tell which manifest won."""
 
-PUBLIC_KINDS = ("weights", "asset", "manifest", "terms", "scales")
+PUBLIC_KINDS = ("weights", "asset", "manifest", "terms", "kit", "scales")
 CDN_SUFFIX = ".bin"
 """A public file is also served with this after its name, because some CDNs cache only known extensions."""
 

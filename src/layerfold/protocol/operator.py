@@ -10,6 +10,7 @@ from layerfold.protocol.scores import ComparisonResult, Rise, Trend, VersionScor
 from layerfold.protocol.scores import Score as Score
 from layerfold.protocol.settings import Retention, RoundSettings
 from layerfold.protocol.shipping import Shipping
+from layerfold.protocol.turn_reports import Turns
 
 REACHES_HEADER = "Layerfold-Reaches"
 """Of an aggregator without the ledger: a 1 or a 0 for each node, in the order of their names."""
@@ -193,6 +194,9 @@ class Status(Struct, frozen=True, kw_only=True):
     unprotected: tuple[tuple[int, int], ...] = ()
     unsettled: bool = False
     refusals: dict[str, int]
+    last_turns: dict[str, list[Turns]] = {}
+    """By maker: how the phones that were invited today or yesterday said that their last turn ended."""
+    kit: str | None = None
     aggregators: list[AggregatorHealth]
     absent: list[Absence] = []
     storage: list[NodeHealth]

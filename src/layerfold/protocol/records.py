@@ -74,6 +74,7 @@ EVALUATION = "evaluation/"  # operator.Evaluation
 ABSENT = "note/absent/"  # + an aggregator's name: operator.Absence
 STARTS = "note/starts/"  # + a storage node's name: the dates of its last few starts
 BACKUP = "note/backup"  # operator.LastBackup
+TURNS = "note/turns/"  # + a maker's name: list[turn_reports.Day]
 WATCH = "note/watch"  # operator.EvaluationWatch
 
 RESTORE = "restore"  # a mark that is present while a restore fills the ledger, which takes many transactions
@@ -211,6 +212,13 @@ class Revert(Struct, frozen=True):
         )
 
 
+class Kit(Struct, frozen=True):
+    name: str
+    size_bytes: int
+    window: int
+    """The `recipe.window` that it was made for."""
+
+
 class Config(Struct, frozen=True, kw_only=True):
     """What operators change."""
 
@@ -238,6 +246,7 @@ class Config(Struct, frozen=True, kw_only=True):
     """Only a trial on loopback has the first two. It is "fresh" until `resume`: `privacy/choice.py`."""
     is_public: bool = False
     """Phones on other machines can reach it, or once could."""
+    kit: Kit | None = None
 
 
 class RetiredKeys(Struct, frozen=True):
@@ -485,6 +494,8 @@ class VersionEntry(Struct, frozen=True, kw_only=True):
     """Only a rescue clears this, when the file went with the lost disks."""
     unhonoured: FileRef | None = None
     """Of a version that a rescue published: the receipts that it knew in the round that it dropped."""
+    kit: Kit | None = None
+    """The config's, when it was published. Storage nodes keep it for as long as the optimiser's state."""
 
 
 def decode_entry(data: bytes) -> VersionEntry:

@@ -88,6 +88,8 @@ def version_files(entry: records.VersionEntry, manifest: Manifest) -> Iterator[s
         yield from (file.name for file in files if file)
     if entry.has_weights and entry.has_state and manifest.privacy:
         yield from (file.name for file in manifest.privacy.turns)
+    if entry.has_state and entry.kit:
+        yield entry.kit.name
     if entry.has_receipts and manifest.round:
         yield from (file.name for file in (*manifest.round.receipts, manifest.round.unhonoured) if file)
     if entry.has_receipts and entry.unhonoured:

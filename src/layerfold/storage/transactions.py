@@ -35,6 +35,7 @@
 | init | no round; storage; the restore's mark; the early makers | the first records; deletes those two |
 | epoch, nodes | storage | the list of storage nodes; notes the node's start |
 | start | | a note of a ledger node's start |
+| turns | round; the note | a note of how one maker's phones say that their turns ended |
 | backup, forget | | notes the last backup, or deletes the note of an absence |
 
 "Me" is the sender's member key, so nothing that a fenced incarnation sends can land. "Storage" is the epoch:
@@ -54,6 +55,7 @@ from layerfold.protocol.commands import REMEMBERED, Done
 from layerfold.protocol.operator import Absence, Evaluation, EvaluationWatch, LastBackup
 from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.shipping import Shipping
+from layerfold.protocol.turn_reports import Day
 from layerfold.storage.interfaces import Snapshot, Span, Transaction, under
 
 Guards = dict[str, int]
@@ -368,6 +370,7 @@ def jump(
 ) -> Transaction:
     """Drops the round that was open, and fences its members."""
     guards = unchanged(seen, records.ROUND, records.CONFIG, records.STORAGE, records.RESCUE, *more)
+    entry = replace(entry, kit=config.kit)
     puts = {records.version_key(entry.ref.version): encode(entry), records.ROUND: encode(next_round)}
     puts |= {records.CONFIG: encode(config), records.PRUNED: b"", **more} | _NEW_ROSTER
     deletes = map(under, (records.WORK, records.SEQUENCE, records.MEMBER, records.BEAT))
@@ -409,6 +412,10 @@ def started(name: str, starts: Sequence[float]) -> Transaction:
 
 def searched(up_to: int) -> Transaction:
     return Transaction("searched", {}, {records.SEARCHED: encode(up_to)})
+
+
+def turns(seen: Seen, key: str, days: Sequence[Day]) -> Transaction:
+    return Transaction("turns", unchanged(seen, key, records.ROUND), {key: encode(days)})
 
 
 def backed_up(finished: LastBackup) -> Transaction:

@@ -21,6 +21,7 @@ from layerfold.aggregator.settings import OWN_FILES, AggregatorSettings
 from layerfold.aggregator.state.notary import Notary
 from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
+from layerfold.aggregator.turn_counts import TurnCounts
 from layerfold.privacy import lost_rounds
 from layerfold.protocol import keyring, tickets, tokens
 from layerfold.protocol.messages import CheckIn, ComeBack, ComeBackReason, Compare, Invitation
@@ -81,6 +82,7 @@ class Desk:
         """`require_fit` refuses unless this server could count an update."""
         self._settings, self._tracker, self._notary = settings, tracker, notary
         self._admission, self._require_fit, self._is_counted = admission, require_fit, is_counted
+        self.turns = TurnCounts(tracker.ledger, settings.poll_s)
         self._announce = Memo[int, None](lambda _: beat(), 1)
         """A round's first invitation waits for a beat, so that a close knows that there may be more."""
         self._round, self._proven = 0, set[int]()
@@ -165,6 +167,8 @@ class Desk:
         invitation = await self._invitation(state, caller, request, wait_s)
         await self._announce(book.number)
         _answers("invited").inc()
+        if request.last_turn:
+            self.turns.add(caller.maker, request.last_turn)
         return invitation
 
     async def _invitation(
@@ -190,6 +194,7 @@ class Desk:
             recipe=book.settings.recipe,
             next_check_in_s=round(wait_s + self._rest_s(book.scheme.gap - 1), 3),
             compare=compare,
+            kit=self._notary.kit(view),
         )
         invitation = book.scheme.invite(draft, guest)
         ticket = tickets.Ticket(

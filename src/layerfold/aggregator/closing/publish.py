@@ -160,7 +160,12 @@ async def publish(
     age_s = view.round.service_age_s + now_s() - book.first_seen_s
     first = first_version(decode_manifest(blobs[ref.manifest]))
     entry = records.VersionEntry(
-        ref=ref, published_at=date_s, service_age_s=age_s, close_s=close_s, first_version=first
+        ref=ref,
+        published_at=date_s,
+        service_age_s=age_s,
+        close_s=close_s,
+        first_version=first,
+        kit=view.config.kit,
     )
     next_round = records.Round(
         base=ref,

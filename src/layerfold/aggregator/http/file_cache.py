@@ -111,6 +111,8 @@ class FileCache:
         current = dict.fromkeys(filter(None, [*bundled(state), state.view.terms]), 0)
         for manifest in list(current):
             current |= self._listed.get(manifest, {})
+        if kit := state.view.config.kit:
+            current[kit.name] = kit.size_bytes
         return current | files_of(state.book.base)
 
     def _is_current(self, name: str) -> bool:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import AsyncIterator
 
 from aiohttp import web
@@ -22,6 +23,7 @@ from layerfold.protocol.operator import Evaluation
 from layerfold.protocol.reasons import Reason, Refusal, whole_number
 from layerfold.protocol.receipts import Proof, statement
 from layerfold.protocol.scores import Score
+from layerfold.protocol.turn_reports import Day, since_yesterday
 from layerfold.protocol.weights import decode_manifest
 from layerfold.support.sharing import Memo
 
@@ -118,7 +120,7 @@ class MakerRoutes:
         entries = await self._archive.last_entries(book.number, _ROUNDS_SHOWN)
         numbers = [entry.ref.version for entry in entries]
         snapshot = await self._tracker.ledger.read(
-            *(records.version_key(n, records.EVALUATION) for n in numbers)
+            records.TURNS + maker, *(records.version_key(n, records.EVALUATION) for n in numbers)
         )
         curves = await self._scores.curves(numbers)
         on_phones, history = {each.version: each.makers.get(maker) for each in curves}, []
@@ -140,9 +142,17 @@ class MakerRoutes:
             history.append(MakerRound(version, phones, by_layer, *scores, dropped.get(maker, UNSET)))
         rise = next((each for each in (await self._scores.alerts(state)).rises if each.maker == maker), None)
         compared = await self._scores.comparison(state)
+        turns = since_yesterday(snapshot.decoded(records.TURNS + maker, list[Day]), time.time())
         keys = sorted(view.config.makers[maker])
         return json_answer(
             MakerFigures(
-                maker, keys, book.number, book.by_maker[maker], history, rise, compared and compared.of(maker)
+                maker,
+                keys,
+                book.number,
+                book.by_maker[maker],
+                history,
+                rise,
+                compared and compared.of(maker),
+                turns,
             )
         )

@@ -40,6 +40,7 @@ from layerfold.protocol.operator import (
     VersionSummary,
 )
 from layerfold.protocol.settings import Retention
+from layerfold.protocol.turn_reports import Day, Turns, since_yesterday
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import outage, paging
 from layerfold.storage.interfaces import Snapshot, Span, under
@@ -51,7 +52,7 @@ _WARNING_HISTORY = 20
 _READS_AT_ONCE = 16
 _RECENT_S = 600
 _FILES_S, _FILES_IN_OUTAGE_S = 6.0, 0.5
-_NOTES = absences.KEYS, under(records.STARTS), records.BACKUP, records.WATCH
+_NOTES = absences.KEYS, under(records.STARTS), records.BACKUP, records.WATCH, under(records.TURNS)
 _INCOMPLETE = "Storage has not given every recent version's record, so the history is incomplete."
 
 
@@ -82,6 +83,17 @@ def _with_starts(node: NodeHealth, notes: Snapshot, date_s: float) -> NodeHealth
 def _first_layer(manifest: Manifest) -> int:
     """The lowest that its period of privacy trains."""
     return manifest.privacy.period.first_layer if manifest.privacy and manifest.privacy.period else 0
+
+
+def _last_turns(notes: Snapshot, date_s: float) -> dict[str, list[Turns]]:
+    noted = notes.decoded_under(records.TURNS, list[Day])
+    return {maker: rows for maker, days in noted.items() if (rows := since_yesterday(days, date_s))}
+
+
+def _kit_warnings(config: records.Config) -> list[str]:
+    if (kit := config.kit) and kit.window < config.settings.recipe.window:
+        return [f"The kit reads {kit.window} tokens, which is under recipe.window: run `layerfold kit`."]
+    return []
 
 
 class Reporter:
@@ -159,6 +171,7 @@ class Reporter:
             + evaluations.warnings(evaluated_rises)
             + alerts.warnings
             + limits.warnings(view)
+            + _kit_warnings(view.config)
             + learning_warnings.warnings(book.scheme.policy.concerns(), layers)
             + forecast.warnings(full_in_s)
             + ([] if is_whole else [_INCOMPLETE]),
@@ -180,6 +193,8 @@ class Reporter:
             unprotected=unprotected(book.base),
             unsettled=view.config.loss is not None,
             refusals=dict(refusals),
+            last_turns=_last_turns(notes, date_s),
+            kit=view.config.kit.name if view.config.kit else None,
             aggregators=members,
             absent=absent,
             storage=storage,

@@ -10,9 +10,9 @@ from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.privacy import proofs
 from layerfold.protocol import receipts, tickets
-from layerfold.protocol.messages import Receipt, Release, VersionRef
+from layerfold.protocol.messages import Receipt, Release, SignedKit, VersionRef
 from layerfold.protocol.reasons import Refusal
-from layerfold.protocol.records import Secrets
+from layerfold.protocol.records import Kit, Secrets
 from layerfold.support.sharing import Memo
 from layerfold.trust.seal import SealKey
 
@@ -37,6 +37,12 @@ def sign_receipt(secrets: Secrets, receipt: Receipt) -> Receipt:
     return receipts.sign(receipt, _key(next(earlier, secrets.manifest_key)))
 
 
+@functools.lru_cache(64)
+def _sign_kit(kit: Kit, manifest: str, key: bytes) -> SignedKit:
+    unsigned = SignedKit(kit.name, kit.size_bytes)
+    return replace(unsigned, signature=_key(key).sign(unsigned.statement(manifest)).hex())
+
+
 class Notary:
     def __init__(self, tracker: Tracker, seal_key: SealKey) -> None:
         self._tracker, self._seal_key = tracker, seal_key
@@ -54,6 +60,10 @@ class Notary:
         if view.shipping.is_8_bit(target):
             release = replace(release, int8_signature=key.sign(release.int8_statement(token)).hex())
         return replace(release, signature=key.sign(release.statement(token)).hex())
+
+    def kit(self, view: View) -> SignedKit | None:
+        kit = view.config.kit
+        return _sign_kit(kit, view.round.base.manifest, view.secrets.manifest_key) if kit else None
 
     def receipt(self, receipt: Receipt) -> Receipt:
         assert self._tracker.state  # The receipt came from it, so it is at least as new as the round.

@@ -35,6 +35,7 @@ from layerfold.protocol.messages import (
 from layerfold.protocol.privacy import Bound
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.scores import BASE, Score
+from layerfold.protocol.turn_reports import TurnReport
 from layerfold.protocol.update import encode_update, for_private_round
 from layerfold.protocol.weights import Floats, decode_manifest
 
@@ -83,6 +84,8 @@ class Phone:
         self._invited_source: tuple[Invitation | None, fetching.Source] = None, fetching.SERVERS_OWN
         self.next_check_in_at = 0.0
         """The Unix time at which the phone is wanted next, often hours away. Save it too."""
+        self.last_turn: TurnReport | None = None
+        """Goes with each check-in, until one is invited."""
         self._manifests: dict[VersionRef, Manifest] = {}
         self._released: dict[VersionRef, Precision] = {}
         self._profile: Profile | None = None
@@ -117,12 +120,12 @@ class Phone:
                 self._note_deadline(got, arrived_at)
 
         self._anchor.require_key()
-        request = CheckIn(profile, self.seen_version, masks=self.masking is not None)
+        request = CheckIn(profile, self.seen_version, masks=self.masking is not None, last_turn=self.last_turn)
         answer: Invitation | ComeBack = await self._servers.call(
             "/v1/check-in", Invitation | ComeBack, self.token, request, check
         )
         if isinstance(answer, Invitation):
-            self._profile = profile
+            self._profile, self.last_turn = profile, None
         self.next_check_in_at = self._world.unix_s() + wait_s(answer, self._world.draw)
         self._require_privacy(answer)
         if isinstance(answer, ComeBack) or not self._needs_masks(answer):

@@ -1,0 +1,91 @@
+"""A kit in a running cluster. The servers never look inside one, so these are any bytes."""
+
+import asyncio
+
+import pytest
+
+from layerfold.client import Client
+from layerfold.operator import kits
+from layerfold.protocol import keyring, tokens
+from layerfold.protocol.messages import Invitation, Profile
+from layerfold.storage import connect, transactions
+from tests.trust.callers import call, until
+
+
+async def publish(cluster, data, window=128):
+    async with connect(cluster.storage_urls) as nodes:
+        return await kits.publish(nodes.ledger, nodes.blobs, data, window)
+
+
+async def offered(cluster, phone):
+    """The bytes of an invitation's kit, whose signature must hold."""
+    token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject=phone)
+    async with Client(cluster.urls, token) as client:
+
+        async def invited():
+            return isinstance(answer := await client.check_in(Profile(1)), Invitation) and answer
+
+        invitation = await until(invited)
+    if not (kit := invitation.kit):
+        return None
+    key = (await call(f"{cluster.urls[0]}/v1/info"))[1]["manifest_key"]
+    text = f"layerfold kit 1 {invitation.base.manifest} {kit.name} {kit.size_bytes}"
+    assert keyring.is_signed(key, kit.signature, text.encode())
+    return await cluster.operator.file(kit.name)
+
+
+async def test_a_kit_is_kept_by_every_node_until_it_is_replaced(cluster, train_round):
+    async def each_holds_only(kit):
+        async def probe():
+            held = ([path.name for path in node.data_dir.glob("blobs/*/*-kit.*")] for node in cluster.storage)
+            return all(names == [kit.name] for names in held)
+
+        await until(probe)
+
+    assert await offered(cluster, "a") is None
+    first = await publish(cluster, data := b"first" * 500_000, window=64)
+    assert await offered(cluster, "b") == data
+    assert any("The kit reads 64 tokens" in warning for warning in (await cluster.status()).warnings)
+    for _ in range(3):
+        await train_round(cluster)
+    await each_holds_only(first)
+    assert (await publish(cluster, data)).name == first.name
+
+    second = await publish(cluster, b"second")
+    assert await offered(cluster, "c") == b"second"
+    for _ in range(2):
+        await train_round(cluster)
+    await each_holds_only(second)
+    assert (await cluster.status()).kit == second.name
+
+
+async def test_a_restore_brings_back_a_kit_that_no_version_lists_yet(cli, start_cluster, tmp_path):
+    old, new = await asyncio.gather(start_cluster(), start_cluster(checkpoint=None))
+    await publish(old, b"kit")
+    cli.use(old)
+    await cli.text("backup", tmp_path / "backup")
+    cli.use(new)
+    await cli.text("restore", tmp_path / "backup")
+    await new.ready()
+    await cli.text("resume", "--without-privacy")
+    new.maker_keys = old.maker_keys
+    assert await offered(new, "a") == b"kit"
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+async def test_a_rescue_keeps_the_kit_if_the_disks_have_it(cli, start_cluster, train_round, is_lost):
+    cli.use(cluster := await start_cluster())
+    await publish(cluster, b"kit")
+    await train_round(cluster)
+    await cluster.aggregators[0].kill()
+    await (node := cluster.storage[0]).kill()
+    for path in node.data_dir.glob("blobs/*/*-kit.*") if is_lost else ():
+        path.unlink()
+    await node.start()
+    async with connect(cluster.storage_urls) as nodes:
+        assert await nodes.ledger.write(transactions.rescue("an id"))
+    await cli.text("nodes", "declare-lost", node.name)
+    await cluster.aggregators[0].start()
+    await cluster.ready()
+    await cli.text("resume", "--last-version", 1, "--without-privacy")
+    assert await offered(cluster, "a") == (None if is_lost else b"kit")
