@@ -1,24 +1,18 @@
-"""Times a phone's codes and hashes in Python and Java: python benchmarks/phone_codes.py [SHAPE...]
+"""Times a phone's codes and hashes in Python: python benchmarks/phone_codes.py [SHAPE...]
 
 A download is 24 layers and an upload 4, on one thread, with no network.
 """
 
 import json
-import subprocess
 import sys
-import tempfile
 import timeit
-from pathlib import Path
 
-import msgspec
 import numpy as np
 from xxhash import xxh3_128
 
 from layerfold.protocol import names, weights
 from layerfold.protocol.update import encode_update
 from layerfold.sim import shapes
-
-HERE = Path(__file__).parent
 
 
 def in_python(layout, file, deltas, wire):
@@ -34,32 +28,16 @@ def in_python(layout, file, deltas, wire):
         yield {"step": step, "first_ms": ms[0], "best_ms": min(ms)}
 
 
-def in_java(folder, layer, file, precision, wire):
-    (folder / "layer.json").write_bytes(msgspec.json.encode(layer))
-    (folder / precision).write_bytes(file)
-    output = subprocess.check_output(["java", "-cp", folder, "PhoneSpeed", folder, precision, wire])
-    return map(json.loads, output.splitlines())
-
-
-def main(folder):
-    sources = [HERE / "PhoneSpeed.java", *(HERE.parent / "examples/java").glob("*.java")]
-    subprocess.run(["javac", "-d", folder, *sources], check=True)
+def main():
     for shape in sys.argv[1:] or ["small", "tallow", "large"]:
         layout, rng = shapes.layout(shape), np.random.default_rng(0)
         layer, deltas = layout.layers[0], {i: shapes.generate(layout.layers[i], 1e-3, rng) for i in range(4)}
         files, data = weights.encode_layer(1, layer, shapes.generate(layer, 0.02, rng))
         for precision, wire in ("float32", "float32"), ("int6", "int4"), ("int6", "factored"):
             file = data[files.file(precision).name]
-            for language, rows in (
-                ("python", in_python(layout, file, deltas, wire)),
-                ("java", in_java(folder, layer, file, precision, wire)),
-            ):
-                for row in rows:
-                    print(
-                        json.dumps({"model": shape, "wire": wire, "in": language} | dict(sorted(row.items())))
-                    )
+            for row in in_python(layout, file, deltas, wire):
+                print(json.dumps({"model": shape, "wire": wire} | row))
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as scratch:
-        main(Path(scratch))
+    main()

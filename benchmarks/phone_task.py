@@ -30,7 +30,6 @@ BUILD = Path(__file__).parents[1] / "build" / os.environ.get("LAYERFOLD_PHONE_BU
 PROGRAM = BUILD / "layerfold-train"
 RUNTIME = next(Path(importlib.util.find_spec("onnxruntime").origin).parent.glob("capi/libonnxruntime.*"))
 """The wheel holds the C library too."""
-STATUSES = "ok cancelled bad_argument damaged unusable disk no_memory diverged runtime".split()  # noqa: SIM905
 
 
 @dataclass
@@ -86,7 +85,7 @@ def command(described):
 
 def outcome(described, printed):
     answer, body = json.loads(printed), Path(described["body_path"])
-    status = STATUSES[answer.pop("status")]
+    status = answer.pop("status")
     return Outcome(status, answer.pop("message"), body.read_bytes() if body.is_file() else None, answer)
 
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# build-phone.sh NAME [CMAKE OPTIONS]: builds phone/ in build/NAME. Needs CMake and a C++17 compiler.
+# build-phone.sh NAME [CMAKE OPTIONS]: builds phone/ in build/NAME. Needs CMake, a C++17 compiler, libcrypto and libcurl.
 # The headers of ONNX Runtime, nlohmann/json and xxHash come from conda-forge, unless CMAKE_PREFIX_PATH is set.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -11,5 +11,5 @@ if [ -z "${CMAKE_PREFIX_PATH:-}" ]; then
       'onnxruntime-cpp=1.24.2=*cpu*' nlohmann_json xxhash
   fi
 fi
-cmake -S phone -B "build/$1" --log-level=WARNING "${@:2}" >/dev/null
+cmake -S phone -B "build/$1" --log-level=WARNING -DLAYERFOLD_TOOLS=ON "${@:2}" >/dev/null
 cmake --build "build/$1" --parallel "$(getconf _NPROCESSORS_ONLN)" >/dev/null

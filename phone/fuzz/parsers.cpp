@@ -6,6 +6,7 @@
 
 #include "onnx_check.h"
 #include "plan.h"
+#include "protocol/trust.h"
 
 namespace layerfold {
 namespace {
@@ -13,8 +14,9 @@ namespace {
 const Model& model() {
     static const Model opened = [] {
         std::string path = getenv("LAYERFOLD_FUZZ_MANIFEST"), folder = path.substr(0, path.rfind('/'));
-        auto file = File::verified(folder, path.substr(folder.size() + 1), {});
-        return Model(folder, Manifest(file->read(file->size_bytes(), 0), "int6"), {}, {});
+        Cancellation never;
+        Folder files(folder, never);
+        return Model(files, Manifest(files.text_of(path.substr(folder.size() + 1)), "int6"), {});
     }();
     return opened;
 }
@@ -36,6 +38,13 @@ void parse(char kind, const std::string& rest) {
     if (kind == 'p') (void)Plan(rest, model());
     if (kind == 'o') check_onnx(rest);
     if (kind == 't') read_tensors(rest);
+    if (kind == 'c') check_in_answer(rest);
+    if (kind == 'r') receipt_in(rest);
+    if (kind == 'R') release_in(rest);
+    if (kind == 'I') info_in(rest);
+    if (kind == 'k') (void)Keyring(rest);
+    if (kind == 'P') problem_in(rest);
+    if (kind == 'T') seat_of(rest);
 }
 
 }  // namespace
@@ -45,6 +54,7 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
     layerfold::model();
     try {
         if (size) layerfold::parse(data[0], {data + 1, size - 1});
+    } catch (const layerfold::Setback&) {
     } catch (const layerfold::Failure& failure) {
         if (failure.status != LF_UNUSABLE && failure.status != LF_BAD_ARGUMENT) abort();
     }

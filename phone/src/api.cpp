@@ -1,21 +1,73 @@
 // The C interface. No exception passes it.
 #include <new>
 
-#include "training.h"
+#include "crypto.h"
+#include "host.h"
+#include "layerfold/phone.h"
+#include "visit.h"
+
+using namespace layerfold;
+
+namespace {
+
+/// It needs no memory, so it can tell that there is none.
+struct Message {
+    char text[1024] = "";
+
+    const char* operator=(const char* given) {
+        size_t i = 0;
+        for (; given[i] && i + 1 < sizeof text; i++) text[i] = plain(given[i]);
+        return text[i] = 0, text;
+    }
+};
+
+/// As it may come from a file or a web page.
+std::string trimmed(const char* given) {
+    std::string text = given ? given : "", blank = " \t\r\n";
+    return text.erase(text.find_last_not_of(blank) + 1).erase(0, text.find_first_not_of(blank));
+}
+
+std::string hex_of(const char* given, size_t digits, const std::string& what) {
+    std::string text = trimmed(given);
+    for (char& c : text) c += c >= 'A' && c <= 'F' ? 'a' - 'A' : 0;
+    require(2 * from_hex(text).size() == digits, LF_BAD_ARGUMENT,
+            what + " must be " + std::to_string(digits) + " hex digits");
+    return text;
+}
+
+App app_of(const lf_config& config) {
+    require(config.urls && config.url_count && config.folder && *config.folder && config.http.exchange,
+            LF_BAD_ARGUMENT, "the config needs urls, a folder and http");
+    require(config.max_epsilon >= 0 && config.max_delta >= 0 && config.patience_s >= 0, LF_BAD_ARGUMENT,
+            "max_epsilon, max_delta and patience_s must be 0 or more");
+    App app{{}, hex_of(config.root_key, 64, "root_key"), hex_of(config.cluster, 16, "cluster")};
+    for (size_t i = 0; i < config.url_count; i++) {
+        std::string url = trimmed(config.urls[i]);
+        require(is_address(url), LF_BAD_ARGUMENT,
+                "expected an address that starts with http:// or https://, got " + url);
+        app.urls.push_back(url.erase(url.find_last_not_of('/') + 1));
+    }
+    if (config.max_epsilon) app.required = {config.max_epsilon, config.max_delta ? config.max_delta : 1e-7};
+    if (config.patience_s)
+        app.timeouts.transfer_patience_s = config.patience_s,
+        app.timeouts.call_patience_s = config.patience_s / 10;
+    return app;
+}
+
+}  // namespace
+
+const char* lf_status_name(lf_status status) {
+    static constexpr const char* NAMES[] = {
+        "ok",        "cancelled", "bad_argument", "damaged", "unusable", "disk",
+        "no_memory", "diverged",  "runtime",      "no_text", "not_now",  "unavailable",
+        "refused",   "unsound",   "not_private",  "no_kit",  "busy"};
+    return size_t(status) < std::size(NAMES) ? NAMES[status] : "";
+}
 
 struct lf_trainer {
     const OrtApiBase* runtime;
-    layerfold::Cancellation cancellation;
-    char message[1024];
-
-    /// Messages may quote a damaged file, and a Java string must be valid, so only plain characters are kept.
-    lf_status ended(lf_status status, const char* text) {
-        size_t i = 0;
-        for (; text[i] && i + 1 < sizeof message; i++)
-            message[i] = text[i] >= ' ' && text[i] <= '~' ? text[i] : '?';
-        message[i] = 0;
-        return status;
-    }
+    Cancellation cancellation;
+    Message message;
 };
 
 lf_trainer* lf_trainer_new(const OrtApiBase* runtime) {
@@ -26,23 +78,114 @@ void lf_trainer_free(lf_trainer* trainer) { delete trainer; }
 
 lf_status lf_train(lf_trainer* trainer, const lf_task* task) {
     if (!trainer) return LF_BAD_ARGUMENT;
-    if (!task) return trainer->ended(LF_BAD_ARGUMENT, "the task is NULL");
     try {
-        layerfold::train(*task, trainer->runtime, trainer->cancellation);
-        return trainer->ended(LF_OK, "");
-    } catch (const layerfold::Failure& failure) {
-        return trainer->ended(failure.status, failure.what());
-    } catch (const std::bad_alloc&) {
-        return trainer->ended(LF_NO_MEMORY, "there is not enough memory");
-    } catch (const std::exception& failure) {
-        return trainer->ended(LF_RUNTIME, failure.what());
+        check_task(task);
+        require(task->folder && task->kit && task->invitation && task->body_path, LF_BAD_ARGUMENT,
+                "a field of the task is NULL");
+        Folder folder(task->folder, trainer->cancellation);
+        train(*task, folder, trainer->runtime, trainer->cancellation, [](const Scorer&) {});
+        return trainer->message = "", LF_OK;
+    } catch (const std::exception& cause) {
+        return trainer->message = words_of(cause), status_of(cause);
     }
 }
 
 const char* lf_trainer_message(const lf_trainer* trainer) {
-    return trainer ? trainer->message : "the trainer is NULL";
+    return trainer ? trainer->message.text : "the trainer is NULL";
 }
 
 void lf_trainer_cancel(lf_trainer* trainer) {
     if (trainer) trainer->cancellation.ask();
+}
+
+struct lf_phone {
+    lf_config config{};
+    App app;
+    std::string folder;
+    std::optional<std::string> app_version;
+    std::exception_ptr mistake;
+    Cancellation cancellation;
+
+    lf_result result;
+    Message message, reason;
+    std::string receipt;
+    Visit::Released released;
+    std::vector<lf_file> files;
+
+    template <class Check, class Work>
+    const lf_result* visit(const char* given_token, Check check, Work work) {
+        constexpr double AFTER_NO_VISIT_S = 900;
+        result = {LF_OK, "", "", AFTER_NO_VISIT_S, "", 0, 0, nullptr, 0};
+        try {
+            if (mistake) std::rethrow_exception(mistake);
+            std::string token = trimmed(given_token);
+            require(is_word(token), LF_BAD_ARGUMENT,
+                    "the token is empty, or has characters that no token has");
+            check(), cancellation.check();
+            Host host(config.http, config.keeps_order, cancellation);
+            Visit visit(app, folder, app_version, token, host, cancellation);
+            work(visit);
+        } catch (const std::exception& cause) {
+            result.status = status_of(cause), result.message = message = words_of(cause);
+            if (auto* verdict = dynamic_cast<const Verdict*>(&cause))
+                result.reason = reason = verdict->reason.c_str();
+        }
+        return &result;
+    }
+};
+
+constexpr lf_result NO_PHONE{LF_BAD_ARGUMENT, "the phone is NULL", "", 0, "", 0, 0, nullptr, 0};
+
+lf_phone* lf_phone_new(const lf_config* config) {
+    auto* phone = new (std::nothrow) lf_phone;
+    if (!phone) return nullptr;
+    try {
+        require(config, LF_BAD_ARGUMENT, "the config is NULL");
+        phone->app = app_of(phone->config = *config), phone->folder = config->folder;
+        if (config->app_version) phone->app_version = std::string(config->app_version).substr(0, 128);
+    } catch (const std::exception&) {
+        phone->mistake = std::current_exception();
+    }
+    return phone;
+}
+
+void lf_phone_free(lf_phone* phone) { delete phone; }
+
+const lf_result* lf_turn(lf_phone* phone, const char* token, const lf_task* task) {
+    auto check = [&] {
+        check_task(task);
+        require(task->budget >= 1 && std::max(task->budget, task->reach) <= 65'535 && task->device_class <= 7,
+                LF_BAD_ARGUMENT,
+                "the budget must be from 1 to 65535, the reach up to 65535, and the device class up to 7");
+        require(phone->config.runtime, LF_BAD_ARGUMENT, "the config has no runtime");
+    };
+    auto work = [&](Visit& visit) {
+        try {
+            phone->receipt = visit.turn(*task, phone->config.runtime).text;
+        } catch (...) {
+            phone->result.next_turn_s = visit.next_turn_s();
+            throw;
+        }
+        phone->result.receipt = phone->receipt.c_str(), phone->result.next_turn_s = visit.next_turn_s();
+    };
+    return phone ? phone->visit(token, check, work) : &NO_PHONE;
+}
+
+const lf_result* lf_fetch_release(lf_phone* phone, const char* token, const char* precision) {
+    precision = precision ? precision : "";
+    auto check = [&] {
+        require(!*precision || is_precision(precision), LF_BAD_ARGUMENT,
+                "the precision must be int8, average, float32, bfloat16 or int6");
+    };
+    auto work = [&](Visit& visit) {
+        const auto& [number, version, paths] = phone->released = visit.release(precision);
+        phone->files.clear();
+        for (const auto& [name, path] : paths) phone->files.push_back({name.c_str(), path.c_str()});
+        phone->result = {LF_OK, "", "", 0, "", number, version, phone->files.data(), phone->files.size()};
+    };
+    return phone ? phone->visit(token, check, work) : &NO_PHONE;
+}
+
+void lf_phone_cancel(lf_phone* phone) {
+    if (phone) phone->cancellation.ask();
 }

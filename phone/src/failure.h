@@ -1,5 +1,6 @@
 #pragma once
 #include <atomic>
+#include <functional>
 #include <stdexcept>
 #include <string>
 
@@ -16,15 +17,33 @@ inline void require(bool holds, lf_status status, const std::string& otherwise) 
     if (!holds) throw Failure(status, otherwise);
 }
 
+inline lf_status status_of(const std::exception& cause) {
+    if (auto* failure = dynamic_cast<const Failure*>(&cause)) return failure->status;
+    return dynamic_cast<const std::bad_alloc*>(&cause) ? LF_NO_MEMORY : LF_RUNTIME;
+}
+
+inline const char* words_of(const std::exception& cause) {
+    return status_of(cause) == LF_NO_MEMORY ? "there is not enough memory" : cause.what();
+}
+
+/// A message may quote a damaged file or a server, and must be safe to print.
+inline char plain(char c) { return c >= ' ' && c <= '~' ? c : '?'; }
+
 class Cancellation {
   public:
+    Cancellation() = default;
+    /// `also` is part of every check, and may throw.
+    explicit Cancellation(std::function<void()> also) : also_(std::move(also)) {}
+
     void ask() { is_asked_ = true; }
     void check() const {
         if (is_asked_) throw Failure(LF_CANCELLED, "cancelled");
+        if (also_) also_();
     }
 
   private:
     std::atomic<bool> is_asked_{false};
+    std::function<void()> also_;
 };
 
 }  // namespace layerfold

@@ -1,6 +1,7 @@
 #include "file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -23,17 +24,17 @@ Failure system_failure(lf_status status, const char* verb, const std::string& na
     return Failure(status, std::string("cannot ") + verb + " " + name + ": " + cause);
 }
 
-bool is_hashed_name(const std::string& name) {
-    return name.size() > HASH_DIGITS + 1 && name.size() < 256 && name[name.size() - HASH_DIGITS - 1] == '.' &&
-           name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.-") == name.npos;
-}
-
 std::string folder_of(const std::string& path) {
     size_t slash = path.rfind('/');
     return slash == path.npos ? "." : path.substr(0, slash + 1);
 }
 
 }  // namespace
+
+bool is_hashed_name(const std::string& name) {
+    return name.size() > HASH_DIGITS + 1 && name.size() < 256 && name[name.size() - HASH_DIGITS - 1] == '.' &&
+           name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.-") == name.npos;
+}
 
 std::shared_ptr<File> File::verified(const std::string& folder, const std::string& name,
                                      const Cancellation& cancellation) {
@@ -57,6 +58,27 @@ std::shared_ptr<File> File::verified(const std::string& folder, const std::strin
                 name + " is damaged: its bytes do not have the hash in its name");
         return file;
     }
+}
+
+std::shared_ptr<File> File::if_there(const std::string& path) {
+    int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+    if (descriptor < 0 && errno != ENOENT) throw system_failure(LF_DISK, "open", path);
+    return descriptor < 0 ? nullptr : std::make_shared<File>(descriptor, path);
+}
+
+std::shared_ptr<File> File::cut_to(const std::string& path, uint64_t size_bytes) {
+    int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NONBLOCK, 0600);
+    if (descriptor < 0) throw system_failure(LF_DISK, "create", path);
+    auto file = std::make_shared<File>(descriptor, path);
+    if (ftruncate(descriptor, size_bytes)) throw system_failure(LF_DISK, "write", path);
+    return file;
+}
+
+std::shared_ptr<File> File::locked(const std::string& path) {
+    auto file = cut_to(path, 0);
+    if (!flock(file->descriptor_, LOCK_EX | LOCK_NB)) return file;
+    if (errno != EWOULDBLOCK) throw system_failure(LF_DISK, "lock", path);
+    throw Failure(LF_BUSY, "another call is using the folder");
 }
 
 std::shared_ptr<File> File::scratch(const std::string& beside) {

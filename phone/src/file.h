@@ -9,11 +9,20 @@
 
 namespace layerfold {
 
+/// Whether it is plain, and ends in "." and a hash.
+bool is_hashed_name(const std::string& name);
+
 class File {
   public:
     /// Opens a download, whose name ends in "." and the hash of its bytes, and checks that.
     static std::shared_ptr<File> verified(const std::string& folder, const std::string& name,
                                           const Cancellation&);
+    /// To read. Null if there is none.
+    static std::shared_ptr<File> if_there(const std::string& path);
+    /// To write, after the start that it has.
+    static std::shared_ptr<File> cut_to(const std::string& path, uint64_t size_bytes);
+    /// Until it is closed, or the app ends.
+    static std::shared_ptr<File> locked(const std::string& path);
     /// It has no name, so nothing is left of it when the app is killed.
     static std::shared_ptr<File> scratch(const std::string& beside);
     /// `path` gets all that `write` writes, on the disk, or stays as it was.

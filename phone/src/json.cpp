@@ -38,6 +38,11 @@ size_t whole(const Json& value, size_t least, size_t most) {
     throw Unexpected("expected a whole number from " + std::to_string(least) + " to " + std::to_string(most));
 }
 
+uint64_t serial(const Json& value) {
+    expect(value.is_number_unsigned(), "expected a whole number");
+    return value;
+}
+
 double real(const Json& value, double least, double most) {
     if (value.is_number() && least <= value.get<double>() && value.get<double>() <= most) return value;
     throw Unexpected("expected a number from " + Json(least).dump() + " to " + Json(most).dump());
@@ -61,6 +66,12 @@ const Json& optional(const Json& object, const char* key) {
     auto found = object.find(key);
     return found == object.end() ? null : *found;
 }
+
+std::string optional_text(const Json& object, const char* key) {
+    return optional(object, key).is_null() ? "" : object.at(key).get<std::string>();
+}
+
+std::string text_of(const Json& value) { return value.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
 size_t count_of(const Shape& shape) {
     return std::accumulate(shape.begin(), shape.end(), size_t{1}, std::multiplies<>());

@@ -3,6 +3,8 @@
 #include <cfloat>
 #include <set>
 
+#include "file.h"
+
 namespace layerfold {
 namespace {
 
@@ -28,7 +30,30 @@ std::vector<Manifest::Spec> specs_of(const Json& tensors) {
     return specs;
 }
 
+FileRef file_of(const Json& layer, const std::string& precision) {
+    static const std::map<std::string, std::string> IN_ITS_PLACE = {
+        {"int8", "average"}, {"average", "float32"}, {"int6", "bfloat16"}};
+    if (optional(layer, precision.c_str()).is_null() && IN_ITS_PLACE.count(precision))
+        return file_of(layer, IN_ITS_PLACE.at(precision));
+    return FileRef::of(layer.at(precision));
+}
+
+std::string name_in(const Json& value) {
+    expect(is_hashed_name(value), "a file's name must be plain, and end in its hash");
+    return value;
+}
+
 }  // namespace
+
+bool is_precision(const std::string& name) {
+    return name == "float32" || name == "bfloat16" || name == "int6" || name == "average" || name == "int8";
+}
+
+FileRef FileRef::of(const Json& json) { return {name_in(json.at("name")), serial(json.at("size_bytes"))}; }
+
+VersionRef VersionRef::of(const Json& json) {
+    return {serial(json.at("version")), name_in(json.at("manifest")), json.at("signature")};
+}
 
 Invitation::Invitation(const std::string& text) {
     read_json(text, "the invitation", LF_BAD_ARGUMENT, [&](const Json& json) {
@@ -46,10 +71,9 @@ Invitation::Invitation(const std::string& text) {
         for (const Json& each : optional_list(json, "private_layers"))
             asked.insert(whole(each, 0, prices.size() - 1));
         private_layers.assign(asked.begin(), asked.end());
-        for (const Json& each : optional_list(optional(json, "compare"), "versions")) {
-            expect(each.at("version").is_number_unsigned(), "a version is not a whole number");
-            compared_versions.push_back(each.at("version"));
-        }
+        const Json& compare = optional(json, "compare");
+        for (const Json& each : optional_list(compare, "versions")) compared.push_back(VersionRef::of(each));
+        if (is_precision(optional_text(compare, "precision"))) compared_precision = compare.at("precision");
 
         const Json& recipe = optional(json, "recipe");
         if (recipe.contains("rate")) rate = real(recipe.at("rate"), DBL_MIN, 1000);
@@ -61,7 +85,8 @@ Invitation::Invitation(const std::string& text) {
     });
 }
 
-Manifest::Manifest(const std::string& text, const std::string& precision) {
+Manifest::Manifest(const std::string& text, const std::string& wanted)
+    : precision(wanted == "average" ? "float32" : wanted) {
     read_json(text, "the manifest", LF_UNUSABLE, [&](const Json& json) {
         expect(json.at("format") == 1, "its format is not 1, so the app may need an update");
         const Json& layout = json.at("layout");
@@ -69,13 +94,24 @@ Manifest::Manifest(const std::string& text, const std::string& precision) {
                    &files = list(json.at("layers"), MOST_LAYERS);
         expect(specs.size() == files.size(), "it does not have files for each layer");
         for (size_t i = 0; i < specs.size(); i++) {
-            const Json& file = optional(files[i], precision.c_str());
-            layers.push_back({(file.is_null() ? files[i].at("bfloat16") : file).at("name"),
-                              specs_of(specs[i].at("tensors"))});
+            if (!optional(files[i], wanted.c_str()).is_null()) precision = wanted;
+            layers.push_back({file_of(files[i], wanted), specs_of(specs[i].at("tensors"))});
         }
         if (!optional(json, "frozen").is_null())
-            frozen = Part{json.at("frozen").at("name"), specs_of(layout.at("frozen"))};
+            frozen = Part{FileRef::of(json.at("frozen")), specs_of(layout.at("frozen"))};
+        for (const auto& [name, file] : optional(json, "assets").items())
+            assets.emplace(name, FileRef::of(file));
+        version = serial(json.at("version"));
     });
+}
+
+std::vector<std::pair<std::string, FileRef>> Manifest::files() const {
+    std::vector<std::pair<std::string, FileRef>> found;
+    if (frozen) found.emplace_back("frozen", frozen->file);
+    for (const auto& [name, file] : assets) found.emplace_back("assets/" + name, file);
+    for (size_t i = 0; i < layers.size(); i++)
+        found.emplace_back("layers/" + std::to_string(i), layers[i].file);
+    return found;
 }
 
 }  // namespace layerfold

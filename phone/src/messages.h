@@ -10,14 +10,31 @@ constexpr size_t MOST_LAYERS = 1024;
 
 enum class Wire { float32, bfloat16, int4, factored };
 
+bool is_precision(const std::string& name);
+
+/// These two are read inside `read_json`, and their names are then safe as paths.
+struct FileRef {
+    std::string name;
+    uint64_t size_bytes;
+
+    static FileRef of(const Json&);
+};
+
+struct VersionRef {
+    uint64_t version;
+    std::string manifest, signature;
+
+    static VersionRef of(const Json&);
+};
+
 struct Invitation {
-    std::string manifest, precision = "float32";
+    std::string manifest, precision = "float32", compared_precision = "float32";
     double rate = 3e-5;
     size_t steps = 4, window = 128, max_layers = 0;
     Wire wire = Wire::float32;
     std::vector<double> prices, usual_norms;
     std::vector<size_t> private_layers;
-    std::vector<uint64_t> compared_versions;
+    std::vector<VersionRef> compared;
 
     explicit Invitation(const std::string& text);
     bool is_private() const { return !private_layers.empty(); }
@@ -30,13 +47,18 @@ struct Manifest {
     };
     /// A file, and the tensors that it holds.
     struct Part {
-        std::string file;
+        FileRef file;
         std::vector<Spec> tensors;
     };
+    uint64_t version;
+    std::string precision;  ///< Of its bundle.
+    std::map<std::string, FileRef> assets;
     std::vector<Part> layers;
     std::optional<Part> frozen;
 
     Manifest(const std::string& text, const std::string& precision);
+    /// Each with its name in `lf_file`.
+    std::vector<std::pair<std::string, FileRef>> files() const;
 };
 
 }  // namespace layerfold

@@ -11,13 +11,11 @@ bool is_real(const Stored& stored) {
 
 }  // namespace
 
-Model::Model(const std::string& folder, const Manifest& manifest, const std::map<std::string, Stored>& kit,
-             const Cancellation& cancellation)
+Model::Model(Folder& folder, const Manifest& manifest, const std::map<std::string, Stored>& kit)
     : layers_(manifest.layers.size()) {
     for (size_t layer = 0; layer < layers_.size(); layer++)
-        add(manifest.layers[layer], File::verified(folder, manifest.layers[layer].file, cancellation), layer);
-    if (manifest.frozen)
-        add(*manifest.frozen, File::verified(folder, manifest.frozen->file, cancellation), {});
+        add(manifest.layers[layer], folder.verified(manifest.layers[layer].file.name), layer);
+    if (manifest.frozen) add(*manifest.frozen, folder.verified(manifest.frozen->file.name), {});
     for (const auto& [name, stored] : kit)
         if (is_real(stored)) tensors_.emplace(name, Tensor{name, stored.shape, stored, {}});
 }

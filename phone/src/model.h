@@ -1,5 +1,6 @@
 // A downloaded version: which file holds each tensor, and which layer it belongs to.
 #pragma once
+#include "folder.h"
 #include "messages.h"
 #include "stored.h"
 
@@ -17,8 +18,7 @@ struct Tensor {
 class Model {
   public:
     /// Checks every file's hash. `kit` holds the base, if the model is an adapter.
-    Model(const std::string& folder, const Manifest&, const std::map<std::string, Stored>& kit,
-          const Cancellation&);
+    Model(Folder&, const Manifest&, const std::map<std::string, Stored>& kit);
     Model(const Model&) = delete;
 
     /// Null if there is none that holds real numbers.

@@ -17,8 +17,6 @@ constexpr size_t MOST_STEPS = 1024;
 /// Held-out batches are scored together up to about this many tokens, and so share each read of the weights.
 constexpr size_t SCORED_PLACES = 512;
 
-std::string read_whole(const std::shared_ptr<File>& file) { return file->read(file->size_bytes(), 0); }
-
 std::string plan_in(const std::map<std::string, Stored>& kit) {
     require(kit.count("plan"), LF_UNUSABLE, "the kit has no plan");
     return kit.at("plan").bytes();
@@ -32,16 +30,14 @@ std::vector<bool> marked(const std::vector<size_t>& layers, size_t count) {
 
 class Training {
   public:
-    Training(const lf_task& task, const OrtApiBase* runtime, const Cancellation& cancellation)
+    Training(const lf_task& task, Folder& folder, const OrtApiBase* runtime, const Cancellation& cancellation)
         : task_(task),
+          folder_(folder),
           invitation_(task.invitation),
           count_(invitation_.is_private() ? invitation_.private_layers.size()
                                           : std::min<size_t>(task.budget, invitation_.max_layers)),
-          kit_(tensors_in(File::verified(task.folder, task.kit, cancellation))),
-          model_(task.folder,
-                 Manifest(read_whole(File::verified(task.folder, invitation_.manifest, cancellation)),
-                          invitation_.precision),
-                 kit_, cancellation),
+          kit_(tensors_in(folder.verified(task.kit))),
+          model_(folder, Manifest(folder.text_of(invitation_.manifest), invitation_.precision), kit_),
           plan_(plan_in(kit_), model_),
           text_(task, std::max<size_t>(2, std::min(invitation_.window, plan_.window)),
                 std::min(invitation_.steps, MOST_STEPS), cancellation),
@@ -55,13 +51,17 @@ class Training {
         for (const lf_batch& batch : text_.batches()) (void)Batch(batch, plan_);  // Before any work.
     }
 
-    void run() {
-        Metadata metadata = score().metadata("");
+    void run(const std::function<void(const Scorer&)>& compare) {
+        Metadata metadata = score(passes_).metadata("");
         metadata["examples"] = std::to_string(invitation_.is_private() ? 1 : steps_);
         if (invitation_.is_private())
-            for (uint64_t version : invitation_.compared_versions)
-                metadata.merge(Tally({}, 1).metadata("." + std::to_string(version)));
+            for (const VersionRef& ref : invitation_.compared)
+                metadata.merge(Tally({}, 1).metadata("." + std::to_string(ref.version)));
         Scales scales = invitation_.is_private() ? train_privately() : choose_and_train();
+        if (!invitation_.compared.empty())
+            compare([&](const Manifest& other, const Cancellation& in_time) {
+                for (auto& [key, value] : score_of(other, in_time)) metadata[key] = value;
+            });
         File::replace(task_.body_path, [&](File& file) {
             write_body(file, model_, weights_, scales, invitation_.wire, metadata);
         });
@@ -81,7 +81,15 @@ class Training {
         return total;
     }
 
-    Tally score() const {
+    Metadata score_of(const Manifest& other, const Cancellation& cancellation) const {
+        Model model(folder_, other, kit_);
+        Plan plan(plan_in(kit_), model);
+        Graphs graphs(runtime_, kit_, plan, cancellation);
+        Weights weights(model, 0, task_.body_path, cancellation);
+        return score(Passes(plan, graphs, weights)).metadata("." + std::to_string(other.version));
+    }
+
+    Tally score(const Passes& passes) const {
         const std::vector<lf_batch>& held_out = text_.held_out();
         Tally tally(task_.vocabulary, plan_.head.linear.outputs());
         for (size_t next = 0; next < held_out.size();) {
@@ -90,7 +98,7 @@ class Training {
             while (next < held_out.size() && batches.size() * plan_.places() < SCORED_PLACES)
                 batches.emplace_back(held_out[next++], plan_);
             for (Batch& batch : batches) together.push_back(&batch);
-            std::vector<Prediction> predictions = passes_.predict(together, tally.kinds());
+            std::vector<Prediction> predictions = passes.predict(together, tally.kinds());
             size_t done = 0;
             for (const Batch& batch : batches)
                 tally.add(batch, &predictions[std::exchange(done, done + batch.targets.size())]);
@@ -117,7 +125,7 @@ class Training {
     }
 
     Scales choose_and_train() {
-        require(steps_ > 0, LF_BAD_ARGUMENT, "there is too little text to train on");
+        require(steps_ > 0, LF_NO_TEXT, "there is too little text to train on");
         require(task_.budget > 0 && task_.reach < layer_count(), LF_BAD_ARGUMENT,
                 "the budget must be 1 or more, and the reach below " + std::to_string(layer_count()));
         std::vector<Choice::Candidate> drawn = draw();
@@ -184,6 +192,7 @@ class Training {
     size_t activation_bytes() const { return task_.spare_memory_bytes - delta_memory_bytes(); }
 
     const lf_task& task_;
+    Folder& folder_;
     Invitation invitation_;
     size_t count_;
     std::map<std::string, Stored> kit_;
@@ -199,15 +208,19 @@ class Training {
 
 }  // namespace
 
-void train(const lf_task& task, const OrtApiBase* runtime, const Cancellation& cancellation) {
+void check_task(const lf_task* task) {
+    require(task, LF_BAD_ARGUMENT, "the task is NULL");
     auto has = [](const void* list, size_t count) { return list || !count; };
-    const lf_vocabulary& vocabulary = task.vocabulary;
-    require(task.folder && task.kit && task.invitation && task.body_path &&
-                has(task.texts, task.text_count) && has(task.batches, task.batch_count) &&
-                has(task.held_out, task.held_out_count) && has(vocabulary.kinds, vocabulary.kind_count) &&
+    const lf_vocabulary& vocabulary = task->vocabulary;
+    require(has(task->texts, task->text_count) && has(task->batches, task->batch_count) &&
+                has(task->held_out, task->held_out_count) && has(vocabulary.kinds, vocabulary.kind_count) &&
                 has(vocabulary.start, vocabulary.start_count),
             LF_BAD_ARGUMENT, "a field of the task is NULL");
-    Training(task, runtime, cancellation).run();
+}
+
+void train(const lf_task& task, Folder& folder, const OrtApiBase* runtime, const Cancellation& cancellation,
+           const std::function<void(const Scorer&)>& compare) {
+    Training(task, folder, runtime, cancellation).run(compare);
 }
 
 }  // namespace layerfold

@@ -2,13 +2,11 @@
 
 from functools import partial
 
-import pytest
 import torch
 import transformers
 
-from benchmarks.phone_task import PROGRAM, hub_version
+from benchmarks.phone_task import hub_version
 
-needs_library = pytest.mark.skipif(not PROGRAM.exists(), reason="`make phone` builds the library")
 WORDS, WINDOW, LAYERS = 150, 40, 7
 
 

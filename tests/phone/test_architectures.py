@@ -9,7 +9,8 @@ from benchmarks.phone_architectures import error_of
 from benchmarks.phone_task import Task, Version, deltas_in, distance
 from layerfold.protocol.messages import Profile
 from layerfold.sim.standin import model as standin
-from tests.kit.phones import llama, needs_library, text, version_of
+from tests.kit.native import needs_library
+from tests.kit.phones import llama, text, version_of
 
 pytestmark = needs_library
 KINDS = "gpt2 llama mistral qwen3 gemma2 phi gpt_neox opt mixtral mamba"

@@ -12,7 +12,8 @@ import pytest
 
 from benchmarks.phone_task import Task, run
 from layerfold.protocol.messages import Profile, VersionRef
-from tests.kit.phones import LAYERS, WINDOW, WORDS, llama, needs_library, text, version_of
+from tests.kit.native import needs_library
+from tests.kit.phones import LAYERS, WINDOW, WORDS, llama, text, version_of
 
 pytestmark = needs_library
 
@@ -71,7 +72,6 @@ def test_a_full_disk_is_an_error_and_the_earlier_body_stays(version, task, spare
 @pytest.mark.parametrize(
     ("change", "words"),
     [
-        ({"batches": []}, "too little text"),
         ({"batches": [[[1]]]}, "2 to 41 tokens"),
         ({"batches": [[[]]]}, "2 to 41 tokens"),
         ({"batches": [[[1] * (WINDOW + 2)]]}, "2 to 41 tokens"),
@@ -88,6 +88,10 @@ def test_a_full_disk_is_an_error_and_the_earlier_body_stays(version, task, spare
 )
 def test_a_wrong_argument_is_named(version, task, change, words):
     refused(version.described(task) | change, "bad_argument", words)
+
+
+def test_no_text_is_named(version, task):
+    refused(version.described(task) | {"batches": []}, "no_text", "too little text")
 
 
 def test_a_name_cannot_leave_the_folder(version, task):

@@ -19,7 +19,8 @@ from layerfold.protocol.recipe import RecipeSettings
 from layerfold.protocol.scores import BASE
 from layerfold.protocol.update import UpdateFormat
 from layerfold.sim.standin import model as standin
-from tests.kit.phones import WORDS, llama, needs_library, text
+from tests.kit.native import needs_library
+from tests.kit.phones import WORDS, llama, text
 
 
 async def kit_command(cluster, *options):

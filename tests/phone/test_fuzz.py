@@ -14,36 +14,16 @@ from benchmarks.phone_task import BUILD, Task, run
 from layerfold.kit.graphs import OPERATORS
 from layerfold.models import tensor_files
 from layerfold.protocol import tensors
-from layerfold.protocol.messages import Profile
-from tests.kit.phones import LAYERS, needs_library, text
+from layerfold.protocol.messages import Profile, SignedKit
+from layerfold.protocol.privacy import Bound
+from tests.kit.mutations import mutated
+from tests.kit.native import needs_library
+from tests.kit.phones import LAYERS, text
+from tests.transcripts.player import body_of
+from tests.transcripts.stage import Stage, refused
 
 pytestmark = needs_library
 RUNS = int(os.environ.get("LAYERFOLD_FUZZ_RUNS", 60))
-ODD = [None, True, -1, 0, 1, 0.5, 2**31, 2**32 + 1, 2**64 - 1, 1e308, "", "U8", "F16", "product", [], {}]
-
-
-def places(value):
-    for key in value if isinstance(value, dict) else range(len(value)) if isinstance(value, list) else ():
-        yield value, key
-        yield from places(value[key])
-
-
-def mutated(data, rng):
-    """One value is dropped, nudged, or replaced by an odd one or by one of its own type from elsewhere."""
-    everywhere = [*places(root := json.loads(data))]
-    holder, key = rng.choice(everywhere)
-    old, way = holder[key], rng.random()
-    if way < 0.15:
-        del holder[key]
-    elif way < 0.4:
-        holder[key] = rng.choice(ODD)
-    elif way < 0.6 and isinstance(old, int):
-        holder[key] = (not old) if isinstance(old, bool) else old + rng.choice([-1, 1, old])
-    else:
-        holder[key] = json.loads(
-            json.dumps(rng.choice([h[k] for h, k in everywhere if type(h[k]) is type(old)]))
-        )
-    return json.dumps(root).encode()
 
 
 def with_header_mutated(data, rng):
@@ -88,7 +68,7 @@ def changed(version, described, part, rng):
     if part == "invitation":
         return {"invitation": mutated(described["invitation"], rng).decode()}
     if part == "manifest":
-        files = [{"int6": {"name": each.int6.name}} for each in version.manifest.layers]
+        files = [{"int6": msgspec.to_builtins(each.int6)} for each in version.manifest.layers]
         return with_manifest(mutated(json.dumps(json.loads(manifest) | {"layers": files}), rng))
     if part == "weights":
         name = rng.choice([version.manifest.frozen, *version.manifest.layer_files("int6")]).name
@@ -122,8 +102,28 @@ def test_one_changed_value_gives_a_refusal_or_a_body_and_never_a_crash(version, 
     assert {"ok"} != seen <= {"ok", "unusable", "damaged", "bad_argument", "diverged", "runtime"}
 
 
+def answers():
+    """The first letter of each name picks its parser."""
+    stage = Stage()
+    stage.replace_key()
+    stage.invited_with = {"kit": SignedKit(stage.asset.name, 1), "budget": Bound(8, 1e-7)}
+    routes = {"check-in": "check-in", "Release": "release", "Info": "info"}
+    found = {
+        name: body_of(stage({"method": "GET", "url": f"http://a/v1/{route}"}))
+        for name, route in routes.items()
+    }
+    found |= {"receipt": body_of(stage.receipt("0")), "Problem": body_of(refused("overloaded"))}
+    return found | {
+        "keyring": msgspec.json.encode(stage.ring),
+        "Ticket": json.loads(found["check-in"])["ticket"].encode(),
+    }
+
+
+ANSWERS = answers()
+
+
 @pytest.mark.skipif(not (BUILD / "fuzz-parsers").exists(), reason="only the sanitized build has the fuzzer")
-@pytest.mark.parametrize("parser", ["invitation", "manifest", "plan", "onnx", "tensors"])
+@pytest.mark.parametrize("parser", ["invitation", "manifest", "plan", "onnx", "tensors", *ANSWERS])
 def test_libfuzzer_finds_nothing_in_a_parser(version, parser, tmp_path):
     kinds = {"F64": "f8", "F32": "f4", "F16": "f2", "U8": "u1", "I32": "i4"}
     first = {
@@ -139,7 +139,7 @@ def test_libfuzzer_finds_nothing_in_a_parser(version, parser, tmp_path):
         "onnx": version.kit.graphs["backward/0"],
         "tensors": tensor_files.encode({name: np.ones((2, 26), kind) for name, kind in kinds.items()}),
     }
-    (tmp_path / "first").write_bytes(parser[0].encode() + first[parser])
+    (tmp_path / "first").write_bytes(parser[0].encode() + (first | ANSWERS)[parser])
     command = [
         BUILD / "fuzz-parsers",
         "-seed=1",

@@ -103,7 +103,9 @@ def test_triangular_solves_and_searches_are_rewritten():
 def test_rounding_that_the_trainer_shares_is_allowed_and_nothing_more(is_wrong):
     def coarse(module, stream):
         fault = 1 + 0.03 * is_wrong * (stream.shape[1] < SHAPE.context)
-        return torch.sin((stream + (0 if is_wrong else 1000)) / 0.03) * 0.3 * fault
+        wide = (50 * stream).detach()
+        nothing = wide.tanh() - 2 * (2 * wide).sigmoid() + 1
+        return stream * (fault if is_wrong else 1 + 1e5 * nothing)
 
     if is_wrong:
         with pytest.raises(LayerfoldError, match=r"0\.3% is allowed"):

@@ -14,7 +14,8 @@ from layerfold.protocol import tensors
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.scores import BASE
 from layerfold.protocol.update import UpdateFormat
-from tests.kit.phones import WINDOW, WORDS, llama, needs_library, version_of
+from tests.kit.native import needs_library
+from tests.kit.phones import WINDOW, WORDS, llama, version_of
 
 pytestmark = needs_library
 PHRASES = [
@@ -107,6 +108,6 @@ def test_each_turn_takes_the_recipes_steps_on_other_windows(fluent, tmp_path):
 
 def test_texts_with_nothing_to_predict_are_refused_unless_the_round_is_private(version):
     texts = [{"name": "a", "tokens": tokens, "word_lengths": []} for tokens in ([], [WORDS - 1])]
-    for private_layers, status in ((), "bad_argument"), ((1,), "ok"):
+    for private_layers, status in ((), "no_text"), ((1,), "ok"):
         task = Task(version.invitation(private_layers=private_layers), Profile(1), [])
         assert run(version.described(task) | {"texts": texts}).status == status

@@ -16,7 +16,8 @@ from layerfold.protocol import tensors
 from layerfold.protocol.messages import Compare, Profile, VersionRef
 from layerfold.protocol.scores import BASE, to_metadata
 from layerfold.protocol.update import UpdateFormat, encode_update
-from tests.kit.phones import LAYERS, WINDOW, WORDS, llama, needs_library, text, version_of
+from tests.kit.native import needs_library
+from tests.kit.phones import LAYERS, WINDOW, WORDS, llama, text, version_of
 
 pytestmark = needs_library
 BATCHES = text(WINDOW + 1, 2, 33, 34)

@@ -23,6 +23,7 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.privacy import Bound
 from layerfold.protocol.reasons import Refusal
+from layerfold.protocol.turn_reports import TurnReport
 
 RECORDED = Path(__file__).with_name("recorded")
 
@@ -181,6 +182,9 @@ class Player:
         """What the last invitation or release named."""
         await self._phone.download(self._given)
         return {path.name: path.stat().st_size for path in sorted(self._folder.iterdir())}
+
+    async def _report(self, **fields):
+        self._phone.last_turn = TurnReport(**fields)
 
     async def _plant(self, name, zeros):
         (self._folder / name).write_bytes(bytes(zeros))

@@ -66,6 +66,15 @@ def turned_away(stage, phone):
 
 
 @scene
+def a_report_goes_until_the_phone_is_invited(stage, phone):
+    phone("report", outcome="killed", stage="training", app='1.0 "β"')
+    stage.cue("check-in", said(ComeBack("paused", 1, 2)))
+    assert [phone("check_in") for _ in range(3)] == ["paused", "invited to 2", "invited to 2"]
+    messages = [line["request"]["json"] for line in phone.lines if "json" in line.get("request", ())]
+    assert [bool(each["last_turn"]) for each in messages] == [True, True, False]
+
+
+@scene
 def servers_that_fail(stage, phone):
     stage.cue(
         "check-in",

@@ -55,11 +55,11 @@ def holding(held_bytes):
 
 
 class Stage:
-    def __init__(self):
+    def __init__(self, asset=bytes(100_000)):
         self.key, self.root, self.files, self.manifests, self.counted = FIRST_KEY, ROOT, {}, {}, set()
         self.ring = keyring.Keyring(number=1, manifest_key=public_hex(FIRST_KEY), cluster=CLUSTER)
         self.invited_with, self.release_number, self.cues, self.asked = {}, 1, [], []
-        self.asset = self._stored(0, "asset", bytes(100_000))
+        self.asset = self._stored(0, "asset", asset)
         self.ships_8_bits = False
         self.publish(1)
 

@@ -93,3 +93,11 @@ async def model_of(cluster, version):
     async with Client(cluster.urls, cluster.operator_token, ca=cluster.ssl_context) as client:
         await published(cluster.operator, version)
         return await client.download(await client.version(version))
+
+
+def sign_again(cluster, signer):
+    signer.issue("operator", ["127.0.0.1"])
+    for node in cluster.storage + cluster.aggregators:
+        signer.issue(node.name, ["127.0.0.1"])
+    for node in cluster.aggregators:
+        signer.issue(f"{node.name}-phones", ["127.0.0.1"], for_phones=True)

@@ -14,17 +14,9 @@ from layerfold.protocol import tokens
 from layerfold.storage.node.etcd.child import find_etcd
 from layerfold.trust import authority, keys
 from layerfold.trust.authority import Authority
-from tests.trust.callers import layerfold, phone_of, published, until
+from tests.trust.callers import layerfold, phone_of, published, sign_again, until
 
 pytestmark = pytest.mark.skipif(not find_etcd(), reason="needs etcd")
-
-
-def sign_again(cluster, signer):
-    signer.issue("operator", ["127.0.0.1"])
-    for node in cluster.storage + cluster.aggregators:
-        signer.issue(node.name, ["127.0.0.1"])
-    for node in cluster.aggregators:
-        signer.issue(f"{node.name}-phones", ["127.0.0.1"], for_phones=True)
 
 
 async def everywhere_served(cluster):

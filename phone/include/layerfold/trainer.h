@@ -22,8 +22,20 @@ typedef enum {
     LF_DISK = 5,         /* The disk is full, or failed. */
     LF_NO_MEMORY = 6,
     LF_DIVERGED = 7, /* The loss or a gradient is not finite. */
-    LF_RUNTIME = 8   /* ONNX Runtime failed. */
+    LF_RUNTIME = 8,  /* ONNX Runtime failed. */
+    LF_NO_TEXT = 9,  /* There is too little to train on. */
+    /* Only the calls in phone.h give the rest. */
+    LF_NOT_NOW = 10,     /* The phone is not wanted yet. */
+    LF_UNAVAILABLE = 11, /* No server served. An update may have been counted, and the next turn finds out. */
+    LF_REFUSED = 12,     /* Asking again will not help. */
+    LF_UNSOUND = 13,     /* No server's signatures hold, by this root key and cluster. */
+    LF_NOT_PRIVATE = 14,
+    LF_NO_KIT = 15,
+    LF_BUSY = 16 /* Another call is using the folder. */
 } lf_status;
+
+/* Such as "not_now". */
+const char* lf_status_name(lf_status status);
 
 /* What a token of the vocabulary is. Scores need these, and training does not. */
 enum {
@@ -63,9 +75,9 @@ typedef struct {
     /* Holds the kit, the manifest and the version's files under their own names, which end in their hashes.
      * Every hash is checked. The caller has checked the manifest's signature. */
     const char* folder;
-    const char* kit;        /* The kit's name. */
-    const char* invitation; /* The JSON that the check-in gave. */
-    uint32_t budget, reach; /* As in the check-in. */
+    const char* kit;                      /* The kit's name. */
+    const char* invitation;               /* The JSON that the check-in gave. */
+    uint32_t budget, reach, device_class; /* As in the check-in. */
     lf_vocabulary vocabulary;
     /* About a tenth is scored, and is never trained on, in any round. Random windows of the rest are trained
      * on. */

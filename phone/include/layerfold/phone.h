@@ -1,0 +1,69 @@
+/* Takes a phone's turns, and fetches releases. The app supplies HTTP and token ids: see docs/phone.md. */
+#ifndef LAYERFOLD_PHONE_H
+#define LAYERFOLD_PHONE_H
+
+#include "http.h"
+#include "trainer.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+#pragma GCC visibility push(default)
+
+typedef struct lf_phone lf_phone;
+
+/* It is copied. A field that is left 0 or NULL has its default, if it has one. */
+typedef struct {
+    const char* const* urls; /* The aggregators. */
+    size_t url_count;
+    int keeps_order;         /* Try them as listed. By default each phone draws its own order. */
+    const char* root_key;    /* 64 hex digits. */
+    const char* cluster;     /* Its id: 16 hex digits. */
+    const char* folder;      /* The library's own. Keep it out of the phone's backups. */
+    const char* app_version; /* For reports of how turns ended. With NULL, none is sent. */
+    double max_epsilon;      /* Above 0, a round with a looser privacy budget or none is LF_NOT_PRIVATE. */
+    double max_delta;        /* 1e-7 by default. */
+    double patience_s;       /* How long a failing transfer is retried: 600. Other calls get a tenth. */
+    lf_http http;
+    const struct OrtApiBase* runtime; /* As for lf_trainer_new. */
+} lf_config;
+
+typedef struct {
+    const char* name; /* "manifest", "frozen", "layers/0", "assets/config.json" and so on. */
+    const char* path;
+} lf_file;
+
+/* It belongs to the phone, and lasts until the next call. */
+typedef struct {
+    lf_status status;
+    const char* message;       /* For a developer. It may tell of the text, so it should stay on the phone. */
+    const char* reason;        /* The server's, with LF_NOT_NOW or LF_REFUSED. It may be empty. */
+    double next_turn_s;        /* After lf_turn, whatever its status: in how many seconds to call it again. */
+    const char* receipt;       /* After lf_turn with LF_OK: the checked receipt, in JSON. */
+    uint64_t release, version; /* After lf_fetch_release with LF_OK, as are the files. */
+    const lf_file* files;
+    size_t file_count;
+} lf_result;
+
+/* NULL if there is no memory. A mistake in the config is the result of every call. */
+lf_phone* lf_phone_new(const lf_config* config);
+void lf_phone_free(lf_phone* phone);
+
+/* Checks in if that is due, downloads, trains, uploads and checks the receipt. A turn that was cut short,
+ * even by a kill, goes on first. The task's folder, kit, invitation and body_path are not read. This and the
+ * next call block. One at a time may use a folder, and another gets LF_BUSY. */
+const lf_result* lf_turn(lf_phone* phone, const char* token, const lf_task* task);
+
+/* The version that the operator wants this phone to use. `precision` is NULL for the operator's choice of
+ * "int8" or "average", or else one of those, "float32", "bfloat16" or "int6". The files stay until two other
+ * releases have been fetched. */
+const lf_result* lf_fetch_release(lf_phone* phone, const char* token, const char* precision);
+
+/* From any thread, or a signal handler. The running call, and every later one, ends with LF_CANCELLED. */
+void lf_phone_cancel(lf_phone* phone);
+
+#pragma GCC visibility pop
+#ifdef __cplusplus
+}
+#endif
+#endif

@@ -1,0 +1,224 @@
+// The native methods of Phone.java and Exchange.java. They only copy values to and from the C interface.
+#include <dlfcn.h>
+#include <jni.h>
+#include <layerfold/phone.h>
+
+#include <cmath>
+#include <cstdlib>
+#include <list>
+#include <memory>
+#include <string>
+#include <vector>
+
+#define NATIVE(type, name) extern "C" JNIEXPORT type JNICALL Java_layerfold_##name
+
+namespace {
+
+struct Binding {
+    lf_phone* phone = nullptr;
+    JNIEnv* env = nullptr;  ///< This and the Java object are those of the running call.
+    jobject self = nullptr;
+    ~Binding() { lf_phone_free(phone); }
+};
+
+lf_phone* phone_for(JNIEnv* env, jobject self, jlong handle) {
+    auto* binding = reinterpret_cast<Binding*>(handle);
+    return binding ? (binding->env = env, binding->self = self, binding->phone) : nullptr;
+}
+
+lf_exchange* exchange_at(jlong handle) { return reinterpret_cast<lf_exchange*>(handle); }
+
+/// Copies of Java's arrays. A null one gives null.
+class Copies {
+  public:
+    explicit Copies(JNIEnv* env) : env_(env) {}
+
+    size_t size(jobject array) { return array ? env_->GetArrayLength(jarray(array)) : 0; }
+    const char* text(jobject array) {
+        if (!array) return nullptr;
+        std::string& copy = texts_.emplace_back(size(array), 0);
+        env_->GetByteArrayRegion(jbyteArray(array), 0, copy.size(), reinterpret_cast<jbyte*>(copy.data()));
+        return copy.c_str();
+    }
+    const uint8_t* bytes(jobject array) { return reinterpret_cast<const uint8_t*>(text(array)); }
+    const int32_t* tokens(jobject array) {
+        if (!size(array)) return nullptr;
+        std::vector<int32_t>& copy = tokens_.emplace_back(size(array));
+        env_->GetIntArrayRegion(jintArray(array), 0, copy.size(), copy.data());
+        return copy.data();
+    }
+    /// Android allows few local references, so each is given back.
+    std::shared_ptr<_jobject> element(jobjectArray array, size_t index) {
+        return {env_->GetObjectArrayElement(array, index),
+                [this](jobject each) { env_->DeleteLocalRef(each); }};
+    }
+
+  private:
+    JNIEnv* env_;
+    std::list<std::string> texts_;
+    std::list<std::vector<int32_t>> tokens_;
+};
+
+template <class T>
+T made(T reference) {
+    return reference ? reference : throw std::bad_alloc();
+}
+
+template <class T>
+T out_of_memory(JNIEnv* env) {
+    if (!env->ExceptionCheck()) env->ThrowNew(env->FindClass("java/lang/OutOfMemoryError"), "in layerfold");
+    return T();
+}
+
+template <class Make>
+jobjectArray array_of(JNIEnv* env, const char* type, const std::vector<std::string>& parts, Make make) {
+    jobjectArray array = made(env->NewObjectArray(parts.size(), made(env->FindClass(type)), nullptr));
+    for (size_t i = 0; i < parts.size(); i++) {
+        jobject element = make(parts[i]);
+        env->SetObjectArrayElement(array, i, element);
+        env->DeleteLocalRef(element);
+    }
+    return array;
+}
+
+jobjectArray parts_of(JNIEnv* env, const lf_result* result) {
+    std::vector<std::string> parts{lf_status_name(result->status), result->message, result->reason,
+                                   result->receipt};
+    for (int64_t number :
+         {int64_t(std::ceil(1000 * result->next_turn_s)), int64_t(result->release), int64_t(result->version)})
+        parts.push_back(std::to_string(number));
+    for (size_t i = 0; i < result->file_count; i++)
+        parts.insert(parts.end(), {result->files[i].name, result->files[i].path});
+    return array_of(env, "[B", parts, [&](const std::string& part) {
+        jbyteArray bytes = made(env->NewByteArray(part.size()));
+        env->SetByteArrayRegion(bytes, 0, part.size(), reinterpret_cast<const jbyte*>(part.data()));
+        return bytes;
+    });
+}
+
+lf_link exchange(void* context, const lf_request* request, lf_exchange* exchange) {
+    JNIEnv* env = static_cast<Binding*>(context)->env;
+    jobject self = static_cast<Binding*>(context)->self;
+    jint link = LF_LINK_BROKEN;
+    if (env->PushLocalFrame(16)) return env->ExceptionClear(), LF_LINK_BROKEN;
+    try {
+        std::vector<std::string> head{request->method, request->url};
+        head.insert(head.end(), request->headers, request->headers + 2 * request->header_count);
+        auto ascii = [&](const std::string& text) { return made(env->NewStringUTF(text.c_str())); };
+        jmethodID method = made(env->GetMethodID(env->GetObjectClass(self), "exchange",
+                                                 "(J[Ljava/lang/String;JZLjava/lang/String;)I"));
+        link = env->CallIntMethod(self, method, reinterpret_cast<jlong>(exchange),
+                                  array_of(env, "java/lang/String", head, ascii), jlong(request->body_bytes),
+                                  jboolean(request->follows_redirects),
+                                  request->authorities ? ascii(request->authorities) : nullptr);
+    } catch (const std::bad_alloc&) {
+    }
+    if (env->ExceptionCheck()) env->ExceptionDescribe(), env->ExceptionClear(), link = LF_LINK_BROKEN;
+    env->PopLocalFrame(nullptr);
+    return lf_link(link);
+}
+
+}  // namespace
+
+NATIVE(jlong, Phone_open)
+(JNIEnv* env, jclass, jobjectArray given_urls, jboolean keeps_order, jobject root_key, jobject cluster,
+ jobject folder, jobject app_version, jdouble max_epsilon, jdouble max_delta, jdouble patience_s,
+ jobject runtime) try {
+    Copies copy(env);
+    setenv("ORT_DISABLE_TELEMETRY", "1", 1);
+    void* library = dlopen(copy.text(runtime), RTLD_NOW);
+    auto entry =
+        reinterpret_cast<const OrtApiBase* (*)()>(library ? dlsym(library, "OrtGetApiBase") : nullptr);
+    if (!entry) {
+        std::string why = dlerror();
+        return env->ThrowNew(made(env->FindClass("java/lang/UnsatisfiedLinkError")), why.c_str());
+    }
+    std::vector<const char*> urls;
+    for (size_t i = 0; i < copy.size(given_urls); i++)
+        urls.push_back(copy.text(copy.element(given_urls, i).get()));
+    auto binding = std::make_unique<Binding>();
+    lf_config config{urls.data(), urls.size(), keeps_order, copy.text(root_key), copy.text(cluster)};
+    config.folder = copy.text(folder), config.app_version = copy.text(app_version);
+    config.max_epsilon = max_epsilon, config.max_delta = max_delta, config.patience_s = patience_s;
+    config.http = {exchange, binding.get()}, config.runtime = entry();
+    binding->phone = made(lf_phone_new(&config));
+    return reinterpret_cast<jlong>(binding.release());
+} catch (const std::bad_alloc&) {
+    return out_of_memory<jlong>(env);
+}
+
+NATIVE(jobjectArray, Phone_turn)
+(JNIEnv* env, jobject self, jlong handle, jobject token, jint budget, jint reach, jint device_class,
+ jlong spare_bytes, jobject kinds, jobject start, jdouble dropped, jobjectArray names,
+ jobjectArray given_texts, jobjectArray word_lengths) try {
+    Copies copy(env);
+    std::vector<lf_text> texts;
+    for (size_t i = 0; i < copy.size(names); i++) {
+        auto tokens = copy.element(given_texts, i);
+        texts.push_back({copy.text(copy.element(names, i).get()), copy.tokens(tokens.get()),
+                         copy.size(tokens.get()), copy.bytes(copy.element(word_lengths, i).get())});
+    }
+    lf_task task{};
+    task.budget = budget, task.reach = reach, task.device_class = device_class;
+    task.vocabulary = {copy.bytes(kinds), copy.size(kinds), dropped, copy.tokens(start), copy.size(start)};
+    task.texts = texts.data(), task.text_count = texts.size(), task.spare_memory_bytes = spare_bytes;
+    return parts_of(env, lf_turn(phone_for(env, self, handle), copy.text(token), &task));
+} catch (const std::bad_alloc&) {
+    return out_of_memory<jobjectArray>(env);
+}
+
+NATIVE(jobjectArray, Phone_release)
+(JNIEnv* env, jobject self, jlong handle, jobject token, jobject precision) try {
+    Copies copy(env);
+    return parts_of(env,
+                    lf_fetch_release(phone_for(env, self, handle), copy.text(token), copy.text(precision)));
+} catch (const std::bad_alloc&) {
+    return out_of_memory<jobjectArray>(env);
+}
+
+NATIVE(void, Phone_stop)(JNIEnv*, jclass, jlong handle) {
+    if (handle) lf_phone_cancel(reinterpret_cast<Binding*>(handle)->phone);
+}
+
+NATIVE(void, Phone_free)(JNIEnv*, jclass, jlong handle) { delete reinterpret_cast<Binding*>(handle); }
+
+NATIVE(jboolean, Exchange_onRead)
+(JNIEnv* env, jclass, jlong handle, jlong offset, jbyteArray to, jint count) {
+    jbyte* bytes = env->GetByteArrayElements(to, nullptr);
+    bool goes_on = bytes && lf_exchange_read(exchange_at(handle), offset, bytes, count);
+    if (bytes) env->ReleaseByteArrayElements(to, bytes, 0);
+    return goes_on;
+}
+
+NATIVE(jboolean, Exchange_onWrite)(JNIEnv* env, jclass, jlong handle, jbyteArray from, jint count) {
+    jbyte* bytes = env->GetByteArrayElements(from, nullptr);
+    bool goes_on = bytes && lf_exchange_write(exchange_at(handle), bytes, count);
+    if (bytes) env->ReleaseByteArrayElements(from, bytes, JNI_ABORT);
+    return goes_on;
+}
+
+static std::string text_of(JNIEnv* env, jstring given) {
+    std::string text(env->GetStringUTFLength(given), 0);
+    env->GetStringUTFRegion(given, 0, env->GetStringLength(given), text.data());
+    return text;
+}
+
+NATIVE(jboolean, Exchange_onHeader)(JNIEnv* env, jclass, jlong handle, jstring name, jstring value) try {
+    return lf_exchange_header(exchange_at(handle), text_of(env, name).c_str(), text_of(env, value).c_str());
+} catch (const std::bad_alloc&) {
+    return out_of_memory<jboolean>(env);
+}
+
+NATIVE(jboolean, Exchange_onStatus)(JNIEnv*, jclass, jlong handle, jint status) {
+    return lf_exchange_status(exchange_at(handle), status);
+}
+
+NATIVE(jboolean, Exchange_onPoll)(JNIEnv*, jclass, jlong handle, jlong unacknowledged_bytes) {
+    return lf_exchange_poll(exchange_at(handle), unacknowledged_bytes);
+}
+
+NATIVE(void, Exchange_onFailure)(JNIEnv* env, jclass, jlong handle, jstring why) try {
+    lf_exchange_explain(exchange_at(handle), text_of(env, why).c_str());
+} catch (const std::bad_alloc&) {
+    out_of_memory<void>(env);
+}

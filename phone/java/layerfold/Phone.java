@@ -1,0 +1,139 @@
+package layerfold;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.Closeable;
+import java.io.File;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** The calls of include/layerfold/phone.h. That and trainer.h say what each field means. */
+public final class Phone implements Closeable {
+    static {
+        System.loadLibrary("layerfold");
+    }
+
+    public enum Status {
+        OK, CANCELLED, BAD_ARGUMENT, DAMAGED, UNUSABLE, DISK, NO_MEMORY, DIVERGED, RUNTIME, NO_TEXT,
+        NOT_NOW, UNAVAILABLE, REFUSED, UNSOUND, NOT_PRIVATE, NO_KIT, BUSY
+    }
+
+    public static final class Config {
+        public final List<String> urls = new ArrayList<>();
+        public boolean keepsOrder;
+        public String rootKey, cluster, appVersion;
+        public File folder;
+        public double maxEpsilon, maxDelta, patienceSeconds;
+        /** ONNX Runtime's library, by its name or its path. */
+        public String runtime = "libonnxruntime.so";
+    }
+
+    public static final class Task {
+        public int budget = 4, reach, deviceClass;
+        public long spareMemoryBytes = 56 << 20;
+        public byte[] tokenKinds;
+        public int[] startTokens;
+        public double droppedPerToken;
+        private final List<byte[]> names = new ArrayList<>(), wordLengths = new ArrayList<>();
+        private final List<int[]> texts = new ArrayList<>();
+
+        /** {@code wordLengths} may be null. */
+        public void addText(String name, int[] tokens, byte[] wordLengths) {
+            if (wordLengths != null && wordLengths.length != tokens.length) {
+                throw new IllegalArgumentException("wordLengths needs a number for each token");
+            }
+            names.add(name.getBytes(UTF_8));
+            texts.add(tokens);
+            this.wordLengths.add(wordLengths);
+        }
+    }
+
+    public static final class Result {
+        public final Status status;
+        public final String message, reason, receipt;
+        public final long nextTurnMillis, release, version;
+        public final Map<String, File> files = new LinkedHashMap<>();
+
+        private Result(byte[][] parts) {
+            status = Status.valueOf(text(parts[0]).toUpperCase(Locale.ROOT));
+            message = text(parts[1]);
+            reason = text(parts[2]);
+            receipt = text(parts[3]);
+            nextTurnMillis = Long.parseLong(text(parts[4]));
+            release = Long.parseLong(text(parts[5]));
+            version = Long.parseLong(text(parts[6]));
+            for (int i = 7; i < parts.length; i += 2) files.put(text(parts[i]), new File(text(parts[i + 1])));
+        }
+    }
+
+    private final Http http;
+    private final Object cancelling = new Object();
+    private long handle;
+
+    public Phone(Config config, Http http) {
+        this.http = http;
+        byte[][] urls = new byte[config.urls.size()][];
+        for (int i = 0; i < urls.length; i++) urls[i] = bytes(config.urls.get(i));
+        handle = open(urls, config.keepsOrder, bytes(config.rootKey), bytes(config.cluster), bytes(config.folder),
+                bytes(config.appVersion), config.maxEpsilon, config.maxDelta, config.patienceSeconds,
+                bytes(config.runtime));
+    }
+
+    public synchronized Result turn(String token, Task task) {
+        return new Result(turn(handle, bytes(token), task.budget, task.reach, task.deviceClass,
+                Math.max(0, task.spareMemoryBytes), task.tokenKinds, task.startTokens, task.droppedPerToken,
+                task.names.toArray(), task.texts.toArray(), task.wordLengths.toArray()));
+    }
+
+    /** {@code precision} may be null. */
+    public synchronized Result fetchRelease(String token, String precision) {
+        return new Result(release(handle, bytes(token), bytes(precision)));
+    }
+
+    /** From any thread. The running call, and every later one, ends as CANCELLED. */
+    public void cancel() {
+        synchronized (cancelling) {
+            stop(handle);
+        }
+    }
+
+    @Override
+    public void close() {
+        cancel();
+        synchronized (this) {
+            synchronized (cancelling) {
+                free(handle);
+                handle = 0;
+            }
+        }
+    }
+
+    /** The library calls this. */
+    private int exchange(long exchange, String[] head, long bodyBytes, boolean redirects, String authorities) {
+        return new Exchange(exchange, head, bodyBytes, redirects, authorities).runOn(http);
+    }
+
+    /** JNI's own strings are not quite UTF-8. */
+    private static byte[] bytes(Object text) {
+        return text == null ? null : text.toString().getBytes(UTF_8);
+    }
+
+    private static String text(byte[] bytes) {
+        return new String(bytes, UTF_8);
+    }
+
+    private static native long open(byte[][] urls, boolean keepsOrder, byte[] rootKey, byte[] cluster,
+            byte[] folder, byte[] appVersion, double maxEpsilon, double maxDelta, double patience, byte[] runtime);
+
+    private native byte[][] turn(long handle, byte[] token, int budget, int reach, int deviceClass, long spareBytes,
+            byte[] kinds, int[] start, double dropped, Object[] names, Object[] texts, Object[] wordLengths);
+
+    private native byte[][] release(long handle, byte[] token, byte[] precision);
+
+    private static native void stop(long handle);
+
+    private static native void free(long handle);
+}

@@ -1,0 +1,83 @@
+// The servers' answers, as docs/protocol.md defines them. One that is malformed is a hopeless `Setback`.
+#pragma once
+#include <variant>
+
+#include "messages.h"
+#include "retry.h"
+
+namespace layerfold {
+
+/// Where files come from: a CDN, or a path on whichever server answers.
+struct Source {
+    std::string url = "v1/files/", suffix;
+    std::string sealed_url;  ///< Tried first, and forgotten after one failure.
+    uint64_t part_bytes = 0;
+
+    bool splits(uint64_t size_bytes) const { return 1024 <= part_bytes && part_bytes < size_bytes; }
+};
+
+struct Invited : Invitation {
+    std::string text, ticket;
+    uint64_t round;
+    VersionRef base;
+    double deadline_s, next_check_in_s = 0;
+    Source source;
+    struct Budget {
+        double epsilon, delta;
+    };
+    std::optional<Budget> budget;
+    std::optional<FileRef> kit;
+    std::string kit_signature;
+
+    explicit Invited(const std::string& text);
+};
+
+struct ComeBack {
+    std::string reason;
+    double after_s, before_s;
+};
+
+struct Release {
+    uint64_t number;
+    VersionRef target;
+    std::string signature, int8_signature;
+    Source source;
+
+    const char* precision() const { return int8_signature.empty() ? "average" : "int8"; }
+};
+
+/// Whose update it is.
+struct Seat {
+    uint64_t round;
+    std::string maker, phone;
+};
+
+struct Receipt {
+    Seat seat;
+    std::string text, digest, statement, signature;
+};
+
+struct SignedKeyring {
+    std::string text, signature;
+};
+
+struct Info {
+    uint64_t protocol;
+    SignedKeyring keyring;
+    Source source;
+};
+
+std::variant<ComeBack, Invited> check_in_answer(const std::string& text);
+VersionRef version_in(const std::string& text);
+Release release_in(const std::string& text);
+Receipt receipt_in(const std::string& text);
+Info info_in(const std::string& text);
+
+std::optional<Problem> problem_in(const std::string& text);
+std::optional<Seat> seat_of(const std::string& ticket);
+/// Of up to 18 digits.
+std::optional<uint64_t> number_in(std::string_view text);
+/// Whether it can stand in a request's head as one word.
+bool is_word(std::string_view text);
+
+}  // namespace layerfold

@@ -1,0 +1,97 @@
+#include "asking.h"
+
+namespace layerfold {
+
+constexpr size_t LONGEST_ANSWER_BYTES = 1 << 20;
+
+const std::string& Answer::accepted() const {
+    if (status != 200) judge(status, problem_in(body));
+    return body;
+}
+
+Headers bearer(const std::string& credential) { return {{"Authorization", "Bearer " + credential}}; }
+
+std::string origin_of(const std::string& url) { return url.substr(0, url.find('/', url.find("://") + 3)); }
+
+bool is_address(const std::string& url) {
+    return is_word(url) && (url.rfind("http://", 0) == 0 || url.rfind("https://", 0) == 0);
+}
+
+void doubting(const std::function<void()>& check) try { check(); } catch (const Verdict& verdict) {
+    throw Setback(verdict.what(), (verdict.status != LF_UNAVAILABLE) * Setback::unsound);
+}
+
+Aggregators::Aggregators(const Urls& urls, World& world, const Timeouts& timeouts)
+    : world(world), timeouts(timeouts), urls(world.shuffled(urls)) {}
+
+double Aggregators::limit_s(double longest_s, double scale) const {
+    return std::min(longest_s, scale * silences_.stretch(world.now_s()) * timeouts.first_s);
+}
+
+void Aggregators::persist(const Take& attempt, double patience_s) {
+    Backoff backoff(urls.size(), patience_s);
+    std::map<size_t, Setback> causes;
+    for (std::optional<Backoff::Step> step;; world.sleep(step->wait_s)) {
+        size_t index = current_;
+        try {
+            return attempt(urls[index]);
+        } catch (const Setback& setback) {
+            causes.insert_or_assign(index, setback);
+            if (setback.is(Setback::silent)) silences_.add(world.now_s());
+            step = backoff.after(setback, world.now_s(), world.draw());
+        }
+        if (!step) break;
+        if (step->moves) current_ = (index + 1) % urls.size();
+    }
+    std::string told;
+    bool is_unsound = true;
+    for (const auto& [index, setback] : causes) {
+        told += (told.empty() ? "" : "; ") + urls[index] + " did not serve: " + setback.what();
+        is_unsound &= setback.is(Setback::unsound);
+    }
+    throw Verdict(is_unsound ? LF_UNSOUND : LF_UNAVAILABLE, told);
+}
+
+void Aggregators::exchange(Request request, const Reader& reader) {
+    if (!is_address(request.url)) throw Setback("an address that is not of the web", Setback::hopeless);
+    request.authorities = authorities;
+    try {
+        world.exchange(request, reader);
+    } catch (const Setback& setback) {
+        if (!setback.is(Setback::unknown_certificate)) throw;
+        if (on_unknown_certificate) on_unknown_certificate(request.url);
+        if (authorities == request.authorities) throw;
+        throw Setback("the cluster has a new certificate authority", Setback::broken);
+    }
+}
+
+Answer Aggregators::ask(const Request& request) {
+    Answer answer;
+    auto on_head = [&](const Head& head) { return static_cast<Head&>(answer) = head, true; };
+    auto on_chunk = [&](std::string_view chunk) {
+        if ((answer.body += chunk).size() > LONGEST_ANSWER_BYTES)
+            throw Setback("an answer of over 1 MiB", Setback::hopeless);
+        return true;
+    };
+    exchange(request, {on_head, on_chunk});
+    return answer;
+}
+
+Answer Aggregators::ask(const std::string& url, const std::string& token, const std::string& json) {
+    Request request{json.empty() ? "GET" : "POST", url, token.empty() ? Headers() : bearer(token)};
+    if (!json.empty()) request.headers["Content-Type"] = "application/json";
+    request.json = json, request.limits.whole_s = limit_s(timeouts.answer_s),
+    request.follows_redirects = token.empty();
+    return ask(request);
+}
+
+void Aggregators::call(const std::string& path, const std::string& token, const std::string& json,
+                       const Take& check) {
+    auto attempt = [&](const std::string& url) {
+        std::string body = ask(url + path, token, json).accepted();
+        doubting([&] { check(body); });
+    };
+    persist(attempt, timeouts.call_patience_s);
+}
+
+}  // namespace layerfold

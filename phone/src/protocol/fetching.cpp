@@ -1,0 +1,272 @@
+#include "fetching.h"
+
+#include "crypto.h"
+
+namespace layerfold {
+namespace {
+
+constexpr size_t FRESH_STARTS = 3, LONGEST_PROBLEM_BYTES = 1 << 16;
+
+/// Gives the address of a file, or of the part of it that is named.
+using Place = std::function<std::string(const std::string& part)>;
+
+Place place_at(const Source& source, const std::string& server, const std::string& name) {
+    bool is_whole = source.url.find("://") != source.url.npos;
+    std::string start = (is_whole               ? ""
+                         : source.url[0] == '/' ? origin_of(server)
+                                                : server + "/") +
+                        source.url + name;
+    return [start, suffix = source.suffix](const std::string& part) { return start + part + suffix; };
+}
+
+/// Anyone on the way can forge a sealed place's answers, so none is acted on.
+bool try_sealed(Source& source, const std::string& name, const std::function<void(const Place&)>& read) {
+    if (source.sealed_url.empty()) return false;
+    std::string start = source.sealed_url + blake3_hex("layerfold sealed name 1 " + name).substr(0, 32);
+    try {
+        return read([&](const std::string& part) { return start + part + ".bin"; }), true;
+    } catch (const Setback&) {
+    } catch (const Verdict&) {
+    }
+    source.sealed_url.clear();
+    return false;
+}
+
+/// `reader` gets an answer of 200 or 206. Any other is returned, unless it is a sealed place's.
+std::optional<Answer> get(Aggregators& servers, const std::string& address, uint64_t from, bool is_sealed,
+                          const Reader& reader) {
+    Request request{"GET", address};
+    Limits& limits = request.limits;
+    if (from) request.headers["Range"] = "bytes=" + std::to_string(from) + "-";
+    limits.connect_s = servers.limit_s(servers.timeouts.answer_s),
+    limits.idle_s = servers.limit_s(servers.timeouts.idle_s);
+    if (is_sealed) limits.head_s = limits.connect_s + limits.idle_s;
+    request.follows_redirects = !is_sealed;
+
+    std::optional<Answer> refusal;
+    double since_s = 0;
+    uint64_t count = 0;
+    auto on_head = [&](const Head& head) {
+        since_s = servers.world.now_s();
+        if (head.status == 200 || head.status == 206) return reader.on_head(head);
+        if (is_sealed) throw Setback("HTTP status " + std::to_string(head.status));
+        return refusal = Answer{head, ""}, true;
+    };
+    auto on_chunk = [&](std::string_view chunk) {
+        if (refusal) return (refusal->body += chunk).size() < LONGEST_PROBLEM_BYTES;
+        if ((count += chunk.size()) >= PROGRESS_BYTES) since_s = servers.world.now_s(), count = 0;
+        if (is_sealed && servers.world.now_s() > since_s + limits.idle_s) throw silence();  // It trickles.
+        return reader.on_chunk(chunk);
+    };
+    servers.exchange(request, {on_head, on_chunk});
+    return refusal;
+}
+
+/// Where an answer starts, and the file's size if it says. A cache may give another range than asked.
+std::pair<uint64_t, std::optional<uint64_t>> span_of(const Head& head, uint64_t asked_from) {
+    if (head.status == 200) return {0, number_in(head["content-length"])};
+    std::string range = head["content-range"], unit = "bytes ";
+    size_t dash = range.find('-'), slash = range.find('/', dash);
+    if (range.rfind(unit, 0) == 0 && slash != range.npos)
+        if (auto start = number_in(range.substr(unit.size(), dash - unit.size())))
+            return {*start, number_in(range.substr(slash + 1))};
+    return {asked_from, {}};
+}
+
+/// Writes a file as it arrives, since the system may kill an app without a word.
+class Saver {
+  public:
+    Saver(Folder& folder, const std::string& name, uint64_t start, bool is_sealed)
+        : end(start), folder_(folder), name_(name) {
+        if (!start) folder.remove(name);
+        file_ = File::cut_to(folder.path_of(name), start);
+        if (is_sealed) opener_.emplace(name, start);
+    }
+
+    void add(std::string_view chunk) try {
+        file_->write(opener_ ? (*opener_)(chunk).data() : chunk.data(), chunk.size(), end);
+        end += chunk.size();
+    } catch (const Failure&) {
+        folder_.remove(name_);  // The phone's owner needs the room more.
+        throw;
+    }
+
+    uint64_t end;
+
+  private:
+    Folder& folder_;
+    std::string name_;
+    std::shared_ptr<File> file_;
+    std::optional<Opener> opener_;
+};
+
+class Download {
+  public:
+    Download(Aggregators& servers, Folder& folder, const FileRef& file, uint64_t part_bytes)
+        : servers_(servers),
+          folder_(folder),
+          file_(file),
+          part_bytes_(part_bytes),
+          held_bytes_(std::min(folder.held_bytes(file.name), file.size_bytes)) {}
+
+    /// What a cut attempt brought is kept. If it was forged, `attempt` sees that and starts afresh.
+    void attempt_sealed(const Place& place, double patience_s) {
+        if (held_bytes_ == file_.size_bytes) held_bytes_ = 0;
+        if (!servers_.world.within(patience_s, [&] { get_the_rest(place, true); })) throw silence();
+        if (!folder_.is_whole(file_.name)) start_afresh("does not match its hash");
+    }
+
+    /// The CDN, briefly, and then the server from the start: what the CDN sent may be an error page.
+    void attempt_either(const Place& of_cdn, const Place& own) {
+        std::exception_ptr first;
+        try {
+            if (servers_.world.within(servers_.timeouts.first_s, [&] { attempt(of_cdn); })) return;
+            throw silence();
+        } catch (const Setback&) {
+            first = std::current_exception();
+        } catch (const Verdict&) {
+            first = std::current_exception();
+        }
+        try {
+            held_bytes_ = 0;
+            attempt(own);
+        } catch (const Setback& setback) {  // A front end may pass no files.
+            if (setback.is(Setback::hopeless)) std::rethrow_exception(first);
+            throw;
+        }
+    }
+
+    void attempt(const Place& place) {
+        if (held_bytes_ == file_.size_bytes) held_bytes_ = 0;
+        if (held_bytes_ < furthest_bytes_ && fresh_starts_ < FRESH_STARTS)
+            furthest_bytes_ = 0, fresh_starts_++;
+        furthest_bytes_ = std::max(furthest_bytes_, held_bytes_);
+        bool has_ended_a_pass = false;
+        try {
+            bool is_to_the_end = get_the_rest(place, false);
+            if (folder_.is_whole(file_.name)) return;
+            if (!is_to_the_end && held_bytes_ < file_.size_bytes) throw Setback(file_.name + " was cut");
+            has_ended_a_pass = fresh_starts_ < FRESH_STARTS && furthest_bytes_ > 0;
+            start_afresh("does not match its hash", Setback::hopeless);
+        } catch (Setback& setback) {
+            if (has_ended_a_pass || held_bytes_ >= furthest_bytes_ + PROGRESS_BYTES)
+                setback.marks |= Setback::progressed;
+            throw;
+        }
+    }
+
+  private:
+    [[noreturn]] void start_afresh(const char* why, unsigned marks = 0) {
+        held_bytes_ = 0;
+        throw Setback(file_.name + " " + why, marks);
+    }
+
+    /// Whether the answer said that it reached the file's end. One with no length looks whole when cut.
+    bool get_the_rest(const Place& place, bool is_sealed) {
+        if (!part_bytes_) return get_part(place(""), 0, file_.size_bytes, is_sealed);
+        for (uint64_t first = held_bytes_ / part_bytes_ * part_bytes_, end; first < file_.size_bytes;
+             first = end) {
+            end = first + std::min(part_bytes_, file_.size_bytes - first);
+            bool has_ended = get_part(place("." + std::to_string(first) + "-" + std::to_string(end)), first,
+                                      end, is_sealed);
+            if (held_bytes_ < end) return has_ended;
+        }
+        return true;
+    }
+
+    bool get_part(const std::string& address, uint64_t first, uint64_t end, bool is_sealed) {
+        uint64_t offset = held_bytes_ - first;
+        std::optional<Saver> saver;
+        std::optional<uint64_t> size_bytes;
+        auto on_head = [&](const Head& head) {
+            if (offset && head["content-encoding"] != "" && head["content-encoding"] != "identity")
+                start_afresh("is kept compressed, and cannot be resumed", Setback::stay);
+            auto [start, told_bytes] = span_of(head, offset);
+            if (start > offset) start_afresh("came with a gap", Setback::hopeless);
+            saver.emplace(folder_, file_.name, held_bytes_ = first + start, is_sealed);
+            return size_bytes = told_bytes, true;
+        };
+        auto on_chunk = [&](std::string_view chunk) {
+            if (held_bytes_ + chunk.size() > end) start_afresh("is too long", Setback::hopeless);
+            saver->add(chunk);
+            return held_bytes_ = saver->end, true;
+        };
+        if (auto refusal = get(servers_, address, offset, is_sealed, {on_head, on_chunk})) {
+            if (refusal->status == 416) start_afresh("is shorter than the part already held");
+            judge(refusal->status, problem_in(refusal->body));
+        }
+        return size_bytes && held_bytes_ >= first + *size_bytes;
+    }
+
+    Aggregators& servers_;
+    Folder& folder_;
+    const FileRef& file_;
+    uint64_t part_bytes_, held_bytes_, furthest_bytes_ = 0;
+    size_t fresh_starts_ = 0;
+};
+
+void read_bundle(Aggregators& servers, Folder& folder, const std::string& address, bool is_sealed,
+                 const std::vector<FileRef>& parts) {
+    auto part = parts.begin();
+    std::optional<Saver> saver;
+    bool has_begun = false;
+    auto on_chunk = [&](std::string_view chunk) {
+        while (!chunk.empty() && part != parts.end()) {
+            if (!saver) saver.emplace(folder, part->name, 0, is_sealed);
+            size_t count = std::min<uint64_t>(chunk.size(), part->size_bytes - saver->end);
+            saver->add(chunk.substr(0, count));
+            chunk.remove_prefix(count);
+            if (saver->end == part->size_bytes) saver.reset(), ++part;
+        }
+        return chunk.empty();
+    };
+    std::optional<Answer> refusal;
+    try {
+        refusal = get(servers, address, 0, is_sealed,
+                      {[&](const Head& head) { return has_begun = head.status == 200; }, on_chunk});
+    } catch (const Setback& setback) {
+        if (!has_begun || !setback.is(Setback::broken)) throw;
+    }
+    if (auto problem = refusal ? problem_in(refusal->body) : std::nullopt; problem && problem->retry_after_s)
+        judge(refusal->status, problem);
+}
+
+}  // namespace
+
+void fetch(Aggregators& servers, Folder& folder, Source& source, const FileRef& file, bool may_fall_back) {
+    if (folder.is_whole(file.name)) return;
+    Download download(servers, folder, file,
+                      !may_fall_back && source.splits(file.size_bytes) ? source.part_bytes : 0);
+    double patience_s = may_fall_back ? servers.timeouts.first_s : INFINITY;
+    if (try_sealed(source, file.name,
+                   [&](const Place& place) { download.attempt_sealed(place, patience_s); }))
+        return;
+    auto attempt = [&](const std::string& server) {
+        Place place = place_at(source, server, file.name);
+        if (may_fall_back && source.url != Source().url)
+            return download.attempt_either(place, place_at({}, server, file.name));
+        download.attempt(place);
+    };
+    servers.persist(attempt, servers.timeouts.transfer_patience_s);
+}
+
+void begin_all(Aggregators& servers, Folder& folder, Source& source, const std::string& bundle,
+               const std::vector<FileRef>& parts) {
+    uint64_t size_bytes = 0;
+    for (const FileRef& part : parts) size_bytes += part.size_bytes;
+    if (source.splits(size_bytes)) return;
+    if (try_sealed(source, bundle,
+                   [&](const Place& place) { read_bundle(servers, folder, place(""), true, parts); }))
+        return;
+    size_t failures = 0;
+    auto attempt = [&](const std::string& server) {
+        try {
+            read_bundle(servers, folder, place_at(source, server, bundle)(""), false, parts);
+        } catch (const Setback& setback) {  // A proxy may drop what is this large, and pass the parts.
+            if (!setback.is(Setback::broken) || ++failures < servers.urls.size()) throw;
+        }
+    };
+    servers.persist(attempt, servers.timeouts.transfer_patience_s);
+}
+
+}  // namespace layerfold

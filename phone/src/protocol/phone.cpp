@@ -1,0 +1,152 @@
+#include "phone.h"
+
+#include "crypto.h"
+
+namespace layerfold {
+namespace {
+
+constexpr uint64_t LONGEST_MANIFEST_BYTES = 64 << 20;
+constexpr int TIMES_ASKED_AGAIN = 2;
+
+void require_no_older(uint64_t number, uint64_t seen) {
+    if (number < seen) throw Setback("an answer older than one already seen");
+}
+
+}  // namespace
+
+Names files_of(const VersionRef& ref, const Manifest& manifest) {
+    Names names{ref.manifest};
+    for (const auto& [role, file] : manifest.files()) names.insert(file.name);
+    return names;
+}
+
+Phone::Phone(const App& app, std::string token, World& world, Folder& folder, Kept& kept)
+    : servers(app.urls, world, app.timeouts),
+      anchor(servers, app.root_key, app.cluster, kept.keyring),
+      token_(std::move(token)),
+      required_(app.required),
+      folder_(folder),
+      kept_(kept) {}
+
+std::variant<ComeBack, Invited> Phone::check_in(const Profile& profile) {
+    Json message = {{"seen_version", kept_.seen_version}, {"masks", false}, {"last_turn", nullptr}};
+    message["profile"] = {
+        {"budget", profile.budget}, {"reach", profile.reach}, {"device_class", profile.device_class}};
+    if (const TurnReport& last = kept_.last_turn; !last.outcome.empty())
+        message["last_turn"] = {{"outcome", last.outcome}, {"stage", last.stage}, {"app", last.app}};
+    std::variant<ComeBack, Invited> answer;
+    servers.call("/v1/check-in", token_, text_of(message), [&](const std::string& body) {
+        answer = check_in_answer(body);
+        if (auto* invited = std::get_if<Invited>(&answer)) check(*invited);
+    });
+    World& world = servers.world;
+    if (auto* invited = std::get_if<Invited>(&answer)) {
+        kept_.next_check_in_at = world.unix_s() + invited->next_check_in_s, kept_.last_turn = {};
+        require_privacy(*invited);
+    } else {
+        const ComeBack& told = std::get<ComeBack>(answer);
+        kept_.next_check_in_at =
+            world.unix_s() + told.after_s + (told.before_s - told.after_s) * world.draw();
+    }
+    return answer;
+}
+
+void Phone::check(Invited& invited) {
+    uint64_t version = invited.base.version;
+    auto seat = seat_of(invited.ticket);
+    if (invited.round != version + 1 || (seat && seat->round != invited.round))
+        throw Verdict(LF_UNSOUND, "the invitation is not for the round after " + std::to_string(version));
+    require_no_older(version, kept_.seen_version);
+    double limit_s = servers.timeouts.call_patience_s + servers.timeouts.answer_s;
+    if (!servers.world.within(limit_s, [&] { verify(invited.base, invited.source); }))
+        throw Setback("the invitation's manifest did not come", Setback::last);
+    if (const auto& kit = invited.kit) {
+        std::string statement = "layerfold kit 1 " + invited.base.manifest + " " + kit->name + " " +
+                                std::to_string(kit->size_bytes);
+        if (!anchor.believes(invited.kit_signature,
+                             statement))  // If the key was just replaced, this server invites again.
+            throw Setback("the kit is not signed by manifest_key", Setback::unsound | Setback::stay);
+    }
+}
+
+void Phone::require_privacy(const Invited& invited) const {
+    const auto& budget = invited.budget;
+    if (required_ && !(invited.is_private() && budget && budget->epsilon <= required_->epsilon &&
+                       budget->delta <= required_->delta))
+        throw Verdict(LF_NOT_PRIVATE, "the round has no privacy budget as tight as this app requires");
+}
+
+Release Phone::release() {
+    Release release;
+    servers.call("/v1/release", token_, "", [&](const std::string& body) {
+        release = release_in(body);
+        std::string statement = "layerfold release 1 " + std::to_string(release.number) + " " +
+                                std::to_string(release.target.version) + " " + release.target.manifest + " " +
+                                to_hex(sha256(token_));
+        if (!anchor.believes(release.signature, statement) ||
+            (!release.int8_signature.empty() &&
+             !anchor.believes(release.int8_signature, statement + " int8")))
+            throw Verdict(LF_UNSOUND, "the release is not signed by manifest_key");
+        require_no_older(release.number, kept_.seen_release);
+    });
+    kept_.seen_release = release.number,
+    kept_.seen_version = std::max(kept_.seen_version, release.target.version);
+    return release;
+}
+
+void Phone::verify(const VersionRef& ref, Source& source) {
+    std::string number = std::to_string(ref.version), signature = ref.signature;
+    fetch(servers, folder_, source, {ref.manifest, LONGEST_MANIFEST_BYTES}, true);
+    if (verified_.count({ref.version, ref.manifest, ref.signature})) return;
+    std::string text = folder_.text_of(ref.manifest);
+    for (int asks_left = TIMES_ASKED_AGAIN; !anchor.believes(signature, text); asks_left--) {
+        if (!asks_left)
+            throw Verdict(LF_UNSOUND, "version " + number + "'s manifest is not signed by manifest_key");
+        try {  // A sound signature fails once its key is replaced.
+            servers.call("/v1/versions/" + number, token_, "",
+                         [&](const std::string& body) { signature = version_in(body).signature; });
+        } catch (const Verdict& verdict) {
+            if (verdict.status != LF_REFUSED) throw;
+        }
+    }
+    if (Manifest(text, "float32").version != ref.version)
+        throw Verdict(LF_UNSOUND, "version " + number + " came with another's manifest");
+    verified_.insert({ref.version, ref.manifest, ref.signature});
+    kept_.seen_version = std::max(kept_.seen_version, ref.version);
+}
+
+Manifest Phone::manifest(const VersionRef& ref, Source& source, const std::string& precision) {
+    verify(ref, source);
+    return Manifest(folder_.text_of(ref.manifest), precision);
+}
+
+void Phone::download(const VersionRef& ref, const Manifest& manifest, Source& source, Names spared) {
+    spared.merge(files_of(ref, manifest));
+    folder_.keep_only(spared);
+    std::vector<FileRef> layers;
+    for (const auto& layer : manifest.layers) layers.push_back(layer.file);
+    if (std::none_of(layers.begin(), layers.end(),
+                     [&](const FileRef& file) { return folder_.held_bytes(file.name); }))
+        begin_all(servers, folder_, source, ref.manifest + "." + manifest.precision, layers);
+    for (const auto& [role, file] : manifest.files()) fetch(servers, folder_, source, file);
+}
+
+Receipt Phone::upload(const Invited& invited, const Profile& profile, Update& update, const File& body,
+                      const std::function<void()>& on_change) {
+    require_privacy(invited);
+    return layerfold::upload(servers, anchor, update, body,
+                             {[&] { return new_ticket(invited, profile); }, on_change});
+}
+
+/// One under which the same bytes can count.
+std::optional<std::string> Phone::new_ticket(const Invited& old, const Profile& profile) try {
+    auto answer = check_in(profile);
+    auto* anew = std::get_if<Invited>(&answer);
+    if (anew && anew->base.manifest == old.base.manifest && anew->private_layers == old.private_layers)
+        return anew->ticket;
+    return {};
+} catch (const Verdict&) {
+    return {};
+}
+
+}  // namespace layerfold

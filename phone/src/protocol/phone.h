@@ -1,0 +1,64 @@
+// The calls that a phone makes in a round.
+#pragma once
+#include "fetching.h"
+#include "upload.h"
+
+namespace layerfold {
+
+struct App {
+    Urls urls;
+    std::string root_key, cluster;
+    std::optional<Invited::Budget> required;
+    Timeouts timeouts;
+};
+
+struct Profile {
+    uint32_t budget, reach, device_class;
+};
+
+struct TurnReport {
+    std::string outcome, stage, app;  ///< With no outcome, there is none.
+};
+
+/// What must not go backward when the app starts again.
+struct Kept {
+    SignedKeyring keyring;
+    uint64_t seen_version = 0, seen_release = 0;
+    double next_check_in_at = 0;
+    TurnReport last_turn;
+};
+
+class Phone {
+  public:
+    Phone(const App&, std::string token, World&, Folder&, Kept&);
+
+    std::variant<ComeBack, Invited> check_in(const Profile&);
+    void require_privacy(const Invited&) const;
+    Release release();
+    /// Fetches it, and checks its signature.
+    Manifest manifest(const VersionRef&, Source&, const std::string& precision);
+    /// Fetches all that the manifest lists, having deleted every other file but the `spared`.
+    void download(const VersionRef&, const Manifest&, Source&, Names spared);
+    Receipt upload(const Invited&, const Profile&, Update&, const File& body,
+                   const std::function<void()>& on_change);
+    std::optional<Receipt> receipt(const Update& update) { return find(servers, anchor, update); }
+
+    Aggregators servers;
+    Anchor anchor;
+
+  private:
+    void check(Invited&);
+    void verify(const VersionRef&, Source&);
+    std::optional<std::string> new_ticket(const Invited&, const Profile&);
+
+    std::string token_;
+    std::optional<Invited::Budget> required_;
+    Folder& folder_;
+    Kept& kept_;
+    std::set<std::tuple<uint64_t, std::string, std::string>> verified_;
+};
+
+/// The manifest, and what it lists.
+Names files_of(const VersionRef&, const Manifest&);
+
+}  // namespace layerfold

@@ -1,0 +1,84 @@
+#include "task.h"
+
+#include <dlfcn.h>
+
+#include <chrono>
+#include <fstream>
+#include <iostream>
+#include <list>
+
+namespace {
+
+const auto START = std::chrono::steady_clock::now();
+
+/// What a task points to.
+template <class T>
+const T* kept(T value) {
+    static std::list<T> values;
+    return &values.emplace_back(std::move(value));
+}
+
+template <class T>
+const T* array_of(const Json& list) {
+    return list.empty() ? nullptr : kept<std::vector<T>>(list)->data();
+}
+
+const lf_batch* batches_of(const Json& batches) {
+    std::vector<lf_batch> made;
+    for (const Json& batch : batches) {
+        Json tokens = Json::array();
+        for (const Json& sequence : batch) tokens.insert(tokens.end(), sequence.begin(), sequence.end());
+        made.push_back({array_of<int32_t>(tokens), batch.size(),
+                        batch.empty() ? 0 : tokens.size() / batch.size(), nullptr});
+    }
+    return kept(made)->data();
+}
+
+const lf_text* texts_of(const Json& texts) {
+    std::vector<lf_text> made;
+    for (const Json& text : texts)
+        made.push_back({string_of(text.at("name")), array_of<int32_t>(text.at("tokens")),
+                        text.at("tokens").size(), array_of<uint8_t>(text.value("word_lengths", Json()))});
+    return kept(made)->data();
+}
+
+double counted(const char* path, const std::string& name) {
+    std::ifstream file(path);
+    for (std::string line; getline(file, line);)
+        if (line.rfind(name, 0) == 0) return std::stod(line.substr(name.size()));
+    return 0;
+}
+
+}  // namespace
+
+const char* string_of(const Json& text) { return kept<std::string>(text)->c_str(); }
+
+lf_task task_of(Json given) {
+    Json &vocabulary = given["vocabulary"], &kinds = vocabulary["kinds"], &start = vocabulary["start"];
+    lf_task task{};
+    task.budget = given.at("budget"), task.reach = given.value("reach", 0u);
+    task.vocabulary = {array_of<uint8_t>(kinds), kinds.size(), vocabulary.value("dropped_per_token", 0.0),
+                       array_of<int32_t>(start), start.size()};
+    task.texts = texts_of(given["texts"]), task.text_count = given["texts"].size();
+    task.batches = batches_of(given["batches"]), task.batch_count = given["batches"].size();
+    task.held_out = batches_of(given["held_out"]), task.held_out_count = given["held_out"].size();
+    task.spare_memory_bytes = given.value("spare_memory_bytes", size_t{56} << 20);
+    task.luck = array_of<double>(given["luck"]), task.luck_count = given["luck"].size();
+    return task;
+}
+
+const OrtApiBase* runtime_at(const char* path) {
+    setenv("ORT_DISABLE_TELEMETRY", "1", 1);
+    void* library = dlopen(path, RTLD_NOW);
+    void* entry = library ? dlsym(library, "OrtGetApiBase") : nullptr;
+    if (!entry) throw std::runtime_error(dlerror());
+    return reinterpret_cast<const OrtApiBase* (*)()>(entry)();
+}
+
+void print_with_costs(Json result) {
+    result["seconds"] = std::chrono::duration<double>(std::chrono::steady_clock::now() - START).count();
+    result["peak_bytes"] = 1024 * counted("/proc/self/status", "VmHWM:");
+    result["read_bytes"] = counted("/proc/self/io", "rchar:");
+    result["written_bytes"] = counted("/proc/self/io", "wchar:");
+    std::cout << result << std::endl;
+}

@@ -1,0 +1,50 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.File;
+import java.io.FileReader;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Properties;
+import layerfold.OkHttp;
+import layerfold.Phone;
+
+/** As layerfold-phone, but through the Java binding, with its settings as properties. */
+public final class App {
+    public static void main(String[] arguments) throws Exception {
+        Properties given = new Properties();
+        given.load(new FileReader(arguments[1], UTF_8));
+        Phone.Config config = new Phone.Config();
+        config.urls.addAll(Arrays.asList(given.getProperty("urls").split(" ")));
+        config.keepsOrder = true;
+        config.rootKey = given.getProperty("root_key");
+        config.cluster = given.getProperty("cluster");
+        config.folder = new File(given.getProperty("folder"));
+        config.appVersion = given.getProperty("app_version");
+        config.runtime = given.getProperty("runtime");
+        config.maxEpsilon = Double.parseDouble(given.getProperty("max_epsilon", "0"));
+        config.patienceSeconds = Double.parseDouble(given.getProperty("patience_s", "0"));
+        Phone.Task task = new Phone.Task();
+        task.budget = Integer.parseInt(given.getProperty("budget"));
+        for (int i = 0; given.containsKey("text-" + i); i++) {
+            String[] tokens = given.getProperty("text-" + i).split(" ");
+            task.addText("text-" + i, Arrays.stream(tokens).mapToInt(Integer::parseInt).toArray(), null);
+        }
+        try (Phone phone = new Phone(config, new OkHttp())) {
+            sun.misc.Signal.handle(new sun.misc.Signal("TERM"), signal -> phone.cancel());
+            String token = given.getProperty("token");
+            Phone.Result result = arguments[0].equals("turn") ? phone.turn(token, task) : phone.fetchRelease(token, null);
+            print("status", result.status.name().toLowerCase());
+            print("message", result.message);
+            print("reason", result.reason);
+            print("receipt", result.receipt.isEmpty() ? "null" : result.receipt);
+            print("next_turn_s", result.nextTurnMillis / 1000.0);
+            print("release", result.release);
+            print("version", result.version);
+            result.files.forEach(App::print);
+        }
+    }
+
+    private static void print(String name, Object value) {
+        System.out.println(name + " " + Base64.getEncoder().encodeToString(value.toString().getBytes(UTF_8)));
+    }
+}

@@ -1,0 +1,181 @@
+"""Apps that take turns with the phone library: `layerfold-phone`, or App.java. Each call is a new process."""
+
+import asyncio
+import base64
+import functools
+import itertools
+import json
+import shutil
+import subprocess
+from asyncio.subprocess import PIPE
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import torch
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from benchmarks.phone_task import RUNTIME
+from layerfold.client.training import Trainer
+from layerfold.errors import Unavailable
+from layerfold.kit.making import make_kit
+from layerfold.operator import kits, rekey
+from layerfold.operator import settings as operator_settings
+from layerfold.protocol import tokens
+from layerfold.protocol.recipe import RecipeSettings
+from layerfold.sim.standin import model as standin
+from layerfold.storage import connect
+from tests.kit.native import BUILD
+from tests.trust.callers import model_of, until
+
+ROOT = Ed25519PrivateKey.from_private_bytes(b"r" * 32)
+SHAPE = standin.Shape(width=92, blocks=3, words=1100, context=12, heads=2)
+"""Any two of its layers take 800 kB in float32."""
+EXACT = RecipeSettings(wire="float32", precision="float32", rate=0.01, steps=2)
+TEXTS = [[(start + 3 * place) % 40 for place in range(30)] for start in range(80)]
+JARS = [Path("/usr/share/java", name) for name in ("okhttp.jar", "okio.jar")]
+_has_java = pytest.mark.skipif(
+    not (shutil.which("javac") and JARS[0].exists()), reason="needs a JDK and libokhttp-java"
+)
+by_both_hosts = pytest.mark.parametrize("host", ["curl", pytest.param("java", marks=_has_java)])
+
+
+@functools.cache
+def model():
+    checkpoint = standin.checkpoint(standin.StandIn(SHAPE))
+    module = standin.StandIn(SHAPE)
+    kit = make_kit(module, module, checkpoint.layout, checkpoint.tensors, window=SHAPE.context).kit.encode()
+
+    def loss(batch):
+        return torch.nn.functional.cross_entropy(module(batch[:, :-1]).flatten(0, 1), batch[:, 1:].flatten())
+
+    return SimpleNamespace(
+        checkpoint=checkpoint, kit=kit, trainer=Trainer(module, checkpoint.layout, loss, rate=EXACT.rate)
+    )
+
+
+def loss_of(tensors, texts=TEXTS):
+    model().trainer.load(tensors)
+    return float(model().trainer.loss(torch.tensor(texts)[:, : SHAPE.context + 1]).detach())
+
+
+@functools.cache
+def java_classes(parent):
+    """The binding is compiled against Java 8's classes alone."""
+    folder, binding = parent / "classes", Path(__file__).parents[2] / "phone/java/layerfold"
+    path = ":".join(map(str, [folder, *JARS]))
+    javac = ["javac", "-J-XX:TieredStopAtLevel=1", "-cp", path, "-d", folder]
+    subprocess.run([*javac, "--release", "8", *binding.glob("*.java")], check=True)
+    subprocess.run([*javac, Path(__file__).with_name("App.java")], check=True)
+    return path
+
+
+def _storage(cluster):
+    return connect(cluster.storage_urls, operator_settings.load(cluster.config_path).cluster_tls)
+
+
+async def endorse(cluster, new_keys=False):
+    async with _storage(cluster) as nodes:
+
+        async def is_up():
+            try:
+                return await nodes.ledger.read("any")
+            except Unavailable:
+                return False
+
+        await until(is_up)
+        authorities = Path(cluster.identity.ca).read_text() if cluster.identity else ""
+        await rekey.endorse(nodes.ledger, ROOT, authorities, new_keys=new_keys)
+
+
+async def publish_kit(cluster, data):
+    async with _storage(cluster) as nodes:
+        return await kits.publish(nodes.ledger, nodes.blobs, data, 128)
+
+
+class App:
+    def __init__(self, cluster, folder, classes, settings):
+        self._cluster, self._classes, self._settings, self._calls = (
+            cluster,
+            classes,
+            settings,
+            itertools.count(),
+        )
+        self.folder, self.java_flags, self.process = folder, [], None
+
+    @classmethod
+    async def of(cls, cluster, parent, classes=None, name="phone"):
+        settings = {
+            "urls": cluster.urls,
+            "keeps_order": True,
+            "root_key": tokens.public_hex(ROOT),
+            "cluster": await cluster.operator.cluster_id(),
+            "token": tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject=name),
+            "folder": str(parent / name),
+            "runtime": str(RUNTIME),
+            "app_version": "1.0 \N{GRINNING FACE}",
+            "budget": 2,
+            "texts": [{"name": f"text-{n}", "tokens": text} for n, text in enumerate(TEXTS)],
+        }
+        return cls(cluster, parent / name, classes, settings)
+
+    async def turn(self, **changes):
+        """It comes back for as long as a server tells it to."""
+        while (done := await self.call("turn", **changes)).status == "not_now" and done.next_turn_s < 30:
+            await asyncio.sleep(done.next_turn_s)
+        return done
+
+    async def release(self, **changes):
+        return await self.call("release", **changes)
+
+    async def call(self, call, prefix=(), **changes):
+        settings, path = self._settings | changes, self.folder.with_suffix(f".{next(self._calls)}")
+        program = [BUILD / "layerfold-phone"]
+        if self._classes:
+            flags = [
+                "-XX:TieredStopAtLevel=1",
+                "-Xcheck:jni",
+                "-XX:+DisplayVMOutputToStderr",
+                *self.java_flags,
+            ]
+            program = ["java", *flags, f"-Djava.library.path={BUILD}", "-cp", self._classes, "App"]
+        path.write_text(_properties(settings) if self._classes else json.dumps(settings), "utf-8")
+        process = self.process = await asyncio.create_subprocess_exec(
+            *prefix, *program, call, path, stdout=PIPE, stderr=PIPE
+        )
+        try:
+            out, errors = await asyncio.wait_for(process.communicate(), 180)
+        finally:
+            if process.returncode is None:
+                process.kill()
+        if process.returncode == -9:
+            return SimpleNamespace(status="killed")
+        assert process.returncode == 0 and b"JNI" not in errors, errors.decode()[-4000:]
+        return SimpleNamespace(**(_printed_by_java(out) if self._classes else json.loads(out)))
+
+    async def check_round(self, done):
+        """The phone was its round's only one, moved its two layers and no other, and lowered the loss."""
+        assert done.status == "ok", done
+        before, after = model().checkpoint, await model_of(self._cluster, done.receipt["round"])
+        moved = {
+            index
+            for index, layer in enumerate(before.layout.layers)
+            if any(np.any(after.tensors[spec.name] != before.tensors[spec.name]) for spec in layer.tensors)
+        }
+        assert moved == {each["layer"] for each in done.receipt["layers"]} and len(moved) == 2
+        assert after.manifest.round.phones == 1 and loss_of(after.tensors) < loss_of(before.tensors)
+        return after
+
+
+def _properties(settings):
+    flat = settings | {text["name"]: text["tokens"] for text in settings["texts"]} | {"texts": ""}
+    return "".join(f"{k}={' '.join(map(str, v)) if isinstance(v, list) else v}\n" for k, v in flat.items())
+
+
+def _printed_by_java(out):
+    pairs = (line.split(" ") for line in out.decode().splitlines())
+    found = {name: base64.b64decode(value).decode() for name, value in pairs}
+    result = {name: found.pop(name) for name in ("status", "message", "reason")}
+    result |= {name: json.loads(found.pop(name)) for name in ("receipt", "next_turn_s", "release", "version")}
+    return result | {"files": found}
