@@ -4,7 +4,7 @@ TEST_WORKERS ?= $(shell echo $$(($$(nproc 2>/dev/null || getconf _NPROCESSORS_ON
 FUZZ_RUNS ?= 300
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 
-.PHONY: setup demo test test-floors test-sanitized test-newest-tls lint transcripts phone test-phone-sanitized test-phone-arm64
+.PHONY: setup demo test test-floors test-sanitized test-newest-tls lint transcripts phone phone-demo test-phone-sanitized test-phone-arm64
 
 setup: .venv/.installed
 	@scripts/install-etcd.sh .venv
@@ -43,10 +43,14 @@ transcripts:
 phone:
 	scripts/build-phone.sh phone
 
+phone-demo: setup phone
+	.venv/bin/python examples/distilgpt2/native_phones.py
+
 test-phone-sanitized: setup
 	scripts/build-phone.sh phone-sanitized -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ -DLAYERFOLD_SANITIZE=ON
 	LAYERFOLD_PHONE_BUILD=phone-sanitized LAYERFOLD_FUZZ_RUNS=$(FUZZ_RUNS) .venv/bin/pytest -q --numprocesses auto \
-		--maxprocesses 12 --dist worksteal tests/phone --ignore tests/phone/test_kit.py --ignore tests/phone/test_cluster.py
+		--maxprocesses 12 --dist worksteal tests/phone --ignore tests/phone/test_kit.py --ignore tests/phone/test_cluster.py \
+		tests/transcripts/test_native.py -k 'not java and not any_point'
 
 test-phone-arm64: setup
 	scripts/test-phone-arm64.sh

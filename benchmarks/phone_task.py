@@ -28,8 +28,10 @@ from layerfold.protocol.recipe import Recipe
 
 BUILD = Path(__file__).parents[1] / "build" / os.environ.get("LAYERFOLD_PHONE_BUILD", "phone")
 PROGRAM = BUILD / "layerfold-train"
-RUNTIME = next(Path(importlib.util.find_spec("onnxruntime").origin).parent.glob("capi/libonnxruntime.*"))
-"""The wheel holds the C library too."""
+_IN_THE_WHEEL = next(
+    Path(importlib.util.find_spec("onnxruntime").origin).parent.glob("capi/libonnxruntime.*")
+)
+RUNTIME = Path(os.environ.get("LAYERFOLD_PHONE_RUNTIME", _IN_THE_WHEEL))
 
 
 @dataclass

@@ -110,6 +110,8 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [What `init` can know of a model that it does not run](what-init-can-know.md)
 - [A probe that fits in a phone](probe-memory.md)
 - [A trainer that fits in a phone](phone-trainer.md)
+- [One protocol in two languages, and a turn that survives a kill](phone-protocol.md)
+- [Where a kit lives, and what a phone may report](kits-and-reports.md)
 - [A second client, from the protocol alone](second-client.md)
 
 ## Privacy and trust

@@ -119,7 +119,17 @@ Nine are refused, seven ran out of time, and none is wrong.
 - The check found a fault in the exporter. Its optimiser takes `x + 1e-8` for `x`, so Helium's norm gave NaN on the padding token's zeros. Only constant folding is run now. My first guess was the zeros that products leave in padded rows.
 - Triangular solves are rewritten as block inversions, which brings in the Qwen 3.5 family. Sorted searches are rewritten as comparisons.
 
-**pythia-70m is refused, probably wrongly.** Its first block is off by 0.59%, but PyTorch in float32 is itself up to 0.57% from float64 on its blocks. The limit was left as it is. A fair check would allow for the `Trainer`'s own rounding.
+**pythia-70m was refused, wrongly.** Its kit is up to 1.2% from the `Trainer`. Against a float64 run, the kit is the nearer of the two on every block:
+
+| Worst block | Kit from `Trainer` | Kit from float64 | `Trainer` from float64 |
+|---|---|---|---|
+| 128 tokens | 0.72% | 0.61% | 0.70% |
+| 43 tokens | 1.21% | 0.44% | 1.02% |
+
+So a kit that misses 0.3% is judged again against float64, and is allowed three times the `Trainer`'s own error, up to 3%. Raising the limit for all would have let through a kit that is truly 1% wrong.
+`module.double()` gives no float64 run, since attention asks for float32 by name. A `TorchFunctionMode` widens every call instead.
+
+I expected the deltas to be as close. They are not, for anyone: after four steps on three real texts, the `Trainer` was 13%, 31% and 0.5% from float64, and the library 29%, 31% and 0.7%. On this model each step magnifies the last one's rounding, so no trainer can be held to 3e-3 there.
 
 A real mixture of experts would not fit yet. Its experts run in a graph that copies their matrices for each token.
 

@@ -36,6 +36,8 @@ The protocol then gained a keyring and a precedence for resent uploads, and the 
 Writing them showed a gap in the document. It said to check in again after `key_revoked`, and not what to do with the update. Both clients kept asking with the old ticket until it was `stale`, so `keys replace` cost every
 phone at work its update. They now send the same bytes under a new ticket. They check in only once, since an aggregator that did not invite the phone takes it for one that came early.
 
+The [phone library](phone-protocol.md) has since replaced this client, which release 0.4.0 still has.
+
 ## The shell
 
 `docs/curl.md` is a third client, which also signs its own token with OpenSSL. Its test runs the page's own code blocks,

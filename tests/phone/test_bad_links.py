@@ -86,13 +86,15 @@ async def test_it_stays_with_its_server_while_each_cut_is_further_on(phone_in):
             writer.write_eof()
             await reader.read()
 
-    async def cut_often(data, _):
+    async def cut_often(data, writer):
         nonlocal sent_bytes
         if data.startswith((b"PUT /v1/", b"PATCH /v1/")):
             sends.append(request_in(data))
             sent_bytes = 0
             if len(sends) == 5:  # The server loses the start, and the second pass must count as well.
                 await send_nothing_from_offset_0(data.partition(b"\r\n\r\n")[0])
+                writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+                await writer._reader.read(1)
                 return "cut"
         # Many more cuts would meet the limit of ten uploads in 10 s.
         if (sent_bytes := sent_bytes + len(data)) > 100_000 and len(sends) <= 8:

@@ -83,8 +83,9 @@ async def test_a_killed_download_goes_on_under_the_same_invitation(phone_in):
     async def kill_in_the_kit(request, forward):
         asked.append((request.path.split("/")[-1].partition(".")[0], request.headers.get("Range")))
         if asked.count(("v1-kit", None)) == 1 and asked[-1] == ("v1-kit", None):
-            phone.process.kill()
             (phone.folder / "files" / request.path.split("/")[-1]).write_bytes((await forward()).body[:5000])
+            phone.process.kill()
+            await phone.process.wait()
         return await forward()
 
     async with front_end(cluster.urls[0], kill_in_the_kit) as url:

@@ -90,7 +90,7 @@ def phone_of(cluster, maker, name, **options):
 
 
 async def model_of(cluster, version):
-    async with Client(cluster.urls, cluster.operator_token, ca=cluster.ssl_context) as client:
+    async with Client(cluster.urls, cluster.operator_token, ca=cluster.ssl_context, use_cdn=False) as client:
         await published(cluster.operator, version)
         return await client.download(await client.version(version))
 

@@ -120,7 +120,9 @@ class Phone:
                 self._note_deadline(got, arrived_at)
 
         self._anchor.require_key()
-        request = CheckIn(profile, self.seen_version, masks=self.masking is not None, last_turn=self.last_turn)
+        request = CheckIn(
+            profile, self.seen_version, masks=self.masking is not None, last_turn=self.last_turn
+        )
         answer: Invitation | ComeBack = await self._servers.call(
             "/v1/check-in", Invitation | ComeBack, self.token, request, check
         )
