@@ -86,7 +86,7 @@ def training_files(book: Book) -> list[FileRef]:
     return base.layer_files(book.settings.recipe.known_precision) + [file for file in beside if file]
 
 
-def plan(settings: AggregatorSettings, book: Book) -> Plan:
+def plan(settings: AggregatorSettings, book: Book, kit_bytes: int = 0) -> Plan:
     sizes = sorted((layer.size for layer in book.base.layout.layers), reverse=True)
     sums_bytes, wire = sum(map(book.scheme.sum_bytes, range(len(sizes)))), book.settings.recipe.wire
     transfers_bytes, any_body_bytes = settings.memory_mb << 20, book.format.max_bytes
@@ -103,7 +103,7 @@ def plan(settings: AggregatorSettings, book: Book) -> Plan:
         settings.kernel_bytes,
     )
     files = [file.size_bytes for layer in book.base.layers for file in layer.weights()]
-    training_bytes = sum(file.size_bytes for file in training_files(book)) + OLDER_FILES_BYTES
+    training_bytes = sum(file.size_bytes for file in training_files(book)) + kit_bytes + OLDER_FILES_BYTES
     one_body_bytes = min(transfers_bytes, math.ceil(any_body_bytes / _BODIES_SHARE) + (1 << 20))
     last_rounds_bytes = sum(file.size_bytes for file in training_files(book)[: len(sizes)])
     files_bytes = training_bytes + max(last_rounds_bytes, *files)

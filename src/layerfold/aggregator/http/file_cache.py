@@ -60,6 +60,8 @@ def room(tracker: Tracker) -> Room:
     if not (state := tracker.state):
         return Room(set(), math.inf)
     files = {file.name: file.size_bytes for file in memory.training_files(state.book)}
+    if kit := state.view.config.kit:
+        files[kit.name] = kit.size_bytes
     bundle = names.Bundle(state.view.round.base.manifest, state.book.settings.recipe.known_precision)
     left_bytes = tracker.memory(state.book).parts.files_bytes - memory.OLDER_FILES_BYTES - sum(files.values())
     return Room({bundle.name, *files}, left_bytes)

@@ -81,7 +81,7 @@ class Tracker:
         key: SealKey,
     ) -> None:
         self.ledger, self.blobs, self._settings = ledger, blobs, settings
-        self.memory = functools.partial(memory.plan, settings)
+        self._plan_memory = functools.partial(memory.plan, settings)
         self.holders = Holders(settings.cluster_tls)
         self._pooling, self._fingerprint, self.schemes = (
             Pooling(process),
@@ -104,6 +104,10 @@ class Tracker:
         self._beside: set[asyncio.Task[None]] = set()
         self.fresh = SharedRead(self._refresh, settings.poll_s / 4)
         """A linearizable read."""
+
+    def memory(self, book: Book) -> memory.Plan:
+        kit = self.state.view.config.kit if self.state else None
+        return self._plan_memory(book, kit.size_bytes if kit else 0)
 
     async def fresh_soon(self) -> State:
         """The same for a request, which can wait `poll_s`, so that any number share it."""
