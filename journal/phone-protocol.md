@@ -1,0 +1,57 @@
+# One protocol in two languages, and a turn that survives a kill
+
+**Problem.** The [trainer](phone-trainer.md) could not check in, download or upload. Those rules are where phones' bugs have been, and the Java example showed what a second copy costs:
+it kept falling behind the Python client, and still had a known bug that the other had lost.
+
+## Keeping two clients alike
+
+| Option | Verdict |
+|---|---|
+| Only C++, with Python calling it | One copy. But every `pip install` would need a C++ compiler and libcrypto's headers, and the load generators would need a thread for each of thousands of phones. |
+| A table of states and events in each language | The rules nest: a check-in fetches a manifest, which meets a new certificate, which fetches a keyring, each with its own retries. A table would keep that stack by hand. |
+| **Straight code whose every request, wait and draw goes through a `World`** | Chosen. In Python the coroutine is the state machine, and one `send(None)` runs a whole transcript with no event loop. In C++ the calling thread's stack is. |
+
+The Python split changed no rule, and the client's tests passed with three imports and one patched clock moved.
+
+Transcripts are recorded against a function that plays the servers, and not against a cluster. A cluster's keys and times differ in every run, so each recording would have rewritten every file, and a change could not be read in the difference.
+They hold each request's headers and time limits, and each wait. Each scene asserts its point as it is recorded, or recording again would bless any mistake.
+
+Scenes show only what someone thought of. So the Python machine is also run through seeded storms, in which a third of the exchanges fail, and the C++ must repeat each line.
+The first build differed in one scene: it remembered a checked manifest by its name, where Python includes the signature. The storms found no other difference. Parts and 8-bit releases, which came to the Python client meanwhile, were ported from their scenes.
+
+The C++ machine has no network or clock, but it writes downloads straight to a folder. A phone cannot hold a file in memory as the Python client does, and a pretend disk would have tested less.
+
+## What the app supplies
+
+The first sketch passed five time limits to the app's HTTP. Each of nine makers would then have written the rules for silence again, and no HTTP library has "since the server took the last byte".
+So the app sets no limit. It polls once a second, and the library says whether to go on. Cancelling comes the same way.
+
+The answer is pushed to the library, because libcurl and URLSession cannot be pulled from. An exception is kept until the app's code has returned.
+
+| HTTP | Trap |
+|---|---|
+| `HttpURLConnection` | The JDK's refuses `PATCH`, so it could not have been tested here. |
+| OkHttp | It may repeat a request whose link broke, as [aiohttp does](client-retries.md), so an interceptor refuses a body's second offer. It cannot stop waiting for `100 Continue`, so after such a silence the next upload asks for none. |
+| Any Java | It cannot ask what the other end has acknowledged. The send buffer is cut to 64 KiB instead. Linux doubles that, so I expect about 10 Mbit/s at 100 ms. That was not measured. |
+
+Ed25519, SHA-256 and AES come from libcrypto. libsodium is smaller, and has no AES in counter mode, which sealed files need.
+
+## Killed at any point
+
+One small file holds all that a phone remembers, with a hash, and is replaced whole.
+
+| Saved | Before | After a kill |
+|---|---|---|
+| The checked invitation | The download | A look-up tells if its round is still open. Checking in again would be taken for coming early. |
+| The body, and then its digest | The first byte is sent | It never trains again for that round. If the body is damaged, it still asks for the receipt. |
+| Which server was offered it | Each change of server | It asks that one how much it holds. |
+
+Training is not saved, since its deltas are larger than the body. Downloads are never synced: they are hashed before use.
+
+The test has `strace` kill a phone at each `rename` and `fsync` in turn, and at every third send and seventeenth write. Every phone is then counted once, with no conflict.
+
+A release's files stay until two others have come. With one, a kill between the library's return and the app's noting the paths would leave the keyboard with no model.
+
+## Still open
+
+A CDN that trickles weights without end holds either client until it is cancelled. Only silence has a limit there, since a slow link looks the same.
