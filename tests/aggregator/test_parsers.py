@@ -199,6 +199,36 @@ def test_fuzzed_updates_are_refused_or_read_as_the_safetensors_library_reads_the
         }
 
 
+def test_a_usual_header_is_recognised_and_any_that_is_gets_the_verdict_of_a_full_reading():
+    shapes, rng = [(64, 16), (2, 512), (3,)], random.Random(0)
+    specs = [tuple(TensorSpec(f"{i}.{j}", shape) for j, shape in enumerate(shapes)) for i in range(3)]
+    layout = Layout(tuple(Layer(str(i), own) for i, own in enumerate(specs)))
+    quick, full = UpdateFormat(layout, max_layers=2), UpdateFormat(layout, max_layers=2)
+    full._usual.read = lambda *_: None
+    values = np.arange(layout.layers[0].size, dtype=np.float32)
+    seeds = {
+        encode_update(layout, dict.fromkeys(layers, values), examples, wire): len(layers) <= 2
+        for wire in ("float32", "bfloat16", "int4", "factored")
+        for layers, examples in (([1], 7), ([0, 2], 7), ([0, 1, 2], 7), ([2], 0))
+    }
+    assert {seed: bool(quick._usual.read(memoryview(seed), 2)) for seed in seeds} == seeds
+
+    def verdict(form, body):
+        try:
+            return form.parse(body)
+        except Refusal as refusal:
+            return str(refusal)
+
+    for seed in rng.choices(list(seeds), k=2 * CASES):
+        end = 8 + int.from_bytes(seed[:8], "little")
+        header, payload = (
+            mangled(seed[8:end], rng),
+            rng.choice([seed[end:]] * 8 + [seed[end + 1 :], seed[7:]]),
+        )
+        body = len(header).to_bytes(8, "little") + header + payload
+        assert verdict(quick, body) == verdict(full, body)
+
+
 def test_fuzzed_tickets_are_refused():
     rng = random.Random(0)
     good = tickets.issue(tickets.Ticket(7, "acme", "p", KEY_ID, Profile(4)), bytes(32))

@@ -40,6 +40,10 @@ def is_worth_packing(shape: tuple[int, ...]) -> bool:
     return size >= _FEWEST_PACKED and size > max(shape)
 
 
+def is_worth_factoring(shape: tuple[int, ...]) -> bool:
+    return math.prod(shape[:-1]) >= _FEWEST_FACTORED_ROWS
+
+
 def encode_int4(delta: Floats) -> Groups | None:
     """Round to the nearest. None if a value is not finite, or nearly so.
 
@@ -57,7 +61,7 @@ def encode_factored(delta: Floats) -> Groups | None:
     (journal/column-factors.md).
     """
     rows = delta.reshape(-1, delta.shape[-1])
-    if len(rows) < _FEWEST_FACTORED_ROWS:
+    if not is_worth_factoring(delta.shape):
         return encode_int4(delta)
     sizes = np.sqrt(np.einsum("ij,ij->j", rows, rows, dtype=np.float64) / len(rows))
     if not sizes.max() < _LARGEST_FACTOR:

@@ -27,7 +27,7 @@ DTYPES: dict[str, np.dtype[np.generic]] = {
 _Size = Annotated[int, msgspec.Meta(ge=0, le=1 << 48)]
 
 
-class _Entry(msgspec.Struct, gc=False):
+class Entry(msgspec.Struct, gc=False):
     dtype: str
     shape: Annotated[tuple[_Size, ...], msgspec.Meta(max_length=32)]
     data_offsets: tuple[_Size, _Size]
@@ -55,7 +55,7 @@ class Limits(NamedTuple):
 
 _OF_AN_UPDATE = Limits(DTYPES, MAX_HEADER_BYTES, MAX_TENSORS)
 _header = msgspec.json.Decoder(dict[str, msgspec.Raw])
-_entry = msgspec.json.Decoder(_Entry)
+_entry = msgspec.json.Decoder(Entry)
 _metadata = msgspec.json.Decoder(dict[str, str] | None)
 
 
@@ -73,7 +73,7 @@ def pieces(
     header: dict[str, object] = {"__metadata__": metadata} if metadata else {}
     position = 0
     for name, array in arrays.items():
-        header[name] = _Entry(dtype_names[array.dtype], array.shape, (position, position + array.nbytes))
+        header[name] = Entry(dtype_names[array.dtype], array.shape, (position, position + array.nbytes))
         position += array.nbytes
     values = (np.ravel(array).view(np.uint8).data for array in arrays.values())
     return [memoryview(framed(header)), *values]
@@ -104,7 +104,7 @@ def view(data: Bytes, limits: Limits = _OF_AN_UPDATE) -> TensorFile:
 
 
 def _cut(
-    entries: dict[str, _Entry], payload: memoryview, dtypes: Mapping[str, np.dtype[np.generic]]
+    entries: dict[str, Entry], payload: memoryview, dtypes: Mapping[str, np.dtype[np.generic]]
 ) -> dict[str, Tensor]:
     tensors, position = {}, 0
     for name, entry in sorted(entries.items(), key=lambda item: item[1].data_offsets):

@@ -15,6 +15,8 @@ from layerfold.protocol.layout import Layout, TensorSpec
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.recipe import Wire as Wire
+from layerfold.protocol.usual_update import UsualUpdates
+from layerfold.protocol.usual_update import Values as Values
 from layerfold.protocol.weights import Floats, split
 
 MAX_EXAMPLES = 1_000_000_000
@@ -23,13 +25,6 @@ _DIVERGED = 1e30
 _PACKERS = {"int4": codes.encode_int4, "factored": codes.encode_factored}
 _WHOLE = re.compile(r"[0-9]{1,10}")
 _DECIMAL = re.compile(r"[0-9]{1,64}(\.[0-9]{0,64})?([eE][-+]?[0-9]{1,3})?")
-
-
-Values = tuple[memoryview, int, float | None]
-"""One tensor, still in the body's buffer: its bytes, how many values they hold, and their scale.
-
-A packed tensor has None, since each of its groups has a scale. Any bytes after its groups are its factors.
-"""
 
 
 class Update(NamedTuple):
@@ -105,8 +100,11 @@ class UpdateFormat:
         self._layer_of = {spec.name: i for i, layer in enumerate(layout.layers) for spec in layer.tensors}
         largest = sorted((layer.size for layer in layout.layers), reverse=True)[:max_layers]
         self.max_bytes = 8 + tensors.MAX_HEADER_BYTES + 4 * sum(largest)
+        self._usual = UsualUpdates(layout)
 
     def parse(self, body: Bytes) -> Update:
+        if usual := self._usual.read(memoryview(body), self._max_layers):
+            return Update(_examples(usual[0]), usual[1], scores.from_metadata(usual[0]))
         file = tensors.view(body)
         if unknown := [name for name in file.tensors if name not in self._layer_of]:
             raise Refusal(Reason.BAD_LAYOUT, f"{unknown[0]!r:.100} is not a tensor of any layer")
@@ -117,13 +115,9 @@ class UpdateFormat:
             raise Refusal(
                 Reason.TOO_MANY_LAYERS, f"{len(indices)} layers, and the most is {self._max_layers}"
             )
-        examples = file.metadata.get("examples", "")
-        if not (_WHOLE.fullmatch(examples) and 1 <= int(examples) <= MAX_EXAMPLES):
-            raise Refusal(
-                Reason.BAD_EXAMPLES, f'"examples" is {examples!r:.30}, not from 1 to {MAX_EXAMPLES}'
-            )
+        examples = _examples(file.metadata)
         layers = {index: self._layer(file, index) for index in indices}
-        return Update(int(examples), layers, scores.from_metadata(file.metadata))
+        return Update(examples, layers, scores.from_metadata(file.metadata))
 
     def _layer(self, file: tensors.TensorFile, index: int) -> list[Values]:
         values = []
@@ -138,6 +132,13 @@ class UpdateFormat:
             scale = _scale(file, index) if tensor.dtype == "I8" else None if tensor.dtype == "U8" else 1.0
             values.append((tensor.data, size, scale))
         return values
+
+
+def _examples(metadata: Mapping[str, str]) -> int:
+    text = metadata.get("examples", "")
+    if not (_WHOLE.fullmatch(text) and 1 <= int(text) <= MAX_EXAMPLES):
+        raise Refusal(Reason.BAD_EXAMPLES, f'"examples" is {text!r:.30}, not from 1 to {MAX_EXAMPLES}')
+    return int(text)
 
 
 def _packed_shapes(spec: TensorSpec) -> tuple[tuple[int, ...], ...]:
