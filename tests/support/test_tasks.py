@@ -1,7 +1,9 @@
 import asyncio
+import contextlib
 
 import pytest
 
+from layerfold.support.sharing import within
 from layerfold.support.tasks import each
 
 
@@ -35,3 +37,40 @@ async def test_a_cancellation_is_not_lost_to_a_failure_at_the_same_moment(turns_
     task = asyncio.create_task(each([0], work))
     await asyncio.wait([task])
     assert task.cancelled()
+
+
+async def test_work_within_a_limit_ends_as_it_would_without_one():
+    async def outlives_its_own_limit(failure):
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(0):
+                await asyncio.Future()
+        if failure:
+            await asyncio.sleep(0)
+            raise failure
+        return 3
+
+    (done := asyncio.Future()).set_result(1)
+    works = done, asyncio.sleep(0.001, 2), outlives_its_own_limit(None)
+    assert [await within(3600, work) for work in works] == [1, 2, 3]
+    with pytest.raises(KeyError):
+        await within(3600, outlives_its_own_limit(KeyError))
+
+
+@pytest.mark.parametrize("turns", [0, 1])
+@pytest.mark.parametrize(("limit_s", "outcome"), [(0.001, TimeoutError), (3600, asyncio.CancelledError)])
+async def test_work_is_cancelled_by_its_limit_or_with_its_caller(turns, limit_s, outcome):
+    async def endless():
+        try:
+            for _ in range(turns):
+                await asyncio.sleep(0)
+            await asyncio.Future()
+        finally:
+            ended.append(True)
+
+    ended, task = [], asyncio.create_task(within(limit_s, endless()))
+    await asyncio.sleep(0.001)
+    if outcome is asyncio.CancelledError:
+        task.cancel()
+    with pytest.raises(outcome):
+        await task
+    assert ended

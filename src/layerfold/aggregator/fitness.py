@@ -5,7 +5,7 @@ import enum
 from layerfold.protocol.reasons import Reason, Refusal
 
 
-class Ailment(enum.Enum):
+class Ailment(enum.IntEnum):
     OUT_OF_TOUCH = enum.auto()
     """It has not joined the cluster, or cannot read the ledger."""
     BARRED = enum.auto()

@@ -1,6 +1,5 @@
 """A phone's request is answered in time, if only with "try again"."""
 
-import asyncio
 from collections.abc import Awaitable, Callable
 from typing import TypeVar, TypeVarTuple
 
@@ -8,6 +7,7 @@ from layerfold.aggregator.fitness import Fitness
 from layerfold.aggregator.state.tracker import Tracker
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.clock import now_s
+from layerfold.support.sharing import within
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -35,8 +35,7 @@ class Patience:
             raise Refusal(Reason.OVERLOADED, "this server has too many requests", 2)
         began_s, self._waiting = now_s(), self._waiting + 1
         try:
-            async with asyncio.timeout(self._answer_s):
-                return await work(*arguments)
+            return await within(self._answer_s, work(*arguments))
         except TimeoutError:
             has_ledger, why = self._tracker.read_at_s > began_s, self._fitness.trouble
             late = Late(

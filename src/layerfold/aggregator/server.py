@@ -205,7 +205,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
         _fitted(settings, port, open_files), cluster.ledger, cluster.blobs, peers, _seal_key(settings)
     )
     door = Door(settings, aggregator.load, open_files)
-    aggregator.uploads.hear_all = door.hear_uploads
+    aggregator.uploads.hear_all, aggregator.uploads.least_for_a_thread_bytes = door.hear_uploads, 128 << 10
     aggregator.entrance.threads_are_behind = lambda: door.upload_share() >= 1
     scratch = aggregator.tracker.schemes.turn_files.disk = ScratchDisk(_scratch_folder(settings))
     bodies = Bodies(settings, scratch, lambda: door.upload_share() > 0.1, _most_uploads(open_files))

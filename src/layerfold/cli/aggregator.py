@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from layerfold.support import config, logs
+from layerfold.support import clock, config, logs
 
 _M_ARENA_MAX = -8
 
@@ -43,6 +43,7 @@ def aggregator(
     require_safe(loaded)
     logs.configure()
     _share_a_few_heaps()
+    clock.use_the_systems()
 
     async def run() -> None:
         async with (

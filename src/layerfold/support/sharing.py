@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import math
+import types
 from collections import OrderedDict
-from collections.abc import Callable, Coroutine
-from typing import Any, Generic, TypeVar
+from collections.abc import Awaitable, Callable, Coroutine, Generator
+from typing import Any, Generic, TypeVar, cast
 
 K = TypeVar("K")
 T = TypeVar("T")
@@ -19,6 +20,33 @@ def spawn(work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
     task = asyncio.create_task(work)
     task.add_done_callback(lambda done: done.cancelled() or done.exception())
     return task
+
+
+@types.coroutine
+def _resume(steps: Generator[Any, None, T], awaited: object) -> Generator[Any, None, T]:
+    """As `await` goes on with work that has begun to wait."""
+    while True:
+        try:
+            yield awaited
+        except BaseException as error:
+            thrown = [error]
+        else:
+            return (yield from steps)
+        try:
+            awaited = steps.throw(thrown.pop())  # It would keep this frame, so this frame must not keep it.
+        except StopIteration as end:
+            return cast(T, end.value)
+
+
+async def within(timeout_s: float, work: Awaitable[T]) -> T:
+    """As `asyncio.wait_for`, for work that seldom waits. It gets its timer only if it does."""
+    steps = work.__await__()
+    try:
+        awaited = next(steps)
+    except StopIteration as end:
+        return cast(T, end.value)
+    async with asyncio.timeout(timeout_s):
+        return await _resume(steps, awaited)
 
 
 async def wait_for_event(event: asyncio.Event, timeout_s: float) -> None:

@@ -100,8 +100,7 @@ class Bodies:
             elif spool:
                 self.spools.discard(spool)
 
-    @contextlib.asynccontextmanager
-    async def _memory(self, reader: Reader, size_bytes: int) -> AsyncIterator[memoryview]:
+    def _memory(self, reader: Reader, size_bytes: int) -> contextlib.AbstractAsyncContextManager[memoryview]:
         """Empty if the body must go to a file."""
         deadline_s = now_s() + _BUFFER_PATIENCE_S
 
@@ -114,10 +113,8 @@ class Bodies:
             return self._slow_share < 0.5
 
         if size_bytes <= _SMALL_BYTES:
-            yield memoryview(bytearray(size_bytes))
-        else:
-            async with self._pool.lend(size_bytes, is_worth_waiting) as buffer:
-                yield buffer
+            return contextlib.nullcontext(memoryview(bytearray(size_bytes)))
+        return self._pool.lend(size_bytes, is_worth_waiting)
 
     async def _while_prompt(self, reader: Reader, buffer: memoryview) -> int:
         """Return how much of the buffer is filled."""
@@ -139,7 +136,7 @@ class Bodies:
                 expected_s = min(expected_s, longest_in_memory_s(0))
             if len(buffer) > _SMALL_BYTES:
                 self._slow_share += ((expected_s > longest_in_memory_s(0)) - self._slow_share) / 8
-            if expected_s <= longest_in_memory_s(self._pool.spare_share):
+            if held_bytes < len(buffer) and expected_s <= longest_in_memory_s(self._pool.spare_share):
                 await fill(1.5 * max(expected_s, longest_in_memory_s(0)))
         return held_bytes
 

@@ -49,7 +49,7 @@ def _extent(offset: str | None, size_bytes: int | None, most_bytes: int) -> tupl
 
 
 def _check(book: Book, ticket: Ticket, digest: str, body: names.Bytes) -> Checked:
-    """In one visit to a thread. The hash comes first, since the book's refusals are final for this digest."""
+    """The hash comes first, since the book's refusals are final for this digest."""
     if not names.matches(digest, body):
         raise Refusal(Reason.DIGEST_MISMATCH, "the body's hash is not the digest in the address")
     return Checked(*book.check(ticket, digest, body), body)
@@ -74,6 +74,8 @@ class Uploads:
         """Apart, so that a crowd of look-ups keeps no upload out."""
         self.hear_all: Callable[[], Coroutine[None, None, None]] | None = None
         """Hands over every upload that has reached this machine and waits for its batch or its turn."""
+        self.least_for_a_thread_bytes = 0
+        """A smaller body is checked on the loop, in less time than a visit to a real thread would take it."""
         self.on_all_heard: Callable[[], None] = lambda: None
         self._hearing: tuple[int, asyncio.Task[None]] | None = None
         self._search: asyncio.Task[None] | None = None
@@ -192,7 +194,8 @@ class Uploads:
         ticket, book = attempt.ticket, (await self._tracker.recent()).book
         if book.number != ticket.round:
             return
-        checked = await asyncio.to_thread(_check, book, ticket, attempt.digest, body)
+        check = functools.partial(_check, book, ticket, attempt.digest, body)
+        checked = await asyncio.to_thread(check) if len(body) >= self.least_for_a_thread_bytes else check()
         state = await self._tracker.recent()
         if (
             state.book is book

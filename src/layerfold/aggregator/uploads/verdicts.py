@@ -18,7 +18,7 @@ from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.tickets import Ticket, phone_key
 from layerfold.support.clock import now_s
-from layerfold.support.sharing import wait_for_event
+from layerfold.support.sharing import wait_for_event, within
 from layerfold.trust.seal import SealKey
 
 _LAST_LOOK_S = 10.0
@@ -89,8 +89,7 @@ class Verdicts:
 
     async def look_up_in_time(self, ticket: Ticket, digest: str) -> Receipt | None:
         try:
-            async with asyncio.timeout(_LAST_LOOK_S):
-                return await self.look_up(ticket, digest)
+            return await within(_LAST_LOOK_S, self.look_up(ticket, digest))
         except TimeoutError:
             raise Refusal(Reason.UNAVAILABLE, "this server is waiting for storage") from None
 
