@@ -15,6 +15,8 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 
 - [Why running sums are stored, and not each upload](sums-or-copies.md)
 - [A log of bodies, when it is smaller than the sums](commit-log.md)
+- [A commit stores the sum of its own updates](own-sums.md)
+- [One grid for a layer and round](one-grid.md)
 - [Copies, erasure codes or merged sums](commit-layouts.md)
 - [Encrypting logs and sums](sealing.md)
 - [Counting a phone once, and the cap on a maker](claims-and-seats.md)
