@@ -137,6 +137,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 ## Operating
 
 - [Releases, trials and reverts](releases-and-revert.md)
+- [A channel for each maker](makers-channels.md)
 - [What is kept of old versions](keeping-versions.md)
 - [Version numbers after a restore](restore-version-numbers.md)
 - [Naming the cause of a stall](naming-stalls.md)

@@ -41,6 +41,25 @@ async def page():
     assert errors == []
 
 
+async def test_a_maker_signs_in_and_sees_only_its_own_figures(start_cluster, page):
+    cluster = await start_cluster()
+    for index in range(4):
+        await phone_of(cluster, f"maker-{index}", "p").take_part()
+    await published(cluster.operator, 1)
+    scores = {"maker-0": Score(4.5, 0.25, 0.5), "maker-1": Score(7.25, 0.25, 0.5)}
+    await cluster.operator.record_evaluation(Evaluation(1, scores["maker-1"], scores))
+    await cluster.operator.release(0)
+    await cluster.operator.release(1, ["maker-0", "maker-1"], 0.5)
+    token = tokens.sign(cluster.maker_keys["maker-0"], "maker", maker="maker-0")
+    await page.goto(f"{cluster.urls[0]}/#token={token}")
+    await expect(page.locator("#own-rounds tr").nth(1).locator("td")).to_have_text(["1", "1", "", "4.500"])
+    await expect(page.locator("#own-shipped")).to_contain_text("on trial with 50% of the phones of maker-0.")
+    await expect(page.locator("#round")).to_be_hidden()
+    assert "maker-1" not in (text := await page.content()) and "7.25" not in text
+    await page.get_by_text("Forget token").click()
+    await expect(page.locator("#own")).to_be_hidden()
+
+
 async def test_the_page_follows_a_round(start_cluster, page):
     cluster = await start_cluster()
     url, requests, token = cluster.urls[0], [], tokens.sign(cluster.operator_key, "viewer")
@@ -154,7 +173,7 @@ async def test_the_page_asks_for_a_token_and_keeps_text_as_text(start_cluster, p
     await expect(page.get_by_role("alert")).to_contain_text("not a token")
     await enter(cluster.operator_token[:-5])
     await expect(page.get_by_role("alert")).to_contain_text("cut short")
-    await enter(tokens.sign(cluster.maker_keys["maker-0"], "maker", maker="maker-0"))
+    await enter(tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject="p"))
     await expect(page.get_by_role("alert")).to_contain_text("refused the token")
     await expect(page.locator("main")).to_be_hidden()
 

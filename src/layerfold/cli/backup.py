@@ -103,11 +103,15 @@ def _came_back(index: "Index", settings: "RoundSettings") -> list[str]:
         *shipping_report.retention_lines(config.retention),
     ]
     shipped = shipping_report.lines(index.release) if index.release else ["Nothing."]
+    shipped += shipping_report.held_lines(
+        {name: one.own for name, one in index.channels.items() if one.is_held}
+    )
     return [
         f"These came back as they were at {shipping_report.utc(index.taken_at)} UTC:",
         *(f"  {line}" for line in lines),
         "This was shipped then:",
         *(f"  {line}" for line in shipped),
+        "Any maker that has begun to hold its channel since then must do so again, before you release.",
     ]
 
 

@@ -185,7 +185,7 @@ def _endorse(
 
 
 def token(
-    role: Literal["phone", "maker", "operator", "viewer", "scorer"],
+    role: Literal["phone", "maker", "shipper", "operator", "viewer", "scorer"],
     maker: Annotated[str | None, typer.Option(help="For a phone's or a maker's token.")] = None,
     phone: Annotated[str | None, typer.Option(help="The phone's name within its maker.")] = None,
     key: KeyOption = None,

@@ -3,12 +3,13 @@
 import asyncio
 import sys
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
 from layerfold.cli._operator import KeyOption, key_in_settings, load, show
 from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.cli.versions import fraction_of
 from layerfold.errors import LayerfoldError
 
 if TYPE_CHECKING:
@@ -24,7 +25,7 @@ _PHONES_SHOWN = 20
 
 
 def register(app: typer.Typer) -> None:
-    for command in (receipts, check_receipts, figures):
+    for command in (receipts, check_receipts, figures, channel):
         app.command()(command)
 
 
@@ -108,6 +109,45 @@ def check_receipts(
         raise LayerfoldError(f"none of the receipts is from {record.maker} in round {found.round}")
 
 
+def channel(
+    maker: MakerOption,
+    action: Annotated[
+        Literal["hold", "approve", "promote", "rollback", "follow"] | None, typer.Argument()
+    ] = None,
+    version: Annotated[
+        int | None, typer.Argument(min=0, help="For `approve`. Default: the operator's release.")
+    ] = None,
+    share: Annotated[str, typer.Option(help="Approve it as a trial, for 5% or 0.05 of the phones.")] = "100%",
+    precision: Annotated[Literal["average", "int8"] | None, typer.Option(help="As for `release`.")] = None,
+    key: KeyOption = None,
+    server: ServerOption = None,
+    ca: CaOption = None,
+    config: ConfigOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Show or set what one maker's phones use. This needs that maker's private key."""
+    from layerfold.operator import shipping_report
+    from layerfold.protocol.channels import Order
+
+    if (fraction_of(share) < 1 or precision or version is not None) and action != "approve":
+        raise LayerfoldError("only `approve` takes a version, --share or --precision")
+    client = _client(maker, key, server, ca, config, "shipper")
+    found = asyncio.run(client.channel())
+    if action:
+        order = Order(action, found.shipping.number, version, fraction_of(share), precision)
+        found = asyncio.run(client.change_channel(order))
+    offered = "nothing" if found.offered is None else f"version {found.offered}"
+    show(
+        as_json,
+        found,
+        f"{maker} holds its own channel, until `channel follow`. The operator offers {offered}."
+        if found.is_held
+        else f"{maker} follows the operator.",
+        *shipping_report.lines(found.shipping, maker),
+        *([] if action else shipping_report.history_lines(found.shipping)),
+    )
+
+
 def figures(
     maker: MakerOption,
     key: KeyOption = None,
@@ -160,7 +200,12 @@ def _read_receipts(path: Path) -> "list[Receipt]":
 
 
 def _client(
-    maker: str, key: Path | None, server: list[str] | None, ca: str | None, config: Path | None
+    maker: str,
+    key: Path | None,
+    server: list[str] | None,
+    ca: str | None,
+    config: Path | None,
+    role: Literal["maker", "shipper"] = "maker",
 ) -> "OperatorClient":
     from layerfold.operator.client import OperatorClient
     from layerfold.operator.settings import Servers
@@ -169,5 +214,5 @@ def _client(
     from layerfold.trust import keys
 
     servers = convert({"aggregators": server, "ca": ca}, Servers, "--server") if server else load(config)
-    credential = tokens.sign(keys.load_key(key or key_in_settings(config, maker)), "maker", maker=maker)
+    credential = tokens.sign(keys.load_key(key or key_in_settings(config, maker)), role, maker=maker)
     return OperatorClient(servers.aggregators, credential, servers.ssl_context())

@@ -1,12 +1,13 @@
 """The commands that ship, keep and revert versions."""
 
 import asyncio
+import contextlib
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
 
-from layerfold.cli._operator import confirm, show, with_aggregators
+from layerfold.cli._operator import confirm, say, show, with_aggregators
 from layerfold.cli._options import ConfigOption, JsonOption, YesOption
 from layerfold.errors import LayerfoldError, Unavailable
 
@@ -42,11 +43,16 @@ def _confirm_shipping(
         confirm(doubt, yes)
 
 
-def _show_shipping(as_json: bool, shipping: "Shipping", with_history: bool = False) -> None:
+def _show_shipping(
+    config: Path | None, as_json: bool, shipping: "Shipping", with_history: bool = False
+) -> None:
     from layerfold.operator import shipping_report
 
-    history = shipping_report.history_lines(shipping) if with_history else []
-    show(as_json, shipping, *shipping_report.lines(shipping), *history)
+    show(as_json, shipping, *shipping_report.lines(shipping))
+    if not as_json:
+        with contextlib.suppress(Unavailable):  # The change has been made.
+            say(shipping_report.held_lines(with_aggregators(config, lambda client: client.status(0)).held))
+        say(shipping_report.history_lines(shipping) if with_history else [])
 
 
 def release(
@@ -65,7 +71,7 @@ def release(
     """Show or set the version that phones should use. Training carries on from the latest."""
     if version is None and (makers or share or precision != "average"):
         raise LayerfoldError("--maker, --share and --precision need a version to release")
-    fraction = 1.0 if share is None else _fraction(share)
+    fraction = 1.0 if share is None else fraction_of(share)
     if version is not None:
         shipping = with_aggregators(config, lambda client: client.shipping())
         _confirm_shipping(config, shipping, version, not makers and fraction == 1, yes)
@@ -75,10 +81,10 @@ def release(
             await client.release(version, makers or (), fraction, precision)
         return await client.shipping()
 
-    _show_shipping(as_json, with_aggregators(config, work), with_history=version is None)
+    _show_shipping(config, as_json, with_aggregators(config, work), with_history=version is None)
 
 
-def _fraction(share: str) -> float:
+def fraction_of(share: str) -> float:
     """A bare 1 is refused: as a mistake for 1%, it would reach every phone."""
     text = share.strip()
     try:
@@ -95,17 +101,17 @@ def promote(yes: YesOption = False, config: ConfigOption = None, as_json: JsonOp
     shipping = with_aggregators(config, lambda client: client.shipping())
     if shipping.trial:
         _confirm_shipping(config, shipping, shipping.trial.target.version, True, yes)
-    _show_shipping(as_json, with_aggregators(config, lambda client: client.promote(shipping.number)))
+    _show_shipping(config, as_json, with_aggregators(config, lambda client: client.promote(shipping.number)))
 
 
 def rollback(config: ConfigOption = None, as_json: JsonOption = False) -> None:
     """End the trial, or if there is none, go back to the release before this one."""
-    _show_shipping(as_json, with_aggregators(config, lambda client: client.roll_back()))
+    _show_shipping(config, as_json, with_aggregators(config, lambda client: client.roll_back()))
 
 
 def pin(version: Version, config: ConfigOption = None, as_json: JsonOption = False) -> None:
     """Keep a version's weights, whatever the retention."""
-    _show_shipping(as_json, with_aggregators(config, lambda client: client.pin(version)))
+    _show_shipping(config, as_json, with_aggregators(config, lambda client: client.pin(version)))
 
 
 def unpin(
@@ -115,7 +121,7 @@ def unpin(
     if version not in with_aggregators(config, lambda client: client.shipping()).pins:
         raise LayerfoldError(f"version {version} is not pinned")
     _confirm_deletions(with_aggregators(config, lambda client: client.deletions({}, version)), yes)
-    _show_shipping(as_json, with_aggregators(config, lambda client: client.unpin(version)))
+    _show_shipping(config, as_json, with_aggregators(config, lambda client: client.unpin(version)))
 
 
 async def _reverted_to(client: "OperatorClient", number: int) -> int | None:

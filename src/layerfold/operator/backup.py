@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.operator import catalogue
 from layerfold.operator.backup_folder import Folder, Index, Listing, Part, Summary, read_index, summary
-from layerfold.protocol import names, records, scored, weights
+from layerfold.protocol import channels, names, records, scored, weights
 from layerfold.protocol.operator import Evaluation, LastBackup
 from layerfold.storage import garbage, paging, scopes, transactions
 from layerfold.storage.interfaces import Blobs, Ledger
@@ -145,7 +145,7 @@ async def _back_up(
 
 async def _read_ledger(ledger: Ledger, newest: int | None) -> Index:
     snapshot = await ledger.read(
-        records.ROUND, records.CONFIG, records.SECRETS, records.RELEASE, records.RESCUE
+        records.ROUND, records.CONFIG, records.SECRETS, records.RELEASE, records.CHANNELS, records.RESCUE
     )
     if records.is_being_rescued(snapshot.decoded(records.RESCUE, records.Rescue)):
         raise LayerfoldError(records.UNFINISHED_RESCUE)
@@ -156,11 +156,16 @@ async def _read_ledger(ledger: Ledger, newest: int | None) -> Index:
         for version, entry in (await paging.version_entries(ledger)).items()
         if version <= latest
     ]
+    makers = catalogue.makers_channels(snapshot)
     if newest:
-        kept = {entry.ref.version for entry in versions[-newest:]} | release.protected()
+        kept = (
+            {entry.ref.version for entry in versions[-newest:]}
+            | release.protected()
+            | channels.protected(makers)
+        )
         versions = [e if e.ref.version in kept else replace(e, has_weights=False) for e in versions]
     scores = await paging.by_version(ledger, records.EVALUATION)
-    needed = {current.base, *release.shipped()}
+    needed = {current.base, *release.shipped(), *channels.shipped(makers)}
     if not needed <= {entry.ref for entry in versions if entry.has_weights}:
         raise Missing("retention dropped a version while the ledger was read: try again")
     config = snapshot.required(records.CONFIG, records.Config)
@@ -170,6 +175,7 @@ async def _read_ledger(ledger: Ledger, newest: int | None) -> Index:
         config=config,
         secrets=snapshot.required(records.SECRETS, records.Secrets),
         release=release,
+        channels=makers,
         open_settings=current.settings,
         versions=list(scored.listed({e.ref.version: e for e in versions}, config.comparison).values()),
         evaluations=[

@@ -25,6 +25,7 @@ from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import formats, names, numbering, records, scored, weights
+from layerfold.protocol.channels import Channel
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.operator import Evaluation
 from layerfold.protocol.settings import RoundSettings
@@ -61,6 +62,7 @@ class Index(Struct, frozen=True, kw_only=True):
     """Those of the round that was open. None before release 0.3.0."""
     models: dict[str, Part] = {}
     """By name."""
+    channels: dict[str, Channel] = {}
 
 
 class Summary(Struct, frozen=True):

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import records
+from layerfold.protocol.channels import Channel
 from layerfold.protocol.maker_keys import require_own_keys
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.shipping import Shipping
@@ -17,6 +18,10 @@ def current_round(snapshot: Snapshot) -> records.Round:
     if records.ROUND not in snapshot.entries:
         raise LayerfoldError("the cluster has no model yet: run `layerfold init`")
     return records.decode_round(snapshot.entries[records.ROUND].value)
+
+
+def makers_channels(snapshot: Snapshot) -> dict[str, Channel]:
+    return snapshot.decoded(records.CHANNELS, dict[str, Channel]) or {}
 
 
 def shipping(snapshot: Snapshot) -> Shipping:

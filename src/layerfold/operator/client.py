@@ -16,6 +16,7 @@ from layerfold.client.retry import judge
 from layerfold.client.servers import ProxiedRequest, RealClock, guarded
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import commands
+from layerfold.protocol.channels import Order, Standing
 from layerfold.protocol.makers import MakerFigures
 from layerfold.protocol.masking import Seat
 from layerfold.protocol.messages import Receipt, Release, ServerInfo, Unhonoured, VersionRef
@@ -194,6 +195,13 @@ class OperatorClient:
     async def maker_figures(self) -> MakerFigures:
         return await self._get("/v1/maker", MakerFigures)
 
+    async def channel(self) -> Standing:
+        return await self._get("/v1/maker/channel", Standing)
+
+    async def change_channel(self, order: Order) -> Standing:
+        """Needs a shipper's token, which a maker's key signs."""
+        return await self._order("POST", "/v1/maker/channel", Standing, order)
+
     async def cluster_id(self) -> str:
         return (await self._get("/v1/info", ServerInfo)).cluster
 
@@ -215,7 +223,7 @@ class OperatorClient:
     async def _command(self, method: str, path: str, message: object = None) -> bytes:
         """Every copy that is sent names the same id and mark, so at most one acts, and none acts late."""
         for _ in range(_ATTEMPTS):
-            named = await self._new_command(is_score=isinstance(message, Evaluation))
+            named = await self._new_command(message)
             try:
                 return await self._call(method, path, message, named)
             except Unavailable as error:
@@ -225,9 +233,11 @@ class OperatorClient:
                     raise
         raise Unavailable("other commands keep getting in first, so this one changed nothing")
 
-    async def _new_command(self, is_score: bool) -> dict[str, str]:
-        marks = await self._get("/v1/admin/marks", commands.Marks)
-        mark = marks.scores if is_score else marks.changes
+    async def _new_command(self, message: object) -> dict[str, str]:
+        marks = await self._get(
+            f"/v1/{'maker' if isinstance(message, Order) else 'admin'}/marks", commands.Marks
+        )
+        mark = marks.scores if isinstance(message, Evaluation) else marks.changes
         return {commands.HEADER: str(commands.Command(secrets.token_hex(8), mark))}
 
     async def _call(

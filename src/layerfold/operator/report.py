@@ -48,6 +48,7 @@ def status_lines(status: Status) -> list[str]:
         f"{current.elapsed_s:.0f} of {settings.deadline_s:.0f} s",
         status.waiting_for,
         *shipping_report.trial_lines(status.shipping),
+        *shipping_report.held_lines(status.held),
         *([score_report.headline(status.comparison)] if status.comparison else []),
         *_privacy(status),
         *_masks(status),

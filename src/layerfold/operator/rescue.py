@@ -15,10 +15,10 @@ from msgspec.structs import asdict, replace
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator import forgotten
-from layerfold.operator.catalogue import current_round, shipping
+from layerfold.operator.catalogue import current_round, makers_channels, shipping
 from layerfold.operator.restore import renumbered
 from layerfold.privacy import lost_rounds, worth
-from layerfold.protocol import names, numbering, receipt_table, records, scored, tokens
+from layerfold.protocol import channels, names, numbering, receipt_table, records, scored, tokens
 from layerfold.protocol.maker_keys import require_own_keys
 from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.messages import Manifest, Unhonoured, VersionRef
@@ -33,7 +33,7 @@ from layerfold.trust.seal import new_salt
 
 _ATTEMPTS = 10
 _PATIENCE_S = 120.0
-_KEYS = records.ROUND, records.CONFIG, records.SECRETS, records.RELEASE, *listing.KEYS
+_KEYS = records.ROUND, records.CONFIG, records.SECRETS, records.RELEASE, records.CHANNELS, *listing.KEYS
 
 
 async def declare_lost(cluster: Cluster, lost: Collection[str], operator_key: Ed25519PrivateKey) -> bool:
@@ -157,6 +157,7 @@ async def finish(
     more = {
         **mark,
         records.RELEASE: json.encode(shipping(seen).withdrawn(number, time.time())),
+        records.CHANNELS: json.encode(channels.withdrawn(makers_channels(seen), time.time())),
         records.SECRETS: json.encode(secrets),
     }
     # The seal key may have been replaced since, and only the round that is dropped needed it.

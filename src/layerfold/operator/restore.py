@@ -16,7 +16,7 @@ from layerfold.operator.backup_folder import Index
 from layerfold.operator.first_round import FirstRound, refuse_if_it_has_a_model
 from layerfold.privacy import record
 from layerfold.privacy.blinding import new_salt
-from layerfold.protocol import numbering, records, tokens, weights
+from layerfold.protocol import channels, numbering, records, tokens, weights
 from layerfold.protocol.maker_keys import require_own_keys
 from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.protocol.privacy import Loss
@@ -172,7 +172,10 @@ async def _restore_one(
         service_age_s=index.service_age_s,
         first_version=weights.first_version(manifest),
         restore_revision=await _write_history(ledger, index),
-        more_records={records.RELEASE: json.encode(shipping)},
+        more_records={
+            records.RELEASE: json.encode(shipping),
+            records.CHANNELS: json.encode(channels.withdrawn(index.channels, time.time())),
+        },
     ).open(ledger, blobs, patience_s)
 
 

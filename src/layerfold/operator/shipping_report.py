@@ -1,6 +1,7 @@
 """Says in words what is shipped and what is kept."""
 
 import time
+from collections.abc import Mapping
 
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.settings import Retention
@@ -15,14 +16,14 @@ def _named(shipping: Shipping, ref: VersionRef) -> str:
     return f"{ref.version}{' in 8 bits' * shipping.is_8_bit(ref)}"
 
 
-def lines(shipping: Shipping) -> list[str]:
+def lines(shipping: Shipping, whose: str = "every maker") -> list[str]:
     target, trial = shipping.target, shipping.trial
     found = [
         f"Release {shipping.number} is version {_named(shipping, target)}."
         if target
         else "No version is released to every phone."
     ]
-    found += trial_lines(shipping)
+    found += trial_lines(shipping, whose)
     if target and shipping.earlier and not trial and shipping.earlier[-1] not in shipping.in_doubt:
         found.append(f"A rollback would return to version {shipping.earlier[-1]}.")
     if shipping.pins:
@@ -30,13 +31,21 @@ def lines(shipping: Shipping) -> list[str]:
     return found
 
 
-def trial_lines(shipping: Shipping) -> list[str]:
+def trial_lines(shipping: Shipping, whose: str = "every maker") -> list[str]:
     if (trial := shipping.trial) is None:
         return []
-    makers, percent = ", ".join(trial.audience.makers) or "every maker", 100 * trial.audience.share
+    makers, percent = ", ".join(trial.audience.makers) or whose, 100 * trial.audience.share
     return [
         f"Version {_named(shipping, trial.target)} is on trial with {percent:g}% of the phones of {makers}."
     ]
+
+
+def held_lines(held: Mapping[str, Shipping]) -> list[str]:
+    found = []
+    for maker, own in held.items():
+        ships = f"version {_named(own, own.target)}" if own.target else "nothing"
+        found += [f"{maker} holds its own channel, and ships {ships}.", *trial_lines(own, maker)]
+    return found
 
 
 def history_lines(shipping: Shipping) -> list[str]:

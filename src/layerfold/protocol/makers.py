@@ -2,6 +2,7 @@
 
 from msgspec import UNSET, Struct, UnsetType
 
+from layerfold.protocol.channels import Standing
 from layerfold.protocol.masking import Dropped
 from layerfold.protocol.scores import ComparisonResult, Figures, Rise, Score
 from layerfold.protocol.turn_reports import Turns
@@ -31,3 +32,4 @@ class MakerFigures(Struct, frozen=True):
     comparison: ComparisonResult | None = None
     """With this maker's figures only, and its own verdict."""
     last_turns: list[Turns] = []
+    channel: Standing | None = None

@@ -171,6 +171,8 @@ class Status(Struct, frozen=True, kw_only=True):
     retention: Retention
     release: Release | None
     shipping: Shipping = Shipping()
+    held: dict[str, Shipping] = {}
+    """What the makers that do not follow `shipping` have in its place."""
     reverts: list[Reverted] = []
     """The last few, oldest first, however long ago."""
     disks_full_in_s: float | None = None

@@ -31,6 +31,7 @@ SECRETS = "live/secrets"  # Secrets
 STORAGE = "live/storage"  # StorageMap
 LEADER = "live/leader"  # the incarnation that leads, as a JSON string
 RELEASE = "live/release"  # shipping.Shipping
+CHANNELS = "live/channels"  # channels.Channels
 PRUNED = "live/pruned"  # empty. Retention rewrites it with each change, so that caches notice.
 SEAL = "live/seal"  # the fingerprint of the seal key, as a JSON string
 CLOCK = "live/clock"  # Clock
@@ -67,6 +68,7 @@ TERMS = "terms"  # the aggregator's drawing.Drawn, of the last masked round
 VERSION = "version/"  # VersionEntry
 COMMANDS = "commands/changes"  # list[commands.Done], the last few
 SCORINGS = "commands/scores"  # the same, of those that record a version's scores
+ORDERS = "commands/makers/"  # + maker: the same, of those that change its channel
 SEARCHED = "searched"  # the first version of release 0.3.0 whose scores may hold an unfiled comparison
 EVALUATION = "evaluation/"  # operator.Evaluation
 

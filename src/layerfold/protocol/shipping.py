@@ -13,7 +13,7 @@ HISTORY = 20
 """How many changes are remembered, and how many releases can be rolled back in a row."""
 MAX_PINS = 100
 
-Action = Literal["release", "trial", "promote", "rollback", "restore"]
+Action = Literal["release", "trial", "promote", "rollback", "restore", "hold", "follow"]
 
 
 class Audience(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -88,18 +88,18 @@ class Shipping(Struct, frozen=True):
         """A release to everyone ends any trial, and a trial replaces another."""
         if audience == EVERYONE:
             is_new = (self.target, self.trial, self.is_8_bit(ref)) != (ref, None, is_8_bit)
-            return self._to_everyone(ref, is_8_bit)._noted("release", ref, date_s) if is_new else self
+            return self._to_everyone(ref, is_8_bit).noted("release", ref, date_s) if is_new else self
         self._require_release()
         if ref == self.target:
             raise LayerfoldError(f"version {ref.version} is already released to every phone")
         trial = Trial(ref, audience, is_8_bit)
-        return self if trial == self.trial else replace(self, trial=trial)._noted("trial", ref, date_s)
+        return self if trial == self.trial else replace(self, trial=trial).noted("trial", ref, date_s)
 
     def promote(self, date_s: float) -> "Shipping":
         if self.trial is None:
             raise LayerfoldError("no version is on trial")
         after = self._to_everyone(self.trial.target, self.trial.is_8_bit)
-        return after._noted("promote", self.trial.target, date_s)
+        return after.noted("promote", self.trial.target, date_s)
 
     def rollback_version(self) -> int | None:
         """The version that `roll_back` needs. None if it only ends a trial."""
@@ -117,12 +117,12 @@ class Shipping(Struct, frozen=True):
 
     def roll_back(self, to: VersionRef | None, date_s: float) -> "Shipping":
         after = replace(self, target=to, earlier=self.earlier[:-1]) if to else replace(self, trial=None)
-        return after._noted("rollback", after.target, date_s)
+        return after.noted("rollback", after.target, date_s)
 
     def withdrawn(self, number: int, date_s: float) -> "Shipping":
         """After a restore. What the backup shipped may have been withdrawn since, so nothing is shipped."""
         after = self._to_everyone(None)
-        return replace(after, number=number - 1, in_doubt=after.earlier)._noted("restore", None, date_s)
+        return replace(after, number=number - 1, in_doubt=after.earlier).noted("restore", None, date_s)
 
     def pinned(self, version: int, is_pinned: bool) -> "Shipping":
         pins = {*self.pins, version} if is_pinned else set(self.pins) - {version}
@@ -146,6 +146,6 @@ class Shipping(Struct, frozen=True):
         lean = tuple(version for version in self.in_8_bits if version in after.earlier)
         return replace(after, in_8_bits=(*lean, ref.version) if ref and is_8_bit else lean)
 
-    def _noted(self, action: Action, ref: VersionRef | None, date_s: float) -> "Shipping":
+    def noted(self, action: Action, ref: VersionRef | None, date_s: float) -> "Shipping":
         change = Change(self.number + 1, action, ref.version if ref else None, date_s)
         return replace(self, number=change.number, history=(*self.history, change)[-HISTORY:])

@@ -16,8 +16,8 @@ from nacl.signing import VerifyKey
 from layerfold.protocol.names import digest
 from layerfold.protocol.reasons import Reason, Refusal
 
-Role = Literal["phone", "maker", "operator", "viewer", "scorer"]
-MAKERS_ROLES = ("phone", "maker")
+Role = Literal["phone", "maker", "shipper", "operator", "viewer", "scorer"]
+MAKERS_ROLES = ("phone", "maker", "shipper")
 """A maker's key signs these. An operator's key signs the others."""
 NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 PHONE_NAME = re.compile(r"[A-Za-z0-9._=-]{1,64}")
@@ -134,8 +134,8 @@ def verify(
     subject = claims.get("sub", "")
     if role == "phone" and not PHONE_NAME.fullmatch(subject):
         raise Refusal(Reason.BAD_TOKEN, f'a phone\'s "sub" must match {PHONE_NAME.pattern}')
-    # Stored settings may hold such a key. Its phones train on, but nobody reads receipts with it.
-    if role == "maker" and kid in shared_keys(makers, operators):
+    # Stored settings may hold such a key. Its phones train on, but nobody reads receipts or ships with it.
+    if role in ("maker", "shipper") and kid in shared_keys(makers, operators):
         raise Refusal(Reason.BAD_TOKEN, "the token's key has more than one holder: replace it")
     return Caller(role, maker, subject, kid)
 

@@ -51,6 +51,7 @@ from msgspec.json import encode
 from msgspec.structs import replace
 
 from layerfold.protocol import names, records
+from layerfold.protocol.channels import Channels
 from layerfold.protocol.commands import REMEMBERED, Done
 from layerfold.protocol.operator import Absence, Evaluation, EvaluationWatch, LastBackup
 from layerfold.protocol.receipt_table import Table
@@ -305,6 +306,12 @@ def score(listed: Guards, evaluation: Evaluation, watch: EvaluationWatch | None)
     return Transaction("operate", listed, puts | ({records.WATCH: encode(watch)} if watch else {}))
 
 
+def set_channels(seen: Seen, kept: Guards, channels: Channels) -> Transaction:
+    """The maker's key is still trusted, and what it copies of the operator's release is still protected."""
+    guards = unchanged(seen, records.CONFIG, records.RELEASE, records.CHANNELS) | kept
+    return Transaction("operate", guards, {records.CHANNELS: encode(channels)})
+
+
 def command(marked: Guards, key: str, done: Sequence[Done], change: Transaction | None) -> Transaction:
     noted = Transaction("operate", marked, {key: encode(done[-REMEMBERED:])})
     return dataclasses.replace(together(change, noted) if change else noted, witness=key)
@@ -314,7 +321,7 @@ def prune(
     seen: Seen, revisions: Mapping[int, int], entries: Mapping[int, records.VersionEntry | None]
 ) -> Transaction:
     """None deletes a version's entry, and its scores."""
-    guards = unchanged(seen, records.CONFIG, records.RELEASE)
+    guards = unchanged(seen, records.CONFIG, records.RELEASE, records.CHANNELS)
     guards |= {records.version_key(version): revisions[version] for version in entries}
     puts = {records.version_key(version): encode(entry) for version, entry in entries.items() if entry}
     gone = [version for version, entry in entries.items() if entry is None]

@@ -7,7 +7,7 @@ import msgspec
 
 from layerfold.aggregator.closing import revert
 from layerfold.aggregator.state.tracker import State
-from layerfold.protocol import records, scored
+from layerfold.protocol import channels, records, scored
 from layerfold.protocol.settings import Retention
 from layerfold.storage import paging, transactions
 from layerfold.storage.interfaces import Ledger
@@ -70,6 +70,7 @@ def due(
     """What `expired` gives in this state of the cluster."""
     view, book = state
     protected = protected | {version for version in entries if version <= config.kept_through}
+    protected |= channels.protected(view.channels)
     if target := revert.pending(view):
         protected = protected | {target.version}
     if (asked := view.config.comparison) and asked.round >= view.round.number:

@@ -8,7 +8,7 @@ from aiohttp import web
 
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.fitness import Ailment
-from layerfold.aggregator.http import full_routes
+from layerfold.aggregator.http import channel_routes, full_routes
 from layerfold.aggregator.http.answers import (
     AGGREGATOR,
     MAX_JSON_BYTES,
@@ -74,6 +74,9 @@ def make_app(aggregator: Aggregator, phones: PhoneRoutes) -> web.Application:
         ("GET", "/v1/receipts/{number}/unhonoured", makers.unhonoured),
         ("GET", "/v1/receipts/{number}/proof", makers.proof),
         ("GET", "/v1/maker", makers.figures),
+        ("GET", "/v1/maker/channel", channel_routes.show),
+        ("POST", "/v1/maker/channel", channel_routes.change),
+        ("GET", "/v1/maker/marks", marks),
         ("GET", "/v1/admin/status", watch.status),
         ("GET", "/v1/admin/marks", marks),
         ("POST", "/v1/admin/pause", operators.pause),

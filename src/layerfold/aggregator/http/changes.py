@@ -1,4 +1,4 @@
-"""How every change by an operator is read, stored and logged."""
+"""How every change by an operator or a maker is read, stored and logged."""
 
 import asyncio
 import logging
@@ -28,7 +28,11 @@ S = TypeVar("S", bound=msgspec.Struct)
 _ATTEMPTS = 20
 _PATIENCE_S = 12.0
 """An `OperatorClient` waits 15 s for a server."""
-_SCORER: tuple[tokens.Role, ...] = ("scorer",)
+_ROLES: dict[str, tuple[tokens.Role, ...]] = {
+    records.COMMANDS: ("operator",),
+    records.SCORINGS: ("operator", "scorer"),
+    records.ORDERS: ("shipper",),
+}
 _CHANGES = msgspec.json.Decoder(dict[str, Any], float_hook=numbers.from_file)
 
 
@@ -59,6 +63,7 @@ def _values(state: State, transaction: Transaction) -> dict[str, dict[str, Any]]
     for key, name, old in (
         (records.CONFIG, "config", state.view.config),
         (records.RELEASE, "release", state.view.shipping),
+        (records.CHANNELS, "channels", state.view.channels),
     ):
         if key in transaction.puts:
             before, after = map(msgspec.json.decode, (msgspec.json.encode(old), transaction.puts[key]))
@@ -88,7 +93,9 @@ async def _commands(request: web.Request, key: str) -> _Recent:
 
 
 async def marks(request: web.Request) -> web.Response:
-    await caller(request, "operator", "scorer")
+    _, who = await caller(request, "operator", "scorer", "shipper")
+    if who.role == "shipper":
+        return json_answer(commands.Marks((await _commands(request, records.ORDERS + who.maker)).mark, 0))
     found = await asyncio.gather(*(_commands(request, key) for key in (records.COMMANDS, records.SCORINGS)))
     return json_answer(commands.Marks(*(one.mark for one in found)))
 
@@ -99,17 +106,17 @@ def _require_caller(request: web.Request, began_s: float) -> None:
         raise Unavailable("the command has waited too long to be carried out")
 
 
-async def make_change(request: web.Request, make: Make, *subjects: str, is_score: bool = False) -> Raw:
+async def make_change(request: web.Request, make: Make, *subjects: str, kind: str = records.COMMANDS) -> Raw:
     """Write the transaction that `make` gives, if any, and return its answer. It may be asked again.
 
     Commands that share one of their `subjects` cannot change places.
     """
     tracker, began_s = request.app[AGGREGATOR].tracker, now_s()
-    key, also = (records.SCORINGS, _SCORER) if is_score else (records.COMMANDS, ())
     own = None
     asked = names.digest(f"{request.method} {request.path} ".encode() + await read_body(request))
     for _ in range(_ATTEMPTS):
-        state, operator = await caller(request, "operator", *also)
+        state, operator = await caller(request, *_ROLES[kind])
+        key = kind + operator.maker if kind == records.ORDERS else kind
         given, last = commands.parse(request.headers.get(commands.HEADER)), await _commands(request, key)
         if done := next((one for one in last.done if one.id == given.id), None):
             # The server that stored it may not have lived to log it.

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from layerfold.aggregator import memory
 from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.errors import Missing
-from layerfold.protocol import names
+from layerfold.protocol import channels, names
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.weights import decode_manifest
@@ -37,7 +37,7 @@ def bundled(state: State) -> list[str | None]:
     """The manifests whose bundles are served. No other is: each is as large as the model."""
     view = state.view
     compared = [view.comparison.candidate, view.comparison.against] if view.comparison else []
-    others = (ref.manifest for ref in view.shipping.shipped() + compared)
+    others = (ref.manifest for ref in view.shipping.shipped() + channels.shipped(view.channels) + compared)
     return [view.round.base.manifest, state.book.base.previous, *others]
 
 

@@ -15,7 +15,7 @@ from layerfold.aggregator.reports.score_reports import ScoreReports
 from layerfold.aggregator.state.notary import sign_receipt
 from layerfold.aggregator.state.tracker import State
 from layerfold.errors import Unavailable
-from layerfold.protocol import records
+from layerfold.protocol import channels, records
 from layerfold.protocol.makers import MakerFigures, MakerRound
 from layerfold.protocol.masking import Dropped
 from layerfold.protocol.messages import Receipt
@@ -154,5 +154,6 @@ class MakerRoutes:
                 rise,
                 compared and compared.of(maker),
                 turns,
+                channels.standing(view.channels, view.shipping, maker),
             )
         )

@@ -180,5 +180,5 @@ class OperatorRoutes:
             watch = await evaluations.watch_after(self._aggregator.tracker.ledger, state.view, evaluation)
             return transactions.score(listed, evaluation, watch), None
 
-        await make_change(request, make, str(evaluation.version), is_score=True)
+        await make_change(request, make, str(evaluation.version), kind=records.SCORINGS)
         return json_answer(evaluation)

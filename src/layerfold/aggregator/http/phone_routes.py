@@ -118,10 +118,12 @@ class PhoneRoutes:
     async def _release(self, token: str) -> Release:
         state = await self._aggregator.tracker.fresh_in_time()
         who, shipping = checkin.authenticate(state, token), state.view.shipping
+        if who.role in tokens.MAKERS_ROLES and (channel := state.view.channels.get(who.maker)):
+            shipping = channel.in_force(shipping, who.maker)
         target = shipping.target_for(who.maker, who.subject) if who.role == "phone" else shipping.target
         if target is None:
             raise Refusal(Reason.NOT_FOUND, "no version is released")
-        release = await self._aggregator.notary.release(state.view, shipping.number, target, token)
+        release = await self._aggregator.notary.release(state.view, shipping, target, token)
         return self._with_places(release)
 
     def _with_places(self, answer: _Placed) -> _Placed:

@@ -30,8 +30,6 @@ from layerfold.storage import paging, transactions
 from layerfold.storage.interfaces import Transaction
 from layerfold.support.clock import now_s
 
-Keep = Callable[[int], Awaitable[VersionRef]]
-
 _QUORUMS_ASKED, _LEAST_PHONES, _PRIVATE_PHONES = 3, 60, 500
 """For a comparison. Some of those who are asked vanish, and some have no held-out text."""
 
@@ -80,32 +78,45 @@ def _is_done(shipping: Shipping, action: Action, after: int) -> bool:
     raise Refusal(Reason.CONFLICT, f"the release is now number {shipping.number}, not {after}: look again")
 
 
+class Keeper:
+    """A version that is asked for here must still have its weights when the change lands."""
+
+    def __init__(self, aggregator: Aggregator) -> None:
+        self._archive, self._blobs = aggregator.archive, aggregator.tracker.blobs
+        self.guards = transactions.Guards()
+
+    async def __call__(self, version: int, is_8_bit: bool = False) -> VersionRef:
+        entry, kept = await self._archive.kept(version)
+        self.guards.update(kept)
+        if is_8_bit:
+            manifest = decode_manifest(await self._blobs.get(entry.ref.manifest))
+            if not any(one.int8 for one in manifest.layers):
+                raise LayerfoldError(f"version {version} is from before the upgrade, and has no 8-bit files")
+        return entry.ref
+
+    async def rolled_back(self, shipping: Shipping, date_s: float) -> Shipping:
+        version = shipping.rollback_version()
+        return shipping.roll_back(None if version is None else await self(version), date_s)
+
+
 class VersionRoutes:
     def __init__(self, aggregator: Aggregator) -> None:
         self._archive, self._ledger = aggregator.archive, aggregator.tracker.ledger
         self._admission, self._scores = aggregator.admission, ScoreReports(aggregator.tracker)
-        self._blobs = aggregator.tracker.blobs
+        self._aggregator = aggregator
 
     async def _ship(
         self,
         request: web.Request,
-        change: Callable[[State, Shipping, Keep], Awaitable[Shipping]],
+        change: Callable[[State, Shipping, Keeper], Awaitable[Shipping]],
         *subjects: str,
         answer: Callable[[Shipping], object] = lambda after: after,
     ) -> web.Response:
-        """A version that `change` asks for must still have its weights when the change lands."""
-
         async def make(state: State) -> tuple[Transaction, object]:
-            view, guards = state.view, transactions.Guards()
-
-            async def keep(version: int) -> VersionRef:
-                entry, kept = await self._archive.kept(version)
-                guards.update(kept)
-                return entry.ref
-
+            view, keep = state.view, Keeper(self._aggregator)
             before = replace(view.shipping, number=max(view.shipping.number, view.config.release_floor))
             after = await change(state, before, keep)
-            return transactions.release(view, guards, after), answer(after)
+            return transactions.release(view, keep.guards, after), answer(after)
 
         return json_answer(await make_change(request, make, *subjects))
 
@@ -117,18 +128,12 @@ class VersionRoutes:
         asked = await json_body(request, _Release)
         audience = Audience(tuple(sorted(set(asked.makers))), asked.share)
 
-        async def change(state: State, shipping: Shipping, keep: Keep) -> Shipping:
+        async def change(state: State, shipping: Shipping, keep: Keeper) -> Shipping:
             known = state.view.config.makers
             if unknown := [maker for maker in audience.makers if maker not in known]:
                 raise LayerfoldError(f"there is no maker {unknown[0]!r:.80}. There are: {', '.join(known)}")
-            ref, is_8_bit = await keep(asked.version), asked.precision == "int8"
-            if is_8_bit and not any(
-                one.int8 for one in decode_manifest(await self._blobs.get(ref.manifest)).layers
-            ):
-                raise LayerfoldError(
-                    f"version {ref.version} is from before the upgrade, and has no 8-bit files"
-                )
-            return shipping.release(ref, audience, time.time(), is_8_bit)
+            is_8_bit = asked.precision == "int8"
+            return shipping.release(await keep(asked.version, is_8_bit), audience, time.time(), is_8_bit)
 
         return await self._ship(
             request, change, "release", answer=lambda after: Release(after.number, after.shipped()[-1])
@@ -137,7 +142,7 @@ class VersionRoutes:
     async def promote(self, request: web.Request) -> web.Response:
         number = (await json_body(request, _Follows)).number
 
-        async def change(state: State, shipping: Shipping, keep: Keep) -> Shipping:
+        async def change(state: State, shipping: Shipping, keep: Keeper) -> Shipping:
             is_done = _is_done(state.view.shipping, "promote", number)
             return shipping if is_done else shipping.promote(time.time())
 
@@ -146,18 +151,16 @@ class VersionRoutes:
     async def roll_back(self, request: web.Request) -> web.Response:
         number = (await json_body(request, _Follows)).number
 
-        async def change(state: State, shipping: Shipping, keep: Keep) -> Shipping:
-            if _is_done(state.view.shipping, "rollback", number):
-                return shipping
-            version = shipping.rollback_version()
-            return shipping.roll_back(None if version is None else await keep(version), time.time())
+        async def change(state: State, shipping: Shipping, keep: Keeper) -> Shipping:
+            is_done = _is_done(state.view.shipping, "rollback", number)
+            return shipping if is_done else await keep.rolled_back(shipping, time.time())
 
         return await self._ship(request, change, "release")
 
     async def pin(self, request: web.Request) -> web.Response:
         version, is_pin = whole_number(request.match_info["version"], "a version"), request.method == "PUT"
 
-        async def change(state: State, shipping: Shipping, keep: Keep) -> Shipping:
+        async def change(state: State, shipping: Shipping, keep: Keeper) -> Shipping:
             if is_pin:
                 await keep(version)
             return shipping.pinned(version, is_pin)

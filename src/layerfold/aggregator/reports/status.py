@@ -180,6 +180,7 @@ class Reporter:
             retention=view.config.retention,
             release=view.release,
             shipping=view.shipping,
+            held={maker: one.own for maker, one in sorted(view.channels.items()) if one.is_held},
             reverts=[each for each in (revert.last if revert else ()) if each.version < book.number],
             disks_full_in_s=full_in_s,
             makers={maker: sorted(keys) for maker, keys in view.config.makers.items()},

@@ -13,6 +13,7 @@ from layerfold.protocol import receipts, tickets
 from layerfold.protocol.messages import Receipt, Release, SignedKit, VersionRef
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.records import Kit, Secrets
+from layerfold.protocol.shipping import Shipping
 from layerfold.support.sharing import Memo
 from layerfold.trust.seal import SealKey
 
@@ -55,9 +56,12 @@ class Notary:
             return ref
         return replace(ref, signature=await self._signature((ref.manifest, secrets.manifest_key)))
 
-    async def release(self, view: View, number: int, target: VersionRef, token: str) -> Release:
-        release, key = Release(number, await self.version(view, target)), _key(view.secrets.manifest_key)
-        if view.shipping.is_8_bit(target):
+    async def release(self, view: View, shipping: Shipping, target: VersionRef, token: str) -> Release:
+        release, key = (
+            Release(shipping.number, await self.version(view, target)),
+            _key(view.secrets.manifest_key),
+        )
+        if shipping.is_8_bit(target):
             release = replace(release, int8_signature=key.sign(release.int8_statement(token)).hex())
         return replace(release, signature=key.sign(release.statement(token)).hex())
 

@@ -6,6 +6,7 @@ from layerfold.aggregator.state import digest
 from layerfold.aggregator.state.others import Others
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
+from layerfold.protocol.channels import Channel, Channels
 from layerfold.protocol.shipping import Shipping
 from layerfold.storage.interfaces import Snapshot, Span, under
 
@@ -45,6 +46,7 @@ class View:
         self.storage = snapshot.required(records.STORAGE, records.StorageMap)
         self.epoch = snapshot.revision_of(records.STORAGE)
         self.shipping = snapshot.decoded(records.RELEASE, Shipping) or Shipping()
+        self.channels: Channels = snapshot.decoded(records.CHANNELS, dict[str, Channel]) or {}
         self.release = self.shipping.general
         self.members = snapshot.decoded_under(records.MEMBER, records.Member)
         self.beats = snapshot.decoded_under(records.BEAT, records.Beat)

@@ -1,13 +1,18 @@
-// Holds the viewer's token, polls the status, and says so plainly when what is shown is old.
+// Holds a viewer's or a maker's token, polls the status, and says so plainly when what is shown is old.
 
 import { byId, fill, prose } from "./dom.js";
-import { draw, headline, storageRows, verdict } from "./view.js";
+import * as makers from "./maker.js";
+import * as viewers from "./view.js";
 
 const POLL_MS = 2000;
 const PATIENCE_MS = 10000;
 const TOKEN = "layerfold-token";
 
-const main = document.querySelector("main");
+const PAGES = {
+  viewer: { ...viewers, route: "/v1/admin/status?history=50", main: document.querySelector("main") },
+  maker: { ...makers, route: "/v1/maker", main: byId("own") },
+};
+let page = PAGES.viewer;
 let shown = null; // {status, at}
 let generation = 0; // Rises when the token changes, so that a late answer to the old one is dropped.
 
@@ -20,12 +25,12 @@ function show({ link, colour = "bad", trouble = "", storage = [] }) {
   byId("trouble").hidden = !trouble;
   fill("trouble", prose(trouble));
   byId("outage").hidden = !storage.length;
-  fill("outage", storageRows(storage));
+  fill("outage", viewers.storageRows(storage));
   fill("as-of", trouble && shown ? `What follows is old: the state at ${shown.at.toLocaleTimeString()}.` : "");
   document.title = signedIn && link !== "live" ? `Layerfold: ${link}` : "Layerfold";
-  main.hidden = !shown;
-  fill("versions", shown ? (trouble ? "Current version and release unknown" : headline(shown.status)) : "");
-  main.classList.toggle("old", Boolean(trouble));
+  for (const each of Object.values(PAGES)) each.main.hidden = !shown || each !== page;
+  fill("versions", shown ? (trouble ? "Current version and release unknown" : page.headline(shown.status)) : "");
+  page.main.classList.toggle("old", Boolean(trouble));
 }
 
 function signOut(trouble) {
@@ -36,17 +41,27 @@ function signOut(trouble) {
   byId("token").focus();
 }
 
+// This only chooses the route. The server judges the token.
+function isMakers(token) {
+  try {
+    return [JSON.parse(atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))).aud].flat().includes("layerfold:maker");
+  } catch {
+    return false;
+  }
+}
+
 function signIn(pasted) {
   const token = pasted.replace(/^\s*Bearer\s|\s/g, "");
   if (!/^[\w-]+\.[\w-]+\.[\w-]+$/.test(token)) return signOut("That is not a token: a token is three parts joined by dots.");
   sessionStorage.setItem(TOKEN, token);
+  [page, shown] = [isMakers(token) ? PAGES.maker : PAGES.viewer, null];
   show({ link: "connecting", colour: "" });
   poll(token, ++generation);
 }
 
 async function ask(token) {
   try {
-    const response = await fetch("/v1/admin/status?history=50", {
+    const response = await fetch(page.route, {
       headers: { Authorization: `Bearer ${token}` },
       cache: "no-store",
       signal: AbortSignal.timeout(PATIENCE_MS),
@@ -65,9 +80,9 @@ async function poll(token, mine) {
   setTimeout(poll, POLL_MS, token, mine);
   if (code === 200 && body?.round) {
     shown = { status: body, at: new Date() };
-    const [colour, link] = verdict(body);
+    const [colour, link] = page.verdict(body);
     show({ link, colour });
-    draw(body);
+    page.draw(body);
   } else if (code) {
     show({ link: "unavailable", trouble: body?.message || `The server answered ${code}, with no status.`, storage: body?.storage ?? [] });
   } else {
@@ -89,6 +104,6 @@ byId("sign-in").addEventListener("submit", (event) => {
   event.target.reset();
 });
 byId("sign-out").addEventListener("click", () => signOut());
-addEventListener("resize", () => shown && draw(shown.status));
+addEventListener("resize", () => shown && page.draw(shown.status));
 addEventListener("hashchange", start);
 start();

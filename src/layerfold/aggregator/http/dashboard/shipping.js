@@ -5,23 +5,27 @@ import { date, fill, html, pill, row } from "./dom.js";
 const MOST_ROWS = 6;
 const VERDICTS = { better: "good", worse: "bad", unclear: "warn" };
 
-export function drawShipping({ shipping, history, comparison, reverts, paused }) {
-  const { target, trial, pins } = shipping;
+export function shipped({ target, trial }, whose) {
   const said = [target ? `Phones use version ${target.version}.` : "No version is released to every phone."];
-  if (trial) {
-    const { makers = [], share = 1 } = trial.audience;
-    const whose = makers.join(", ") || "every maker";
-    said.push(`Version ${trial.target.version} is on trial with ${+(100 * share).toPrecision(6)}% of the phones of ${whose}.`);
-  }
+  if (!trial) return said;
+  const { makers = [], share = 1 } = trial.audience;
+  return [...said, `Version ${trial.target.version} is on trial with ${+(100 * share).toPrecision(6)}% of the phones of ${makers.join(", ") || whose}.`];
+}
+
+export const changesOf = ({ history }) => history.map(({ at, action, version }) => [at, action, version === null ? "nothing shipped" : `version ${version}`]);
+
+export function drawShipping({ shipping, held, history, comparison, reverts, paused }) {
+  const { pins } = shipping;
+  const said = shipped(shipping, "every maker");
+  for (const [maker, { target }] of Object.entries(held)) said.push(`${maker} holds its own channel, and ships ${target ? `version ${target.version}` : "nothing"}.`);
   if (pins.length) said.push(`Pinned: ${pins.join(", ")}.`);
   fill("shipped", said.join(" "));
   fill("comparison", comparison ? compared(comparison, paused) : []);
 
-  const changes = shipping.history.map(({ at, action, version }) => [at, action, version === null ? "nothing shipped" : `version ${version}`]);
   // An older release's restore forgot the list of reverts, and kept the versions that tell of them.
   const known = [...reverts, ...history.filter((each) => each.reverted_to !== null).map((each) => ({ ...each, at: each.published_at }))];
   const undone = new Map(known.map(({ version, reverted_to, at }) => [version, [at, "revert", `version ${version} has the weights of ${reverted_to}`]]));
-  const newest = [...changes, ...undone.values()].sort((a, b) => b[0] - a[0]).slice(0, MOST_ROWS);
+  const newest = [...changesOf(shipping), ...undone.values()].sort((a, b) => b[0] - a[0]).slice(0, MOST_ROWS);
   fill("changes", newest.map(([at, action, what]) => row(html("b", {}, action), what, date(at))));
 }
 
