@@ -21,6 +21,8 @@ class Range(Struct, omit_defaults=True):
     range_end: bytes = b""
     limit: int = 0
     revision: int = 0
+    serializable: bool = False
+    """The member answers from what it has applied, and asks no other."""
 
 
 class Put(Struct):
@@ -100,10 +102,14 @@ def _put(key: bytes, value: bytes) -> Operation:
     return Operation(request_put=Put(key, checksums.added(key, value)))
 
 
-def reads_at(request: Request, revision: int) -> Request:
-    """Only the reads of this request, of the ledger as it was then."""
-    spans = (operation.request_range for operation in request.success)
-    return Request([], [Operation(replace(span, revision=revision)) for span in spans if span])
+def reads_at(request: Request, revision: int, at_once: bool = False) -> Request:
+    """Only the reads of this request, of the ledger as it was then.
+
+    With `at_once`, a member that has not come so far refuses. Otherwise it first catches up.
+    """
+    assert revision or not at_once
+    spans = filter(None, (operation.request_range for operation in request.success))
+    return Request([], [Operation(replace(span, revision=revision, serializable=at_once)) for span in spans])
 
 
 def read_request(*keys: str | Span, after: Transaction | None = None) -> Request:

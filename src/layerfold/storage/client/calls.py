@@ -16,7 +16,9 @@ from urllib.parse import urlsplit
 
 import aiohappyeyeballs
 
-from layerfold.storage.client.line import Answer, Line
+from layerfold.storage import protobuf
+from layerfold.storage.client.line import Line
+from layerfold.storage.client.talk import Answer, Grpc, Http, Request, Talk
 from layerfold.storage.settings import origin
 from layerfold.support.sharing import Memo
 from layerfold.support.wire.credentials import Credentials
@@ -38,16 +40,16 @@ class _Target(NamedTuple):
     origin: str
     host: str
     port: int
-    head: str
-    """What follows the method."""
+    talk: type[Talk]
 
 
 @functools.lru_cache(1024)
-def _target(url: str) -> _Target:
+def _target(url: str) -> tuple[_Target, str, str]:
+    """With the host as it was written, and the path."""
     parts = urlsplit(url)
     host, port = parts.hostname or "", parts.port or 0
-    head = f" {parts.path} HTTP/1.1\r\nHost: {parts.netloc}\r\n"
-    return _Target(origin(parts.scheme, host, port), host, port, head)
+    talk = Grpc if parts.path == protobuf.TXN else Http
+    return _Target(origin(parts.scheme, host, port), host, port, talk), parts.netloc, parts.path
 
 
 async def _addresses(to: tuple[str, int]) -> Sequence[aiohappyeyeballs.AddrInfoType]:
@@ -67,7 +69,7 @@ class Calls:
     def __init__(self, credentials: Credentials | None, vouch: Callable[[str], Awaitable[bool]]) -> None:
         """`vouch` is given an origin once connected, and returns whether that needs no second look."""
         self._credentials, self._vouch = credentials, vouch
-        self._idle = defaultdict[str, list[_Kept]](list)
+        self._idle = defaultdict[_Target, list[_Kept]](list)
         self._buffer = memoryview(bytearray(_READ_BYTES))
         self._look_up = Memo(_addresses, 0)
         """Callers share a look-up that is under way, so a silent name server holds one thread a name."""
@@ -76,13 +78,10 @@ class Calls:
 
     async def ask(self, url: str, body: bytes | None, headers: Mapping[str, str], must_vouch: bool) -> Answer:
         """A POST, or a GET if `body` is None. The caller limits the wait. Any failure is an `OSError`."""
-        to, lines = _target(url), "".join([f"{name}: {value}\r\n" for name, value in headers.items()])
-        if body is None:
-            request = f"GET{to.head}{lines}\r\n".encode()
-        else:
-            request = f"POST{to.head}{lines}Content-Length: {len(body)}\r\n\r\n".encode() + body
+        to, host, path = _target(url)
+        request = Request(host, path, headers, body)
         while True:
-            kept = self._take(to.origin) or _Kept(await self._connect(to))
+            kept = self._take(to) or _Kept(await self._connect(to))
             try:
                 if must_vouch and not kept.is_vouched:
                     kept.is_vouched = await self._vouch(to.origin)
@@ -93,7 +92,7 @@ class Calls:
                 if kept.used_at_s is None or body is not None or not isinstance(error, ConnectionError):
                     raise
             else:
-                self._keep(to.origin, kept)
+                self._keep(to, kept)
                 return answer
 
     def close(self) -> None:
@@ -117,12 +116,12 @@ class Calls:
             raise CannotConnect(number, f"cannot connect to {to.host}:{to.port}: {why}") from None
         try:
             connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            return Line(connected, credentials, to.host, self._buffer)
+            return Line(connected, credentials, to.host, to.talk(), self._buffer)
         except BaseException:
             connected.close()
             raise
 
-    def _take(self, to: str) -> _Kept | None:
+    def _take(self, to: _Target) -> _Kept | None:
         idle, oldest_s = self._idle[to], asyncio.get_running_loop().time() - IDLE_S
         while idle:
             if (kept := idle.pop()).line.is_open and (kept.used_at_s or 0) > oldest_s:
@@ -130,7 +129,7 @@ class Calls:
             kept.line.close()
         return None
 
-    def _keep(self, to: str, kept: _Kept) -> None:
+    def _keep(self, to: _Target, kept: _Kept) -> None:
         if self._is_closed:
             return kept.line.close()
         kept.used_at_s = (loop := asyncio.get_running_loop()).time()

@@ -64,6 +64,8 @@ class LedgerClient:
         self._preferred: str | None = None
         self._shunned_until: dict[str, float] = {}
         self._vouched: dict[str, _Vouched] = {}
+        self._embedded: set[str] = set()
+        """Nodes whose ledger is SQLite."""
         self._confirmed: set[int] = set()
         """Hashes of records without a checksum that two members have given alike."""
         self._second_opinion = SecondOpinion(self._call, self._doubt, lambda: self._patience_s() / 2)
@@ -242,12 +244,12 @@ class LedgerClient:
                 self._peers.use(records.StorageMap(self._peers.nodes, info.ledger_nodes))  # It has moved.
             if not info.serving:
                 raise Unavailable(info.detail)
+            if info.ledger == "sqlite":
+                self._embedded.add(url)
             self._fellows[url] = [other for name, other in info.map.voters.items() if name != info.name]
             endpoint, at_most_until_s, listed = info.ledger_url, time.monotonic() + REVOUCH_S, self._peers.map
         try:
-            reply = await self._peers.call(
-                endpoint + gateway.TXN, request, gateway.Reply, DEADLINE_S, FAIL_WITHOUT_LEADER
-            )
+            reply = await self._transact(url, endpoint, request)
             if not own and endpoint in self._peers.not_serving:
                 raise Unavailable("its etcd member does not serve")
         except Unavailable as error:
@@ -257,6 +259,21 @@ class LedgerClient:
             raise
         self._vouched[url] = _Vouched(endpoint, time.monotonic() + VOUCHED_S, at_most_until_s, listed)
         return reply
+
+    async def _transact(self, url: str, endpoint: str, request: gateway.Request) -> gateway.Reply:
+        """A node's first call, and any after a failure, goes through etcd's gateway, which gives reasons.
+
+        What a member held at a past revision is the same whether or not it first catches up, which wakes all
+        the others. So it does that only if it has not come so far: journal/confirming-at-once.md.
+        """
+        if url not in self._vouched or url in self._embedded:
+            path = endpoint + gateway.TXN
+            return await self._peers.call(path, request, gateway.Reply, DEADLINE_S, FAIL_WITHOUT_LEADER)
+        if request.success and (span := request.success[0].request_range) and span.revision:
+            with contextlib.suppress(Rejected):
+                at_once = gateway.reads_at(request, span.revision, at_once=True)
+                return await self._peers.transact(endpoint, at_once, DEADLINE_S)
+        return await self._peers.transact(endpoint, request, DEADLINE_S)
 
 
 def _in_words(error: Unavailable) -> str:

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import functools
 import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import Any, ParamSpec, TypeVar
@@ -10,7 +11,7 @@ import msgspec
 
 from layerfold.errors import LayerfoldError, Unavailable, describe
 from layerfold.protocol.records import StorageMap
-from layerfold.storage import listing, messages
+from layerfold.storage import gateway, listing, messages, protobuf
 from layerfold.storage.client.calls import Calls
 from layerfold.storage.client.identity import chosen_cluster, is_stranger
 from layerfold.storage.client.peer import Peer
@@ -138,13 +139,29 @@ class Peers:
     ) -> T:
         """One JSON exchange: a POST, or a GET if `body` is None."""
         data, headers = None if body is None else msgspec.json.encode(body), {**self._headers(), **headers}
+        decode: Callable[[bytes], T] = functools.partial(msgspec.json.decode, type=reply, strict=False)
+        return await self._exchange(url, data, decode, timeout_s, headers)
+
+    async def transact(self, etcd_url: str, request: gateway.Request, timeout_s: float) -> gateway.Reply:
+        """By gRPC, which costs etcd far less than its gateway. A refusal does not say why."""
+        url, data = etcd_url + protobuf.TXN, protobuf.encode(request)
+        return await self._exchange(url, data, protobuf.decode, timeout_s, {"hasleader": "true"})
+
+    async def _exchange(
+        self,
+        url: str,
+        data: bytes | None,
+        decode: Callable[[bytes], T],
+        timeout_s: float,
+        headers: Mapping[str, str],
+    ) -> T:
         try:
             async with asyncio.timeout(timeout_s):
                 status, answer = await self._calls.ask(url, data, headers, not url.endswith(messages.NODE))
             if status != 200:
                 raise Rejected(status, answer[:300].decode(errors="replace").strip())
-            return msgspec.json.decode(answer, type=reply, strict=False)
-        except (OSError, msgspec.DecodeError) as error:
+            return decode(answer)
+        except (OSError, msgspec.DecodeError, protobuf.Unreadable) as error:
             refused = isinstance(error, OSError) and error.errno == errno.ECONNREFUSED
             raise (Down if refused else Unavailable)(describe(error) or "no answer") from None
 

@@ -45,6 +45,7 @@ FUNCTIONS = (
 _CALLED_HERE = (
     "SSL_get0_param",
     "SSL_set_tlsext_host_name",
+    "SSL_set_alpn_protos",
     "SSL_get_peer_certificate",
     "SSL_get_verify_result",
     "X509_VERIFY_PARAM_set1_ip",
@@ -95,6 +96,12 @@ def require_peer_name(link: Link, host: str) -> None:
         _lib.SSL_set_tlsext_host_name(tls, name)
     if not is_set:
         raise ssl.SSLError(ssl.SSL_ERROR_SSL, f"no certificate can be checked against {host!r}")
+
+
+def offer_protocol(link: Link, protocol: bytes) -> None:
+    """By ALPN, before the handshake."""
+    listed = bytes([len(protocol)]) + protocol
+    _lib.SSL_set_alpn_protos(_ffi.cast("SSL *", link.tls), listed, len(listed))
 
 
 def has_peer_certificate(link: Link) -> bool:

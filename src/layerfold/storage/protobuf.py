@@ -1,0 +1,105 @@
+"""The ledger's one call in etcd's own encoding. The numbers are those of its `rpc.proto` and `kv.proto`."""
+
+import functools
+
+from layerfold.storage import gateway
+
+TXN = "/etcdserverpb.KV/Txn"
+_NUMBER, _BYTES = 0, 2
+"""The only wire types that etcd's messages have."""
+_BY_MOD_REVISION = 2
+_SMALL_BYTES = 4096
+
+
+class Unreadable(ValueError):
+    pass
+
+
+def encode(request: gateway.Request) -> bytes:
+    parts = [
+        _bytes(1, _number(2, _BY_MOD_REVISION) + _bytes(3, guard.key) + _number(6, guard.mod_revision))
+        for guard in request.compare
+    ]
+    parts += [_bytes(2, _operation(one)) for one in request.success]
+    parts += [_bytes(3, _operation(one)) for one in request.failure]
+    return b"".join(parts)
+
+
+def decode(data: bytes) -> gateway.Reply:
+    reply, found = _Message(data), []
+    for result in reply.parts(3):
+        for ranged in _Message(result).parts(1):
+            for item in _Message(ranged).parts(2):
+                found.append(_small_record(item) if len(item) <= _SMALL_BYTES else _record(item))
+    if not (revision := _Message(reply.part(1)).numbers.get(3)):
+        raise Unreadable("etcd's answer has no revision")
+    results = [gateway.Result(gateway.Found(found))]
+    return gateway.Reply(gateway.Header(revision), bool(reply.numbers.get(2)), results)
+
+
+def _record(data: bytes) -> gateway.KeyValue:
+    item = _Message(data)
+    return gateway.KeyValue(item.part(1), item.numbers.get(3, 0), item.part(5))
+
+
+_small_record = functools.lru_cache(256)(_record)
+"""Every confirmation has the same records again, and the next poll has most of them."""
+
+
+def _operation(operation: gateway.Operation) -> bytes:
+    if put := operation.request_put:
+        return _bytes(2, _bytes(1, put.key) + _bytes(2, put.value))
+    span = operation.request_delete_range or operation.request_range
+    assert span
+    keys = _bytes(1, span.key) + (span.range_end and _bytes(2, span.range_end))
+    if operation.request_delete_range:
+        return _bytes(3, keys)
+    options = (3, span.limit), (4, span.revision), (7, span.serializable)
+    return _bytes(1, keys + b"".join([_number(field, value) for field, value in options if value]))
+
+
+def _number(field: int, value: int, wire_type: int = _NUMBER) -> bytes:
+    encoded = [field << 3 | wire_type]
+    while value > 127:
+        encoded.append(value & 127 | 128)
+        value >>= 7
+    return bytes([*encoded, value])
+
+
+def _bytes(field: int, value: bytes) -> bytes:
+    return _number(field, len(value), _BYTES) + value
+
+
+def _varint(data: bytes, at: int) -> tuple[int, int]:
+    """Its value, and where it ends."""
+    value = shift = 0
+    while (byte := data[at]) > 127:
+        value, shift, at = value | (byte & 127) << shift, shift + 7, at + 1
+    return value | byte << shift, at + 1
+
+
+class _Message:
+    __slots__ = ("_parts", "numbers")
+
+    def __init__(self, data: bytes) -> None:
+        self.numbers: dict[int, int] = {}
+        self._parts: dict[int, list[bytes]] = {}
+        at = 0
+        try:
+            while at < len(data):
+                tag, at = _varint(data, at)
+                value, at = _varint(data, at)
+                if tag & 7 == _NUMBER:
+                    self.numbers[tag >> 3] = value
+                elif tag & 7 == _BYTES and at + value <= len(data):
+                    self._parts.setdefault(tag >> 3, []).append(data[at : (at := at + value)])
+                else:
+                    raise IndexError
+        except IndexError:
+            raise Unreadable("etcd's answer cannot be read") from None
+
+    def parts(self, field: int) -> list[bytes]:
+        return self._parts.get(field, [])
+
+    def part(self, field: int) -> bytes:
+        return self._parts.get(field, [b""])[-1]
