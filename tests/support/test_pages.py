@@ -1,4 +1,5 @@
 import itertools
+import os
 import random
 
 import numpy as np
@@ -50,3 +51,9 @@ def test_what_is_not_filled_goes_back_at_once_and_what_does_not_fit_is_counted()
     held = [recycled_buffer(20 << 20, lambda _: 1 << 20) for _ in range(13)]
     assert [len(view) for view in held] == [1 << 20] * 13 and not pages.overflow_bytes()
     assert len(recycled_buffer(20 << 20)) == pages.overflow_bytes()
+
+
+def test_a_python_without_memfd_has_files_in_memory(monkeypatch):
+    monkeypatch.delattr(os, "memfd_create", raising=False)
+    (memory := pages.file_buffer(5))[:] = b"hello"
+    assert os.pread(memory.obj.fileno(), 5, 0) == b"hello"

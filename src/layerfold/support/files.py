@@ -1,5 +1,6 @@
-"""Writes that a crash or a second run cannot leave half done."""
+"""Writes that a crash or a second run cannot leave half done, and files on no disk."""
 
+import ctypes
 import errno
 import fcntl
 import os
@@ -7,6 +8,16 @@ import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+
+_MFD_CLOEXEC = 1
+
+
+def in_memory(name: str) -> int:
+    """A descriptor. Pythons built against an old C library, such as conda's, lack `os.memfd_create`."""
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(number := ctypes.get_errno(), os.strerror(number))
+    return descriptor
 
 
 @contextmanager

@@ -47,7 +47,9 @@ class MemoryFile(mmap.mmap):
 
 def file_buffer(size_bytes: int) -> memoryview:
     """A `MemoryFile`, in huge pages if Linux allows. In small ones `sendfile` is dearer than a copy."""
-    descriptor, room_bytes = os.memfd_create("layerfold"), size_bytes + -size_bytes % HUGE_PAGE_BYTES
+    from layerfold.support import files  # It needs Unix, and a phone's client does not.
+
+    descriptor, room_bytes = files.in_memory("layerfold"), size_bytes + -size_bytes % HUGE_PAGE_BYTES
     try:
         os.ftruncate(descriptor, room_bytes)
         memory = MemoryFile(descriptor, room_bytes)

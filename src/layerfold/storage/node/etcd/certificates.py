@@ -4,7 +4,6 @@ The copies are files in memory, so that the key is on no further disk.
 """
 
 import contextlib
-import ctypes
 import os
 import sys
 from collections.abc import Iterator
@@ -12,9 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from layerfold.errors import LayerfoldError
-from layerfold.support import tls
-
-_MFD_CLOEXEC = 1
+from layerfold.support import files, tls
 
 
 class Contents(NamedTuple):
@@ -38,20 +35,12 @@ class Copies:
         self.contents = contents
 
 
-def _file_in_memory(name: str) -> int:
-    """Pythons that were built against an old C library, such as conda's, lack `os.memfd_create`."""
-    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC)
-    if descriptor < 0:
-        raise OSError(number := ctypes.get_errno(), os.strerror(number))
-    return descriptor
-
-
 @contextlib.contextmanager
 def copies_of(contents: Contents) -> Iterator[Copies]:
     with contextlib.ExitStack() as stack:
         descriptors = []
         for name in Contents._fields:
-            descriptors.append(_file_in_memory(name))
+            descriptors.append(files.in_memory(name))
             stack.callback(os.close, descriptors[-1])
         copies = Copies(descriptors)
         copies.fill(contents)
