@@ -9,7 +9,6 @@ from layerfold.protocol.records import StorageMap
 from layerfold.storage import membership, roles
 from tests.storage.test_changes import named, risks, walk
 from tests.storage.test_full_cluster import heir, only_node_with_little_room
-from tests.storage.test_pacing import after
 
 
 @pytest.mark.xfail(reason="two minorities are half of the voters at a step that no order avoids", strict=True)
@@ -17,13 +16,6 @@ def test_no_allowed_loss_stops_the_ledger_while_it_moves():
     start, machines = StorageMap(named("s", 3)), named("l", 3)
     roles.check_move(start, machines)
     assert not any(risks(step, machines) for step in walk(start, partial(roles.toward, machines=machines)))
-
-
-@pytest.mark.xfail(strict=True, reason="the pacer cannot slow a connection that has a small share of a link")
-def test_a_hundred_writers_on_a_full_link_leave_room_for_the_ledger():
-    """What they then do to its members takes namespaces: `python -m benchmarks.links crowd`."""
-    share_bytes_per_s = 25e6 / 8 / 100
-    assert after(*[(0.25, 60)] * 300, bytes_per_s=share_bytes_per_s) < share_bytes_per_s
 
 
 @pytest.mark.xfail(strict=True, raises=LayerfoldError, reason="its etcd would have to start again")

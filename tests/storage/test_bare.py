@@ -155,10 +155,13 @@ async def test_a_recorded_connection_cannot_be_played_again(tmp_path):
         assert bytes(data) in proxy.seen and not node.blobs()
 
 
-async def test_writes_go_back_into_tls_behind_a_firewall_that_passes_nothing_else(tmp_path, monkeypatch):
+@pytest.mark.parametrize("change", [lambda _: b"", lambda body: bytes(len(body))], ids=["cuts", "scrubs"])
+async def test_writes_go_back_into_tls_behind_a_firewall_that_passes_nothing_else(
+    tmp_path, monkeypatch, change
+):
     monkeypatch.setattr(transfer, "IN_TLS_S", 600)
     async with through_a_proxy(tmp_path) as (node, proxy, link):
-        proxy.change = lambda _: b""
+        proxy.change = change
         with pytest.raises(Unavailable):
             await link.put({(name := a_sum(data := sealed())): data}, [])
         await link.put({name: data}, [])

@@ -3,7 +3,7 @@
 The standard library's classes were a third of a request's Python, which runs from cold caches.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from layerfold.protocol.names import Bytes
@@ -52,11 +52,13 @@ class Channel:
         else:
             self.stream.send_each([head + _END_OF_HEAD, *body])
 
-    def send_bare(self, first_line: str, headers: Mapping[str, object], *body: memoryview) -> None:
-        """Anyone on the way can read the body. Only the head is in TLS, and it vouches for the body."""
-        self.send(first_line, {**headers, bare.HEADER: bare.header_for(body)})
+    def send_body(self, body: Sequence[memoryview], is_bare: bool) -> None:
+        """After its head. Anyone on the way can read a bare one, and the head must have `bare.HEADER`."""
         self.body_bytes += sum(map(len, body))
-        self.stream.move_bare(body, is_send=True)
+        if is_bare:
+            self.stream.move_bare(body, is_send=True)
+        else:
+            self.stream.send_each(body)
 
     def expect_bare(self, header: str) -> None:
         """Until the next head, each `fill` must be of one of the sender's chunks."""

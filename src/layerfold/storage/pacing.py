@@ -5,6 +5,7 @@ so many connections that meet on one link lose a tenth of all packets, etcd's am
 under a limit on their rate that falls only when a link shows that it is full.
 """
 
+import contextlib
 import functools
 import logging
 import math
@@ -12,8 +13,11 @@ import socket
 import struct
 import threading
 import time
+import weakref
+from collections.abc import Iterator
 from typing import NamedTuple
 
+from layerfold.storage import messages
 from layerfold.support import logs
 from layerfold.support.tls import is_loopback
 
@@ -27,6 +31,7 @@ NEWS_WEIGHT = 0.2
 """Of one tick, in the averages. A short burst of loss is usual when a connection speeds up."""
 LEAST_BYTES_PER_S = 250e3
 """Other traffic may be what fills the link, and commits must still get through."""
+UNPACEABLE_BYTES_PER_S = 2 * LEAST_BYTES_PER_S
 SPAN_BYTES, BEST_KEPT, LEAST_OF_BEST, LASTING_TICKS = 1e6, 0.9, 0.85, 15
 """On a thin link a tick holds a few packets, and one time-out looks like a collapse. A connection that is cut
 for it loses its share to its neighbour, and goes on losing packets. So the limit stays near the best rate
@@ -35,6 +40,8 @@ UNLIMITED_FROM_BYTES_PER_S = 2e9
 _SO_MAX_PACING_RATE = 47
 _TCP_INFO = struct.Struct("=68x I 48x Q 20x I 16x Q 24x Q Q")
 """Of Linux's `tcp_info`, since 4.19."""
+_RECEIVED, _OUTSTANDING = struct.Struct("=128x Q"), struct.Struct("=24x I 116x I")
+"""The latter is the packets in flight, and the bytes not yet sent."""
 
 
 class Counts(NamedTuple):
@@ -46,10 +53,18 @@ class Counts(NamedTuple):
     resent_bytes: int = 0
 
 
+def _read(connection: socket.socket, fields: struct.Struct) -> tuple[int, ...]:
+    """What an old kernel lacks reads as 0."""
+    known = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, fields.size)
+    return fields.unpack(known.ljust(fields.size, b"\0"))
+
+
 def counts_of(connection: socket.socket) -> Counts:
-    return Counts(
-        *_TCP_INFO.unpack(connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
-    )
+    return Counts(*_read(connection, _TCP_INFO))
+
+
+def received_bytes(connection: socket.socket) -> int:
+    return _read(connection, _RECEIVED)[0]
 
 
 class Limit:
@@ -91,43 +106,92 @@ class Limit:
             self._span_began = now
 
 
-class _Pacer:
-    """Watches from a thread of its own, since the kernel goes on sending after the sender has moved on."""
+class Crowding:
+    """Whether a writer asks one node for a turn (`node/turns.py`). It does until it knows better."""
 
     def __init__(self) -> None:
-        self.limits: dict[socket.socket, Limit] = {}
+        self.word: str | None = messages.LINK_WAS_CLEAR
+
+    def observe(self, before: Counts, after: Counts, waited_s: float) -> None:
+        """Of one write, which waited so long for its turn."""
+        sent_bytes, busy_s = after.sent_bytes - before.sent_bytes, (after.busy_us - before.busy_us) / 1e6
+        queue_s = (after.round_trip_us - after.least_round_trip_us) / 1e6
+        is_full = after.resent_bytes - before.resent_bytes > FULL_LOSS * sent_bytes or queue_s > LONG_QUEUE_S
+        if is_full and sent_bytes < UNPACEABLE_BYTES_PER_S * busy_s:
+            self.word = messages.LINK_WAS_FULL
+        else:
+            has_queued = waited_s > LONG_QUEUE_S + 2 * after.round_trip_us / 1e6
+            self.word = messages.LINK_WAS_CLEAR if has_queued else None
+
+    def doubt(self) -> None:
+        self.word = self.word or messages.LINK_WAS_CLEAR
+
+
+class _Pacer:
+    """Watches from a thread of its own, since the kernel goes on sending after the sender has moved on.
+
+    It sleeps once every connection has gone quiet and is back at its full rate.
+    """
+
+    def __init__(self) -> None:
+        self._limits = weakref.WeakKeyDictionary[socket.socket, Limit]()
+        self._sending, self.watched = set[socket.socket](), set[socket.socket]()
+        self._changed = threading.Condition()
         threading.Thread(target=self._run, name="blob-pacer", daemon=True).start()
+
+    @contextlib.contextmanager
+    def watching(self, connection: socket.socket, is_burst: bool) -> Iterator[None]:
+        with self._changed:
+            self._limits.setdefault(connection, Limit(is_burst))
+            self._sending.add(connection)
+            self.watched.add(connection)
+            self._changed.notify()
+        try:
+            yield
+        finally:
+            self._sending.discard(connection)
 
     def _run(self) -> None:
         while True:
+            with self._changed:
+                self._changed.wait_for(lambda: self.watched)
             time.sleep(TICK_S)
-            for connection, limit in self.limits.copy().items():
-                try:
-                    before = limit.rate
-                    limit.observe(counts_of(connection))
-                    if limit.rate != before:
-                        rate = struct.pack("=Q", int(min(limit.rate, 2**64 - 1)))
-                        connection.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, rate)
-                except (OSError, struct.error):
-                    del self.limits[connection]  # It was closed.
+            with self._changed:
+                self.watched = set(self._sending).union(filter(self._adjust, self.watched))
+
+    def _adjust(self, connection: socket.socket) -> bool:
+        """Return whether it needs another look."""
+        limit = self._limits[connection]
+        try:
+            before = limit.rate
+            limit.observe(counts_of(connection))
+            if limit.rate != before:
+                rate = struct.pack("=Q", int(min(limit.rate, 2**64 - 1)))
+                connection.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, rate)
+            return limit.rate < math.inf or any(_read(connection, _OUTSTANDING))
+        except OSError:
+            return False  # It was closed.
 
 
 _pacer = functools.cache(_Pacer)
 
 
-def pace(connection: socket.socket, is_burst: bool = False) -> None:
-    """For a connection that will send blobs, until it is closed.
+def is_far(connection: socket.socket) -> bool:
+    return not is_loopback(connection.getpeername()[0])
+
+
+def paced(connection: socket.socket, is_burst: bool = False) -> contextlib.AbstractContextManager[None]:
+    """Round the sending of blobs.
 
     In a burst many begin together and all are waited for. So the last must claim the link as the others end.
     """
-    if is_loopback(connection.getpeername()[0]):
-        return
-    try:
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
-    except OSError:
-        _warn_of_no_bbr()
-    else:
-        _pacer().limits.setdefault(connection, Limit(is_burst))
+    if is_far(connection):
+        try:
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+            return _pacer().watching(connection, is_burst)
+        except OSError:
+            _warn_of_no_bbr()
+    return contextlib.nullcontext()
 
 
 @functools.cache

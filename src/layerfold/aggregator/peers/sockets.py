@@ -48,6 +48,11 @@ def _send(stream: Stream, frames: Sequence[Bytes]) -> None:
         stream.sendall(frame)
 
 
+def _send_paced(stream: Stream, frames: list[Bytes]) -> None:
+    with pacing.paced(stream, is_burst=True):
+        _send(stream, frames)
+
+
 def _receive(stream: Stream, is_answer: bool) -> list[Bytes]:
     def take(size_bytes: int) -> memoryview:
         if data := recycled_buffer(size_bytes):
@@ -171,10 +176,9 @@ class Sockets:
             while not (await asyncio.wait([answering], timeout=_WORKING_EVERY_S))[0]:
                 await _on_thread(self._serving, stream, lambda: stream.sendall(_WORKING))
             frames = answering.result()
-            pacing.pace(stream, is_burst=True)
         except BaseException:
             answering.cancel()
             stream.close()
             raise
-        await _on_thread(self._serving, stream, lambda: _send(stream, frames))
+        await _on_thread(self._serving, stream, lambda: _send_paced(stream, frames))
         return bool(frames)

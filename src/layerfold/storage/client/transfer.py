@@ -11,7 +11,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import names
-from layerfold.storage import messages, pacing
+from layerfold.storage import bare, messages, pacing
 from layerfold.storage.channel import Channel, Head
 from layerfold.storage.settings import address
 from layerfold.support.threads import Pool
@@ -32,7 +32,9 @@ LARGE_BYTES = 1 << 20
 BARE_BYTES = 64 << 10
 """Less goes in TLS even if it is sealed, since a key and tags would cost more than they save."""
 IN_TLS_S, IN_TLS_GROWTH, LONGEST_IN_TLS_S = 10.0, 30, 86_400.0
-"""After a write outside TLS breaks, none is tried for a while: a firewall may pass nothing but TLS."""
+"""After a write outside TLS fails, none is tried for a while: a firewall may cut or change all but TLS."""
+TURN_BYTES = 64 << 10
+"""A smaller write never waits for a turn."""
 _REASON_BYTES = 4096
 
 
@@ -69,6 +71,7 @@ class Link:
         self._credentials = credentials if url.startswith("https:") else None
         self._idle: list[Channel] = []
         self._threads = Pool(MAX_TRANSFERS, "blob-link")
+        self._crowding = pacing.Crowding()
         self._bare_from_s, self._next_in_tls_s = 0.0, IN_TLS_S
 
     async def put(self, blobs: Mapping[str, memoryview], doomed: Sequence[str]) -> None:
@@ -89,17 +92,38 @@ class Link:
     def _store(self, channel: Channel, described: Mapping[str, object], body: Sequence[memoryview]) -> None:
         is_bare = bool(self._credentials) and time.monotonic() >= self._bare_from_s and _is_ciphertext(body)
         try:
-            # A node that refuses hangs up at once. Its reason is still there to read.
-            with contextlib.suppress(ConnectionError):
-                self._ask(channel, f"POST {messages.BLOBS}", described, *body, is_bare=is_bare)
-            _words(channel, _accepted(channel, channel.read_head(is_request=False)))
-        except OSError:
+            with pacing.paced(channel.stream):
+                self._post(channel, dict(described), body, is_bare)
+        except (OSError, OtherHash):
+            self._crowding.doubt()
             if is_bare and (now_s := time.monotonic()) >= self._bare_from_s:
                 self._bare_from_s = now_s + self._next_in_tls_s
                 self._next_in_tls_s = min(IN_TLS_GROWTH * self._next_in_tls_s, LONGEST_IN_TLS_S)
             raise
         if is_bare:
             self._next_in_tls_s = IN_TLS_S
+
+    def _post(
+        self, channel: Channel, headers: dict[str, object], body: Sequence[memoryview], is_bare: bool
+    ) -> None:
+        may_crowd = sum(map(len, body)) >= TURN_BYTES and pacing.is_far(channel.stream)
+        before = pacing.counts_of(channel.stream) if may_crowd else None
+        if word := may_crowd and self._crowding.word:
+            headers[messages.TURN_HEADER] = word
+        if is_bare:
+            headers[bare.HEADER] = bare.header_for(body)
+        waited_s = 0.0
+        # A node that refuses hangs up at once. Its reason is still there to read.
+        with contextlib.suppress(ConnectionError):
+            if word or is_bare:
+                self._ask(channel, f"POST {messages.BLOBS}", headers)
+                waited_s = _wait_for_turn_s(channel) if word else 0.0
+                channel.send_body(body, is_bare)
+            else:
+                self._ask(channel, f"POST {messages.BLOBS}", headers, *body)
+        _words(channel, _accepted(channel, channel.read_head(is_request=False)))
+        if before:
+            self._crowding.observe(before, pacing.counts_of(channel.stream), waited_s)
 
     async def get(
         self, blob: str, may_be_whole: bool, on_listing: Callable[[dict[str, int]], None]
@@ -135,16 +159,8 @@ class Link:
         while self._idle:
             self._idle.pop().stream.close()
 
-    def _ask(
-        self,
-        channel: Channel,
-        what: str,
-        headers: Mapping[str, object],
-        *body: memoryview,
-        is_bare: bool = False,
-    ) -> None:
-        send = channel.send_bare if is_bare else channel.send
-        send(f"{what} HTTP/1.1", {"Host": self._host, **self._headers(), **headers}, *body)
+    def _ask(self, channel: Channel, what: str, headers: Mapping[str, object], *body: memoryview) -> None:
+        channel.send(f"{what} HTTP/1.1", {"Host": self._host, **self._headers(), **headers}, *body)
 
     async def _run(self, exchange: Callable[[Channel], T]) -> T:
         if self._idle:
@@ -166,7 +182,6 @@ class Link:
                 connected.setsockopt(socket.IPPROTO_TCP, option, value)
             opened.append(Channel(stream := Stream(connected, self._credentials, self._address[0])))
             stream.settimeout(SILENCE_TIMEOUT_S)
-            pacing.pace(stream)
 
         def close(_: object) -> None:
             for channel in opened:
@@ -202,6 +217,14 @@ class Link:
 
 class _Broken(Unavailable):
     pass
+
+
+def _wait_for_turn_s(channel: Channel) -> float:
+    began_s = time.monotonic()
+    while (head := channel.read_head(is_request=False)).status != messages.GO_ON:
+        if head.status != messages.KEEP_WAITING:
+            raise Unavailable(_words(channel, head))
+    return time.monotonic() - began_s
 
 
 def _is_ciphertext(body: Sequence[memoryview]) -> bool:

@@ -6,6 +6,7 @@ import socket
 import sqlite3
 import ssl
 from collections.abc import Callable, Iterator, Mapping
+from functools import partial
 from http.client import responses
 from typing import TypeVar
 
@@ -174,7 +175,7 @@ class _Handler:
             raise LayerfoldError(f"{messages.BATCH_HEADER} does not describe the body")
         if (tags := self.headers.get(bare.HEADER)) is not None:
             self._channel.expect_bare(tags)
-        with state.metrics.write_seconds.time():
+        with self._turn(state), state.metrics.write_seconds.time():
             state.disk.write(sizes, self._receive)
         state.metrics.stored_bytes.inc(total)
         state.stored([name for name, _ in sizes])
@@ -182,6 +183,20 @@ class _Handler:
         if doomed := self.headers.get(messages.DELETE_HEADER):
             with contextlib.suppress(OSError, BadBlob):  # The answer has gone.
                 state.disk.delete(doomed.split(","))
+
+    @contextlib.contextmanager
+    def _turn(self, state: NodeState) -> Iterator[None]:
+        if (word := self.headers.get(messages.TURN_HEADER)) is None:
+            yield
+            return
+        calls = partial(pacing.received_bytes, self.connection), partial(self._tell, messages.KEEP_WAITING)
+        with state.turns.take(word == messages.LINK_WAS_FULL, *calls):
+            self._tell(messages.GO_ON)
+            yield
+
+    @_on_the_wire()
+    def _tell(self, status: int) -> None:
+        self._channel.send(f"HTTP/1.1 {status} {responses[status]}", {})
 
     def _send_blob(self, state: NodeState, blob: str) -> None:
         disk, want = state.disk, self.headers.get(messages.WANT_HEADER)
@@ -199,12 +214,12 @@ class _Handler:
 
     @_on_the_wire()
     def _send_files(self, state: NodeState, sizes: Mapping[str, int]) -> None:
-        pacing.pace(self.connection)
         headers = {messages.BATCH_HEADER: messages.describe_batch(sizes)}
         headers |= {messages.CAUGHT_UP_HEADER: "1"} if state.synced_epoch else {}
         self._begin(200, sum(sizes.values()), "application/octet-stream", headers)
         sent = 0
-        with contextlib.suppress(OSError):  # Too late for a status: the client sees a short body.
+        # It is too late for a status, so after an error the client sees a short body.
+        with pacing.paced(self.connection), contextlib.suppress(OSError):
             for name in sizes:
                 for chunk in state.disk.read(name):
                     self.connection.sendall(chunk)

@@ -24,6 +24,7 @@ from layerfold.storage.messages import Obstacle
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.disk import RESERVE_BYTES, Disk, Folder, folder_of
 from layerfold.storage.node.etcd import database, folder
+from layerfold.storage.node.turns import Turns
 from layerfold.storage.settings import StorageSettings, checked_url
 from layerfold.support import logs, tls
 
@@ -116,6 +117,7 @@ class NodeState:
         self._obstacles["member"] = self._obstacles["blobs"] = Obstacle("starting")
         self._disk_failure = (Obstacle(), 0.0)
         self._elsewhere: dict[str, tuple[str, float]] = {}
+        self.turns = Turns()
         self.metrics = Metrics()
         self.metrics.ready.set_function(lambda: self.info().ready)
         self.metrics.free_bytes.set_function(disk.free_bytes)

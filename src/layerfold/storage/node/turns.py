@@ -1,0 +1,70 @@
+"""Lets a crowd of writers onto a full link a few at a time, so that the ledger's packets get through.
+
+TCP keeps four packets in flight on each connection however many are lost, and a hundred connections overflow
+a thin link's queue with those alone. Only the node sees them all. See journal/full-storage-links.md.
+"""
+
+import contextlib
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+
+FEWEST = 4
+"""So many at once keep a link busy while one is between two files."""
+CUT, GROWTH = 0.8, 0.25
+LOOK_S = 1.0
+STALLED_BYTES_PER_S = 8000
+"""A writer that sends less, for whatever reason, is not what fills the link."""
+
+
+@dataclass(eq=False)
+class _Turn:
+    arrived_bytes: Callable[[], int]
+    has_come: threading.Event = field(default_factory=threading.Event)
+    seen_bytes: int = 0
+    seen_s: float = 0.0
+    is_stalled: bool = False
+
+
+class Turns:
+    """In the order of asking. The number at once follows what the writers say of their last writes."""
+
+    def __init__(self) -> None:
+        self._at_once = float(FEWEST)
+        self._waiting, self._sending = deque[_Turn](), list[_Turn]()
+        self._lock = threading.Lock()
+
+    @contextlib.contextmanager
+    def take(
+        self, was_full: bool, arrived_bytes: Callable[[], int], keep_waiting: Callable[[], None]
+    ) -> Iterator[None]:
+        """Any thread may call `arrived_bytes` meanwhile. `keep_waiting` raises if the writer has gone."""
+        turn = _Turn(arrived_bytes)
+        try:
+            with self._lock:
+                grown = self._at_once + GROWTH * bool(self._waiting)
+                self._at_once = max(FEWEST, CUT * self._at_once) if was_full else grown
+                self._waiting.append(turn)
+                self._let_in()
+            while not turn.has_come.wait(LOOK_S):
+                keep_waiting()
+                with self._lock:
+                    self._let_in()
+            yield
+        finally:
+            with self._lock:
+                (self._sending if turn.has_come.is_set() else self._waiting).remove(turn)
+                self._let_in()
+
+    def _let_in(self) -> None:
+        now_s = time.monotonic()
+        for turn in self._sending:
+            if (passed_s := now_s - turn.seen_s) >= LOOK_S:
+                before, turn.seen_bytes, turn.seen_s = turn.seen_bytes, turn.arrived_bytes(), now_s
+                turn.is_stalled = turn.seen_bytes - before < STALLED_BYTES_PER_S * passed_s
+        while self._waiting and sum(not turn.is_stalled for turn in self._sending) < int(self._at_once):
+            self._sending.append(turn := self._waiting.popleft())
+            turn.seen_bytes, turn.seen_s = turn.arrived_bytes(), now_s
+            turn.has_come.set()

@@ -1,0 +1,89 @@
+"""Writers on a full link take turns. What that does for the ledger: `python -m benchmarks.links crowd`."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from layerfold.storage import messages, pacing
+from layerfold.storage.node import turns
+from layerfold.support.pages import for_ciphertext
+from layerfold.trust.authority import Authority
+from tests.storage.rig import Rig, a_sum, until
+
+
+@contextlib.contextmanager
+def writers(count, was_full, arrived_bytes):
+    """Gives those that have been let in, and those that have been told to wait. None ends before the block."""
+    node, sending, told, may_end = turns.Turns(), set(), set(), threading.Event()
+
+    def write(number):
+        with node.take(was_full, arrived_bytes, lambda: told.add(number)):
+            sending.add(number)
+            may_end.wait()
+
+    with ThreadPoolExecutor(count) as pool:
+        writes = pool.map(write, range(count))
+        try:
+            yield sending, told
+        finally:
+            may_end.set()
+    assert len(list(writes)) == len(sending) == count
+
+
+@pytest.mark.parametrize("was_full", [True, False])
+async def test_few_of_a_hundred_writers_send_at_once_unless_they_find_the_link_clear(was_full):
+    with writers(100, was_full, itertools.count(0, 10**12).__next__) as (sending, told):
+        await until(lambda: len(sending | told) == 100)
+        if was_full:
+            assert len(sending) == turns.FEWEST
+        else:
+            await until(lambda: len(sending) > 5 * turns.FEWEST)
+
+
+async def test_writers_that_have_stalled_keep_nobody_waiting(monkeypatch):
+    monkeypatch.setattr(turns, "LOOK_S", 0.01)
+    with writers(20, True, int) as (sending, _):
+        await until(lambda: len(sending) == 20)
+
+
+def test_a_writer_asks_for_turns_only_while_its_share_is_too_small_to_pace_or_others_queue():
+    def word(bytes_per_s, loss, waited_s=0.0):
+        after = pacing.Counts(50_000, 0, 50_000, 10**6, bytes_per_s, loss * bytes_per_s)
+        (crowding := pacing.Crowding()).observe(pacing.Counts(), after, waited_s)
+        return crowding.word
+
+    assert word(25e6 / 8 / 100, 0.25) == messages.LINK_WAS_FULL
+    assert word(1e6, 0, waited_s=2) == messages.LINK_WAS_CLEAR
+    assert word(30e3, 0.001) is word(10e6, 0.25) is None
+
+
+@pytest.mark.parametrize("mark", [memoryview, for_ciphertext])
+async def test_a_real_node_stores_writes_that_wait_for_their_turns(tmp_path, monkeypatch, mark):
+    monkeypatch.setattr(pacing, "is_far", lambda _: True)
+    identity = Authority.open_or_create(tmp_path / "tls").issue("node", ["127.0.0.1"])
+    async with Rig(tmp_path, 1, identity, ledger="sqlite") as rig:
+        link = rig.peers.at(rig.nodes[0].url).link
+        blobs = {a_sum(data): mark(memoryview(data)) for data in map(os.urandom, [500_000] * 20)}
+        await asyncio.gather(*(link.put({name: data}, []) for name, data in blobs.items()))
+        assert {name: path.read_bytes() for name, path in rig.nodes[0].blobs().items()} == blobs
+
+
+async def test_the_pacer_watches_until_the_kernel_has_sent_everything_and_no_longer():
+    pacer = pacing._Pacer()
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as sender,
+        listener.accept()[0] as receiver,
+    ):
+        with pacer.watching(sender, False):
+            sent_bytes = sender.send(bytes(64 << 20), socket.MSG_DONTWAIT)
+        await asyncio.sleep(3 * pacing.TICK_S)
+        assert pacer.watched == {sender}
+        receiver.recv(sent_bytes, socket.MSG_WAITALL)
+        await until(lambda: not pacer.watched)
