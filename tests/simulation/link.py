@@ -160,6 +160,9 @@ class Link:
         if not await self._call("put", list(copies), lambda: self._storage.put(copies)):
             raise Unavailable("no majority of storage nodes")
 
+    def unproven_s(self):
+        return float("inf")
+
     async def health(self):
         answers = (node.up and not self.refuses("health") for node in self._storage.nodes)
         return [NodeHealth("", "", is_up, "", fault=None if is_up else "down") for is_up in answers]

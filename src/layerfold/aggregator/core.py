@@ -133,6 +133,7 @@ class Aggregator:
 
     def _require_fit(self, view: View) -> None:
         """A server that could not count an update answers no check-in, so that the phone asks another."""
+        self.tracker.rouse()
         self.fitness.require_none(Ailment.DRAINING)
         if self.me is None or self.me.retired.is_set() or self.me.is_fenced(view):
             raise Refusal(Reason.UNAVAILABLE, "this server has not joined the cluster")
@@ -244,13 +245,23 @@ class Aggregator:
                 if self._closing and self._closing[1].is_reducing:
                     spacing_s = max(spacing_s, self.settings.poll_s)
                 self.tracker.spacing_s = spacing_s
-                spacing_s = min(spacing_s, self._presence.next_look_s)
+                self._doze_if_idle(state)
+                spacing_s = min(self.tracker.spacing_s, self._presence.next_look_s)
                 if self.tracker.is_catching_up(state.view):
                     spacing_s = 0.0
             except Unavailable as error:
                 self._report(error)
+                self.tracker.rouse()
                 spacing_s = self.settings.poll_s
         me.retire(GONE_BACK)
+
+    def _doze_if_idle(self, state: State) -> None:
+        if self.entrance.open or not polling.may_doze(self.settings, state, now_s()):
+            self.tracker.rouse()
+        elif self._cut_off_from(state.view):  # They could not wake it.
+            self.tracker.rouse(0.0)
+        elif now_s() > self.tracker.awake_until_s:
+            self.tracker.doze(polling.doze_s(self.settings))
 
     def _react(self, me: Incarnation, state: State) -> None:
         view = state.view
@@ -330,7 +341,7 @@ class Aggregator:
     async def _prune(self, me: Incarnation) -> None:
         pruner, swept_round, has_searched = Pruner(self.tracker.ledger), 0, False
         while True:
-            await asyncio.sleep(_PRUNE_EVERY_POLLS * self.settings.poll_s)
+            await self.tracker.pause(_PRUNE_EVERY_POLLS * self.settings.poll_s)
             state = await self.tracker.recent()
             if state.view.leader == me.id:
                 if not has_searched:

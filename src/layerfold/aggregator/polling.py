@@ -2,6 +2,7 @@
 
 Every call wakes all of etcd's members, whatever it asks. So reads are far apart when nothing is about to
 change, and then a claim and a commit in each interval leave no need for any other call.
+A cluster that nobody calls dozes. The first to get a request wakes the others: journal/idle-cluster.md.
 """
 
 import math
@@ -16,6 +17,8 @@ _CLOSING_READS_PER_S = 120
 _LEADERS_SPEED_UP = 4
 _LONGEST_CLOSING_IN_POLLS = 2
 _LONGEST_IN_POLLS, _LONGEST_IN_FENCINGS = 3, 0.6
+_DOZE_IN_POLLS, _LONGEST_DOZE_S = 12, 6.0
+"""A call to a silent ledger fails after 5 s more, and `/readyz` is promised within 12."""
 _SPACINGS_A_ROUND = 40
 """A check-in waits for the next read, which a round of a few seconds would feel."""
 _FLEET_CHECK_INS_PER_S = 4
@@ -24,6 +27,17 @@ _LAST_PHONES, _LAST_SHARE = 3, 0.03
 """With so few of the goal to come, the close is near, if their uploads have begun."""
 _RUSH_PER_S, _RUSH_SPEED_UP = 50, 4
 """An unpaced round that counts so many is over in seconds, and its end waits for several polls in a row."""
+
+
+def may_doze(settings: AggregatorSettings, state: State, now_s: float) -> bool:
+    """Whether the round will stay as it is for the next two dozes, unless someone calls."""
+    view, book = state
+    is_held = rules.hold(view, book, math.inf if book.is_due(now_s + 2 * doze_s(settings)) else None)
+    return bool(view.round.phase == "open" and view.leader and is_held)
+
+
+def doze_s(settings: AggregatorSettings) -> float:
+    return max(settings.poll_s, min(_DOZE_IN_POLLS * settings.poll_s, _LONGEST_DOZE_S))
 
 
 def spacing_s(settings: AggregatorSettings, state: State, leads: bool, now_s: float) -> float:

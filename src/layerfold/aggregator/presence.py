@@ -82,6 +82,8 @@ class Presence:
         self._former_ids: list[str] = []
         self._in_force = InForce()
         self._silences = Silences(settings.poll_s)
+        self._roused: dict[tuple[str, int], float] = {}
+        """A dozing member and its beat's revision -> its silence when this one first had work for it."""
         self._leads_after_s = self._led_s = 0.0
         self._beaten_s, self._said = 0.0, records.Beat()
         self._excuse_at_s = 0.0
@@ -173,8 +175,10 @@ class Presence:
         self._in_force.note(view)
         ledger = self._tracker.ledger
         silences = self._silences.observe(view, now_s(), self._tracker.spacing_s)
+        dozing = ((one, view.revision_of(records.BEAT + one)) for one in self._tracker.to_rouse(view))
+        self._roused = {beat: self._roused.get(beat, silences.get(beat[0], 0.0)) for beat in dozing}
         left_s = {
-            member: self._settings.fence_after_s + view.beats[member].rest_s / 2 - silent_s
+            member: self._settings.fence_after_s + self._grace_s(view, member) - silent_s
             for member, silent_s in silences.items()
             if member != me.id
         }
@@ -193,6 +197,12 @@ class Presence:
         if should_lead and await ledger.write(transactions.lead(view, me.guard, me.id)):
             logs.event(logger, "leading", incarnation=me.id)
 
+    def _grace_s(self, view: View, member: str) -> float:
+        """For the rest that it announced. From when a dozing one is greeted, it has only the usual time."""
+        rest_s, poll_s = view.beats[member].rest_s, self._settings.poll_s
+        roused_s = self._roused.get((member, view.revision_of(records.BEAT + member)), math.inf)
+        return min(rest_s, roused_s + poll_s) if view.beats[member].is_dozing else rest_s / 2
+
     def _take_beat(self, label: str) -> Transaction | None:
         """A beat to go with a call of that kind, if one is nearly due or has news."""
         me, state = self.me, self._tracker.state
@@ -200,6 +210,7 @@ class Presence:
         is_due = self.beat_now.is_set() or now_s() - self._beaten_s >= self.beat_s * _EARLIEST_BEAT
         if label == "claim" and state:
             is_due |= bool(self._said.rest_s) or all(one in state.book.receipts for one in self._said.unsaved)
+        is_due |= self._said.is_dozing != self._tracker.is_dozing
         is_due |= label == "commit" and rest_s > self._said.rest_s
         if not (is_due and state and me) or me.retired.is_set():
             return None
@@ -208,7 +219,7 @@ class Presence:
         # One that cannot follow the round falls silent, or it would keep the lead and its claims.
         if now_s() - self._tracker.read_at_s >= self._tracker.spacing_s + self._settings.give_up_s:
             return None
-        self._said = replace(self._describe(state), rest_s=rest_s)
+        self._said = replace(self._describe(state), rest_s=rest_s, is_dozing=self._tracker.is_dozing)
         if state.view.leader != me.id:
             return transactions.beat(me.guard, me.id, self._said, None)
         book = state.book
@@ -229,7 +240,12 @@ class Presence:
             return self._beaten_s + usual_s + self._said.rest_s - now_s()
 
         while not me.retired.is_set():
-            await wait_for_event(self.beat_now, max(0.001, min(usual_s, left_s())))
+            if self._said.is_dozing and self._tracker.is_dozing and left_s() > 0:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(left_s()):
+                        await self._tracker.pause(usual_s)
+            else:
+                await wait_for_event(self.beat_now, max(0.001, min(usual_s, left_s())))
             if (left_s() <= 0 or self.beat_now.is_set()) and (beat := self._take_beat("beat")):
                 with contextlib.suppress(Unavailable):
                     await self._tracker.ledger.write(beat)

@@ -53,7 +53,7 @@ async def step_aside_if_cut_off(
     """
 
     async def is_closing(number: int) -> bool:
-        await tick(2 * settings.poll_s)
+        await tracker.pause(2 * settings.poll_s)
         now = (await tracker.recent()).view.round
         return now.number == number and now.phase != "open"
 
@@ -96,9 +96,15 @@ async def know_if_it_can_store(tracker: Tracker, me: Incarnation, poll_s: float,
 
 async def until_too_few_nodes_can_store(tracker: Tracker, poll_s: float) -> None:
     """With no upload under way, no write would show it. The poll reports a ledger that is out of reach."""
-    misses = 0
-    while misses < _MISSES:
-        await tick((1 if misses else _POLLS_A_LOOK) * poll_s)
+    misses, look_s = 0, _POLLS_A_LOOK * poll_s
+    while misses < _MISSES - tracker.is_dozing:  # A doze takes the time of one more.
+        await (tick(poll_s) if misses else tracker.pause(look_s))
+        # Commits and calls to the ledger hear from the nodes anyway.
+        while not tracker.is_dozing and (left_s := look_s - tracker.blobs.unproven_s()) > poll_s / 2:
+            misses = 0
+            await asyncio.sleep(left_s)
+        if not misses and tracker.blobs.unproven_s() < poll_s:
+            continue
         began_s = now_s()
         is_short = not outage.most_can_write(await tracker.blobs.health())
         misses = misses + 1 if is_short and tracker.read_at_s > began_s - 2 * tracker.spacing_s else 0

@@ -366,6 +366,8 @@ class Beat(Struct, frozen=True, kw_only=True):
     """How fast its commits have gone of late. 0 until they have had enough bytes to tell."""
     rest_s: float = 0.0
     """How much later than usual its next beat may come. It is 0 with a claim."""
+    is_dozing: bool = False
+    """Its polls are far apart, since nothing is going on. One who has work greets it."""
     unsaved: tuple[str, ...] = ()
     """The last few phones whose bodies arrived here in time, and are not counted yet."""
     awaits_resends: bool = False

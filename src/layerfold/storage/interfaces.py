@@ -109,3 +109,6 @@ class Blobs(Protocol):
         """Delete from the nodes that answer. Never fails: the others sweep for themselves."""
 
     async def health(self) -> list[NodeHealth]: ...
+
+    def unproven_s(self) -> float:
+        """The time since most nodes last took a write, or said that they could."""

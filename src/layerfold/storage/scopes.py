@@ -94,5 +94,8 @@ class _ScopedBlobs:
     async def health(self) -> list[NodeHealth]:
         return await self._blobs.health()
 
+    def unproven_s(self) -> float:
+        return self._blobs.unproven_s()
+
     def _stored(self, own: Collection[str]) -> list[str]:
         return [names.scoped(name, self._scope) for name in own]

@@ -28,7 +28,6 @@ from layerfold.errors import Lost, Unavailable
 from layerfold.protocol import names, records
 from layerfold.storage import transactions
 from layerfold.support import logs
-from layerfold.support.sharing import tick
 from layerfold.support.tasks import each
 from layerfold.trust.seal import SealKey
 
@@ -62,7 +61,7 @@ class Replayer:
         """Replay each incarnation that is fenced while its round is open, if it falls to this one."""
         done = set[str]()
         while True:
-            await tick(poll_s)
+            await self._tracker.pause(poll_s)
             view, book = state = await self._tracker.recent()
             done &= view.sequences.keys()
             fenced = view.sequences.keys() - view.members.keys() - done

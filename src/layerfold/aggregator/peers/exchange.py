@@ -19,7 +19,7 @@ from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import Count, Member
 from layerfold.support import logs
 from layerfold.support.clock import now_s
-from layerfold.support.sharing import spawn, tick
+from layerfold.support.sharing import spawn
 from layerfold.trust.seal import SealKey
 
 logger = logging.getLogger(__name__)
@@ -68,20 +68,24 @@ class Exchange:
     async def greet_forever(self, poll_s: float) -> None:
         async with asyncio.TaskGroup() as group:
             while True:
-                others = (await self._tracker.recent()).view.members.keys() - {self._me.id}
+                view = (await self._tracker.recent()).view
+                others = view.members.keys() - {self._me.id}
                 # A newcomer's greeting may come before this server has read that it joined.
                 kept = {one: s for one, s in self._greeted_by.items() if one in others or s > now_s()}
                 self._greeted_by = dict.fromkeys(others, now_s() + GREET_AGAIN_S) | kept
                 self._greet_at_s = {one: self._greet_at_s.get(one, 0.0) for one in others}
                 self.unreachable &= others
-                for member in sorted(one for one in others if self._greet_at_s[one] <= now_s()):
-                    self._greet_at_s[member] = math.inf
-                    group.create_task(self._greet(member))
-                await tick(poll_s)
+                dozing = self._tracker.to_rouse(view)
+                for member, due_s in sorted(self._greet_at_s.items()):
+                    if due_s <= now_s() or (member in dozing and due_s < math.inf):
+                        self._greet_at_s[member] = math.inf
+                        group.create_task(self._greet(member))
+                await self._tracker.pause(poll_s)
 
     async def _greet(self, member: str) -> None:
         try:
-            await self.ask(member, Greeting(), lambda waited_s: waited_s > GREET_AGAIN_S)
+            greeting = Greeting(self._tracker.awake_until_s - now_s())
+            await self.ask(member, greeting, lambda waited_s: waited_s > GREET_AGAIN_S)
             self.unreachable.discard(member)
         except Unavailable as error:
             if member not in self.unreachable:
@@ -121,6 +125,8 @@ class Exchange:
         if request.receiver != self._me.id:
             return messages.encode_refusal("another incarnation answers at that address", seals)
         self._greeted_by[request.sender] = now_s() + GREET_EVERY_S + 3 * GREET_AGAIN_S
+        if isinstance(asks, Greeting) and asks.awake_s > 0:
+            self._tracker.rouse(asks.awake_s)
         try:
             found = Tagged(Count(), []) if isinstance(asks, Greeting) else await find(asks)
             size_bytes = sum(len(part.data) for part in found.parts)

@@ -17,6 +17,9 @@ from layerfold.trust.seal import Seal, SealKey, sealed_bytes
 class Greeting(Struct, frozen=True, tag=True):
     """Shows that the sender can reach the receiver."""
 
+    awake_s: float = 0.0
+    """For so long the sender will not doze, and nor should the receiver."""
+
 
 class Live(Struct, frozen=True, tag=True):
     """The receiver's own share, from its memory."""

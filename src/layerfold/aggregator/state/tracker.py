@@ -31,7 +31,7 @@ from layerfold.storage.client.monotonic import MonotonicLedger
 from layerfold.storage.gateway import MAX_OPERATIONS
 from layerfold.storage.interfaces import Blobs, Entry, Snapshot, Span, Transaction, under
 from layerfold.support.clock import now_s
-from layerfold.support.sharing import SharedRead, spawn
+from layerfold.support.sharing import SharedRead, spawn, tick
 from layerfold.support.tasks import each
 from layerfold.trust.seal import SealKey
 
@@ -44,6 +44,8 @@ _MOST_ASKED = MAX_OPERATIONS - 2
 _ATTEMPTS = 5
 _PACED_S = 60.0
 _GAP_S = 10.0
+AWAKE_S = 60.0
+"""After the last request."""
 _PATIENT_CROWD = 100
 """So many phones may wait for a poll. Their claims fit in it, and their answers in a turn of the loop."""
 _PROMPT_READS, _POLLS_A_PROMPT_READ = 8, 20
@@ -96,6 +98,9 @@ class Tracker:
         self.read_at_s, self._revision_after_gap = 0.0, 0
         self.spacing_s = settings.poll_s
         """How long the next poll waits."""
+        self.awake_until_s, self.is_dozing = now_s() + AWAKE_S, False
+        self._has_dozed, self._stirred = False, asyncio.Event()
+        """Since the last read."""
         self._prompt_spent_s = -math.inf
         self._claims_asked: deque[str] = deque(maxlen=MAX_OPERATIONS)
         self._roster: Snapshot | None = None
@@ -109,8 +114,32 @@ class Tracker:
         kit = self.state.view.config.kit if self.state else None
         return self._plan_memory(book, kit.size_bytes if kit else 0)
 
+    def rouse(self, seconds: float = AWAKE_S) -> None:
+        self.awake_until_s = max(self.awake_until_s, now_s() + seconds)
+        if self.is_dozing:
+            self.is_dozing, self.spacing_s = False, self._settings.poll_s
+            self._stirred.set()
+            self.fresh.hasten()
+
+    def to_rouse(self, view: View) -> list[str]:
+        """The others that doze while this one has work. All fall asleep at about the same time."""
+        if self.awake_until_s - now_s() < AWAKE_S / 4:
+            return []
+        return [one for one, beat in view.beats.items() if beat.is_dozing and one != self.my_id]
+
+    def doze(self, seconds: float) -> None:
+        self.is_dozing, self._has_dozed, self.spacing_s = True, True, seconds
+
+    async def pause(self, period_s: float) -> None:
+        """For a chore that looks at the state. In a doze, nothing changes before the next read."""
+        if not self.is_dozing:
+            return await tick(period_s)
+        self._stirred.clear()
+        await self._stirred.wait()
+
     async def fresh_soon(self) -> State:
-        """The same for a request, which can wait `poll_s`, so that any number share it."""
+        """As `fresh` for a request, which can wait `poll_s`, so that any number share it."""
+        self.rouse()
         return self._own(await self.fresh(0.0 if self._take_prompt_read() else self._settings.poll_s))
 
     async def fresh_in_time(self, phone: str | None = None) -> State:
@@ -118,6 +147,7 @@ class Tracker:
 
         If there is room, the read also looks for the phone's claim, for `View.absent`.
         """
+        self.rouse()
         if phone and self.state and not self.state.view.is_booked:
             self._claims_asked.append(self.state.view.round.claim_key(phone))
         if self.state and is_paced(self.state.book) and self.spacing_s > self._settings.poll_s:
@@ -140,7 +170,8 @@ class Tracker:
 
         The others may have been rescued or restored since, and would contradict it.
         """
-        is_old = now_s() - self.read_at_s > self._settings.give_up_s
+        self.rouse()
+        is_old = self._has_dozed or now_s() - self.read_at_s > self._settings.give_up_s
         return self._own(await (self.fresh() if is_old else self.recent()))
 
     def _own(self, state: State) -> State:
@@ -283,6 +314,8 @@ class Tracker:
             if self.state and not same_round:
                 self.state.book.scheme.end(view.leader == self.my_id)
             self.state, self.read_at_s = State(view, book), now_s()
+            self._has_dozed = self.is_dozing
+            self._stirred.set()
             return self.state
 
     def _view_of(self, reply: _Reply) -> View | None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Collection, Mapping
 
 from layerfold.errors import Missing, Unavailable
@@ -110,6 +111,10 @@ class BlobClient:
 
     async def health(self) -> list[NodeHealth]:
         return await health(self._peers)
+
+    def unproven_s(self) -> float:
+        known_s = sorted(self._peers.at(url).could_write_s for url in self._peers.urls)
+        return time.monotonic() - known_s[-messages.majority(len(known_s))]
 
     async def _tell(self, peer: Peer, path: str, listed: list[str]) -> None:
         with contextlib.suppress(Unavailable):

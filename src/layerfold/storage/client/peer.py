@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 import statistics
 import time
@@ -73,6 +74,8 @@ class Peer:
         """Blobs that it has yet to be told to delete."""
         self.is_silent = False
         """It did not answer when it was last sounded."""
+        self.could_write_s = -math.inf
+        """When it last took a write, or said that it could."""
         self.lagged_writes = 0
         """How many running have taken it much longer than a sound node."""
         self._round_trips_s: deque[float] = deque(maxlen=2)
@@ -133,6 +136,7 @@ class Peer:
             weight = transfer.size_bytes / (transfer.size_bytes + REQUEST_BYTES)
             self._seen_pace, self._seen_at_s = weight * pace + (1 - weight) * self.pace, time.monotonic()
         if finished and not transfer.late and transfer.is_write:
+            self.could_write_s = time.monotonic()
             self.is_silent, self._probation = False, max(0, self._probation - 1)
             self._bytes_to_prove = max(0, self._bytes_to_prove - transfer.size_bytes - 1)
             if not self._bytes_to_prove:

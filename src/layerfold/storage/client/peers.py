@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import functools
+import math
 import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import Any, ParamSpec, TypeVar
@@ -181,6 +182,7 @@ class Peers:
         else:
             info = info if self._own_cluster else self._unless_outgrown(info)
             self._owners |= {url: url, info.ledger_url: url, info.peer_url: url}
+            self.at(url).could_write_s = -math.inf if info.fault == "disk" else time.monotonic()
             (self.not_serving.discard if info.serving else self.not_serving.add)(info.ledger_url)
         return info
 

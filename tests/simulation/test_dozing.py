@@ -1,0 +1,100 @@
+"""A cluster that nobody calls polls seldom, and no phone or operator can tell."""
+
+import asyncio
+
+import pytest
+
+from layerfold.protocol import records
+from tests.simulation.world import counted, simulated
+
+MOMENTS_S = [70, 72, 74]
+"""All through one doze."""
+
+
+async def dozing(world, seconds=80, **settings):
+    servers = await world.start(**settings)
+    await asyncio.sleep(seconds)
+    assert all(server.core.tracker.is_dozing for server in servers)
+    return servers
+
+
+@pytest.mark.parametrize("count", [1, 2, 6])
+@simulated
+async def test_idle_aggregators_poll_seldom_and_fence_nobody_however_often_they_are_woken(world, count):
+    servers = await dozing(world, servers=count, goal=1000)
+    for server in servers:
+        server.link.calls.clear()
+    await asyncio.sleep(120)
+    assert max(server.link.calls["read"] + server.link.calls["beat"] for server in servers) <= 25
+    for number in range(0, 18, 3):
+        await counted(world.rng.choice(servers), world.update(f"p{number}"))
+        await asyncio.sleep(55 + number)
+    assert not world.history.landed["fence"]
+
+
+@pytest.mark.parametrize("count", [2, 6])
+@pytest.mark.parametrize("at_s", MOMENTS_S)
+@simulated
+async def test_a_round_that_fills_at_one_server_does_not_wait_for_the_others_polls(world, count, at_s):
+    servers = await dozing(world, at_s, servers=count, goal=1)
+    await counted(servers[-1], world.update("a"))
+    await asyncio.sleep(0.6)
+    assert not any(server.core.tracker.is_dozing for server in servers)
+    await world.published(1, within_s=4)
+
+
+@pytest.mark.parametrize("at_s", MOMENTS_S)
+@simulated
+async def test_one_that_died_in_its_doze_is_fenced_in_the_usual_time_after_a_phone_comes(world, at_s):
+    dead, server = await dozing(world, at_s)
+    dead.crash()
+    await server.check_in("a")
+    await world.until(lambda: records.MEMBER + dead.core.me.id not in world.ledger.entries, 3.3)
+
+
+@simulated
+async def test_one_that_died_in_its_doze_is_fenced_though_nobody_comes(world):
+    dead, server = await dozing(world)
+    dead.crash()
+    await world.until(lambda: server.is_leader, 22)
+
+
+@pytest.mark.parametrize("at_s", MOMENTS_S)
+@simulated
+async def test_a_key_that_was_revoked_in_a_doze_counts_no_update(world, at_s):
+    [server] = await dozing(world, at_s, servers=1)
+    world.configure(makers={"acme": {}})
+    assert await server.upload(world.update("a")) == "key_revoked"
+
+
+@simulated
+async def test_a_deadline_is_kept_in_a_doze(world):
+    server, _ = await world.start(goal=1000, deadline_s=200)
+    await counted(server, world.update("a"))
+    await asyncio.sleep(150)
+    assert server.core.tracker.is_dozing
+    await world.published(1, within_s=51)
+
+
+@simulated
+async def test_aggregators_that_could_not_wake_each_other_do_not_doze(world):
+    world.is_firewalled = True
+    servers = await world.start()
+    await asyncio.sleep(100)
+    assert not any(server.core.tracker.is_dozing for server in servers)
+
+
+@pytest.mark.parametrize("at_s", MOMENTS_S)
+@simulated
+async def test_silent_nodes_show_within_twelve_seconds(world, at_s):
+    async def silent():
+        await asyncio.sleep(2)
+        return await health()
+
+    [server] = await dozing(world, at_s, servers=1)
+    health, server.link.health, server.link.refuses = (
+        server.link.health,
+        silent,
+        {"health", "put"}.__contains__,
+    )
+    await world.until(lambda: server.core.why_unready, 12)
