@@ -18,7 +18,7 @@ from layerfold.local.cluster import LocalCluster
 from layerfold.protocol.settings import RoundSettings
 from layerfold.sim import shapes
 
-SETTLING_S = 65
+SETTLING_S = 100
 
 
 def used():

@@ -7,11 +7,11 @@ import pytest
 from layerfold.protocol import records
 from tests.simulation.world import counted, simulated
 
-MOMENTS_S = [70, 72, 74]
+MOMENTS_S = [100, 102, 104]
 """All through one doze."""
 
 
-async def dozing(world, seconds=80, **settings):
+async def dozing(world, seconds=100, **settings):
     servers = await world.start(**settings)
     await asyncio.sleep(seconds)
     assert all(server.core.tracker.is_dozing for server in servers)
@@ -28,7 +28,7 @@ async def test_idle_aggregators_poll_seldom_and_fence_nobody_however_often_they_
     assert max(server.link.calls["read"] + server.link.calls["beat"] for server in servers) <= 25
     for number in range(0, 18, 3):
         await counted(world.rng.choice(servers), world.update(f"p{number}"))
-        await asyncio.sleep(55 + number)
+        await asyncio.sleep(85 + number)
     assert not world.history.landed["fence"]
 
 

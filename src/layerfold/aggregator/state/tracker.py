@@ -44,7 +44,7 @@ _MOST_ASKED = MAX_OPERATIONS - 2
 _ATTEMPTS = 5
 _PACED_S = 60.0
 _GAP_S = 10.0
-AWAKE_S = 60.0
+AWAKE_S = 90.0
 """After the last request."""
 _PATIENT_CROWD = 100
 """So many phones may wait for a poll. Their claims fit in it, and their answers in a turn of the loop."""
