@@ -163,6 +163,8 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [What holds a flat-out round back](flat-out.md)
 - [Sealed pieces outside TLS](bare-pieces.md)
 - [A thin client of the ledger](thin-ledger-client.md)
+- [gRPC to etcd, by hand](grpc-to-etcd.md)
+- [Confirming a write without a barrier](confirming-at-once.md)
 - [What an idle cluster costs, and why not a third](idle-cluster.md)
 
 ## Checking
