@@ -131,7 +131,7 @@ async def test_a_new_client_asks_each_of_many_nodes_only_a_few_times(monkeypatch
     async def answer(url, _):
         asked.append(url)
         await asyncio.sleep(0)
-        more = {"ledger_url": url, "peer_url": url, "serving": False}
+        more = {"ledger_url": url, "peer_url": url, "serving": False, "fault": None}
         return SimpleNamespace(**vars(node("ours", urls)), **more)
 
     async with connect(urls) as cluster:
