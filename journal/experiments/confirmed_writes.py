@@ -38,13 +38,19 @@ async def main(folder, calls=30, pause_s=0.08):
         return await send(request)
 
     def used_ms():
-        return 1e3 * complex(sum(time.clock_gettime(~one.pid << 3 | 2) for one in members), time.process_time())
+        return 1e3 * complex(
+            sum(time.clock_gettime(~one.pid << 3 | 2) for one in members), time.process_time()
+        )
 
     async with Rig(folder, 5, Authority.open_or_create(folder / "tls").issue("node", ["127.0.0.1"])) as rig:
         rig.peers.use(await rig.storage())
         await rig.set({f"key{number}": os.urandom(300) for number in range(12)})
         members = [one for one in psutil.Process().children(recursive=True) if one.name() == "etcd"]
-        leader, costs, too_soon = rig.nodes.index(await rig.etcd_leader()), defaultdict(lambda: [0j] * 4), Counter()
+        leader, costs, too_soon = (
+            rig.nodes.index(await rig.etcd_leader()),
+            defaultdict(lambda: [0j] * 4),
+            Counter(),
+        )
         rig.ledger._transact = transact
         for spell, _ in itertools.product(range(4), range(calls)):
             for arm in random.sample(ARMS, len(ARMS)):
@@ -56,8 +62,11 @@ async def main(folder, calls=30, pause_s=0.08):
                 costs[arm][spell] += (used_ms() - before) / calls
         idle_ms = sum(costs["none"][1:]).real / 3
         for arm in ARMS[1:]:
-            etcd, client = ([f"{ms:.1f}" for ms in each] for each in zip(*((c.real - idle_ms, c.imag) for c in costs[arm][1:])))
-            print(f"{arm}: etcd", *etcd, "ms, client", *client, f"ms, too soon {too_soon[arm]} of {8 * calls}")
+            etcd = [f"{cost.real - idle_ms:.1f}" for cost in costs[arm][1:]]
+            client = [f"{cost.imag:.1f}" for cost in costs[arm][1:]]
+            print(
+                f"{arm}: etcd", *etcd, "ms, client", *client, f"ms, too soon {too_soon[arm]} of {8 * calls}"
+            )
 
 
 with tempfile.TemporaryDirectory() as directory:

@@ -19,7 +19,7 @@ from tests.storage.rig import Rig, a_sum, until
 
 @contextlib.contextmanager
 def writers(count, was_full, arrived_bytes):
-    """Gives those that have been let in, and those that have been told to wait. None ends before the block."""
+    """Gives those that were let in, and those that were told to wait. None ends before the block."""
     node, sending, told, may_end = turns.Turns(), set(), set(), threading.Event()
 
     def write(number):
