@@ -131,6 +131,8 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [One plan for each round, whatever happens to holders' disks](masks-one-plan.md)
 - [The masks' arithmetic, against its roofline](masks-arithmetic.md)
 - [Choosing a masked bucket's step before its phones are known](masks-steps.md)
+- [Masked rounds through a cluster](masked-rounds.md)
+- [Learning from buckets, and steering phones into them](masked-steering.md)
 - [Tickets that a backup cannot forge](private-tickets.md)
 - [Refusing a budget that cannot teach](useless-budgets.md)
 

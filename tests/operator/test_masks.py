@@ -10,7 +10,8 @@ from msgspec.structs import replace
 from layerfold.client import Client, Masking, NotMasked
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator.client import OperatorClient
-from layerfold.protocol import tokens
+from layerfold.protocol import receipts, tokens
+from layerfold.protocol.keyring import Keyring
 from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.messages import ComeBack, Profile
 from layerfold.protocol.update import encode_update
@@ -103,6 +104,9 @@ async def test_an_operator_turns_masks_on_and_an_app_sends_nothing_without_them(
         token = tokens.sign(cluster.maker_keys[maker], "maker", maker=maker)
         dropped = (await OperatorClient(cluster.urls, token).maker_figures()).history[-1].dropped or {0: []}
         assert [(one.why, one.cells) for one in dropped[0]] == due
+    proof = await OperatorClient(cluster.urls, token).proof(first.round)
+    ring = Keyring(number=1, manifest_key=(await cluster.operator.pins())["manifest_key"])
+    assert receipts.check(proof, [receipt], ring).dropped == ["alone"]
 
 
 async def test_masks_outlast_a_rescue_and_a_restore(cli, start_cluster, tiny_settings):

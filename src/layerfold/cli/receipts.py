@@ -93,6 +93,7 @@ def check_receipts(
         f"No update was applied: the round went back to version {found.reverted_to}.": (
             found.reverted_to is not None
         ),
+        f"{len(found.dropped):,} of them have a layer in a bucket that was dropped.": found.dropped,
         f"The record has {found.not_held:,} more of this maker's.": found.not_held,
         f"Not checked: {found.of_others:,} of other rounds or makers.": found.of_others,
     }

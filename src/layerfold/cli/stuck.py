@@ -45,6 +45,12 @@ def end_round(
         f"Published version {manifest.version} from {phones:,} phones. {changed} of {len(manifest.layers)} "
         "layers changed, and the rest carried over.",
         *(f"Not honoured: {one.maker}/{one.phone}, layers {one.layers}" for one in unhonoured),
+        *(
+            f"Not applied: {one.phones:,} phones of {one.maker} on layer {layer}, as {one.why}"
+            for layer, outcome in enumerate(outcomes)
+            for one in outcome.dropped or ()
+            if one.why in ("no_key", "lost")
+        ),
     )
 
 

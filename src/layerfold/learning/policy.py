@@ -38,7 +38,7 @@ class Policy:
         self._state = state = replace(state, makers=makers)
         self._layers = layout.layers
         self._blocks = [index for index, layer in enumerate(layout.layers) if layer.kind == "block"]
-        self._quorum = settings.quorum
+        self._quorum, self._masks = settings.quorum, settings.masking
         self._phone_rate, self._phone_steps = settings.recipe.rate, settings.recipe.steps
         self._max_share = settings.max_maker_share
         self._learning = learning = settings.learning
@@ -235,7 +235,11 @@ class Policy:
         slope = steering.loosened(self._learning.coverage_slope, freedom, plenty)
         heads = [index for index, layer in enumerate(self._layers) if layer.kind == "head"]
         heads = heads if self._learning.coverage_slope else []
-        return steering.targets(cohort, self._quorum, slope, heads, unused)
+        quorum = max(
+            self._quorum,
+            steering.bucket_quorum(cohort, self._masks.least_phones) if self._masks and cohort else 0,
+        )
+        return steering.targets(cohort, quorum, slope, heads, unused)
 
     def _aims(self, cohort: Cohort) -> tuple[Reals, list[int]]:
         """The targets, and the layers that they leave out because phones pass them over at any price."""

@@ -26,6 +26,8 @@ REMEMBERED_ROUNDS = 2000
 """Older examples do not count, so small rounds never come to be spread thinly."""
 HEAD_ODDS = 3.0
 """Over the mean layer's, at least. Blocks can stand in for each other, but not for the head."""
+UNHEARD_SHARE = 0.03
+"""Of a masked round's phones, the most whose makers may be missing from a layer."""
 AMPLE_PHONES = 160
 """A block with so many can bear its whole floor."""
 
@@ -106,6 +108,17 @@ def _served(phones: Reals, slots: Reals, quorum: int, is_used: NDArray[np.bool_]
     affordable = max(1, int(slots.sum() / (quorum + math.sqrt(quorum))))
     first = bisect.bisect_left(range(len(used)), True, max(0, len(used) - affordable), key=can_fill)
     return np.isin(np.arange(len(is_used)), used[first:])
+
+
+def bucket_quorum(cohort: Cohort, least: int) -> int:
+    """For masked rounds: the phones that a layer needs for all but the smallest makers to fill a bucket.
+
+    Layers that different makers train pull against each other, so thin rounds do better on fewer layers
+    (`journal/masked-steering.md`).
+    """
+    sizes = np.sort(np.bincount(cohort.maker))
+    smallest = sizes[sizes.cumsum() > UNHEARD_SHARE * len(cohort)][0]
+    return min(len(cohort) // 2, int((least + 2 * math.sqrt(least)) * len(cohort) / smallest))
 
 
 def passed_over(prices: Reals, counts: Reals, targets: Reals) -> list[int]:

@@ -98,11 +98,14 @@ class Frame:
 
     def mask(self, codes: memoryview, plain: Ints, seed: bytes | None = None) -> Ints:
         """Fills `codes`, and returns the fresh key. Give a `seed` only to check a fixed vector."""
-        stream, key = Stream(seed or os.urandom(32)), np.empty(DEGREE, np.int32)
-        _native.draw_key(key, stream.draws(DEGREE))
+        key = self._draw_key(stream := Stream(seed or os.urandom(32)))
         for at in range(0, len(plain), TILE):
             part, into = plain[at : at + TILE], codes[at // 8 * self.bits : (at + TILE) // 8 * self.bits]
             _native.mask(into, part, self._public[at : at + TILE], key, stream.draws(len(part)), self.bits)
+        return key
+
+    def _draw_key(self, stream: Stream) -> Ints:
+        _native.draw_key(key := np.empty(DEGREE, np.int32), stream.draws(DEGREE))
         return key
 
     def unmask(self, plain: Floats, total: Bytes, key: Ints) -> float:

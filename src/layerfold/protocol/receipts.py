@@ -77,6 +77,8 @@ class Findings(msgspec.Struct, frozen=True, kw_only=True):
     """Phones in the record that trained such a layer. The manifest does not say whose shares were lost."""
     reverted_to: int | None
     """The round's updates were counted and not applied, since it published this version's weights again."""
+    dropped: list[str] = []
+    """Phones in the record with a layer in a masked bucket that was not applied."""
 
 
 def check(proof: Proof, held: Sequence[Receipt], keyring: Keyring) -> Findings:
@@ -102,6 +104,10 @@ def check(proof: Proof, held: Sequence[Receipt], keyring: Keyring) -> Findings:
     outcomes = manifest.round.layers if manifest.round else ()
     lost = {layer for layer, outcome in enumerate(outcomes) if outcome.lost}
     exposed = {statement(receipt) for receipt in own if any(part.layer in lost for part in receipt.layers)}
+    gone = {
+        (at, cell) for at, each in enumerate(outcomes) for one in each.dropped or () for cell in one.cells
+    }
+    dropped = {statement(each) for each in own if any((one.layer, one.cell) in gone for one in each.layers)}
     return Findings(
         round=manifest.version,
         in_record=len(signed.keys() & recorded),
@@ -112,4 +118,5 @@ def check(proof: Proof, held: Sequence[Receipt], keyring: Keyring) -> Findings:
         lost_layers=sorted(lost),
         in_doubt=sorted(signed[text] for text in signed.keys() & recorded & exposed),
         reverted_to=manifest.reverted_to,
+        dropped=sorted(signed[text] for text in signed.keys() & recorded & dropped),
     )

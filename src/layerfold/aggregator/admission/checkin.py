@@ -31,6 +31,8 @@ from layerfold.support.sharing import Memo
 
 _LONGEST_REST_S = 3 * 86_400
 """Between private turns. Nothing can call a phone back, and a change of the budget gives it a new turn."""
+_ROUNDS_WITHOUT_MASKS = 100
+"""How long a phone that cannot mask stays away: about as long as any phone of a large fleet does."""
 _MOST_PROVEN = 100_000
 _answers = functools.cache(metrics.check_ins.labels)
 
@@ -101,6 +103,8 @@ class Desk:
         self._require_fit(view)
         if not claim or claim[0] not in view.config.makers or request.seen_version > book.base.version:
             return Candidate(token, request)
+        if book.scheme.has_terms and not request.masks:  # Such phones must not thin the others' draw.
+            return _come_back("not_sampled", self._rest_s(_ROUNDS_WITHOUT_MASKS))
         if self._round != book.number:
             self._round, self._proven = book.number, set()
         is_known, at_s = hash(token) in self._proven, now_s()

@@ -89,8 +89,9 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
             "`layerfold end-round`, or go back to older weights with `layerfold revert`."
         )
     if awaited := _awaited(view, book):
-        stage = "can invite no phone" if view.round.phase == "open" else "is sealed"
-        return f"The round {stage}, and waits: {awaited[0]}."
+        if view.round.phase == "open":
+            return f"The round can invite no phone: {awaited[0]}. New settings need `layerfold end-round`."
+        return f"The round is sealed, and waits: {awaited[0]}."
     if view.round.phase == "sealed":
         return "The round is sealed, and its layers are being reduced and stored."
     if view.round.phase == "closing":

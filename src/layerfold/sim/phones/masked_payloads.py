@@ -1,7 +1,7 @@
 """Generated updates for masked rounds. Each has a real envelope of its own, and codes from a small pool.
 
 Masking is linear, so a layer's negative opens under the key's negative. With both signs drawn at random, a
-bucket's sum and its key grow about as those of distinct phones do. Servers do all their usual work on them.
+bucket's sum grows about as that of distinct phones does. Servers do all their usual work on them.
 """
 
 import functools
@@ -27,6 +27,12 @@ _KEY_BYTES = 4 * arithmetic.DEGREE
 _FIGURES = sharing.elements(figures.of_layer(arithmetic.Prepared(np.empty(0, np.int32), -512, 1.0)))
 
 
+class _Frame(arithmetic.Frame):
+    def _draw_key(self, stream: arithmetic.Stream) -> arithmetic.Ints:
+        """A sum of so few different keys would now and then be too long to pass for real phones'."""
+        return np.sign(super()._draw_key(stream))
+
+
 class MaskedPool:
     """Of one round, since a mask depends on the terms. Any process makes the same files."""
 
@@ -47,7 +53,7 @@ class MaskedPool:
     def _make(self, layer: int, variant: int) -> bytes:
         """The key, the codes, and their negative."""
         round, bits = self.round, self.round.terms.bits
-        frame = arithmetic.Frame(round.digest, layer, self._layout.layers[layer], b"", bits)
+        frame = _Frame(round.digest, layer, self._layout.layers[layer], b"", bits)
         rng = np.random.default_rng([layer, variant])
         plain = rng.standard_normal(arithmetic.padded(frame.values), np.float32)
         plain *= arithmetic.MODULUS / _BUCKET_DEVIATIONS / round.terms.most_phones**0.5
