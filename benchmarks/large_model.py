@@ -108,7 +108,7 @@ async def is_served(cluster, manifest):
 
 
 async def play(cluster, pool, options):
-    fleet = FleetSettings(workers=16, most_open=128, quota=options.phones, downloads="int6")
+    fleet = FleetSettings(workers=16, most_open=128, downloads="int6")
     load = Load(seed=options.seed, population=2_000_000, wire="int4", choice="priced", fleet=fleet)
     async with prepare(operator_settings.load(cluster.config_path), pool, load, 4) as phones:
         record, core_s, _ = await asyncio.gather(
@@ -141,11 +141,12 @@ async def measure(options, scratch):
         tls=True,
     ) as cluster:
         say(f"Loading the model into {cluster.directory}")
+        rules = round_settings(options.phones, None, {"quorum_wait_s": 600})  # so that every layer steps
         write = initialise.write_version_0 if options.untrained else write_as_if_trained
         with mock.patch.object(initialise, "write_version_0", write):
             await asyncio.gather(
                 asyncio.to_thread(write_pool, pool, layout, "int4", options.seed),
-                cluster.init(shapes.filled(layout, options.seed), round_settings(options.phones, None, {})),
+                cluster.init(shapes.filled(layout, options.seed), rules),
             )
         say(f"Playing a round of {options.phones} phones")
         async with asyncio.timeout(1800):
@@ -167,7 +168,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--millions", type=int, default=351, help="of parameters")
     parser.add_argument("--layers", type=int, default=24)
-    parser.add_argument("--phones", type=int, default=160)
+    parser.add_argument("--phones", type=int, default=120)
     parser.add_argument("--aggregators", type=int, default=3)
     parser.add_argument("--storage-nodes", type=int, default=3)
     parser.add_argument("--memory-gb", type=float, default=6, help="each aggregator's setting")
