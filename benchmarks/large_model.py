@@ -108,7 +108,7 @@ async def is_served(cluster, manifest):
 
 
 async def play(cluster, pool, options):
-    fleet = FleetSettings(workers=16, most_open=128, downloads="int6")
+    fleet = FleetSettings(workers=16, most_open=32, downloads="int6")
     load = Load(seed=options.seed, population=2_000_000, wire="int4", choice="priced", fleet=fleet)
     async with prepare(operator_settings.load(cluster.config_path), pool, load, 4) as phones:
         record, core_s, _ = await asyncio.gather(

@@ -20,18 +20,30 @@ def test_room_is_kept_for_an_update_that_is_too_large_for_memory_mb():
     simulate(main)
 
 
+@pytest.mark.parametrize("count", [3, 8])
+@pytest.mark.parametrize("borrowed", [0, 2])
 @pytest.mark.parametrize("dies", [False, True])
-def test_a_round_closes_with_one_of_everything_at_a_time(monkeypatch, dies):
+def test_a_round_closes_with_one_of_everything_at_a_time(monkeypatch, dies, borrowed, count):
     grown = memory._grown
-    monkeypatch.setattr(memory, "_grown", lambda _, *wanted: grown(0, *wanted))
+    monkeypatch.setattr(
+        memory, "_grown", lambda _, *wanted: grown(0, *wanted)._replace(borrowed_layers=borrowed)
+    )
 
     async def main(world):
-        servers = await world.start(servers=8, goal=49)
-        await asyncio.gather(*(counted(servers[i % 8], world.update(f"p{i}")) for i in range(48)))
-        await counted(servers[0], world.update("last"))
+        servers = await world.start(count, layers=8)
+        world.log_chance = 1
+        world.configure(paused=True)
+        await asyncio.gather(
+            *(counted(servers[i % count], world.update(f"p{i}", range(8))) for i in range(24))
+        )
+        sealing = servers[0].link.trap("seal")
+        world.configure(paused=False)
+        await sealing.sprung.wait()
         if dies:
             servers[-1].crash()
-        await world.published(1)
-        assert world.history.manifests[1].round.phones == 49
+        await sealing.release()
+        assert (await world.published(1)).round.phones == 24
+        assert any(server.link.logs_read for server in servers) == dies
 
-    simulate(main)
+    for seed in range(3):
+        simulate(main, seed)

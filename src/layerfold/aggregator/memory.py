@@ -55,13 +55,20 @@ class _Needs(NamedTuple):
     def log_bytes(self, parts: Parts) -> int:
         return min(self.sums_bytes, parts.commit_bytes + self.body_bytes) + _LOG_ROOM_BYTES
 
+    def replay_bytes(self, parts: Parts) -> int:
+        return self.sums_bytes + 2 * parts.logs_at_once * self.log_bytes(parts)
+
     def pool_bytes(self, parts: Parts) -> int:
         """An open round and a close take turns in the same memory. Either may have to replay a dead peer."""
         log_bytes = self.log_bytes(parts)
         counting = (_BODIES_SHARE + 0.1) * parts.transfers_bytes + self.outsize_bytes + 3 * log_bytes
         a_value = _STEP_BYTES * parts.layers_at_once + _FETCH_BYTES * self.wide_times * parts.fetches_at_once
-        replay = self.sums_bytes + 2 * parts.logs_at_once * log_bytes
-        always = self.wide_times * self.sums_bytes + replay + parts.files_bytes + parts.ahead_bytes
+        always = (
+            self.wide_times * self.sums_bytes
+            + self.replay_bytes(parts)
+            + parts.files_bytes
+            + parts.ahead_bytes
+        )
         return math.ceil((always + max(counting, a_value * self.layer_values)) / _USABLE_SHARE)
 
     def total_bytes(self, parts: Parts) -> int:
@@ -77,6 +84,8 @@ class Plan(NamedTuple):
     """Infinite if there is room for the sums, since no commit stores more than those."""
     pool_bytes: int
     least_bytes: int
+    borrowed_layers: int
+    """So many more fit in the room of a replay, until one begins."""
 
 
 def training_files(book: Book) -> list[FileRef]:
@@ -110,7 +119,7 @@ def plan(settings: AggregatorSettings, book: Book, kit_bytes: int = 0) -> Plan:
     least = Parts(1, 1, min(sums_bytes, needs.body_bytes), one_body_bytes, files_bytes, 1, 0)
     ample = Parts(
         # More than the cores, because a small layer spends most of its time waiting for the network.
-        layers_at_once=min(12, max(4, 80_000_000 // sizes[0])),
+        layers_at_once=min(12, max(6, 80_000_000 // sizes[0])),
         fetches_at_once=min(16, max(4, 80_000_000 // sizes[0])),
         commit_bytes=sums_bytes,
         transfers_bytes=transfers_bytes,
@@ -135,9 +144,18 @@ def _grown(memory_bytes: int, needs: _Needs, least: Parts, ample: Parts) -> Plan
             for name, now, most in zip(Parts._fields, before, goal, strict=True):
                 more = parts._replace(**{name: min(most, now + now // 4 + 1)})
                 parts = more if needs.total_bytes(more) <= memory_bytes else parts
+    borrowed = min(
+        ample.layers_at_once - parts.layers_at_once,
+        needs.replay_bytes(parts) // (_STEP_BYTES * needs.layer_values),
+    )
     commit_bytes = math.inf if parts.commit_bytes == ample.commit_bytes else max(1, parts.commit_bytes)
     return Plan(
-        parts, needs.log_bytes(parts), commit_bytes, needs.pool_bytes(parts), needs.total_bytes(least)
+        parts,
+        needs.log_bytes(parts),
+        commit_bytes,
+        needs.pool_bytes(parts),
+        needs.total_bytes(least),
+        borrowed,
     )
 
 

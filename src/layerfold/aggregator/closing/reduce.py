@@ -5,7 +5,8 @@ The first result to be recorded stands.
 """
 
 import asyncio
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Coroutine, Iterable, Mapping
+from functools import partial
 
 import msgspec
 
@@ -26,6 +27,7 @@ from layerfold.protocol.weights import Floats
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Snapshot
 from layerfold.support.clock import now_s
+from layerfold.support.sharing import spawn
 
 
 class Reducer:
@@ -40,7 +42,9 @@ class Reducer:
         self._scheme, self._final = book.scheme, book.final
         self.reached_s: dict[str, float] = {}
         """When a layer last got to each stage."""
-        self._slots = asyncio.Semaphore(tracker.memory(book).parts.layers_at_once)
+        memory = tracker.memory(book)
+        self._own_slots = asyncio.Semaphore(memory.parts.layers_at_once)
+        self._slots = asyncio.Semaphore(memory.parts.layers_at_once + memory.borrowed_layers)
 
     async def reduce(self, view: View, layers: Iterable[int]) -> None:
         """Storage's failures count only if no layer got done: a long close that moves must not give up."""
@@ -77,7 +81,7 @@ class Reducer:
             result, lost = None, dict[str, Salvaged | None]()
             while result is None:
                 try:
-                    result = await self._attempt(view, layer, lost)
+                    result = await self._in_a_slot(partial(self._attempt, view, layer, lost))
                 except LostShare as error:
                     if not view.is_ended or all(lost.get(one, True) is None for one in error.owners):
                         raise
@@ -86,6 +90,23 @@ class Reducer:
         named = tuple(sorted(owner for owner in lost if salvaged.get(owner, True)))
         result = msgspec.structs.replace(result, lost=named, lost_commits=salvaged)
         await self._ledger.write(transactions.reduce(view, layer, result))
+
+    async def _in_a_slot(
+        self, attempt: Callable[[], Coroutine[None, None, records.Reduced]]
+    ) -> records.Reduced:
+        """A layer that borrowed the room of a replay gives it up for one, and begins again in its turn."""
+        if self._own_slots.locked() and not self._shares.has_replayed.is_set():
+            working, recalled = spawn(attempt()), spawn(self._shares.has_replayed.wait())
+            try:
+                await asyncio.wait([working, recalled], return_when=asyncio.FIRST_COMPLETED)
+                if working.done():
+                    return working.result()
+            finally:
+                working.cancel()
+                recalled.cancel()
+            del working  # Its traceback would keep the layer's arrays.
+        async with self._own_slots:
+            return await attempt()
 
     async def _left_after(self, error: LostShare, layer: int) -> dict[str, Salvaged | None]:
         """By owner. None gives up its whole share."""

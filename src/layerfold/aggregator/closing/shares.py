@@ -96,6 +96,7 @@ class Shares:
         self.sources: Counter[str] = Counter()
         self._begun: dict[tuple[int, frozenset[str]], asyncio.Task[tuple[Count, LayerTotal]] | None] = {}
         """By layer and owners. None once it has been asked for."""
+        self.has_replayed = asyncio.Event()
         self.start_afresh()
 
     def begin(self) -> None:
@@ -119,6 +120,7 @@ class Shares:
         """Forget what was read and who failed: a stored replay changes the records, and disks come back."""
         book, replayer, every_layer = self.book, self._replayer, range(len(self._sizes))
         self._failed: set[str] = set()
+        has_replayed = self.has_replayed
         # Neither refers to `self`, so that a round's sums are freed without a collection.
         self._holding = holding_of = Memo(
             partial(holdings.read, self._tracker.ledger, book), len(self.counted)
@@ -126,6 +128,7 @@ class Shares:
 
         async def replay(wanted: tuple[str, tuple[int, ...], frozenset[int] | None]) -> Replayed:
             owner, sequences, layers = wanted
+            has_replayed.set()
             if not (holding := await holding_of(owner)).logs.keys() >= set(sequences):
                 raise Unavailable("those logs were replayed")
             return await replayer.fold(book, holding, sequences, layers or every_layer)
