@@ -417,3 +417,16 @@ def test_storage_that_carries_a_third_of_the_bodies_takes_the_whole_round_as_sum
     cluster.capacity_per_s = {"storage": 4000 / 180 / 3}
     [whole] = play(cluster, crowds * 3, 1)
     assert whole.counted >= 4000 and whole.kept_out_s < 1 and whole.longest_wait_s < 10
+
+
+@pytest.mark.parametrize("outage_s", [40, 100])
+def test_a_round_that_is_a_few_phones_short_when_every_server_restarts_fills_within_two_trips(outage_s):
+    cluster, crowds = model(replace(SMALL, deadline_s=900), vanish=0.2)
+    play(cluster, crowds, seconds=190)
+    cluster.now_s += outage_s
+    for _ in range(2):
+        cluster.start_server()
+        cluster.lose_server(with_its_phones=False)
+    cluster.forget_beats()
+    [late] = play(cluster, crowds, 1)
+    assert late.counted >= SMALL.goal and late.seconds < 190 + outage_s + 90

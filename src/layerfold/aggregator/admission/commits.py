@@ -11,7 +11,7 @@ from statistics import fmean
 
 from layerfold.aggregator.counting.speed import Commit, CommitSpeed
 
-_LONGEST_S = 8.0
+_LONGEST_S, _NEARLY_LONGEST_S = 8.0, 5.3
 """For a full commit. A phone waits for up to two."""
 _FILLING_UPDATES = 32
 """More than these add few bytes to a commit."""
@@ -56,6 +56,10 @@ class Commits:
                 return one
         return None
 
+    @property
+    def have_room_to_grow(self) -> bool:
+        return bool((promising := self.promising) and promising.seconds < _NEARLY_LONGEST_S)
+
     def _longest_wait_s(self, now_s: float) -> float:
         return now_s - next(iter(self.waiting.values()), now_s)
 
@@ -70,21 +74,25 @@ class Commits:
         last_s, fixed_s, promising = self.speed.last.seconds, self.speed.fixed_s, self.promising
         aim_s = self._unless_others_are_quick(fixed_s + max(_RATION_S, fixed_s / 2))
         aim_s = max(aim_s, _OF_INTERVAL * self._interval_s)
-        turn_s = max(aim_s, min(promising.seconds + _RATION_S, _LONGEST_S * 2 / 3) if promising else 0.0)
+        turn_s = max(aim_s, min(promising.seconds + _RATION_S, _NEARLY_LONGEST_S) if promising else 0.0)
         has_stalled = self._longest_wait_s(now_s) > max(turn_s, self._interval_s) + _STALLED * turn_s
+        is_slow = last_s > (_LONGEST_S / 2 if promising else aim_s)
         # A line must not come in all at once, even when its cause has gone.
-        is_rationed = last_s > aim_s or (last_s and now_s < self._kept_out_s + _LINE_S)
-        if has_stalled or (is_rationed and not self._takes_credit(self._per_s(aim_s), seniority, now_s)):
+        is_rationed = is_slow or (last_s and now_s < self._kept_out_s + _LINE_S)
+        if has_stalled or (
+            is_rationed and not self._takes_credit(self._per_s(aim_s, now_s), seniority, now_s)
+        ):
             self._kept_out_s = now_s
             return False
         return True
 
-    def _per_s(self, aim_s: float) -> float:
+    def _per_s(self, aim_s: float, now_s: float) -> float:
         if self.promising:
             # The next commit is then bearable even if every update costs as much as the last ones did.
-            last = self.speed.last
-            most = max(_FILLING_UPDATES, last.updates * _LONGEST_S / last.seconds)
-            return most / max(last.seconds, 2 * self._interval_s)
+            latest_s = self.latest_s(-math.inf, now_s)
+            most = self.speed.last.updates * _LONGEST_S / latest_s
+            most = max(most, _FILLING_UPDATES if latest_s < _NEARLY_LONGEST_S else 1)
+            return most / max(latest_s, self._interval_s, _NEARLY_LONGEST_S)
         recent = self.speed.recent
         seconds = recent[0].seconds + sum(
             max(one.seconds, min(self._interval_s, one.ended_s - before.ended_s))

@@ -65,6 +65,8 @@ class _Round:
         self, book: Book, window_s: float, last: "_Round | None", has_cdn: bool, now_s: float
     ) -> None:
         self.book, self.seen_s = book, now_s
+        self.joined_s = book.elapsed_s(now_s) - _CATCHING_UP_WINDOWS * window_s
+        """By the round's clock. It is above 0 only for a process that came late."""
         self.invitations = Invitations()
         self.invited: dict[str, float] = {}
         """Phone -> when this server invited it, by the round's clock."""
@@ -159,8 +161,10 @@ class Admission:
     def counted(self, round_number: int, invited_s: float | None, now_s: float) -> None:
         """This server has counted a phone, whose ticket has that time."""
         if (current := self._round) and current.book.number == round_number and invited_s is not None:
+            # One that was invited before this process came may have sat out an outage, and is not slow.
+            most_s = current.book.settings.phone_s / 2 if invited_s < current.joined_s else math.inf
             current.trips += 1
-            current.trips_s += max(0.0, current.book.elapsed_s(now_s) - invited_s)
+            current.trips_s += min(most_s, max(0.0, current.book.elapsed_s(now_s) - invited_s))
 
     def send_away_s(
         self, view: View, book: Book, applicant: Applicant, is_genuine: Callable[[], bool], now_s: float
@@ -216,7 +220,7 @@ class Admission:
             self._round = _Round(book, self._window_s, None, self._load.has_cdn, now_s)
             with self._supervisor.containing("admission"):
                 self._round = _Round(book, self._window_s, last, self._load.has_cdn, now_s)
-            is_late = book.elapsed_s(now_s) > _CATCHING_UP_WINDOWS * self._window_s
+            is_late = self._round.joined_s > 0
             self._catches_up_s = now_s + _CATCHING_UP_WINDOWS * self._window_s if is_late else -math.inf
             self._returns.new_round(now_s - last.seen_s if last else math.inf)
             self._load.plan(book.settings)
@@ -246,8 +250,10 @@ class Admission:
         quota, settings, servers = current.quota, current.book.settings, max(1, len(view.members))
         # The invitations of this process's last life reach it only with a digest, a moment after it joins.
         if is_catching_up := now_s < self._catches_up_s and bool(others.invited):
-            over_s = min(current.book.elapsed_s(now_s), quota.spread_s or settings.phone_s)
-            current.invitations.catch_up(others, over_s, now_s)
+            elapsed_s, total = current.book.elapsed_s(now_s), sum(others.invited.values())
+            over_s = min(elapsed_s, quota.spread_s or settings.phone_s)
+            were_on_time = quota.spread_s and total * settings.return_rate >= settings.goal
+            current.invitations.catch_up(others, over_s, now_s - (elapsed_s - over_s if were_on_time else 0))
         current.invitations.hear(others, servers, now_s)
         trips = current.trips + others.trips
         quota.reckon((current.trips_s + others.trips_s) / trips if trips else None, now_s)

@@ -28,7 +28,7 @@ class Invitations:
         self.own[maker] += 1
         self._rise(maker, 1, now_s)
 
-    def catch_up(self, others: Others, over_s: float, now_s: float) -> None:
+    def catch_up(self, others: Others, over_s: float, until_s: float) -> None:
         """For a process that comes late. All so far are taken to have been spread evenly over so long."""
         counts, self.by_maker, self.first_s = (
             self.by_maker | (self.own + Counter(others.invited)),
@@ -39,7 +39,7 @@ class Invitations:
         for step in range(1, _STEPS + 1):
             for maker, count in counts.items():
                 if more := count * step // _STEPS - self.by_maker[maker]:
-                    self._rise(maker, more, now_s - over_s * (1 - step / _STEPS))
+                    self._rise(maker, more, until_s - over_s * (1 - step / _STEPS))
 
     def hear(self, others: Others, servers: int, now_s: float) -> None:
         """Counts only rise. The others are taken to have kept step with this server since."""

@@ -77,7 +77,7 @@ class Load:
 
         A download follows its invitation at once, so that stage needs no forecast.
         """
-        if self._kept_out_by == "commits" and self.commits.promising:
+        if self._kept_out_by == "commits" and self.commits.have_room_to_grow:
             self._pace.lift()
         per_s = self._pace.per_s(seconds)
         if self.downloads.is_full or now_s < self._download_kept_out_s + _RETRY_S:
