@@ -52,6 +52,15 @@ The test has `strace` kill a phone at each `rename` and `fsync` in turn, and at 
 
 A release's files stay until two others have come. With one, a kill between the library's return and the app's noting the paths would leave the keyboard with no model.
 
+## Masks
+
+The library links the servers' C for the arithmetic, and has its own reader of terms and writer of envelopes. Masked bodies are random, so no transcript can hold one. Real holders are the check: a bucket opens only if ten envelopes, boxes and sets of shares are exactly right.
+Debian's libcrypto has no HPKE, which came in 3.2, so its key schedule is a dozen lines over libcrypto's X25519, HMAC and AES-GCM.
+
+My first test held the published step to 15% of the `Trainer`'s, and it was 18% off. I took that for the rounding of a small bucket. But the step's projection on the `Trainer`'s, which rounding leaves alone, was 0.857. The servers cut a first bucket whose phones all agree to 0.855, by design. In later rounds it is 0.999 to 1.001, and the test now holds the projection to 1%.
+
+The rotation mixes a whole layer, so one layer is in memory as float32, where every other step goes in pieces.
+
 ## Still open
 
 A CDN that trickles weights without end holds either client until it is cancelled. Only silence has a limit there, since a slow link looks the same.

@@ -6,6 +6,7 @@
 
 #include "onnx_check.h"
 #include "plan.h"
+#include "protocol/terms.h"
 #include "protocol/trust.h"
 
 namespace layerfold {
@@ -43,6 +44,7 @@ void parse(char kind, const std::string& rest) {
     if (kind == 'R') release_in(rest);
     if (kind == 'I') info_in(rest);
     if (kind == 'k') (void)Keyring(rest);
+    if (kind == 'M') (void)Terms(rest, "acme");
     if (kind == 'P') problem_in(rest);
     if (kind == 'T') seat_of(rest);
 }
@@ -56,7 +58,9 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
         if (size) layerfold::parse(data[0], {data + 1, size - 1});
     } catch (const layerfold::Setback&) {
     } catch (const layerfold::Failure& failure) {
-        if (failure.status != LF_UNUSABLE && failure.status != LF_BAD_ARGUMENT) abort();
+        if (failure.status != LF_UNUSABLE && failure.status != LF_BAD_ARGUMENT &&
+            failure.status != LF_NOT_MASKED)
+            abort();
     }
     return 0;
 }

@@ -123,7 +123,8 @@ lf_link exchange(void* context, const lf_request* request, lf_exchange* exchange
 NATIVE(jlong, Phone_open)
 (JNIEnv* env, jclass, jobjectArray given_urls, jboolean keeps_order, jobject root_key, jobject cluster,
  jobject folder, jobject app_version, jdouble max_epsilon, jdouble max_delta, jdouble patience_s,
- jobject runtime) try {
+ jobject runtime, jobjectArray pins, jobject phone_key, jobject voucher, jboolean are_optional,
+ jint least_holders, jint least_phones) try {
     Copies copy(env);
     setenv("ORT_DISABLE_TELEMETRY", "1", 1);
     void* library = dlopen(copy.text(runtime), RTLD_NOW);
@@ -140,6 +141,12 @@ NATIVE(jlong, Phone_open)
     lf_config config{urls.data(), urls.size(), keeps_order, copy.text(root_key), copy.text(cluster)};
     config.folder = copy.text(folder), config.app_version = copy.text(app_version);
     config.max_epsilon = max_epsilon, config.max_delta = max_delta, config.patience_s = patience_s;
+    std::vector<lf_holder> holders;
+    for (size_t i = 0; i + 1 < copy.size(pins); i += 2)
+        holders.push_back(
+            {copy.text(copy.element(pins, i).get()), copy.text(copy.element(pins, i + 1).get())});
+    config.masks = {holders.data(), holders.size(),          copy.text(phone_key),  copy.text(voucher),
+                    are_optional,   uint32_t(least_holders), uint32_t(least_phones)};
     config.http = {exchange, binding.get()}, config.runtime = entry();
     binding->phone = made(lf_phone_new(&config));
     return reinterpret_cast<jlong>(binding.release());
@@ -174,6 +181,13 @@ NATIVE(jobjectArray, Phone_release)
                     lf_fetch_release(phone_for(env, self, handle), copy.text(token), copy.text(precision)));
 } catch (const std::bad_alloc&) {
     return out_of_memory<jobjectArray>(env);
+}
+
+NATIVE(jstring, Phone_publicKey)(JNIEnv* env, jclass, jobject phone_key) try {
+    char key[65];
+    return lf_public_key(Copies(env).text(phone_key), key) == LF_OK ? env->NewStringUTF(key) : nullptr;
+} catch (const std::bad_alloc&) {
+    return out_of_memory<jstring>(env);
 }
 
 NATIVE(void, Phone_stop)(JNIEnv*, jclass, jlong handle) {

@@ -35,6 +35,19 @@ std::string hex_of(const char* given, size_t digits, const std::string& what) {
     return text;
 }
 
+Masking masking_of(const lf_masks& masks) {
+    Masking masking{
+        {}, from_hex(hex_of(masks.phone_key, 64, "phone_key")), trimmed(masks.voucher), !masks.are_optional};
+    require(masks.holders && masks.holder_count && is_word(masking.voucher) &&
+                masking.voucher.size() <= LONGEST_VOUCHER_BYTES,
+            LF_BAD_ARGUMENT, "masks need holders and a voucher");
+    for (const lf_holder* each = masks.holders; each < masks.holders + masks.holder_count; each++)
+        masking.holders[trimmed(each->name)].push_back(hex_of(each->key, 64, "a holder's key"));
+    masking.least_holders = masks.least_holders ? masks.least_holders : masking.holders.size();
+    if (masks.least_phones) masking.least_phones = masks.least_phones;
+    return masking;
+}
+
 App app_of(const lf_config& config) {
     require(config.urls && config.url_count && config.folder && *config.folder && config.http.exchange,
             LF_BAD_ARGUMENT, "the config needs urls, a folder and http");
@@ -51,6 +64,8 @@ App app_of(const lf_config& config) {
     if (config.patience_s)
         app.timeouts.transfer_patience_s = config.patience_s,
         app.timeouts.call_patience_s = config.patience_s / 10;
+    if (config.masks.holder_count || config.masks.phone_key || config.masks.voucher)
+        app.masking = masking_of(config.masks);
     return app;
 }
 
@@ -60,7 +75,7 @@ const char* lf_status_name(lf_status status) {
     static constexpr const char* NAMES[] = {
         "ok",        "cancelled", "bad_argument", "damaged", "unusable", "disk",
         "no_memory", "diverged",  "runtime",      "no_text", "not_now",  "unavailable",
-        "refused",   "unsound",   "not_private",  "no_kit",  "busy"};
+        "refused",   "unsound",   "not_private",  "no_kit",  "busy",     "not_masked"};
     return size_t(status) < std::size(NAMES) ? NAMES[status] : "";
 }
 
@@ -83,7 +98,7 @@ lf_status lf_train(lf_trainer* trainer, const lf_task* task) {
         require(task->folder && task->kit && task->invitation && task->body_path, LF_BAD_ARGUMENT,
                 "a field of the task is NULL");
         Folder folder(task->folder, trainer->cancellation);
-        train(*task, folder, trainer->runtime, trainer->cancellation, [](const Scorer&) {});
+        train(*task, Invitation(task->invitation), folder, trainer->runtime, trainer->cancellation);
         return trainer->message = "", LF_OK;
     } catch (const std::exception& cause) {
         return trainer->message = words_of(cause), status_of(cause);
@@ -188,4 +203,12 @@ const lf_result* lf_fetch_release(lf_phone* phone, const char* token, const char
 
 void lf_phone_cancel(lf_phone* phone) {
     if (phone) phone->cancellation.ask();
+}
+
+lf_status lf_public_key(const char* phone_key, char public_key[65]) try {
+    require(public_key, LF_BAD_ARGUMENT, "");
+    public_key[to_hex(public_key_of(from_hex(hex_of(phone_key, 64, "")))).copy(public_key, 64)] = 0;
+    return LF_OK;
+} catch (const std::exception& cause) {
+    return status_of(cause);
 }

@@ -7,7 +7,8 @@ namespace {
 
 using Chain = std::array<uint32_t, 8>;
 constexpr size_t BLOCK_BYTES = 64, CHUNK_BYTES = 1024, LANES = 16;
-constexpr uint32_t CHUNK_START = 1, CHUNK_END = 2, PARENT = 4, ROOT = 8;
+constexpr uint32_t CHUNK_START = 1, CHUNK_END = 2, PARENT = 4, ROOT = 8, KEYED = 16, CONTEXT = 32,
+                   MATERIAL = 64;
 constexpr Chain START = {0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a,
                          0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19};
 typedef uint32_t Lanes __attribute__((vector_size(4 * LANES)));
@@ -20,8 +21,8 @@ INLINE void half_mix(Word& a, Word& b, Word& c, Word& d, const Word& message, in
 
 /// A word is one number, or one for each of several chunks.
 template <class Word>
-INLINE void compress(Word* chain, const Word* block, const Word* counter, uint32_t size_bytes,
-                     uint32_t flags) {
+INLINE void compress(Word* chain, const Word* block, const Word* counter, uint32_t size_bytes, uint32_t flags,
+                     Word* more = nullptr) {
     constexpr int SHUFFLE[16] = {2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8};
     Word v[16] = {}, m[16], next[16];
     for (int i = 0; i < 8; i++) v[i] = chain[i];
@@ -41,6 +42,7 @@ INLINE void compress(Word* chain, const Word* block, const Word* counter, uint32
         for (int i = 0; i < 16; i++) next[i] = m[SHUFFLE[i]];
         for (int i = 0; i < 16; i++) m[i] = next[i];
     }
+    for (int i = 0; more && i < 8; i++) more[i] = v[8 + i] ^ chain[i];
     for (int i = 0; i < 8; i++) chain[i] = v[i] ^ v[8 + i];
 }
 
@@ -81,7 +83,28 @@ VECTORISED void of_many_chunks(Chain* chains, const uint8_t* data, uint64_t firs
         for (size_t i = 0; i < 8; i++) chains[lane][i] = chain[i][lane];
 }
 
+std::string extended(const void* key, const std::string& input, uint32_t mode, size_t size_bytes) {
+    uint32_t block[16] = {}, words[16];
+    size_t count = input.copy(reinterpret_cast<char*>(block), BLOCK_BYTES);
+    std::string output;
+    for (uint32_t counter[2] = {}; output.size() < size_bytes; counter[0]++) {
+        memcpy(words, key, sizeof(Chain));
+        compress(words, block, counter, count, mode | CHUNK_START | CHUNK_END | ROOT, words + 8);
+        output.append(reinterpret_cast<char*>(words), std::min(BLOCK_BYTES, size_bytes - output.size()));
+    }
+    return output;
+}
+
 }  // namespace
+
+std::string blake3_keyed(const std::string& key, const std::string& input, size_t size_bytes) {
+    return extended(key.data(), input, KEYED, size_bytes);
+}
+
+std::string blake3_derived(const std::string& context, const std::string& input, size_t size_bytes) {
+    return extended(extended(START.data(), context, CONTEXT, sizeof(Chain)).data(), input, MATERIAL,
+                    size_bytes);
+}
 
 void Blake3::push(Chain chain) {
     for (uint64_t count = ++chunks_; count % 2 == 0; count /= 2, subtrees_.pop_back())

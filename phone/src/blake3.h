@@ -1,4 +1,4 @@
-// BLAKE3-256 without a key, which names every download.
+// BLAKE3, which names every download.
 #pragma once
 #include <array>
 #include <cstdint>
@@ -21,5 +21,9 @@ class Blake3 {
     std::vector<Chain> subtrees_;
     uint64_t chunks_ = 0;
 };
+
+/// Its other two modes, with any length of output. A context and an input have at most 64 bytes.
+std::string blake3_keyed(const std::string& key, const std::string& input, size_t size_bytes);
+std::string blake3_derived(const std::string& context, const std::string& input, size_t size_bytes);
 
 }  // namespace layerfold

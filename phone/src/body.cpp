@@ -36,11 +36,10 @@ struct Entry {
         return bytes_of(tensor.size()) + (wire == Wire::factored ? 2 * columns : 0);
     }
 
-    Json described(uint64_t offset) const {
-        Json shape = tensor.shape;
-        if (wire == Wire::int4)
-            shape = Json::array({pieces_of(tensor.size(), INT4_VALUES), size_t{INT4_BYTES}});
-        if (wire == Wire::factored) shape = Json::array({size_bytes()});
+    nlohmann::ordered_json described(uint64_t offset) const {
+        std::vector<uint64_t> shape(tensor.shape.begin(), tensor.shape.end());
+        if (wire == Wire::int4) shape = {pieces_of(tensor.size(), INT4_VALUES), INT4_BYTES};
+        if (wire == Wire::factored) shape = {size_bytes()};
         const char* type = wire == Wire::float32 ? "F32" : wire == Wire::bfloat16 ? "BF16" : "U8";
         return {{"dtype", type}, {"shape", shape}, {"data_offsets", {offset, offset + size_bytes()}}};
     }
@@ -124,7 +123,8 @@ void write_tensor(File& file, uint64_t offset, const Entry& entry, const Weights
 
 void write_body(File& file, const Model& model, const Weights& weights, const Scales& scales, Wire wire,
                 const Metadata& metadata) {
-    Json header = {{"__metadata__", metadata}};
+    // In the Python client's order, which servers read faster.
+    nlohmann::ordered_json header = {{"__metadata__", metadata}};
     std::vector<Entry> entries;
     uint64_t offset = 0;
     for (auto [layer, scale] : scales) {

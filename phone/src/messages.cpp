@@ -55,6 +55,17 @@ VersionRef VersionRef::of(const Json& json) {
     return {serial(json.at("version")), name_in(json.at("manifest")), json.at("signature")};
 }
 
+Recipe Recipe::of(const Json& recipe) {
+    Recipe made;
+    if (recipe.contains("rate")) made.rate = real(recipe.at("rate"), DBL_MIN, 1000);
+    if (recipe.contains("steps")) made.steps = whole(recipe.at("steps"), 1, SIZE_MAX);
+    if (recipe.contains("window")) made.window = whole(recipe.at("window"), 2, SIZE_MAX);
+    made.wire = wire_of(recipe);
+    for (const char* known : {"int6", "bfloat16"})
+        if (optional(recipe, "precision") == known) made.precision = known;
+    return made;
+}
+
 Invitation::Invitation(const std::string& text) {
     read_json(text, "the invitation", LF_BAD_ARGUMENT, [&](const Json& json) {
         expect(json.at("status") == "invited", "the phone was not invited");
@@ -75,13 +86,7 @@ Invitation::Invitation(const std::string& text) {
         for (const Json& each : optional_list(compare, "versions")) compared.push_back(VersionRef::of(each));
         if (is_precision(optional_text(compare, "precision"))) compared_precision = compare.at("precision");
 
-        const Json& recipe = optional(json, "recipe");
-        if (recipe.contains("rate")) rate = real(recipe.at("rate"), DBL_MIN, 1000);
-        if (recipe.contains("steps")) steps = whole(recipe.at("steps"), 1, SIZE_MAX);
-        if (recipe.contains("window")) window = whole(recipe.at("window"), 2, SIZE_MAX);
-        wire = wire_of(recipe);
-        for (const char* known : {"int6", "bfloat16"})
-            if (optional(recipe, "precision") == known) precision = known;
+        static_cast<Recipe&>(*this) = Recipe::of(optional(json, "recipe"));
     });
 }
 
@@ -96,6 +101,8 @@ Manifest::Manifest(const std::string& text, const std::string& wanted)
         for (size_t i = 0; i < specs.size(); i++) {
             if (!optional(files[i], wanted.c_str()).is_null()) precision = wanted;
             layers.push_back({file_of(files[i], wanted), specs_of(specs[i].at("tensors"))});
+            if (!optional(files[i], "scales").is_null())
+                layers[i].scales = FileRef::of(files[i].at("scales"));
         }
         if (!optional(json, "frozen").is_null())
             frozen = Part{FileRef::of(json.at("frozen")), specs_of(layout.at("frozen"))};

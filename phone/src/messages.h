@@ -27,11 +27,18 @@ struct VersionRef {
     static VersionRef of(const Json&);
 };
 
-struct Invitation {
-    std::string manifest, precision = "float32", compared_precision = "float32";
+struct Recipe {
+    std::string precision = "float32";
     double rate = 3e-5;
-    size_t steps = 4, window = 128, max_layers = 0;
+    size_t steps = 4, window = 128;
     Wire wire = Wire::float32;
+
+    static Recipe of(const Json&);
+};
+
+struct Invitation : Recipe {
+    std::string manifest, compared_precision = "float32";
+    size_t max_layers = 0;
     std::vector<double> prices, usual_norms;
     std::vector<size_t> private_layers;
     std::vector<VersionRef> compared;
@@ -49,6 +56,7 @@ struct Manifest {
     struct Part {
         FileRef file;
         std::vector<Spec> tensors;
+        std::optional<FileRef> scales{};  ///< For masked rounds.
     };
     uint64_t version;
     std::string precision;  ///< Of its bundle.

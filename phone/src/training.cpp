@@ -30,10 +30,11 @@ std::vector<bool> marked(const std::vector<size_t>& layers, size_t count) {
 
 class Training {
   public:
-    Training(const lf_task& task, Folder& folder, const OrtApiBase* runtime, const Cancellation& cancellation)
+    Training(const lf_task& task, const Invitation& invitation, Folder& folder, const OrtApiBase* runtime,
+             const Cancellation& cancellation)
         : task_(task),
           folder_(folder),
-          invitation_(task.invitation),
+          invitation_(invitation),
           count_(invitation_.is_private() ? invitation_.private_layers.size()
                                           : std::min<size_t>(task.budget, invitation_.max_layers)),
           kit_(tensors_in(folder.verified(task.kit))),
@@ -51,18 +52,19 @@ class Training {
         for (const lf_batch& batch : text_.batches()) (void)Batch(batch, plan_);  // Before any work.
     }
 
-    void run(const std::function<void(const Scorer&)>& compare) {
+    void run(const TrainingHooks& hooks) {
         Metadata metadata = score(passes_).metadata("");
         metadata["examples"] = std::to_string(invitation_.is_private() ? 1 : steps_);
         if (invitation_.is_private())
             for (const VersionRef& ref : invitation_.compared)
                 metadata.merge(Tally({}, 1).metadata("." + std::to_string(ref.version)));
         Scales scales = invitation_.is_private() ? train_privately() : choose_and_train();
-        if (!invitation_.compared.empty())
-            compare([&](const Manifest& other, const Cancellation& in_time) {
+        if (hooks.compare && !invitation_.compared.empty())
+            hooks.compare([&](const Manifest& other, const Cancellation& in_time) {
                 for (auto& [key, value] : score_of(other, in_time)) metadata[key] = value;
             });
         File::replace(task_.body_path, [&](File& file) {
+            if (hooks.write) return hooks.write(file, model_, weights_, scales, metadata);
             write_body(file, model_, weights_, scales, invitation_.wire, metadata);
         });
     }
@@ -218,9 +220,9 @@ void check_task(const lf_task* task) {
             LF_BAD_ARGUMENT, "a field of the task is NULL");
 }
 
-void train(const lf_task& task, Folder& folder, const OrtApiBase* runtime, const Cancellation& cancellation,
-           const std::function<void(const Scorer&)>& compare) {
-    Training(task, folder, runtime, cancellation).run(compare);
+void train(const lf_task& task, const Invitation& invitation, Folder& folder, const OrtApiBase* runtime,
+           const Cancellation& cancellation, const TrainingHooks& hooks) {
+    Training(task, invitation, folder, runtime, cancellation).run(hooks);
 }
 
 }  // namespace layerfold

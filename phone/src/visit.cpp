@@ -3,6 +3,8 @@
 #include <cstdio>
 #include <filesystem>
 
+#include "masked_body.h"
+
 namespace layerfold {
 namespace {
 
@@ -38,6 +40,7 @@ Visit::Visit(const App& app, const std::string& folder, std::optional<std::strin
              const std::string& token, World& world, const Cancellation& cancellation)
     : world_(world),
       cancellation_(cancellation),
+      masking_(app.masking),
       app_version_(std::move(app_version)),
       notes_path_(folder + "/notes"),
       body_path_(folder + "/body"),
@@ -87,7 +90,7 @@ Receipt Visit::turn(const lf_task& task, const OrtApiBase* runtime) try {
         phone_.receipt({notes_.update.ticket, std::string(32, '0'), ""});  // It throws if the round is over.
     }
     Invited invited(notes_.invitation);
-    phone_.require_privacy(invited);
+    phone_.require_privacy(invited), phone_.require_masks(invited);
     if (notes_.update.digest.empty()) make_update(invited, task, runtime);
     Receipt receipt = upload(invited);
     end(LF_OK, "");
@@ -113,6 +116,8 @@ void Visit::check_in(const lf_task& task) {
 void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtime) {
     require(invited.kit.has_value(), LF_NO_KIT,
             "the cluster has no kit: its operator must run `layerfold kit`");
+    std::optional<Terms> terms;
+    if (!invited.terms.empty()) terms.emplace(phone_.terms(invited)).bind(invited);
     Manifest manifest = phone_.manifest(invited.base, invited.source, invited.precision);
     manifest.assets.clear();
     notes_.training_files = files_of(invited.base, manifest);
@@ -124,9 +129,20 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
     fetch(phone_.servers, folder_, unsealed, *invited.kit);
 
     enter("training");
-    task.kit = invited.kit->name.c_str(), task.invitation = invited.text.c_str(),
-    task.body_path = body_path_.c_str();
-    train(task, folder_, runtime, cancellation_, [&](const Scorer& score) { compare(invited, score); });
+    auto scales_of = [&](size_t layer) {
+        const auto& file = manifest.layers[layer].scales;
+        cancellation_.check();
+        return file                        ? fetch(phone_.servers, folder_, invited.source, *file, true),
+               folder_.text_of(file->name) : "";
+    };
+    TrainingHooks hooks{[&](const Scorer& score) { compare(invited, score); }, {}};
+    if (terms)
+        hooks.write = [&](auto&... trained) {
+            write_masked_body(trained..., *terms,
+                              {*masking_, notes_.profile.device_class, invited.compared, scales_of});
+        };
+    task.kit = invited.kit->name.c_str(), task.body_path = body_path_.c_str();
+    train(task, invited, folder_, runtime, cancellation_, hooks);
     auto body = File::if_there(body_path_);
     require(bool(body), LF_DAMAGED, "the update was deleted");
     notes_.update.digest = digest_of(*body, cancellation_);
@@ -174,7 +190,9 @@ void Visit::end(lf_status status, const std::string& reason) noexcept try {
     std::remove((body_path_ + ".partial").c_str());
     Names wanted = kept_files();
     for (const std::string& name : folder_.names())
-        if (name.find("-manifest.") != name.npos && !wanted.count(name)) folder_.remove(name);
+        if ((name.find("-manifest.") != name.npos || name.find("-terms.") != name.npos) &&
+            !wanted.count(name))
+            folder_.remove(name);
     save();
 } catch (const std::exception&) {  // The older notes are still true, and the next call asks the servers.
 }

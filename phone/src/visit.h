@@ -34,6 +34,7 @@ class Visit {
 
     World& world_;
     const Cancellation& cancellation_;
+    const std::optional<Masking>& masking_;
     std::optional<std::string> app_version_;
     std::string notes_path_, body_path_;
     std::shared_ptr<File> lock_;

@@ -22,6 +22,18 @@ static lf_phone* phone_of(const Json& given) {
     config.app_version = given.contains("app_version") ? string_of(given.at("app_version")) : nullptr;
     config.max_epsilon = given.value("max_epsilon", 0.0), config.max_delta = given.value("max_delta", 0.0);
     config.patience_s = given.value("patience_s", 0.0);
+    std::vector<lf_holder> holders;
+    if (given.contains("voucher")) {
+        for (const Json& pair : given.at("holders"))
+            holders.push_back({string_of(pair.at(0)), string_of(pair.at(1))});
+        config.masks = {holders.data(),
+                        holders.size(),
+                        string_of(given.at("phone_key")),
+                        string_of(given.at("voucher")),
+                        given.value("are_optional", false),
+                        given.value("least_holders", 0u),
+                        given.value("least_phones", 0u)};
+    }
     config.http = curl_http(), config.runtime = runtime_at(string_of(given.at("runtime")));
     return lf_phone_new(&config);
 }

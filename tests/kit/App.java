@@ -23,6 +23,14 @@ public final class App {
         config.runtime = given.getProperty("runtime");
         config.maxEpsilon = Double.parseDouble(given.getProperty("max_epsilon", "0"));
         config.patienceSeconds = Double.parseDouble(given.getProperty("patience_s", "0"));
+        if (given.containsKey("voucher")) {
+            config.voucher = given.getProperty("voucher");
+            config.phoneKey = given.getProperty("phone_key");
+            config.leastPhones = Integer.parseInt(given.getProperty("least_phones", "0"));
+            String[] pins = given.getProperty("holders").split(" ");
+            for (int i = 0; i < pins.length; i += 2) config.addHolder(pins[i], pins[i + 1]);
+            if (!Phone.publicKeyOf(config.phoneKey).equals(given.getProperty("public_key"))) throw new AssertionError();
+        }
         Phone.Task task = new Phone.Task();
         task.budget = Integer.parseInt(given.getProperty("budget"));
         for (int i = 0; given.containsKey("text-" + i); i++) {

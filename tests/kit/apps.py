@@ -20,6 +20,7 @@ from benchmarks.phone_task import RUNTIME
 from layerfold.client.training import Trainer
 from layerfold.errors import Unavailable
 from layerfold.kit.making import make_kit
+from layerfold.masks import vouchers
 from layerfold.operator import kits, rekey
 from layerfold.operator import settings as operator_settings
 from layerfold.protocol import tokens
@@ -118,7 +119,17 @@ class App:
             "budget": 2,
             "texts": [{"name": f"text-{n}", "tokens": text} for n, text in enumerate(TEXTS)],
         }
+        if cluster.seats:
+            key = Ed25519PrivateKey.generate()
+            settings |= {"phone_key": key.private_bytes_raw().hex(), "public_key": tokens.public_hex(key)}
+            settings["voucher"] = vouchers.sign(
+                cluster.maker_keys["maker-0"], "maker-0", name, key.public_key()
+            )
+            settings["holders"] = [(holder, *seat.keys) for holder, seat in cluster.seats.items()]
         return cls(cluster, parent / name, classes, settings)
+
+    async def another(self, name):
+        return await App.of(self._cluster, self.folder.parent, self._classes, name)
 
     async def turn(self, **changes):
         """It comes back for as long as a server tells it to."""
@@ -170,6 +181,7 @@ class App:
 
 def _properties(settings):
     flat = settings | {text["name"]: text["tokens"] for text in settings["texts"]} | {"texts": ""}
+    flat["holders"] = [word for pair in settings.get("holders", ()) for word in pair]
     return "".join(f"{k}={' '.join(map(str, v)) if isinstance(v, list) else v}\n" for k, v in flat.items())
 
 

@@ -6,6 +6,7 @@ import sys
 from asyncio.subprocess import PIPE
 
 import msgspec
+import pytest
 import tokenizers
 import transformers
 
@@ -19,8 +20,10 @@ from layerfold.protocol.recipe import RecipeSettings
 from layerfold.protocol.scores import BASE
 from layerfold.protocol.update import UpdateFormat
 from layerfold.sim.standin import model as standin
+from tests.kit.apps import App, endorse
 from tests.kit.native import needs_library
 from tests.kit.phones import WORDS, llama, text
+from tests.trust.callers import model_of
 
 
 async def kit_command(cluster, *options):
@@ -78,3 +81,20 @@ async def test_bodies_from_the_library_get_receipts_and_lower_the_loss(
         assert (receipt.round, receipt.examples, len(receipt.layers)) == (invitation.round, 2, 2)
         losses[receipt.round] = UpdateFormat(manifest.layout, 2).parse(done.body).report[BASE].loss
     assert losses[2] < losses[1] - 0.1
+
+
+@needs_library
+async def test_a_phone_trains_an_adapter_whose_base_comes_in_the_kit(start_cluster, tiny_settings, tmp_path):
+    peft = pytest.importorskip("peft")
+    llama(num_hidden_layers=2).save_pretrained(tmp_path / "base")
+    base = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "base")
+    peft.get_peft_model(base, peft.LoraConfig(r=4)).save_pretrained(tmp_path / "adapter")
+    checkpoint = open_checkpoint(str(tmp_path / "adapter"), Patterns(), {})
+    cluster = await start_cluster(msgspec.structs.replace(tiny_settings, goal=1, quorum=1), checkpoint)
+    await endorse(cluster)
+    assert (await kit_command(cluster, "--window", "16"))["window"] == 16
+    assert (done := await (await App.of(cluster, tmp_path)).turn()).status == "ok", done
+    moved = [
+        values.any() for name, values in (await model_of(cluster, 1)).tensors.items() if "lora_B" in name
+    ]
+    assert moved == [True] * 4

@@ -16,6 +16,7 @@ from layerfold.models import tensor_files
 from layerfold.protocol import tensors
 from layerfold.protocol.messages import Profile, SignedKit
 from layerfold.protocol.privacy import Bound
+from tests.kit.masked import Parties
 from tests.kit.mutations import mutated
 from tests.kit.native import needs_library
 from tests.kit.phones import LAYERS, text
@@ -112,6 +113,7 @@ def answers():
         name: body_of(stage({"method": "GET", "url": f"http://a/v1/{route}"}))
         for name, route in routes.items()
     }
+    found["Masked terms"] = Parties(holders=2, makers=["acme"]).round().data
     found |= {"receipt": body_of(stage.receipt("0")), "Problem": body_of(refused("overloaded"))}
     return found | {
         "keyring": msgspec.json.encode(stage.ring),

@@ -16,6 +16,7 @@ from layerfold.protocol import tensors
 from layerfold.protocol.messages import Compare, Profile, VersionRef
 from layerfold.protocol.scores import BASE, to_metadata
 from layerfold.protocol.update import UpdateFormat, encode_update
+from layerfold.protocol.usual_update import UsualUpdates
 from tests.kit.native import needs_library
 from tests.kit.phones import LAYERS, WINDOW, WORDS, llama, text, version_of
 
@@ -97,6 +98,7 @@ def test_it_packs_the_bytes_that_the_python_client_packs(version, recipe):
     )
     assert tensors.view(body).tensors == tensors.view(wanted).tensors
     assert UpdateFormat(version.layout, 2).parse(body).examples == 4
+    assert UsualUpdates(version.layout).read(memoryview(body), 2)
 
 
 def foreseen(version, length):

@@ -12,6 +12,23 @@ extern "C" {
 
 typedef struct lf_phone lf_phone;
 
+typedef struct {
+    const char *name, *key; /* A holder that is changing its key is listed twice. */
+} lf_holder;
+
+/* For masked rounds, as in docs/masks.md. With these, a round without masks or with unsafe terms is
+ * LF_NOT_MASKED. */
+typedef struct {
+    const lf_holder* holders; /* Ship them with the app: never ask the operator. */
+    size_t holder_count;
+    const char* phone_key; /* 32 bytes in hex, drawn once from the system's secure source, and kept secret. */
+    const char* voucher;   /* The maker's word for its lf_public_key. */
+    int are_optional;      /* The operator can then switch them off, and read the update. */
+    uint32_t least_holders, least_phones; /* By default all, and 10. */
+} lf_masks;
+
+lf_status lf_public_key(const char* phone_key, char public_key[65]);
+
 /* It is copied. A field that is left 0 or NULL has its default, if it has one. */
 typedef struct {
     const char* const* urls; /* The aggregators. */
@@ -24,6 +41,7 @@ typedef struct {
     double max_epsilon;      /* Above 0, a round with a looser privacy budget or none is LF_NOT_PRIVATE. */
     double max_delta;        /* 1e-7 by default. */
     double patience_s;       /* How long a failing transfer is retried: 600. Other calls get a tenth. */
+    lf_masks masks;
     lf_http http;
     const struct OrtApiBase* runtime; /* As for lf_trainer_new. */
 } lf_config;

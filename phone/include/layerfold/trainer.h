@@ -31,7 +31,8 @@ typedef enum {
     LF_UNSOUND = 13,     /* No server's signatures hold, by this root key and cluster. */
     LF_NOT_PRIVATE = 14,
     LF_NO_KIT = 15,
-    LF_BUSY = 16 /* Another call is using the folder. */
+    LF_BUSY = 16, /* Another call is using the folder. */
+    LF_NOT_MASKED = 17
 } lf_status;
 
 /* Such as "not_now". */

@@ -18,7 +18,7 @@ public final class Phone implements Closeable {
 
     public enum Status {
         OK, CANCELLED, BAD_ARGUMENT, DAMAGED, UNUSABLE, DISK, NO_MEMORY, DIVERGED, RUNTIME, NO_TEXT,
-        NOT_NOW, UNAVAILABLE, REFUSED, UNSOUND, NOT_PRIVATE, NO_KIT, BUSY
+        NOT_NOW, UNAVAILABLE, REFUSED, UNSOUND, NOT_PRIVATE, NO_KIT, BUSY, NOT_MASKED
     }
 
     public static final class Config {
@@ -29,6 +29,15 @@ public final class Phone implements Closeable {
         public double maxEpsilon, maxDelta, patienceSeconds;
         /** ONNX Runtime's library, by its name or its path. */
         public String runtime = "libonnxruntime.so";
+        public String phoneKey, voucher;
+        public boolean masksAreOptional;
+        public int leastHolders, leastPhones;
+        private final List<byte[]> holders = new ArrayList<>();
+
+        public void addHolder(String name, String key) {
+            holders.add(bytes(name));
+            holders.add(bytes(key));
+        }
     }
 
     public static final class Task {
@@ -79,7 +88,13 @@ public final class Phone implements Closeable {
         for (int i = 0; i < urls.length; i++) urls[i] = bytes(config.urls.get(i));
         handle = open(urls, config.keepsOrder, bytes(config.rootKey), bytes(config.cluster), bytes(config.folder),
                 bytes(config.appVersion), config.maxEpsilon, config.maxDelta, config.patienceSeconds,
-                bytes(config.runtime));
+                bytes(config.runtime), config.holders.toArray(), bytes(config.phoneKey), bytes(config.voucher),
+                config.masksAreOptional, config.leastHolders, config.leastPhones);
+    }
+
+    /** Null unless {@code phoneKey} is 64 hex digits. */
+    public static String publicKeyOf(String phoneKey) {
+        return publicKey(bytes(phoneKey));
     }
 
     public synchronized Result turn(String token, Task task) {
@@ -126,7 +141,10 @@ public final class Phone implements Closeable {
     }
 
     private static native long open(byte[][] urls, boolean keepsOrder, byte[] rootKey, byte[] cluster,
-            byte[] folder, byte[] appVersion, double maxEpsilon, double maxDelta, double patience, byte[] runtime);
+            byte[] folder, byte[] appVersion, double maxEpsilon, double maxDelta, double patience, byte[] runtime,
+            Object[] holders, byte[] phoneKey, byte[] voucher, boolean areOptional, int leastHolders, int leastPhones);
+
+    private static native String publicKey(byte[] phoneKey);
 
     private native byte[][] turn(long handle, byte[] token, int budget, int reach, int deviceClass, long spareBytes,
             byte[] kinds, int[] start, double dropped, Object[] names, Object[] texts, Object[] wordLengths);

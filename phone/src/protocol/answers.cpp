@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "crypto.h"
+#include "file.h"
 
 namespace layerfold {
 namespace {
@@ -48,6 +49,8 @@ Invited::Invited(const std::string& given) : Invitation(given), text(given) {
     read_json(text, "the invitation", LF_UNUSABLE, [&](const Json& json) {
         ticket = json.at("ticket"), round = serial(json.at("round")), base = VersionRef::of(json.at("base"));
         expect(is_word(ticket), "its ticket is not plain text");
+        terms = optional_text(json, "terms");
+        expect(terms.empty() || is_hashed_name(terms), "the name of its terms is not plain");
         deadline_s = seconds(json.at("deadline_s")), source = source_in(json);
         if (json.contains("next_check_in_s")) next_check_in_s = seconds(json.at("next_check_in_s"));
         if (const Json& told = optional(json, "budget"); !told.is_null())

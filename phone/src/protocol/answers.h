@@ -17,7 +17,7 @@ struct Source {
 };
 
 struct Invited : Invitation {
-    std::string text, ticket;
+    std::string text, ticket, terms;
     uint64_t round;
     VersionRef base;
     double deadline_s, next_check_in_s = 0;

@@ -80,7 +80,7 @@ class Saver {
         : end(start), folder_(folder), name_(name) {
         if (!start) folder.remove(name);
         file_ = File::cut_to(folder.path_of(name), start);
-        if (is_sealed) opener_.emplace(name, start);
+        if (is_sealed) opener_.emplace(from_hex(blake3_hex("layerfold sealed key 1 " + name)), start);
     }
 
     void add(std::string_view chunk) try {
@@ -97,7 +97,7 @@ class Saver {
     Folder& folder_;
     std::string name_;
     std::shared_ptr<File> file_;
-    std::optional<Opener> opener_;
+    std::optional<Keystream> opener_;
 };
 
 class Download {

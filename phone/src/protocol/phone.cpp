@@ -24,12 +24,13 @@ Phone::Phone(const App& app, std::string token, World& world, Folder& folder, Ke
     : servers(app.urls, world, app.timeouts),
       anchor(servers, app.root_key, app.cluster, kept.keyring),
       token_(std::move(token)),
-      required_(app.required),
+      app_(app),
       folder_(folder),
       kept_(kept) {}
 
 std::variant<ComeBack, Invited> Phone::check_in(const Profile& profile) {
-    Json message = {{"seen_version", kept_.seen_version}, {"masks", false}, {"last_turn", nullptr}};
+    Json message = {
+        {"seen_version", kept_.seen_version}, {"masks", app_.masking.has_value()}, {"last_turn", nullptr}};
     message["profile"] = {
         {"budget", profile.budget}, {"reach", profile.reach}, {"device_class", profile.device_class}};
     if (const TurnReport& last = kept_.last_turn; !last.outcome.empty())
@@ -70,10 +71,31 @@ void Phone::check(Invited& invited) {
 }
 
 void Phone::require_privacy(const Invited& invited) const {
-    const auto& budget = invited.budget;
-    if (required_ && !(invited.is_private() && budget && budget->epsilon <= required_->epsilon &&
-                       budget->delta <= required_->delta))
+    const auto &budget = invited.budget, &required = app_.required;
+    if (required && !(invited.is_private() && budget && budget->epsilon <= required->epsilon &&
+                      budget->delta <= required->delta))
         throw Verdict(LF_NOT_PRIVATE, "the round has no privacy budget as tight as this app requires");
+}
+
+void Phone::require_masks(const Invited& invited) const {
+    if (invited.terms.empty() ? app_.masking && app_.masking->is_required : !app_.masking)
+        throw Failure(LF_NOT_MASKED, app_.masking ? "the round has no masks, and this app requires them"
+                                                  : "the round needs the config's masks");
+}
+
+Terms Phone::terms(Invited& invited) {
+    try {
+        fetch(servers, folder_, invited.source, {invited.terms, LONGEST_TERMS_BYTES}, true);
+    } catch (const Verdict& verdict) {
+        if (verdict.reason != "not_found") throw;
+        throw Verdict(LF_REFUSED, "the round's terms are no longer served", "stale");
+    }
+    auto seat = seat_of(invited.ticket);
+    require(seat.has_value(), LF_NOT_MASKED, "the invitation's ticket cannot be read");
+    Terms terms(folder_.text_of(invited.terms), seat->maker);
+    terms.require_safe(app_.masking.value(), invited, app_.cluster, servers.world.unix_s());
+    terms.require_own_voucher(*app_.masking, *seat);
+    return terms;
 }
 
 Release Phone::release() {
@@ -142,7 +164,8 @@ Receipt Phone::upload(const Invited& invited, const Profile& profile, Update& up
 std::optional<std::string> Phone::new_ticket(const Invited& old, const Profile& profile) try {
     auto answer = check_in(profile);
     auto* anew = std::get_if<Invited>(&answer);
-    if (anew && anew->base.manifest == old.base.manifest && anew->private_layers == old.private_layers)
+    if (anew && anew->base.manifest == old.base.manifest && anew->private_layers == old.private_layers &&
+        anew->terms == old.terms)
         return anew->ticket;
     return {};
 } catch (const Verdict&) {

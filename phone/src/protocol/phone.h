@@ -1,6 +1,7 @@
 // The calls that a phone makes in a round.
 #pragma once
 #include "fetching.h"
+#include "terms.h"
 #include "upload.h"
 
 namespace layerfold {
@@ -10,6 +11,7 @@ struct App {
     std::string root_key, cluster;
     std::optional<Invited::Budget> required;
     Timeouts timeouts;
+    std::optional<Masking> masking{};
 };
 
 struct Profile {
@@ -34,6 +36,10 @@ class Phone {
 
     std::variant<ComeBack, Invited> check_in(const Profile&);
     void require_privacy(const Invited&) const;
+    /// Throws unless the app takes this kind of round, with masks or without.
+    void require_masks(const Invited&) const;
+    /// A masked round's, fetched and found safe.
+    Terms terms(Invited&);
     Release release();
     /// Fetches it, and checks its signature.
     Manifest manifest(const VersionRef&, Source&, const std::string& precision);
@@ -52,7 +58,7 @@ class Phone {
     std::optional<std::string> new_ticket(const Invited&, const Profile&);
 
     std::string token_;
-    std::optional<Invited::Budget> required_;
+    App app_;
     Folder& folder_;
     Kept& kept_;
     std::set<std::tuple<uint64_t, std::string, std::string>> verified_;

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 OUTCOMES = (
     *("finished", "killed", "cancelled", "late", "refused", "unavailable", "unsound", "not_private"),
-    *("no_kit", "unusable", "damaged", "disk", "no_memory", "runtime"),
+    *("not_masked", "no_kit", "unusable", "damaged", "disk", "no_memory", "runtime"),
 )
 STAGES = "", "check_in", "download", "training", "upload"
 OTHER = "other"

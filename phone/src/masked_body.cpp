@@ -1,0 +1,251 @@
+#include "masked_body.h"
+
+#include <cmath>
+
+#include "blake3.h"
+#include "crypto.h"
+#include "floats.h"
+
+extern "C" {
+#include "masks/native/masks.h"
+}
+
+namespace layerfold {
+namespace {
+
+constexpr size_t SEED_BYTES = 32, HASH_BYTES = 32, SIGNATURE_BYTES = 64, SEALING_BYTES = 48, ALIGNMENT = 64,
+                 LAYER_FIGURES = 3;
+enum Slot : int32_t { SCORES = -1, WORDS = -2, COMPARED = -3, COMPARED_WORDS = -4 };
+
+/// A packed key, if its slot is a layer, and then figures.
+using Row = std::vector<uint64_t>;
+using SlotRows = std::map<int32_t, Row>;
+
+const uint8_t* in(const std::string& bytes) { return reinterpret_cast<const uint8_t*>(bytes.data()); }
+uint64_t element(int64_t number) { return number + (number < 0) * LF_FIELD; }
+
+template <class T>
+std::string bytes_of(const T* values, size_t count) {
+    return {reinterpret_cast<const char*>(values), count * sizeof(T)};
+}
+
+template <class... T>
+std::string packed(T... values) {
+    return (bytes_of(&values, 1) + ...);
+}
+
+/// The loss, top-1 and top-3, or nothing. Whole words have a loss of 0.
+std::vector<double> score_in(const Metadata& metadata, const std::string& key) {
+    if (!metadata.count(key) || metadata.at(key)[0] == '-') return {};
+    std::vector<double> score;
+    const std::string& text = metadata.at(key);
+    for (size_t at = 0; at < text.size(); at += 10)
+        score.push_back(1e-6 * std::stol(text.substr(at, 9).erase(2, 1)));
+    score.insert(score.begin(), 3 - score.size(), 0);
+    return score;
+}
+
+SlotRows score_rows(const Metadata& metadata, const std::vector<VersionRef>& compared) {
+    SlotRows rows;
+    auto add = [&](Slot slot, const std::vector<double>& score, const std::vector<double>& less) {
+        if (score.empty() || less.empty()) return;
+        Row& row = rows[slot] = Row(7, 1);
+        for (size_t i = 0; i < 3; i++) {
+            int64_t value = std::llrint((score[i] - less[i]) * 0x1p14);
+            row[1 + i] = element(value), row[4 + i] = value * value;
+        }
+    };
+    for (auto [kind, own, difference] :
+         {std::tuple{"score", SCORES, COMPARED}, {"words", WORDS, COMPARED_WORDS}}) {
+        add(own, score_in(metadata, kind), {0, 0, 0});
+        auto of = [&, kind = kind](const VersionRef& ref) {
+            return score_in(metadata, kind + ("." + std::to_string(ref.version)));
+        };
+        if (!compared.empty()) add(difference, of(compared.front()), of(compared.back()));
+    }
+    return rows;
+}
+
+/// As many of a key's values go in each word as leave room for the sum of a whole bucket's.
+int key_width(const Terms& terms) {
+    constexpr double KEY_ROOM = 7 * 4.5;
+    int bits = std::ilogb(2 * KEY_ROOM * std::sqrt(terms.most_phones)) + 1;
+    return 60 / (60 / std::max(10, bits));
+}
+
+/// For each tensor, `gains` has its rows' and then its columns', as bfloat16. None means ones.
+void apply_gains(float* values, const std::vector<const Tensor*>& tensors, float shrink,
+                 const std::string& gains) {
+    size_t used_bytes = 0;
+    for (const Tensor* tensor : tensors) {
+        if (!tensor->size()) continue;
+        size_t rows = tensor->shape.size() > 1 ? tensor->shape[0] : 1, columns = tensor->size() / rows;
+        std::vector<float> lines(rows + columns, 1), row(columns);
+        for (size_t i = 0; !gains.empty() && i < lines.size(); i++, used_bytes += 2) {
+            lines[i] = used_bytes + 2 <= gains.size() ? read_bfloat16(in(gains) + used_bytes) : 0;
+            if (!(0x1p-12f <= lines[i] && lines[i] <= 0x1p12f))
+                throw Failure(LF_UNUSABLE, "a layer's scales are too few, or out of range");
+        }
+        for (size_t i = 0; i < rows; i++, values += columns) {
+            std::copy_n(values, columns, row.begin());
+            lf_scale(values, row.data(), shrink, &lines[i], 1, &lines[rows], columns);
+        }
+    }
+    require(used_bytes == gains.size(), LF_UNUSABLE, "a layer has too many scales");
+}
+
+class Masker {
+  public:
+    Masker(const Model& model, const Weights& weights, const Terms& terms, const Sender& sender,
+           uint64_t examples)
+        : model_(model), weights_(weights), terms_(terms), sender_(sender), examples_(examples) {}
+
+    /// Writes the layer's codes at `offset`, and moves that on.
+    Row write(File& file, uint64_t& offset, size_t layer, float correction) const {
+        const Terms::Layer& own = terms_.layers[layer];
+        std::string gains = sender_.scales_of(layer);
+        require(own.scales_hash == (gains.empty() ? "" : blake3_hex(gains)), LF_NOT_MASKED,
+                "a layer's scales are not those that the terms name");
+        Floats values = delta_of(layer, correction);
+        double squares = lf_squares(values.data(), values.size());
+        apply_gains(values.data(), model_.layers()[layer], lf_shrink(squares, own.clip), gains);
+        int64_t energy = std::llrint(std::min(lf_squares(values.data(), values.size()), 0x1p10) * 0x1p30);
+        lf_rotate(values.data(), in(derived("signs", layer, values.size() / 4)), values.size());
+        Row row = mask(file, offset, layer, values);
+        row.insert(row.end(),
+                   {squares > 0, element(squares > 0 ? lf_log_norm(squares) : 0), element(energy)});
+        return row;
+    }
+
+  private:
+    std::string derived(const std::string& purpose, uint32_t layer, size_t size_bytes) const {
+        return blake3_derived("layerfold masks 1 " + purpose, terms_.digest + packed(layer), size_bytes);
+    }
+
+    /// The rotation mixes a whole layer, so it cannot go in pieces.
+    Floats delta_of(size_t layer, float correction) const {
+        uint64_t count = 0, done = 0;
+        for (const Tensor* tensor : model_.layers()[layer]) count += tensor->size();
+        require(count == terms_.layers[layer].values && count && count <= MOST_VALUES, LF_NOT_MASKED,
+                "the terms are for another model");
+        Floats values = Floats::zeros(round_up(count, LF_MIXED));
+        for (const Tensor* tensor : model_.layers()[layer])
+            weights_.read_delta(*tensor, values.data() + std::exchange(done, done + tensor->size()), 0,
+                                tensor->size());
+        bool is_finite = true;
+        for (size_t i = 0; i < count; i++) is_finite &= std::abs(values[i] *= correction) < 0x1p60f;
+        require(is_finite, LF_DIVERGED, "the change to layer " + std::to_string(layer) + " is not finite");
+        return values;
+    }
+
+    /// In 65,536ths of the most that a phone can weigh.
+    uint64_t weight_of(const Terms::Layer& own) const {
+        uint64_t most = terms_.most_examples,
+                 counted =
+                     std::min(std::min(examples_, most) * own.factors[sender_.device_class], most * 256);
+        return std::max<uint64_t>(1, counted * 256 / most);
+    }
+
+    /// Gives the fresh key, packed.
+    Row mask(File& file, uint64_t& offset, size_t layer, const Floats& values) const {
+        const Terms::Layer& own = terms_.layers[layer];
+        float factor = weight_of(own) / own.step * std::ldexp(double(LF_MODULUS), -int(terms_.bits));
+        Keystream secret(random_bytes(SEED_BYTES)), shared(derived("public", layer, SEED_BYTES));
+        auto draws = [](Keystream& stream, size_t count) {
+            return stream(std::string(LF_DRAW_BYTES * count, 0));
+        };
+        std::vector<int32_t> key(LF_DEGREE), plain(LF_TILE), polynomials(LF_TILE);
+        std::vector<uint8_t> codes(LF_TILE / 8 * terms_.bits);
+        auto ring = std::make_unique<lf_ring>();
+        lf_draw_key(key.data(), in(draws(secret, LF_DEGREE)));
+        lf_set_key(ring.get(), key.data());
+        for (size_t at = 0; at < values.size(); at += LF_TILE) {
+            size_t count = std::min<size_t>(LF_TILE, values.size() - at),
+                   size_bytes = count / 8 * terms_.bits;
+            lf_round(plain.data(), &values[at], factor, count);
+            lf_draw_public(polynomials.data(), in(draws(shared, LF_TILE)), LF_TILE);
+            lf_mask(ring.get(), codes.data(), plain.data(), polynomials.data(), in(draws(secret, count)),
+                    count, terms_.bits);
+            file.write(codes.data(), size_bytes, std::exchange(offset, offset + size_bytes));
+        }
+        Row row(lf_key_words(key_width(terms_)));
+        lf_pack_key(row.data(), key.data(), key_width(terms_));
+        return row;
+    }
+
+    const Model& model_;
+    const Weights& weights_;
+    const Terms& terms_;
+    const Sender& sender_;
+    uint64_t examples_;
+};
+
+/// What each holder gets. All but one of the shares that it takes are random anyway, so those are only seeds.
+std::vector<std::string> shares_of(const SlotRows& rows, const std::string& context, size_t holders) {
+    std::vector<std::string> shares(holders);
+    std::string known;
+    for (const auto& [slot, row] : rows) known += bytes_of(row.data(), row.size());
+    Row share(known.size() / 8);
+    std::vector<uint8_t> points{0};
+    uint32_t first;
+    memcpy(&first, context.data(), sizeof first);
+    for (uint64_t step = 0; step < holders / 2; step++) {
+        size_t position = (first + step) % holders;
+        shares[position] = random_bytes(SEED_BYTES), points.push_back(position + 1);
+        uint32_t place = 0;
+        for (const auto& [slot, row] : rows)
+            known += blake3_keyed(shares[position], packed(place++), 8 * row.size());
+    }
+    for (size_t position = 0; position < holders; position++) {
+        if (!shares[position].empty()) continue;
+        lf_interpolate(share.data(), in(known), points.data(), points.size(), share.size(), position + 1);
+        shares[position] = bytes_of(share.data(), share.size());
+    }
+    return shares;
+}
+
+std::string start_of(const SlotRows& rows, const Terms& terms, const Sender& sender, uint32_t examples) {
+    const std::string& voucher = sender.masking.voucher;
+    std::string start =
+        "LFM1" + terms.digest +
+        packed(uint8_t(sender.device_class), examples, uint16_t(rows.size()), uint16_t(voucher.size()));
+    for (const auto& [slot, row] : rows) start += packed(slot);
+    return start + voucher;
+}
+
+size_t envelope_bytes(const std::string& start, const SlotRows& rows, size_t holders) {
+    size_t share_bytes = 0, seeded = holders / 2;
+    for (const auto& [slot, row] : rows) share_bytes += 8 * row.size();
+    return start.size() + SIGNATURE_BYTES + holders * (HASH_BYTES + SEALING_BYTES) + seeded * SEED_BYTES +
+           (holders - seeded) * share_bytes;
+}
+
+std::string envelope_of(const std::string& start, const SlotRows& rows, const Terms& terms,
+                        const std::string& key) {
+    std::string context = from_hex(blake3_hex(start)), head = start, boxes;
+    std::vector<std::string> shares = shares_of(rows, context, terms.holders.size());
+    for (size_t position = 0; position < shares.size(); position++) {
+        std::string box =
+            hpke_seal(from_hex(terms.holders[position].box_key), context + char(position), shares[position]);
+        head += from_hex(blake3_hex(box)), boxes += box;
+    }
+    return head + signature_of(key, head) + boxes;
+}
+
+}  // namespace
+
+void write_masked_body(File& file, const Model& model, const Weights& weights, const Scales& scales,
+                       const Metadata& metadata, const Terms& terms, const Sender& sender) {
+    uint32_t examples = std::stoul(metadata.at("examples"));
+    SlotRows rows = score_rows(metadata, sender.compared);
+    for (auto [layer, correction] : scales)
+        rows[layer].resize(lf_key_words(key_width(terms)) + LAYER_FIGURES);
+    std::string start = start_of(rows, terms, sender, examples);
+    uint64_t offset = round_up(envelope_bytes(start, rows, terms.holders.size()), ALIGNMENT);
+    Masker masker(model, weights, terms, sender, examples);
+    for (auto [layer, correction] : scales) rows[layer] = masker.write(file, offset, layer, correction);
+    std::string envelope = envelope_of(start, rows, terms, sender.masking.key);
+    file.write(envelope.data(), envelope.size(), 0);
+}
+
+}  // namespace layerfold

@@ -1,0 +1,118 @@
+#include "terms.h"
+
+#include <cfloat>
+#include <set>
+
+#include "crypto.h"
+
+namespace layerfold {
+namespace {
+
+constexpr size_t MOST_HOLDERS = 15, MOST_IDENTITIES = 4, DEVICE_CLASSES = 8;
+constexpr double OLDEST_OFFER_S = 7 * 86'400;
+
+void insist(bool holds, const std::string& otherwise) { require(holds, LF_NOT_MASKED, otherwise); }
+
+std::string hex32(const Json& value) {
+    expect(from_hex(value.get<std::string>()).size() == 32, "expected 64 hex digits");
+    return value;
+}
+
+Terms::Offer offer_of(const Json& json) {
+    Terms::Offer offer{json.at("holder"), hex32(json.at("box_key")), "", serial(json.at("date_s")), {}};
+    offer.statement = "layerfold offer 1 " + offer.holder + " " + offer.box_key + " " +
+                      hex32(json.at("life")) + " " + std::to_string(offer.date_s);
+    for (const Json& each : list(json.at("signatures"), MOST_IDENTITIES)) offer.signatures.push_back(each);
+    return offer;
+}
+
+Terms::Layer layer_of(const Json& json, const Json& portion) {
+    Terms::Layer layer{serial(json.at("values")),
+                       real(json.at("clip"), 1e-12, 1e12),
+                       optional_text(json, "scales"),
+                       {},
+                       real(portion.at("step"), 0x1p-12, 0x1p26),
+                       0};
+    for (const Json& each : list(portion.at("factors"), DEVICE_CLASSES))
+        layer.factors.push_back(whole(each, 1, 4096));
+    expect(layer.factors.size() == DEVICE_CLASSES, "a portion needs a factor for each device class");
+    if (portion.value("fills", false)) layer.clip = 0;
+    if (portion.contains("usual_norm")) layer.usual_norm = real(portion.at("usual_norm"), 0, DBL_MAX);
+    return layer;
+}
+
+bool is_pinned(const Terms::Offer& offer, const Masking& masking) {
+    if (!masking.holders.count(offer.holder)) return false;
+    for (const std::string& key : masking.holders.at(offer.holder))
+        for (const std::string& signature : offer.signatures)
+            if (is_signed(key, signature, offer.statement)) return true;
+    return false;
+}
+
+}  // namespace
+
+Terms::Terms(const std::string& text, const std::string& maker) : digest(from_hex(blake3_hex(text))) {
+    read_json(text, "the terms", LF_NOT_MASKED, [&](const Json& json) {
+        expect(json.at("format") == 1, "their format is not 1, so the app may need an update");
+        expect(optional(json, "budget").is_null() && json.at("makers").contains(maker),
+               "they have a privacy budget, or no part for this phone's maker");
+        cluster = json.at("cluster"), base = json.at("base"), round = serial(json.at("round")),
+        recipe = Recipe::of(json.at("recipe"));
+        for (const Json& each : optional(json, "compared")) compared.push_back(each);
+        std::set<std::string> seated;
+        for (const Json& each : list(json.at("holders"), MOST_HOLDERS))
+            expect(seated.insert(holders.emplace_back(offer_of(each)).holder).second,
+                   "a holder has two offers");
+        bits = whole(json.at("bits"), 8, 16), most_layers = whole(json.at("most_layers"), 1, 1000);
+        most_phones = whole(json.at("most_phones"), 3, 250'000),
+        least_phones = whole(json.at("least_phones"), 3, most_phones);
+        most_examples = whole(json.at("most_examples"), 1, 1 << 20);
+        const auto &common = list(json.at("layers"), MOST_LAYERS),
+                   &own = list(json.at("makers").at(maker), MOST_LAYERS);
+        expect(!holders.empty() && own.size() == common.size(),
+               "they need a holder, and a portion for each layer");
+        for (size_t i = 0; i < own.size(); i++) layers.push_back(layer_of(common[i], own[i]));
+    });
+}
+
+void Terms::require_safe(const Masking& masking, const Invited& invited, const std::string& own_cluster,
+                         double date_s) const {
+    size_t count = holders.size(), votes = (count + count / 2) / 2 + 1, old = 0;
+    for (const Offer& offer : holders) {
+        insist(is_pinned(offer, masking) && !hpke_seal(from_hex(offer.box_key), "", "").empty(),
+               "no key that this app pins signed a usable offer of the holder " + offer.holder);
+        old += std::abs(date_s - double(offer.date_s)) > OLDEST_OFFER_S;
+    }
+    insist(count >= masking.least_holders, "the round has fewer holders than this app needs");
+    insist(old <= count - votes, "too many holders' offers are over a week from this phone's date");
+    insist(least_phones >= masking.least_phones, "smaller buckets would be opened than this app allows");
+    insist(base == invited.base.manifest && round == invited.round && cluster == own_cluster &&
+               !invited.is_private() && layers.size() == invited.prices.size(),
+           "the terms are for another cluster or round than the invitation");
+}
+
+void Terms::require_own_voucher(const Masking& masking, const Seat& seat) const {
+    std::vector<uint64_t> dates_s;
+    for (const Offer& offer : holders) dates_s.push_back(offer.date_s);
+    std::sort(dates_s.begin(), dates_s.end());
+    std::string rest = masking.voucher.substr(masking.voucher.find('.') + 1);
+    read_json(from_base64(rest.substr(0, rest.find('.'))), "the voucher", LF_NOT_MASKED,
+              [&](const Json& claims) {
+                  expect(claims.at("iss") == seat.maker && claims.at("sub") == seat.phone &&
+                             from_base64(claims.at("cnf").at("jwk").at("x")) == public_key_of(masking.key),
+                         "it is for another key or another phone");
+                  expect(real(claims.at("exp"), 0, DBL_MAX) > double(dates_s[(dates_s.size() - 1) / 2]),
+                         "it has expired: get a new one from the maker");
+              });
+}
+
+void Terms::bind(Invitation& invitation) const {
+    static_cast<Recipe&>(invitation) = recipe, invitation.max_layers = most_layers;
+    for (size_t i = 0; i < layers.size(); i++) invitation.usual_norms[i] = layers[i].usual_norm;
+    auto names = [](const std::string& manifest, const VersionRef& ref) { return manifest == ref.manifest; };
+    if (!std::equal(compared.begin(), compared.end(), invitation.compared.begin(), invitation.compared.end(),
+                    names))
+        invitation.compared.clear();
+}
+
+}  // namespace layerfold

@@ -1,0 +1,51 @@
+// Which terms of a masked round a phone accepts. Its twins are layerfold/masks/terms.py and
+// client/masking.py.
+#pragma once
+#include "answers.h"
+
+namespace layerfold {
+
+constexpr uint64_t LONGEST_TERMS_BYTES = 4 << 20;
+constexpr size_t LONGEST_VOUCHER_BYTES = 2048;
+
+/// `lf_masks`, checked.
+struct Masking {
+    std::map<std::string, std::vector<std::string>> holders;
+    std::string key, voucher;
+    bool is_required = true;
+    size_t least_holders = 0, least_phones = 10;
+};
+
+/// As far as they concern one maker's phones.
+struct Terms {
+    struct Offer {
+        std::string holder, box_key, statement;
+        uint64_t date_s;
+        std::vector<std::string> signatures;
+    };
+    struct Layer {
+        uint64_t values;
+        double clip;  ///< 0 brings every delta to length 1.
+        std::string scales_hash;
+        std::vector<uint64_t> factors;
+        double step, usual_norm;
+    };
+    std::string digest, cluster, base;
+    uint64_t round;
+    Recipe recipe;
+    std::vector<std::string> compared;
+    std::vector<Offer> holders;
+    size_t bits, least_phones, most_phones, most_layers;
+    uint64_t most_examples;
+    std::vector<Layer> layers;
+
+    /// This and the next two throw LF_NOT_MASKED.
+    Terms(const std::string& text, const std::string& maker);
+    void require_safe(const Masking&, const Invited&, const std::string& own_cluster, double date_s) const;
+    /// So that a phone does not train only to be refused.
+    void require_own_voucher(const Masking&, const Seat&) const;
+    /// With what the terms say of training. By the invitation's own, an operator could silence some phones.
+    void bind(Invitation&) const;
+};
+
+}  // namespace layerfold
