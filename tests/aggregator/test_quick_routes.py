@@ -203,12 +203,14 @@ async def test_a_token_that_holds_half_a_character_is_a_bad_token_on_both_paths(
         assert (await answer_to(phones, get(target, f"{header}.e30.AA"))).reason == "bad_token"
 
 
-@pytest.mark.parametrize("fails_in", ["route", "answer"])
+@pytest.mark.parametrize("fails_in", ["route", "answer", "cancelled"])
 async def test_an_error_in_a_refusal_ends_its_connection(monkeypatch, caplog, fails_in):
     settings = AggregatorSettings(storage=["unused"])
     door = Door(settings, Load(settings), 1000)
     routes = quick_routes.QuickRoutes(mock.Mock(settings=settings), phones := mock.Mock(), None)
-    failing = mock.AsyncMock(side_effect=Refusal(Reason.BAD_TOKEN, "no"))
+    failing = mock.AsyncMock(
+        side_effect=asyncio.CancelledError if fails_in == "cancelled" else Refusal(Reason.BAD_TOKEN, "no")
+    )
     phones.route = mock.Mock(
         return_value=failing, side_effect=(fails_in == "route" and failing.side_effect) or None
     )
@@ -224,4 +226,4 @@ async def test_an_error_in_a_refusal_ends_its_connection(monkeypatch, caplog, fa
     finally:
         door.stop_listening()
         door.close()
-    assert "connection_failed" in caplog.messages
+    assert ("connection_failed" in caplog.messages) == (fails_in != "cancelled")

@@ -70,6 +70,9 @@ class QuickRoutes:
         async def run() -> None:
             try:
                 await work
+            except asyncio.CancelledError:
+                connection.close()
+                raise
             except Exception:
                 connection.fail()
             finally:

@@ -231,15 +231,18 @@ static bool needs_records(Link *link, Py_ssize_t until) {
 
 /* Has OpenSSL work through the `left` bytes in `bio`, until it has used them up or the job needs no more. */
 static Progress decrypt(Link *link, void *bio, Py_ssize_t *left) {
-    while (needs_records(link, link->wanted)) {
+    for (int fetched = 0; needs_records(link, link->wanted);) {
         Py_ssize_t size, before = *left;
         char *at = link->is_open ? next_piece(link, &size) : NULL, *unused;
+        /* The cipher's time hides the wait for the memory that its output is then copied to. */
+        for (; at && fetched < Py_MIN(Py_MIN(size, before), PLAIN_BYTES); fetched += 64) __builtin_prefetch(at + fetched, 1, 2);
         int count = at ? ssl.read(link->tls, at, size) : ssl.shake_hands(link->tls);
         int kind = count > 0 ? 0 : ssl.get_error(link->tls, count), plain_bytes = at ? Py_MAX(0, count) : 0;
         *left = ssl.bytes_in_bio(bio, &unused);
         if (kind == SSL_ERROR_ZERO_RETURN) return end(link, link->job == SEND ? EPIPE : 0);
         if (kind && kind != SSL_ERROR_WANT_READ) return link->tls_error = ssl.take_error(), end(link, EPROTO);
         link->is_open |= !kind, link->moved += plain_bytes, link->offset += plain_bytes;
+        fetched = Py_MAX(0, fetched - plain_bytes);
         if (!charge(link, before - *left, plain_bytes, kind && *left)) return end(link, EBADMSG);
         if (kind && !*left) return WANTS_READ;
     }
