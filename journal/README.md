@@ -155,6 +155,8 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Bringing down the cost of a round](cost-of-a-round.md)
 - [The cost of a connection and a request](cost-of-a-request.md)
 - [Bringing down the cost of the close](cost-of-the-close.md)
+- [Closing a large model](closing-a-large-model.md)
+- [One setting for an aggregator's memory](one-memory-setting.md)
 - [What etcd costs](ledger-cost.md)
 - [Making and checking 150 GB a round](load-generator.md)
 - [Waking cold: the event loop and the downloads](waking-cold.md)

@@ -19,6 +19,10 @@ _SINK = memoryview(bytearray(PACED_PIECE_BYTES))
 _BYTES_A_TURN = 2 << 20
 
 
+class _Absent(Setback):
+    """As a bundle is that the server has no room for."""
+
+
 class ColdDownload:
     """Fetches a version as a phone with no cache does, over one connection, and throws the bytes away."""
 
@@ -57,7 +61,11 @@ class ColdDownload:
             with await self._dialler.dial(address(self._bundle.name)) as line:
                 while self._left and not self._stop.is_set():
                     file = self._left[-1]
-                    await self._fetch(line, address(file.name), file.size_bytes, deadline)
+                    try:
+                        await self._fetch(line, address(file.name), file.size_bytes, deadline)
+                    except _Absent:
+                        self._left[-1:] = self._layers if file == self._bundle else [file]
+                        raise
                     self._left.pop()
 
     def _silence_s(self) -> float:
@@ -104,5 +112,6 @@ async def _request(line: Line, url: str, size_bytes: int) -> int:
     if not lines[0].startswith(b"http/1.1 200") or b"content-length: %d" % size_bytes not in lines:
         wait = re.search(rb"retry-after: ([0-9]+)", head.lower())
         why = f"{address.path} came with {lines[0]!r} or the wrong length"
-        raise Setback(why, retry_after_s=int(wait[1]) if wait else 0)
+        kind = _Absent if lines[0].startswith(b"http/1.1 404") else Setback
+        raise kind(why, retry_after_s=int(wait[1]) if wait else 0)
     return len(early)
