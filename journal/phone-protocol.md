@@ -21,6 +21,8 @@ The first build differed in one scene: it remembered a checked manifest by its n
 
 The C++ machine has no network or clock, but it writes downloads straight to a folder. A phone cannot hold a file in memory as the Python client does, and a pretend disk would have tested less.
 
+Every test passed while the protocol and the trainer each had a `Head` and a `Source` in one namespace, which the linker may merge without a word. Only the fuzzer's build included both, so it now includes every header.
+
 ## What the app supplies
 
 The first sketch passed five time limits to the app's HTTP. Each of nine makers would then have written the rules for silence again, and no HTTP library has "since the server took the last byte".

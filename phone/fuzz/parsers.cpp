@@ -4,10 +4,16 @@
 
 #include <cstdlib>
 
+// Between them these bring in every header, so two types with one name cannot go unseen.
+#include "choice.h"
+#include "crypto.h"
+#include "host.h"
+#include "masked_body.h"
 #include "onnx_check.h"
-#include "plan.h"
-#include "protocol/terms.h"
-#include "protocol/trust.h"
+#include "passes.h"
+#include "tally.h"
+#include "text.h"
+#include "visit.h"
 
 namespace layerfold {
 namespace {

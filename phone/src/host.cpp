@@ -31,7 +31,7 @@ struct lf_exchange {
     uint64_t body_bytes = request.sending ? request.sending->size_bytes : request.json.size();
     double began_s = host.now_s(), moved_s = began_s;
     uint64_t read_bytes = 0, taken_bytes = 0;
-    Head head;
+    AnswerHead head;
     std::string why = "the connection broke";
     bool is_over = false;
     std::exception_ptr failure;

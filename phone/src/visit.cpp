@@ -124,7 +124,7 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
     notes_.training_files.insert(invited.kit->name);
     enter("download");
     phone_.download(invited.base, manifest, invited.source, kept_files());
-    Source unsealed = invited.source;
+    FileSource unsealed = invited.source;
     unsealed.sealed_url.clear();
     fetch(phone_.servers, folder_, unsealed, *invited.kit);
 

@@ -60,7 +60,7 @@ class PretendWorld : public World {
 
   private:
     static bool tell(const Json& answer, const Reader& reader) {
-        Head head{answer.at("status"), {}};
+        AnswerHead head{answer.at("status"), {}};
         for (const auto& [name, value] : optional(answer, "headers").items()) {
             std::string lower = name;
             for (char& c : lower) c = std::tolower(c);
@@ -170,7 +170,7 @@ class Player {
     std::optional<Phone> phone_;
     std::optional<Invited> invited_;
     std::optional<VersionRef> ref_;
-    Source source_;
+    FileSource source_;
     std::string precision_;
 };
 

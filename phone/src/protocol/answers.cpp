@@ -31,8 +31,8 @@ auto if_valid(const std::string& text, Read read) -> std::optional<decltype(read
 
 double seconds(const Json& value) { return std::max(0.0, real(value, -DBL_MAX, DBL_MAX)); }
 
-Source source_in(const Json& json) {
-    Source source;
+FileSource source_in(const Json& json) {
+    FileSource source;
     std::string url = optional_text(json, "files_url");
     url = url.empty() ? source.url : url.substr(0, url.find_last_not_of('/') + 1) + "/";
     // A server does not know the path under which a front end shows it.

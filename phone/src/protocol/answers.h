@@ -8,7 +8,7 @@
 namespace layerfold {
 
 /// Where files come from: a CDN, or a path on whichever server answers.
-struct Source {
+struct FileSource {
     std::string url = "v1/files/", suffix;
     std::string sealed_url;  ///< Tried first, and forgotten after one failure.
     uint64_t part_bytes = 0;
@@ -21,7 +21,7 @@ struct Invited : Invitation {
     uint64_t round;
     VersionRef base;
     double deadline_s, next_check_in_s = 0;
-    Source source;
+    FileSource source;
     struct Budget {
         double epsilon, delta;
     };
@@ -41,7 +41,7 @@ struct Release {
     uint64_t number;
     VersionRef target;
     std::string signature, int8_signature;
-    Source source;
+    FileSource source;
 
     const char* precision() const { return int8_signature.empty() ? "average" : "int8"; }
 };
@@ -64,7 +64,7 @@ struct SignedKeyring {
 struct Info {
     uint64_t protocol;
     SignedKeyring keyring;
-    Source source;
+    FileSource source;
 };
 
 std::variant<ComeBack, Invited> check_in_answer(const std::string& text);

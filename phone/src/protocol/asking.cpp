@@ -67,7 +67,7 @@ void Aggregators::exchange(Request request, const Reader& reader) {
 
 Answer Aggregators::ask(const Request& request) {
     Answer answer;
-    auto on_head = [&](const Head& head) { return static_cast<Head&>(answer) = head, true; };
+    auto on_head = [&](const AnswerHead& head) { return static_cast<AnswerHead&>(answer) = head, true; };
     auto on_chunk = [&](std::string_view chunk) {
         if ((answer.body += chunk).size() > LONGEST_ANSWER_BYTES)
             throw Setback("an answer of over 1 MiB", Setback::hopeless);

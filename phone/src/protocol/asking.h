@@ -5,7 +5,7 @@
 
 namespace layerfold {
 
-struct Answer : Head {
+struct Answer : AnswerHead {
     std::string body;
 
     /// The body of a success. Any other answer is judged.

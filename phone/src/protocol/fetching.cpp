@@ -10,7 +10,7 @@ constexpr size_t FRESH_STARTS = 3, LONGEST_PROBLEM_BYTES = 1 << 16;
 /// Gives the address of a file, or of the part of it that is named.
 using Place = std::function<std::string(const std::string& part)>;
 
-Place place_at(const Source& source, const std::string& server, const std::string& name) {
+Place place_at(const FileSource& source, const std::string& server, const std::string& name) {
     bool is_whole = source.url.find("://") != source.url.npos;
     std::string start = (is_whole               ? ""
                          : source.url[0] == '/' ? origin_of(server)
@@ -20,7 +20,7 @@ Place place_at(const Source& source, const std::string& server, const std::strin
 }
 
 /// Anyone on the way can forge a sealed place's answers, so none is acted on.
-bool try_sealed(Source& source, const std::string& name, const std::function<void(const Place&)>& read) {
+bool try_sealed(FileSource& source, const std::string& name, const std::function<void(const Place&)>& read) {
     if (source.sealed_url.empty()) return false;
     std::string start = source.sealed_url + blake3_hex("layerfold sealed name 1 " + name).substr(0, 32);
     try {
@@ -46,7 +46,7 @@ std::optional<Answer> get(Aggregators& servers, const std::string& address, uint
     std::optional<Answer> refusal;
     double since_s = 0;
     uint64_t count = 0;
-    auto on_head = [&](const Head& head) {
+    auto on_head = [&](const AnswerHead& head) {
         since_s = servers.world.now_s();
         if (head.status == 200 || head.status == 206) return reader.on_head(head);
         if (is_sealed) throw Setback("HTTP status " + std::to_string(head.status));
@@ -63,7 +63,7 @@ std::optional<Answer> get(Aggregators& servers, const std::string& address, uint
 }
 
 /// Where an answer starts, and the file's size if it says. A cache may give another range than asked.
-std::pair<uint64_t, std::optional<uint64_t>> span_of(const Head& head, uint64_t asked_from) {
+std::pair<uint64_t, std::optional<uint64_t>> span_of(const AnswerHead& head, uint64_t asked_from) {
     if (head.status == 200) return {0, number_in(head["content-length"])};
     std::string range = head["content-range"], unit = "bytes ";
     size_t dash = range.find('-'), slash = range.find('/', dash);
@@ -178,7 +178,7 @@ class Download {
         uint64_t offset = held_bytes_ - first;
         std::optional<Saver> saver;
         std::optional<uint64_t> size_bytes;
-        auto on_head = [&](const Head& head) {
+        auto on_head = [&](const AnswerHead& head) {
             if (offset && head["content-encoding"] != "" && head["content-encoding"] != "identity")
                 start_afresh("is kept compressed, and cannot be resumed", Setback::stay);
             auto [start, told_bytes] = span_of(head, offset);
@@ -223,7 +223,7 @@ void read_bundle(Aggregators& servers, Folder& folder, const std::string& addres
     std::optional<Answer> refusal;
     try {
         refusal = get(servers, address, 0, is_sealed,
-                      {[&](const Head& head) { return has_begun = head.status == 200; }, on_chunk});
+                      {[&](const AnswerHead& head) { return has_begun = head.status == 200; }, on_chunk});
     } catch (const Setback& setback) {
         if (!has_begun || !setback.is(Setback::broken)) throw;
     }
@@ -233,7 +233,8 @@ void read_bundle(Aggregators& servers, Folder& folder, const std::string& addres
 
 }  // namespace
 
-void fetch(Aggregators& servers, Folder& folder, Source& source, const FileRef& file, bool may_fall_back) {
+void fetch(Aggregators& servers, Folder& folder, FileSource& source, const FileRef& file,
+           bool may_fall_back) {
     if (folder.is_whole(file.name)) return;
     Download download(servers, folder, file,
                       !may_fall_back && source.splits(file.size_bytes) ? source.part_bytes : 0);
@@ -243,14 +244,14 @@ void fetch(Aggregators& servers, Folder& folder, Source& source, const FileRef& 
         return;
     auto attempt = [&](const std::string& server) {
         Place place = place_at(source, server, file.name);
-        if (may_fall_back && source.url != Source().url)
+        if (may_fall_back && source.url != FileSource().url)
             return download.attempt_either(place, place_at({}, server, file.name));
         download.attempt(place);
     };
     servers.persist(attempt, servers.timeouts.transfer_patience_s);
 }
 
-void begin_all(Aggregators& servers, Folder& folder, Source& source, const std::string& bundle,
+void begin_all(Aggregators& servers, Folder& folder, FileSource& source, const std::string& bundle,
                const std::vector<FileRef>& parts) {
     uint64_t size_bytes = 0;
     for (const FileRef& part : parts) size_bytes += part.size_bytes;

@@ -116,7 +116,7 @@ Release Phone::release() {
     return release;
 }
 
-void Phone::verify(const VersionRef& ref, Source& source) {
+void Phone::verify(const VersionRef& ref, FileSource& source) {
     std::string number = std::to_string(ref.version), signature = ref.signature;
     fetch(servers, folder_, source, {ref.manifest, LONGEST_MANIFEST_BYTES}, true);
     if (verified_.count({ref.version, ref.manifest, ref.signature})) return;
@@ -137,12 +137,12 @@ void Phone::verify(const VersionRef& ref, Source& source) {
     kept_.seen_version = std::max(kept_.seen_version, ref.version);
 }
 
-Manifest Phone::manifest(const VersionRef& ref, Source& source, const std::string& precision) {
+Manifest Phone::manifest(const VersionRef& ref, FileSource& source, const std::string& precision) {
     verify(ref, source);
     return Manifest(folder_.text_of(ref.manifest), precision);
 }
 
-void Phone::download(const VersionRef& ref, const Manifest& manifest, Source& source, Names spared) {
+void Phone::download(const VersionRef& ref, const Manifest& manifest, FileSource& source, Names spared) {
     spared.merge(files_of(ref, manifest));
     folder_.keep_only(spared);
     std::vector<FileRef> layers;

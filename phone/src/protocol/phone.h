@@ -42,9 +42,9 @@ class Phone {
     Terms terms(Invited&);
     Release release();
     /// Fetches it, and checks its signature.
-    Manifest manifest(const VersionRef&, Source&, const std::string& precision);
+    Manifest manifest(const VersionRef&, FileSource&, const std::string& precision);
     /// Fetches all that the manifest lists, having deleted every other file but the `spared`.
-    void download(const VersionRef&, const Manifest&, Source&, Names spared);
+    void download(const VersionRef&, const Manifest&, FileSource&, Names spared);
     Receipt upload(const Invited&, const Profile&, Update&, const File& body,
                    const std::function<void()>& on_change);
     std::optional<Receipt> receipt(const Update& update) { return find(servers, anchor, update); }
@@ -54,7 +54,7 @@ class Phone {
 
   private:
     void check(Invited&);
-    void verify(const VersionRef&, Source&);
+    void verify(const VersionRef&, FileSource&);
     std::optional<std::string> new_ticket(const Invited&, const Profile&);
 
     std::string token_;

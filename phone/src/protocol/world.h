@@ -36,7 +36,7 @@ struct Request {
     std::optional<std::string> authorities;
 };
 
-struct Head {
+struct AnswerHead {
     int status = 0;
     Headers headers;  ///< Their names are in lower case.
 
@@ -47,7 +47,7 @@ struct Head {
 
 /// Either may throw, or return false to hear no more.
 struct Reader {
-    std::function<bool(const Head&)> on_head;
+    std::function<bool(const AnswerHead&)> on_head;
     std::function<bool(std::string_view)> on_chunk;
 };
 
