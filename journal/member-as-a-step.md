@@ -62,7 +62,7 @@ Five nodes with two terms had not ended after 30 minutes on a shared core. So th
 
 **It found one bug at once.** Our fix for renames covered the order in the report. With the names exchanged the ledger still stopped, and that had passed every test on real nodes.
 
-**It shows one stall that stays.** Two nodes of five have disks and settings from when they were the whole cluster, and have run on alone, so their terms are the highest. One learns through a barrier
+**It showed one stall,** [since ended](telling-an-old-disk.md). Two nodes of five have disks and settings from when they were the whole cluster, and have run on alone, so their terms are the highest. One learns through a barrier
 that its ledger is outgrown, and stops. The other then has no quorum to learn it with, and keeps its place among the best logs. Nothing is lost, and starting both empty ends it.
 Ranking such logs last would end it too. But a node notes its list later than its log takes entries, so in a rarer case that would lose a commit, and we prefer the stall.
 

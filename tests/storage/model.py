@@ -42,15 +42,19 @@ class Node(NamedTuple):
     has_old_settings: bool = False
     is_outgrown: bool = False
     """Its etcd knows only the nodes of the old list."""
+    recalls: bool = False
+    """It has noted that it heard of the new list."""
     is_damaged: bool = False
     # In memory. "cleared" may start, but still reports "waiting". "frozen" is "running", and silent.
     phase: str = "running"
     heard: int = NEW
+    has_listened: bool = True
     is_renamed: bool = False
     record: Record = Record()
     has_no_vote: bool = False
     knows_of_damage: bool = False
     says_damaged: bool = False
+    ranks_last: bool = False
     serving: bool = False
     campaign: tuple = ()
     leads: bool = False
@@ -72,7 +76,7 @@ class Node(NamedTuple):
 
 DECIDED = (
     *("phase", "blank", "is_outgrown", "is_damaged", "heard", "record", "has_no_vote"),
-    *("knows_of_damage", "says_damaged", "serving"),
+    *("knows_of_damage", "says_damaged", "serving", "recalls", "ranks_last"),
 )
 """What a step can change by itself."""
 
@@ -131,6 +135,8 @@ class Model(NamedTuple):
     """So many nodes have got back their disks from when they were the whole cluster."""
     old_settings: bool = False
     """And their settings, with which they may have run on for long."""
+    others_run: bool = False
+    """The later nodes run all along. If not, they begin down, so that at first nobody can know."""
     has_rival: bool = False
     """It begins with a leader, and a candidate of the next term."""
     mishap: str = ""
@@ -156,7 +162,9 @@ class Model(NamedTuple):
             return State((node,) * (self.size - 1) + (node._replace(role="leaver"),))
         if self.grown_from:
             later = Node(((0, 0),), role="later", phase="down")
+            later = later._replace(phase="running", serving=True) if self.others_run else later
             old = Node(noted=OLD, heard=OLD, is_outgrown=True, phase="waiting")
+            old = old._replace(has_listened=not self.others_run)
             old = old._replace(log=((9, 0),), has_old_settings=True) if self.old_settings else old
             return State((old,) * self.grown_from + (later,) * (self.size - self.grown_from), later.log)
         node = Node(blank=True, formed=False, phase="waiting") if self.new_cluster else Node()
@@ -226,6 +234,8 @@ class Model(NamedTuple):
             yield "come up", changed(state, i, phase="waiting")
         elif node.phase != "frozen" and (node.phase != "running" or self.is_watched):
             yield from self.product_steps(state, i, raft)
+        if not node.has_listened:
+            yield "be called", changed(state, i, has_listened=True, heard=NEW)
         if node.serving and node.votes and node.noted == OLD and has_quorum(state):
             yield "read the list", changed(state, i, noted=NEW, heard=NEW)
         if node.role == "leaver" and node.heard == NEW and not node.is_renamed:
@@ -265,7 +275,8 @@ class Model(NamedTuple):
         node, deeds = state.nodes[i], done.deeds
         if "say ready" in deeds and done.node.knows_of_damage:
             raise Violation("a ledger that is known to be damaged says ready")
-        if "say ready" in deeds and node.is_outgrown and not node.has_old_settings:
+        could_know = self.others_run or node.heard == NEW or not node.has_old_settings
+        if "say ready" in deeds and node.is_outgrown and could_know:
             raise Violation("an old ledger says ready")
         if {"old barrier", "give up the log"} <= deeds:
             raise Violation("a sound log is given up for an old ledger")
@@ -332,6 +343,8 @@ class Model(NamedTuple):
                     yield "the disk cannot be read", changed(state, i, unreadable=True)
             if node.phase not in ("waiting", "down") and state.restarts < self.restarts:
                 after = restarted(state, i)
+                if self.others_run:
+                    after = changed(after, i, has_listened=after.nodes[i].heard == NEW)
                 if self.size >= startup.STALE_CAMPAIGNS_FROM:
                     marked = (n._replace(stale=n.phase in ("running", "frozen")) for n in after.nodes)
                     after = after._replace(nodes=tuple(marked))
@@ -530,7 +543,7 @@ def changed(state, i, **changes):
 
 
 def stopped(state, i):
-    silent = {"serving": False, "says_damaged": False}
+    silent = {"serving": False, "says_damaged": False, "ranks_last": False}
     return changed(state, i, phase="waiting", campaign=(), leads=False, stale=False, asked=False, **silent)
 
 
@@ -538,7 +551,8 @@ def restarted(state, i):
     node = state.nodes[i]
     forgotten = {"record": Record(), "has_no_vote": False, "knows_of_damage": False}
     is_renamed = node.is_renamed and node.noted == NEW
-    return changed(stopped(state, i), i, heard=node.noted, is_renamed=is_renamed, **forgotten)
+    heard = NEW if node.recalls else node.noted
+    return changed(stopped(state, i), i, heard=heard, is_renamed=is_renamed, **forgotten)
 
 
 def follow(state, j, term):
@@ -596,7 +610,8 @@ BROKEN = [
     Model(rule="any guide", terms=1, restarts=0, grown_from=1, old_settings=True),
     Model(rule="no fence", size=5, terms=1, restarts=1, mishap="frozen"),
     Model(rule="an idle fence", size=5, terms=1, restarts=1),
-    Model(size=5, terms=1, restarts=0, grown_from=2, old_settings=True),  # a limit that the manual names
+    Model(rule="no listening", terms=1, restarts=0, grown_from=1, old_settings=True, others_run=True),
+    Model(rule="terms alone rank", size=5, terms=1, restarts=0, grown_from=2, old_settings=True),
 ]
 SOUND = [
     Model(terms=3, entries=4, restarts=5),
@@ -618,6 +633,9 @@ SOUND = [
     Model(size=5, terms=1, entries=3, restarts=0, grown_from=2),
     Model(size=5, terms=1, restarts=2, mishap="frozen"),
     Model(size=5, terms=1, restarts=3, has_rival=True),
+    Model(terms=1, restarts=2, grown_from=1, old_settings=True, others_run=True),
+    Model(size=5, terms=1, restarts=1, grown_from=2, old_settings=True),
+    Model(size=5, terms=1, restarts=1, grown_from=2, old_settings=True, others_run=True),
 ]
 
 if __name__ == "__main__":

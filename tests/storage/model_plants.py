@@ -3,7 +3,7 @@
 from unittest.mock import patch
 
 from layerfold.storage.listing import Listing
-from layerfold.storage.node.etcd import hearing, joining, running
+from layerfold.storage.node.etcd import hearing, joining, outgrown, running
 from layerfold.storage.node.etcd.hands import Hands
 
 
@@ -29,6 +29,8 @@ PLANTS = {
     "any leader": [patch.object(joining._Start, "_require_sound_leader", lambda *_: None)],
     "the disk's list wins": [patch.object(joining._Start, "_require_later_nodes", lambda _: None)],
     "any guide": [patch.object(Listing, "outgrows", lambda *_: False)],
+    "no listening": [patch.object(outgrown, "LISTEN_S", 0)],
+    "terms alone rank": [patch.object(outgrown, "lacks_the_lists", lambda _: False)],
     "no fence": [patch.object(joining._Start, "_fence", lambda *_: False)],
     # No release did this. It shows that the fence is needed.
     "an idle fence": [patch.object(joining._Start, "_fence", lambda *_: True)],

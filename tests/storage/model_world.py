@@ -57,6 +57,11 @@ def url(j, port=7400):
     return f"http://n{j}:{port}"
 
 
+def position_of(node):
+    """The view has only the order of the logs. No real one is of term 0."""
+    return node.position._replace(term=1)
+
+
 class World:
     """Each public method below `run` stands for the product's function of that name."""
 
@@ -96,6 +101,8 @@ class World:
         self._change(phase=phases.get(type(state), "waiting"), record=state.record._replace(last=None))
         wait = getattr(state, "wait", state)
         self._change(has_no_vote=isinstance(wait, states.Waiting) and wait.has_no_vote)
+        if self._report:
+            self._change(ranks_last=bool(self._report.position) and not self._report.position.term)
 
     def _turn(self, state):
         me, answers = self._me(), []
@@ -142,7 +149,7 @@ class World:
         return Memory(name="", ledger="etcd", learner=node.standing == "learner" and not node.blank, **memory)
 
     def _log(self):
-        return states.Log(None if self.node.blank else self.node.position)
+        return states.Log(None if self.node.blank else position_of(self.node))
 
     def _me(self):
         # A node that waits calls the others all the time.
@@ -154,6 +161,7 @@ class World:
             self._listing,
             LIFE,
             now_s=NOW_S,
+            listening_since_s=0.0 if self.node.has_listened else NOW_S,
             chance=self._chance,
             unlisted_callers={
                 n: at for n, at in calling.items() if listed.get(n) != at and at != url(self._i)
@@ -178,7 +186,7 @@ class World:
         is_spared = node.standing == "learner" and (node.phase == "running" or not node.blank)
         is_learner = node.has_no_vote if is_empty and node.phase != "running" else is_spared
         is_damaged = node.record.is_outgrown or (node.phase == "running" and node.says_damaged)
-        position = None if is_empty else node.position
+        position = None if is_empty else position_of(node)._replace(term=int(not node.ranks_last))
         return Report(node.phase, node.formed, position, is_learner, damaged=is_damaged, is_spared=is_spared)
 
     def _info(self, j):
@@ -187,6 +195,7 @@ class World:
             node.serving if self._model.is_watched else node.formed and not node.blank and self._has_quorum(j)
         )
         everyone = dict.fromkeys(range(len(self._nodes) - 1), SimpleNamespace(life=LIFE))
+        generation = hearing.generation(SimpleNamespace(life=LIFE), everyone)
         return NodeInfo(
             name=self._name(j),
             url=url(j),
@@ -199,7 +208,7 @@ class World:
             nodes=listed.nodes,
             synced_epoch=0,
             life=LIFE,
-            launched_in="" if node.stale else hearing.generation(SimpleNamespace(life=LIFE), everyone),
+            launched_in="" if node.stale or node.is_outgrown else generation,
             cluster=self._memory_of(node).cluster,
             formed=node.formed,
             report=self._report_of(node),
@@ -307,6 +316,11 @@ class World:
 
     def remember(self, **changes):
         self._memory = structs.replace(self._memory, **changes)
+        self._change(recalls=self.node.recalls or "heard" in changes)
+
+    def mentioned(self, texts):
+        known = self._list(OLD if self.node.is_outgrown else NEW).map.nodes.values()
+        return {text for text in texts if text.strip('"') in known}
 
     # What it says.
 

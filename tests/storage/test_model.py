@@ -7,6 +7,8 @@ from tests.storage import pieces_model
 from tests.storage.model import Model, Node
 from tests.storage.model_world import Ledger, World
 
+OLD_SETTINGS = Model(terms=1, restarts=1, grown_from=1, old_settings=True)
+
 
 @pytest.mark.parametrize(
     "model",
@@ -60,7 +62,9 @@ def test_the_model_breaks_weaker_rules(model):
         (Model(terms=1, restarts=0, stopped=True, mishap="damaged"), "the walk is forgotten", "says ready"),
         (Model(terms=1, restarts=1, mishap="damaged"), "any leader", "sent to another node"),
         (Model(terms=1, restarts=1, grown_from=1), "the disk's list wins", "an old ledger says ready"),
-        (Model(terms=1, restarts=1, grown_from=1, old_settings=True), "any guide", "a sound log is given up"),
+        (OLD_SETTINGS, "any guide", "a sound log is given up"),
+        (OLD_SETTINGS._replace(others_run=True), "no listening", "an old ledger says ready"),
+        (OLD_SETTINGS._replace(size=5, restarts=0, grown_from=2), "terms alone rank", "wait for each other"),
         (Model(size=5, terms=1, restarts=1, mishap="frozen"), "no fence", "wait for each other"),
         (Model(size=5, terms=1, restarts=1), "an idle fence", "a second leader"),
         (Model(size=5, terms=1, restarts=2, has_rival=True), "a spent vote", "overwrites a committed entry"),
@@ -72,6 +76,8 @@ def test_the_model_breaks_weaker_rules(model):
         "a damaged leader",
         "an old disk",
         "old settings",
+        "old settings beside nodes that run",
+        "two with old settings",
         "frozen",
         "fence",
         "rival",

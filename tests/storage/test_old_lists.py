@@ -7,11 +7,20 @@ import psutil
 import pytest
 from msgspec.json import encode
 
+from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.protocol.records import StorageMap
 from layerfold.storage import connect, membership, roles
+from layerfold.storage.client import last_cluster
+from layerfold.storage.interfaces import Transaction
 from layerfold.storage.listing import Listing, Newness
 from layerfold.storage.node.datadir import Memory, read_memory
+from layerfold.storage.node.etcd import outgrown, wal
+from layerfold.storage.node.etcd.hands import Hands
+from layerfold.storage.node.serving import serve
+from layerfold.storage.node.state import NodeState
+from layerfold.storage.settings import StorageSettings
+from layerfold.support.config import load
 from tests.storage.rig import Node, Rig, until
 
 
@@ -75,22 +84,98 @@ async def test_disks_from_a_smaller_cluster_wait_for_the_nodes_in_their_settings
         assert await value_for_a_new_client(rig) == b"new"
 
 
-async def test_an_old_disk_with_old_settings_gives_way_however_long_it_ran_alone(tmp_path):
-    async with Rig(tmp_path, 1) as rig:
-        await stop_with_old_disks(rig, 3)
-        first, *sound = rig.nodes
-        for _ in range(2):  # Its term and its epoch pass the others'.
-            first.kill()
-            first.start(listed=[first])
-            await first.says("from before the cluster grew")  # to a client that has heard the others
-            for _ in range(30):
-                await rig.put_unchecked((await first.info()).ledger_url, {"x": b"alone"})
+async def serve_alone(old):
+    """With their old settings, for a client that is as old. The rig's own would tell them."""
+    for node in old:
+        node.kill()
+    for node in old:
+        node.start(listed=old)
+    async with connect([node.url for node in old]) as cluster:
+        for _ in range(30):
+            await until(lambda: cluster.ledger.write(Transaction("test", {}, {"x": b"alone"})))
+
+
+@pytest.mark.parametrize(("before", "after", "run_on"), [(1, 3, True), (2, 5, True), (2, 5, False)])
+async def test_old_disks_with_old_settings_give_way_after_running_alone(tmp_path, before, after, run_on):
+    async with Rig(tmp_path, before) as rig:
+        await stop_with_old_disks(rig, after)
+        old, sound = rig.nodes[:before], rig.nodes[before:]
+        for node in old:  # Their terms pass the others'.
+            wal.fence(node.data / "etcd", max(wal.last_position(one.data / "etcd") for one in sound))
+        for _ in range(2):  # So do their epochs.
+            await serve_alone(old)
+        if not run_on:  # The second then has the highest term, and no quorum that could show it its ledger.
+            old[0].wipe()
+            old[1].kill()
+            old[0].start()
+            old[1].start(listed=old)
         for node in sound:
             node.start()
         await asyncio.gather(*(until(node.info) for node in sound))
         assert await value_for_a_new_client(rig) == b"new"
         await rig.ready()
         assert await value_for_a_new_client(rig) == b"new"
+
+
+async def test_an_old_disk_with_old_settings_is_told_before_it_starts(tmp_path, monkeypatch):
+    async with Rig(tmp_path, 1) as rig:
+        put_back = rig.nodes[0].copy_disk()
+        await grow(rig, 3)
+        await rig.set({"x": b"new"})
+        put_back()
+        told, launched, tell, launch = [], [], NodeState.told_of, Hands.launch
+
+        def note_the_call(state, heard):
+            tell(state, heard)
+            told.append(heard)
+            monkeypatch.setattr(outgrown, "LISTEN_S", 0)
+
+        async def note_the_start(hands, how):
+            launched.append(len(how.peer_urls))
+            await launch(hands, how)
+
+        monkeypatch.setattr(outgrown, "LISTEN_S", 600)  # Until the call, however loaded the machine.
+        monkeypatch.setattr(NodeState, "told_of", note_the_call)
+        monkeypatch.setattr(NodeState, "called_by", lambda *_: None)  # Other calls come only by chance.
+        monkeypatch.setattr(Hands, "launch", note_the_start)
+        serving = asyncio.create_task(serve(load(StorageSettings, tmp_path / "s0.toml", {})))
+        try:
+            await until(lambda: launched)
+            assert told and launched[0] == 3
+            await rig.ready()
+        finally:
+            serving.cancel()
+            await asyncio.wait([serving])
+
+
+async def test_a_restarted_aggregator_refuses_an_old_ledger_and_stops_it_for_good(tmp_path):
+    async with Rig(tmp_path, 1) as rig:
+        urls, note = [(first := rig.nodes[0]).url], tmp_path / last_cluster.FILE_NAME
+        put_back = first.copy_disk()
+        await grow(rig, 3)
+        async with connect(urls) as cluster, last_cluster.remembering(cluster.peers, urls, str(tmp_path)):
+            await until(lambda: cluster.ledger.read("x"))
+            await until(note.exists)
+        for node in rig.nodes:
+            node.kill()
+        put_back()
+        await serve_alone([first])
+        async with connect(urls) as cluster, last_cluster.remembering(cluster.peers, urls, str(tmp_path)):
+
+            async def is_refused_and_knows():
+                with pytest.raises(Unavailable):
+                    await cluster.ledger.read("x")
+                return read_memory(first.data).heard
+
+            await until(is_refused_and_knows)
+        first.kill()
+        first.start(listed=[first])
+        async with connect(urls) as ignorant:
+
+            async def waits():
+                return "waiting for s1, s2" in (await ignorant.peers.info(first.url)).detail
+
+            await until(waits)
 
 
 async def test_settings_that_list_retired_nodes_hold_up_no_start(tmp_path):

@@ -42,6 +42,14 @@ def test_a_client_takes_the_cluster_of_most_of_its_addresses(answers, chosen):
     assert chosen_cluster(dict(zip("abcdefgh", answers, strict=False)), len(answers)) == chosen
 
 
+def test_an_old_ledger_node_does_not_speak_for_silent_nodes_while_later_ones_are_silent_too():
+    old, silent = node("ours", ""), dict.fromkeys("bcstuvw")
+    old.map = StorageMap({url: url for url in "stuvw"}, {"a": "a"})
+    assert chosen_cluster({"a": old, **silent}, 8) == ""
+    old.map = StorageMap(old.map.nodes, {url: url for url in "abc"})
+    assert chosen_cluster({"a": old, **silent}, 8) == "ours"
+
+
 def working(cluster, urls):
     return SimpleNamespace(**vars(node(cluster, urls)), is_sound=True)
 

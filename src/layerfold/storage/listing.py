@@ -40,6 +40,15 @@ class Listing(NamedTuple):
         is_later = self.newness[:2] > old.newness[:2]
         return is_later and 2 * len(voters.intersection(old.map.voters.values())) <= len(voters)
 
+    @property
+    def elders(self) -> list[str]:
+        """The first voters' URLs, so many that every majority of a list that this outgrows has one.
+
+        Newcomers are listed last.
+        """
+        voters = list(self.map.voters.values())
+        return voters[: (len(voters) // 2 + 1) // 2] if self.newness.reshaped else []
+
 
 def may_be_old(snapshot: Snapshot) -> bool:
     """A rescued ledger has its survivor's lists, until the command writes the newest that any node knows."""

@@ -12,6 +12,7 @@ from layerfold.storage.listing import Listing, Newness
 NODE = "/v1/node"  # GET: NodeInfo
 LOST = "/v1/lost"  # POST a Word
 INVITE = "/v1/invite"  # POST a cluster's id: a node that has never been in one may believe that one
+GROWN = "/v1/grown"  # POST a Listing: the node takes it if that outgrows its own
 RESTART = "/v1/restart"  # POST a `life`: stop the etcd member of that life, and start it by the rule
 DOUBT = "/v1/doubt"  # POST: its copy of the ledger seems damaged, so compare it now
 WALK = "/v1/walk"  # GET: whether its database is sound, by a walk through its tree now

@@ -45,6 +45,9 @@ def chosen_cluster(answers: Mapping[str, NodeInfo | None], count: int, asker: As
     support: dict[str, set[str]] = {}
     for url, info in named.items():
         listed = (answers.keys() - named.keys()) & set(info.map.everyone.values())
+        # The silent that it does not list may be later voters, and those that it lists would know.
+        if not asker and len(silent - listed) >= len(info.map.voters):
+            listed -= silent
         heirs = (other for other in new if _is_heir(answers[other], info))
         support.setdefault(info.cluster, set()).update(listed, heirs, [url])
 

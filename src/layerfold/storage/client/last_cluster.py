@@ -1,4 +1,7 @@
-"""Lets a server whose settings have too few addresses to outvote a stranger remember the others."""
+"""Lets an aggregator remember its cluster's nodes through a restart.
+
+It then refuses a ledger from before the cluster grew, and can outvote a stranger whatever its settings list.
+"""
 
 import asyncio
 import contextlib
@@ -9,6 +12,7 @@ from pathlib import Path
 import msgspec
 
 from layerfold.storage.client.peers import Peers
+from layerfold.storage.messages import NodeInfo
 from layerfold.support import files, logs
 from layerfold.support.sharing import spawn
 
@@ -21,20 +25,24 @@ LOOK_EVERY_S = 1.0
 
 class _Note(msgspec.Struct):
     settings: list[str]
-    """With other addresses there, the operator has spoken since, and the note is void."""
+    """With other addresses there, the operator has spoken since, and the next two are void."""
     cluster: str
     urls: list[str]
+    newest: NodeInfo | None = None
+    """It names its cluster, so it holds under any settings."""
 
 
 @contextlib.asynccontextmanager
 async def remembering(peers: Peers, settings: list[str], folder: str | None) -> AsyncIterator[None]:
     """Enter before the first call."""
-    if not folder or len(set(settings)) >= ENOUGH_ADDRESSES:
+    if not folder:
         yield
         return
     path = Path(folder, FILE_NAME)
     with contextlib.suppress(OSError, ValueError):  # The folder is scratch, and may have lost it.
-        if (note := msgspec.json.decode(path.read_bytes(), type=_Note)).settings == settings:
+        if (note := msgspec.json.decode(path.read_bytes(), type=_Note)).newest:
+            peers.note(note.newest)
+        if note.settings == settings and len(set(settings)) < ENOUGH_ADDRESSES:
             peers.recall(note.cluster, note.urls)
     noting = spawn(_keep_noted(peers, settings, path))
     try:
@@ -46,12 +54,9 @@ async def remembering(peers: Peers, settings: list[str], folder: str | None) -> 
 async def _keep_noted(peers: Peers, settings: list[str], path: Path) -> None:
     noted = None
     while True:
-        if (
-            peers.cluster
-            and peers.nodes
-            and (note := _Note(settings, peers.cluster, peers.all_urls)) != noted
-        ):
-            noted = note
+        newest, urls = peers.newest, peers.all_urls
+        if newest and peers.nodes and (urls, newest.newness[:2]) != noted:
+            noted, note = (urls, newest.newness[:2]), _Note(settings, peers.cluster, urls, newest)
             try:
                 await asyncio.to_thread(_store, path, note)
             except OSError as error:

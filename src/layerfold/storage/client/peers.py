@@ -85,6 +85,7 @@ class Peers:
         self._peers: dict[str, Peer] = {}
         self._sounding: asyncio.Future[Any] | None = None
         self._choosing: asyncio.Task[None] | None = None
+        self._telling: asyncio.Task[None] | None = None
         self._sound_at_s = self._sound_all_at_s = 0.0
         self._calls = Calls(self._credentials, self._vouch)
 
@@ -96,6 +97,18 @@ class Peers:
         """Count these addresses too. If no cluster has most, this one is taken wherever it answers."""
         self._last_cluster, self._seeds = cluster, list(dict.fromkeys([*self._seeds, *urls]))
         self._owners |= {url: url for url in self._seeds}
+
+    @property
+    def newest(self) -> messages.NodeInfo | None:
+        """The answer from its cluster that had the newest lists."""
+        return self._newest.get(self.cluster)
+
+    def note(self, info: messages.NodeInfo) -> None:
+        if info.formed and info.newness >= self._newest.get(info.cluster, info).newness:
+            self._newest[info.cluster] = info
+
+    async def tell(self, url: str, lists: listing.Listing, timeout_s: float) -> None:
+        await _or_none(self.call, url + messages.GROWN, lists, bool, timeout_s)
 
     def tell_apart(self, storage: StorageMap) -> None:
         """From now on none of these addresses counts while another node answers at it."""
@@ -180,7 +193,7 @@ class Peers:
             if not strangers:
                 raise Stranger(messages.misdirected(info))
         else:
-            info = info if self._own_cluster else self._unless_outgrown(info)
+            info = info if self._own_cluster else self._unless_outgrown(url, info)
             self._owners |= {url: url, info.ledger_url: url, info.peer_url: url}
             self.at(url).could_write_s = -math.inf if info.fault == "disk" else time.monotonic()
             (self.not_serving.discard if info.serving else self.not_serving.add)(info.ledger_url)
@@ -210,7 +223,7 @@ class Peers:
 
     async def close(self) -> None:
         stragglers = (write for peer in self._peers.values() for write in peer.writes)
-        started = self._sounding, self._choosing, self.deleting, *stragglers
+        started = self._sounding, self._choosing, self._telling, self.deleting, *stragglers
         chores = [chore for chore in started if chore and chore.cancel()]
         await asyncio.gather(*chores, return_exceptions=True)
         for peer in self._peers.values():
@@ -228,14 +241,15 @@ class Peers:
         began_s = time.monotonic()
         info = await self.call(url + messages.NODE, None, messages.NodeInfo, timeout_s, self._caller)
         self.at(url).answered_in(time.monotonic() - began_s)
-        if info.formed and info.newness >= self._newest.get(info.cluster, info).newness:
-            self._newest[info.cluster] = info
+        self.note(info)
         return info
 
-    def _unless_outgrown(self, info: messages.NodeInfo) -> messages.NodeInfo:
-        """A node on an old disk may serve a ledger of its own, until it hears from the others."""
+    def _unless_outgrown(self, url: str, info: messages.NodeInfo) -> messages.NodeInfo:
+        """A node on an old disk may serve a ledger of its own to other clients, until it is told."""
         newest = self._newest.get(info.cluster, info)
         if info.serving and info.follows <= newest.follows and newest.listing.outgrows(info.listing):
+            if self._telling is None or self._telling.done():
+                self._telling = spawn(self.tell(url, newest.listing, VOUCH_S))
             return msgspec.structs.replace(info, serving=False, ready=False, detail=listing.OUTGROWN)
         return info
 

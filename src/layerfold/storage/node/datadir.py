@@ -39,6 +39,8 @@ class Memory(Struct, frozen=True, kw_only=True):
     """Releases up to 0.4.0 did not note it. No change had come since `epoch`, which does as well."""
     known_urls: frozenset[str] = frozenset()
     """All that its ledger has listed, and those in its settings when it first read that."""
+    heard: Listing | None = None
+    """Lists that outgrow those above, until it has read them in its own ledger."""
     learner: bool = False
     """Its etcd member may have no vote."""
     in_rescue: bool = False

@@ -77,6 +77,7 @@ class Enrolment:
                     nodes=read.map.nodes,
                     ledger_nodes=read.map.ledger_nodes,
                     known_urls=known_urls.union(read.map.everyone.values()),
+                    heard=None,
                     **read.newness._asdict(),
                 )
         state.require_membership()

@@ -17,6 +17,7 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.storage import bare, gateway, messages, pacing
 from layerfold.storage.channel import Channel, Head
 from layerfold.storage.coding import pieces
+from layerfold.storage.listing import Listing
 from layerfold.storage.node.disk import BadBlob, WrongBytes
 from layerfold.storage.node.listener import Listener
 from layerfold.storage.node.sqlite import SqliteLedger
@@ -152,6 +153,8 @@ class _Handler:
                 state.check(name)
         elif self.path == messages.INVITE:
             state.invited_to(self._json(str))
+        elif self.path == messages.GROWN:
+            state.told_of(self._json(Listing))
         elif self.path == messages.RESTART:
             state.life_to_end = self._json(str)
         elif self.path == messages.DOUBT:

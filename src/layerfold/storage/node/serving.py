@@ -16,7 +16,7 @@ from layerfold.protocol.records import StorageMap
 from layerfold.storage import roles
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.listing import Listing
-from layerfold.storage.node import frozen, scrub, server
+from layerfold.storage.node import frozen, herald, scrub, server
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.disk import Disk
 from layerfold.storage.node.etcd import child
@@ -121,6 +121,7 @@ async def _serve_once(settings: StorageSettings, listed: Listing | None) -> Node
             state.etcd_version = str(child.installed())
             state.frozen_members = partial(_frozen_members, asyncio.get_running_loop(), peers, settings)
             loops["the care of etcd"] = Member(state, peers).run
+            loops["the calls to the first nodes"] = partial(herald.keep_telling, state, peers)
             loops["the upkeep of etcd"] = partial(keep_up, state, peers)
             loops["the watch on etcd's leader"] = partial(resign_when_slow, state, peers)
         await _supervise(state, loops | {"trimming the heap": heap.keep_trimmed})

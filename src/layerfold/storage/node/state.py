@@ -110,6 +110,8 @@ class NodeState:
         self.listing = data.memory.listing
         if not (self.map.nodes and settings.ledger == "etcd"):
             self.listing = self.listing._replace(map=settings.map)
+        self.learn_nodes(data.memory.heard or self.listing)
+        self.listening_since_s = time.monotonic()
         self._lock = threading.Lock()
         self._touched: set[Folder] = set()
         self._written: deque[str] = deque(maxlen=REMEMBERED_WRITES)
@@ -178,6 +180,10 @@ class NodeState:
     def learn_nodes(self, heard: Listing) -> None:
         if heard.newness > self.listing.newness:
             self.listing = heard
+
+    def told_of(self, heard: Listing) -> None:
+        if self.data.memory.formed and self.data.memory.cluster and heard.outgrows(self.listing):
+            self.learn_nodes(heard)
 
     def require_membership(self) -> None:
         if not self.is_member:

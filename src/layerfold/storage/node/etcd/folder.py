@@ -6,6 +6,7 @@ import secrets
 import shutil
 import tempfile
 import time
+from collections.abc import Collection
 from pathlib import Path
 
 from layerfold.storage.messages import Position
@@ -16,6 +17,7 @@ from layerfold.support import files
 
 _LOG_FILE_BYTES = 64 << 20
 _SLACK_BYTES = 12 << 20
+_CHUNK_BYTES = 1 << 20
 _APPLIED_AHEAD_S = 1.0
 
 
@@ -110,6 +112,21 @@ def has_damaged_log(data: DataDir) -> bool:
     time.sleep(_APPLIED_AHEAD_S)
     page_cache.drop(data.etcd.glob("member/wal/*.wal"))
     return bool(applied and applied > (wal.sound_position(data.etcd) or Position(0, 0)).entry)
+
+
+def mentioned(data: DataDir, texts: Collection[str]) -> set[str]:
+    """Those that may be in some record of the member's log or database. Both keep a record's bytes whole."""
+    absent, overlap_bytes = set(texts), max(len(text.encode()) for text in texts)
+    try:
+        for path in [*data.etcd.glob("member/wal/*.wal"), *data.etcd.glob("member/snap/*db")]:
+            with path.open("rb") as file:
+                window = b""
+                while absent and (chunk := file.read(_CHUNK_BYTES)):
+                    window = window[-overlap_bytes:] + chunk
+                    absent = {text for text in absent if text.encode() not in window}
+    except OSError:
+        return set(texts)
+    return set(texts) - absent
 
 
 def last_change_ns(data: DataDir) -> int:

@@ -8,7 +8,7 @@ from layerfold.protocol import records
 from layerfold.storage import listing, messages, roles
 from layerfold.storage.interfaces import Snapshot
 from layerfold.storage.messages import NodeInfo, Obstacle, Position, Report, majority
-from layerfold.storage.node.etcd import folder, hearing, history, startup
+from layerfold.storage.node.etcd import folder, hearing, history, outgrown, startup
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember, own_member
 from layerfold.storage.node.etcd.hands import Hands
 from layerfold.storage.node.etcd.hearing import listed
@@ -87,6 +87,7 @@ class _Start:
     def look(self) -> Next:
         self._announce("waiting")
         others = hearing.survey(self._turn)
+        outgrown.note(self._turn)
         self._require_vote()
         self._leave_a_lost_history(others)
         return self._by_barrier(others) or self._by_best_logs(others)
@@ -154,7 +155,7 @@ class _Start:
 
         me, memory = own_member(members, self._peer_url), self._me.memory
         reshaped = snapshot.revision_of(records.RESHAPED)
-        belongs = memory.cluster in (guide.cluster, "") and memory.epoch >= reshaped
+        belongs = memory.cluster in (guide.cluster, "") and memory.listing.newness.reshaped >= reshaped
         # The second way leaves out a learner's log, so one that had its vote may differ from what came after.
         was_left_out = memory.learner and me and not me.is_learner
         position = self._own_position if self._is_trusted and belongs and not was_left_out else None
@@ -281,6 +282,7 @@ class _Start:
         if self._decide(others) == "found":
             return self._found(others)
         self._require_own_url(others)
+        outgrown.require_to_have_listened(self._me)
         self._announce("starting")
         return Next(Confirming(self._wait))
 
@@ -313,7 +315,8 @@ class _Start:
         return self._launch(self._beside(members), current)
 
     def _begin_rescue(self) -> Next:
-        began_from = self._report("starting").position
+        log = self._wait.log
+        began_from = log.position if log.is_outgrown else self._report("starting").position
         if not (began_from and self._turn.disk(folder.can_stand_alone)):
             record = self._wait.record.broken()._replace(last=Obstacle("its log or its database is damaged"))
             self._wait = replace(self._wait, record=record, since_s=self._me.now_s)
@@ -363,6 +366,9 @@ class _Start:
         return startup.decide(self._name, self._me.voters, reports, self._excused)
 
     def _decide(self, others: Survey) -> str:
+        if (log := self._wait.log).position and log.judged_by != (newness := self._me.listing.newness):
+            log = log._replace(is_outgrown=outgrown.lacks_the_lists(self._turn), judged_by=newness)
+            self._wait = replace(self._wait, log=log)
         self._require_one_history(others)
         decision = self._decision(others)
         if decision.action == "stop others":
@@ -468,6 +474,8 @@ class _Start:
         memory, position = self._me.memory, None if self._is_broken else self._wait.log.position
         if memory.in_rescue and (position or phase == "running"):  # Its own has jumped ahead, with no write.
             position = memory.rescued_from
+        elif position and self._wait.log.is_outgrown:
+            position = position._replace(term=0)
         is_learner = memory.learner if phase == "running" or position else self._wait.has_no_vote
         return Report(
             phase,

@@ -76,6 +76,7 @@ class Member:
             node.listing,
             node.life,
             now_s=time.monotonic(),
+            listening_since_s=node.listening_since_s,
             chance=random.random(),
             lost=node.lost,
             unlisted_callers=node.unlisted_callers,

@@ -10,7 +10,7 @@ from layerfold.protocol.operator import Cause
 from layerfold.storage import listing
 from layerfold.storage.client.identity import is_stranger
 from layerfold.storage.messages import Obstacle, majority
-from layerfold.storage.node.etcd import folder, hearing, startup
+from layerfold.storage.node.etcd import folder, hearing, outgrown, startup
 from layerfold.storage.node.etcd.admin import EtcdAdmin, EtcdMember, own_member
 from layerfold.storage.node.etcd.hands import Hands
 from layerfold.storage.node.etcd.hearing import listed
@@ -107,6 +107,8 @@ class _Watch:
         turn, me, memory = self._turn, self._me, self._me.memory
         if memory.in_rescue and self._is_needless(others, state.must_mark):
             raise _MustStop("enough disks have come back, so there is no rescue")
+        if sum(info.serving for info in others.values()) >= majority(len(me.voters)):
+            self._require_the_lists()
         if self._founding_failed(others):
             raise _MustStop("another founder restarted", same_life=True)
         voting = [i for i in others.values() if i.running and not (i.follows < memory.follows or i.learner)]
@@ -190,11 +192,22 @@ class _Watch:
         heard, memory = self._me.listing, self._me.memory
         if memory.in_rescue or not heard.outgrows(memory.listing):
             return
-        snapshot = self._turn.etcd(self._url, EtcdAdmin.barrier)
+        with contextlib.suppress(OSError):
+            outgrown.note(self._turn)
+        try:
+            snapshot = self._turn.etcd(self._url, EtcdAdmin.barrier)
+        except Unavailable:
+            self._require_the_lists()
+            raise
         has_lists = records.STORAGE in snapshot.entries and not listing.may_be_old(snapshot)
         if has_lists and heard.outgrows(listing.Listing.read(snapshot)):
             self.state = replace(self.state, record=self.state.record._replace(is_outgrown=True))
             raise _MustStop(listing.OUTGROWN, replaces=True)
+
+    def _require_the_lists(self) -> None:
+        """Without a quorum it cannot be shown that its ledger is another. So it stops, and keeps its log."""
+        if outgrown.lacks_the_lists(self._turn):
+            raise _MustStop(listing.OUTGROWN)
 
     def _is_comparison_due(self, state: Voting) -> bool:
         me = self._me

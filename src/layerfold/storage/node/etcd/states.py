@@ -11,6 +11,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from layerfold.storage.listing import Newness
 from layerfold.storage.messages import NodeInfo, Obstacle, Position
 from layerfold.storage.node.etcd.admin import EtcdMember
 
@@ -44,6 +45,9 @@ class Log(NamedTuple):
     """Why. It may hold the best log, so the node counts as down."""
     is_set_aside: bool = False
     """Until it is read again, that folder may come back."""
+    is_outgrown: bool = False
+    """It lacks the lists of `judged_by`. It ranks last, since its term may come from running on alone."""
+    judged_by: Newness | None = None
 
 
 class Launch(NamedTuple):

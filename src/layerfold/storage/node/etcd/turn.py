@@ -29,6 +29,7 @@ class Me(NamedTuple):
     listing: Listing
     life: str
     now_s: float = 0.0
+    listening_since_s: float = 0.0
     chance: float = 0.0
     """Random, from 0 to 1."""
     lost: frozenset[str] = frozenset()
