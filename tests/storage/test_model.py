@@ -3,7 +3,7 @@
 import pytest
 
 from layerfold.storage.node.etcd import startup
-from tests.storage import pieces_model
+from tests.storage import model_retiring, pieces_model
 from tests.storage.model import Model, Node
 from tests.storage.model_world import Ledger, World
 
@@ -93,6 +93,14 @@ def test_a_node_holds_no_place_while_it_looks_for_a_quorum_among_half_of_four():
     (world := World(Model(size=4), nodes, 0, Ledger())).run()
     assert [report.phase for call, report in world.calls if call == "ping"] == ["waiting"]
     assert world.node.phase == "waiting"
+
+
+def test_no_order_of_events_leaves_a_retired_node_its_vote():
+    states, counter_example = model_retiring.explore(joins=1, writes=3)
+    assert counter_example is None
+    assert any(not state.is_listed and state.member_id > 2 for state in states), "the command can still end"
+    assert model_retiring.explore("a claim that only reads")[1]
+    assert "room is made" in model_retiring.explore("a claim that needs room")[1]
 
 
 def test_no_order_of_events_leaves_too_few_pieces():

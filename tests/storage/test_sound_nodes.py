@@ -428,7 +428,10 @@ def never_serves(monkeypatch):
     monkeypatch.setattr(Hands, "compare", AsyncMock(side_effect=Unavailable("held")))
 
 
-async def test_a_node_that_joins_again_while_it_is_retired_takes_no_vote_with_it(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_full", [False, True])
+async def test_a_node_that_joins_again_while_it_is_retired_takes_no_vote_with_it(
+    tmp_path, monkeypatch, is_full
+):
     remove, removed = EtcdAdmin.remove, []
 
     async def votes_again():
@@ -437,10 +440,22 @@ async def test_a_node_that_joins_again_while_it_is_retired_takes_no_vote_with_it
     async def remove_and_stall(admin, member):
         if admin._peers is not rig.peers:  # Only the command's removals count.
             raise Unavailable("held")
-        await remove(admin, member)
-        if not removed:
-            removed.append(member)
-            await until(votes_again)
+        if removed:
+            return await remove(admin, member)
+        removed.append(member)
+
+        async def is_gone():
+            if is_full:
+                alarm = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": "1"}
+                await admin._call("/v3/maintenance/alarm", alarm, dict)
+            return all(one.id != member.id for one in await admin.members()) or await remove(admin, member)
+
+        async def has_room():
+            await admin.disarm_space_alarms()
+            return True
+
+        for condition in (is_gone, votes_again, has_room):
+            await until(condition)
 
     async with Rig(tmp_path, 2) as rig:
         stays, leaves = rig.nodes
@@ -452,9 +467,10 @@ async def test_a_node_that_joins_again_while_it_is_retired_takes_no_vote_with_it
                 assert await etcd_voters(rig) == {"s0"}  # or a crash of s1 would now stop the ledger
             return revision
 
-        async with one_node_in_this_process(rig, leaves):
+        async with one_node_in_this_process(rig, stays), one_node_in_this_process(rig, leaves):
             await rig.ready()
             with monkeypatch.context() as slow:
+                slow.setattr("layerfold.storage.node.etcd.space.make_room", AsyncMock(return_value=1.0))
                 never_serves(slow)
                 slow.setattr(EtcdAdmin, "remove", remove_and_stall)
                 slow.setattr(rig.ledger, "write", write_and_check)

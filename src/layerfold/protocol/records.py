@@ -84,10 +84,11 @@ RESCUES = "rescues/"  # + a rescue's id: empty. It keeps a late node from markin
 EARLY_MAKERS = "makers"  # as Config.makers: those admitted before the first round, which takes them over
 RESCUED = "rescued"  # the id of the last rescue that has finished with this model. Not in the first scope.
 RESHAPED = "storage/reshaped"  # name -> URL of the last node to leave. Each change of the nodes writes it.
+CHANGING = "storage/changing"  # empty. A change of the nodes has begun, and no learner has asked for a vote.
 MODELS = "models"  # Models
 SCOPES = "model/"  # + scope/key: the keys of the models beside the first
 
-SHARED = STORAGE, RESHAPED, RESCUE, MODELS, BACKUP, RESCUES, STARTS
+SHARED = STORAGE, RESHAPED, CHANGING, RESCUE, MODELS, BACKUP, RESCUES, STARTS
 """Those that end in a slash stand for every key that begins so."""
 MOST_MODELS = 60
 """One call to the ledger can then name two keys of each."""

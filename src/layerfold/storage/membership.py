@@ -282,20 +282,21 @@ class _Change:
         # One that is listed and cannot join would only raise the size of a majority.
         if new.voters.items() - old.voters.items() and (frozen := await _frozen(self.cluster, guide)):
             raise Unavailable(f"no node can join while {min(frozen)} is frozen: resume, stop or retire it")
-        # The first write shuts out other changes, and has every node check its pieces.
-        if not (revision := await ledger.write(transactions.reshape(epoch, old, retired))):
+        if not (revision := await ledger.write(transactions.begin_change(epoch, old, retired))):
             return False
         if not (self.has_checked or set(old.nodes.values()) <= set(new.nodes.values())):
             self.has_checked = True
             return False
-        # A node leaves etcd before it leaves the list, because the start-up rule starts only a majority of
-        # the list, which might be too few of a larger etcd.
-        for member in members:
-            if not roles.is_listed(member.name, new.voters):
+        # Read again: a member that this lacks has yet to claim its place, which fails the write below.
+        await admin.ping()
+        for member in await admin.members():
+            # A node leaves etcd before it leaves the list, because the start-up rule starts only a majority
+            # of the list, which might be too few of a larger etcd.
+            if member.name and not roles.is_listed(member.name, new.voters):
                 await admin.remove(member)
         gone = {name: url for name, url in old.everyone.items() if url not in new.everyone.values()}
         added = new.everyone.keys() - old.everyone.keys()
-        await ledger.write(transactions.reshape(revision, new, gone or retired, added))
+        await ledger.write(transactions.end_change(revision, new, gone or retired, added))
         return False
 
     async def _require_caught_up(

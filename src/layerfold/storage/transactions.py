@@ -406,12 +406,6 @@ def epoch(seen: Seen, storage: records.StorageMap, name: str, starts: Sequence[f
     return Transaction("epoch", unchanged(seen, records.STORAGE), puts)
 
 
-def claim_place(seen: Snapshot) -> Transaction:
-    """Changes only the revision of the lists, which guards `reshape`."""
-    puts = {records.STORAGE: seen.entries[records.STORAGE].value}
-    return Transaction("vote", unchanged(seen, records.STORAGE), puts)
-
-
 def started(name: str, starts: Sequence[float]) -> Transaction:
     """For a ledger node, whose start says nothing about blobs."""
     return Transaction("start", {}, {records.STARTS + name: encode(starts)})
@@ -436,3 +430,17 @@ def reshape(
     puts = {records.STORAGE: encode(storage), records.RESHAPED: encode(retired)}
     starts = [records.STARTS + name for name in added]
     return Transaction("nodes", {records.STORAGE: storage_revision}, puts, starts)
+
+
+def begin_change(storage_revision: int, storage: records.StorageMap, retired: dict[str, str]) -> Transaction:
+    """Of the lists as they are. It shuts out other changes, and has every node check its pieces."""
+    same = reshape(storage_revision, storage, retired)
+    return Transaction(same.label, same.guards, {**same.puts, records.CHANGING: b""})
+
+
+def end_change(
+    begun_revision: int, storage: records.StorageMap, retired: dict[str, str], added: Iterable[str]
+) -> Transaction:
+    new = reshape(begun_revision, storage, retired, added)
+    guards = {**new.guards, records.CHANGING: begun_revision}
+    return Transaction(new.label, guards, new.puts, [*new.deletes, records.CHANGING])

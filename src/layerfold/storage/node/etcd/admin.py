@@ -22,7 +22,7 @@ T = TypeVar("T")
 TIMEOUT_S = 3.0
 PAGE_TIMEOUT_S = 20.0
 SHRINK_TIMEOUT_S = 120.0
-_RANGE = "/v3/kv/range"
+_RANGE, _DELETE = "/v3/kv/range", "/v3/kv/deleterange"
 
 
 class EtcdMember(Struct):
@@ -98,26 +98,21 @@ class EtcdAdmin:
         """Before a learner gets a vote. Raises unless its node is listed.
 
         A change of the lists that has not seen this member now fails its write, and begins again.
+        This is a plain deletion because a full ledger takes nothing else, and may have room a moment later.
         """
+        await self._call(_DELETE, gateway.range_of(records.CHANGING), dict)
         rescue = await self._read(records.RESCUE)
         seen = await self._read(records.STORAGE)
         if listing.may_be_old(rescue) or records.STORAGE not in seen.entries:
             return
         if url not in seen.required(records.STORAGE, records.StorageMap).voters.values():
             raise Unavailable("this node was retired")
-        claim = transactions.claim_place(seen)
-        try:
-            if not (await self._call(gateway.TXN, gateway.write_request(claim), gateway.Reply)).succeeded:
-                raise Unavailable("the lists have just been written")
-        except Rejected as error:
-            if "space exceeded" not in str(error):  # A full ledger refuses that change too.
-                raise
 
     # A member whose file is over its quota refuses every transaction, so the other calls use none.
 
     async def barrier(self) -> Snapshot:
         """Commit an entry, and return the list of nodes as it was then or later."""
-        await self._call("/v3/kv/deleterange", gateway.Range(NEVER_WRITTEN), dict)
+        await self._call(_DELETE, gateway.Range(NEVER_WRITTEN), dict)
         # In this order, a change between the reads seems to have been missed, which is safe.
         first, *rest = [await self._read(key) for key in listing.KEYS]
         return first._replace(entries={key: e for one in (first, *rest) for key, e in one.entries.items()})
