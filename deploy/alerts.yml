@@ -9,7 +9,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: No aggregator can read a round from the ledger, so rounds have stopped. `layerfold status` says what helps.
+          summary: No aggregator can read a round from the ledger, so rounds have stopped. `layerfold status` says what helps. If it only waits for silent nodes, `layerfold nodes declare-lost NAME...` goes on without them.
       - alert: LayerfoldRoundStalled
         expr: min(layerfold_cluster_stalled) == 1
         for: 2m

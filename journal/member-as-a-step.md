@@ -69,7 +69,3 @@ Ranking such logs last would end it too. But a node notes its list later than it
 Two of the plants passed at first, because the model was too kind. Its nodes were never down, so somebody always told the old disk. And their settings already had the new name.
 
 It leaves out rescues, the operator's word, promotion and time limits. It takes a step's calls as one moment, and a learner's catching up as instant. Tests on real nodes cover those.
-
-## Room for starting without a silent node
-
-`_Start._excused` in `joining.py` is the one place that says whose logs need not be waited for, and `Waiting.since_s` says for how long the node has waited.

@@ -45,6 +45,10 @@ class Node(NamedTuple):
     recalls: bool = False
     """It has noted that it heard of the new list."""
     is_damaged: bool = False
+    tag: int = 0
+    """Tells nodes apart, from 1 up, where they keep notes."""
+    reached: tuple = ()
+    """By tag, how many committed entries it has seen each node hold."""
     # In memory. "cleared" may start, but still reports "waiting". "frozen" is "running", and silent.
     phase: str = "running"
     heard: int = NEW
@@ -64,6 +68,11 @@ class Node(NamedTuple):
     """It stopped on request, so it has forgotten nothing."""
     # What others remember of it, however much it forgets: (campaign, entries acknowledged), 0 for a vote.
     given: tuple = ()
+    # For the checks alone.
+    ran_until: int = 0
+    """How many entries were committed when it last ran."""
+    length: int = 0
+    """Of its log, in a view."""
 
     @property
     def position(self):
@@ -88,6 +97,8 @@ class State(NamedTuple):
     forgettings: int = 0
     restarts: int = 0
     mishaps: int = 0
+    copy: tuple = ()
+    """A node as its disk was copied, and how many entries were committed then."""
 
 
 class Violation(Exception):
@@ -141,6 +152,9 @@ class Model(NamedTuple):
     """It begins with a leader, and a candidate of the next term."""
     mishap: str = ""
     """Once, a member is "frozen", or its database is "damaged"."""
+    passes_over: str = ""
+    """Nodes have `start_without_silent_s`. Disks are "sound" or "emptied", or one is put back from a copy:
+    "any copy", or a "dated copy", between whose taking and each other node's last run there was a commit."""
 
     @property
     def is_watched(self):
@@ -157,6 +171,8 @@ class Model(NamedTuple):
             node = Node(((1, 0),), term=1, voted=True)
             leader, rival = node._replace(campaign=(1, 0), leads=True), node._replace(term=2, campaign=(2, 0))
             return State((leader, rival, *[node] * (self.size - 2)), node.log)
+        if "copy" in self.passes_over:
+            return State(tuple(Node(tag=j + 1, reached=(0,) * self.size) for j in range(self.size)))
         if self.renames:
             node = Node(noted=OLD, heard=OLD, serving=True)
             return State((node,) * (self.size - 1) + (node._replace(role="leaver"),))
@@ -190,7 +206,7 @@ class Model(NamedTuple):
                 if state.in_use and not self.can_recover(outline(state)):
                     raise Violation("the nodes wait for each other")
                 for step, after in self.steps(state):
-                    if (after := tidy(after)) not in came_from:
+                    if (after := tidy(with_notes(after))) not in came_from:
                         came_from[after] = (state, step)
                         queue.append(after)
             except Violation as violation:
@@ -205,7 +221,7 @@ class Model(NamedTuple):
     @functools.cache  # noqa: B019
     def can_recover(self, first):
         """Whether the rule alone leads there, once every disk can be read and whenever Raft can elect."""
-        if not has_quorum(first):  # A frozen node is then waited for.
+        if not has_quorum(first) and self.passes_over != "sound":  # A frozen node is then waited for.
             thawed = (n._replace(phase="running") if n.phase == "frozen" else n for n in first.nodes)
             first = State(tuple(thawed))
         seen, waiting = {first}, [first]
@@ -321,6 +337,19 @@ class Model(NamedTuple):
         elif self.mishap == "damaged" and not state.mishaps:
             yield "a bit flips", changed(once, i, is_damaged=True)
 
+    def copies(self, state, i):
+        node = state.nodes[i]
+        if not state.copy:
+            disk = Node(node.log, term=node.term, voted=node.voted, tag=node.tag, reached=node.reached)
+            if node.tag == 1:
+                yield "copy the disk", state._replace(copy=(disk, len(state.committed)))
+            return
+        disk, taken_at = state.copy
+        is_dated = all(n.ran_until != taken_at for n in state.nodes if n is not node and n.phase != "frozen")
+        if node.tag == disk.tag and node.phase == "waiting" and (is_dated or self.passes_over == "any copy"):
+            old = {name: getattr(disk, name) for name in ("log", "term", "voted", "reached")}
+            yield "put the copy back", changed(state, i, **old)._replace(copy=(), forgettings=1)
+
     def asked_to_stop(self, state, i):
         if state.nodes[i].stale and sum(node.votes for node in state.nodes) < quorum(state):
             yield "stop when asked", changed(stopped(state, i), i, asked=self.rule == "asked ones go first")
@@ -335,6 +364,7 @@ class Model(NamedTuple):
             if node.phase == "running":
                 yield from self.raft(state, i)
             yield from self.mishaps(state, i)
+            yield from self.copies(state, i) if node.tag and not state.forgettings else ()
             if node.unreadable:
                 yield "the disk can be read again", changed(state, i, unreadable=False)
             else:
@@ -350,9 +380,12 @@ class Model(NamedTuple):
                     after = after._replace(nodes=tuple(marked))
                 yield "restart", after._replace(restarts=state.restarts + 1)
                 voters = self.size - bool(self.change)
-                if not self.is_watched and state.forgettings < voters - majority(voters):
+                may_forget = not self.is_watched and self.passes_over in ("", "emptied")
+                if may_forget and state.forgettings < voters - majority(voters):
                     after = after._replace(restarts=state.restarts + 1, forgettings=state.forgettings + 1)
-                    yield from itertools.islice(older_disks(after, i), 1 if self.change else None)
+                    yield from itertools.islice(
+                        older_disks(after, i), 1 if self.change or self.passes_over else None
+                    )
 
     def raft(self, state, i):
         nodes, me = state.nodes, state.nodes[i]
@@ -530,10 +563,9 @@ def outline(state):
 def in_view(nodes):
     """Without Raft's memory, and with only the order of the logs."""
     ranks = sorted({node.position for node in nodes})
+    forgotten = {"term": 0, "voted": False, "campaign": (), "leads": False, "given": (), "ran_until": 0}
     return tuple(
-        n._replace(
-            log=((0, 0),) * ranks.index(n.position), term=0, voted=False, campaign=(), leads=False, given=()
-        )
+        n._replace(log=((0, 0),) * ranks.index(n.position), length=len(n.log) * bool(n.tag), **forgotten)
         for n in nodes
     )
 
@@ -575,6 +607,18 @@ def older_disks(state, i):
             yield "restart from an old disk", changed(state, i, log=node.log[:kept], term=term, voted=False)
 
 
+def with_notes(state):
+    """Nodes that run note each other's progress at once."""
+    if not (running := [node for node in state.nodes if node.tag and node.phase == "running"]):
+        return state
+    held = {n.tag: sum(a == b for a, b in zip(n.log, state.committed, strict=False)) for n in running}
+    for i, node in enumerate(state.nodes):
+        if node.tag in held:
+            reached = tuple(max(old, held.get(tag, 0)) for tag, old in enumerate(node.reached, 1))
+            state = changed(state, i, reached=reached, ran_until=len(state.committed))
+    return state
+
+
 def tidy(state):
     """Drop what nobody remembers any more, and the names."""
     wanted = {(node.campaign, len(node.log) if node.leads else 0) for node in state.nodes if node.campaign}
@@ -612,6 +656,11 @@ BROKEN = [
     Model(rule="an idle fence", size=5, terms=1, restarts=1),
     Model(rule="no listening", terms=1, restarts=0, grown_from=1, old_settings=True, others_run=True),
     Model(rule="terms alone rank", size=5, terms=1, restarts=0, grown_from=2, old_settings=True),
+    *(
+        Model(rule=rule, terms=1, restarts=2, mishap="frozen", passes_over="dated copy")
+        for rule in ("no notes", "no notes of the silent")
+    ),
+    Model(terms=1, restarts=2, mishap="frozen", passes_over="any copy"),  # the risk that the manual names
 ]
 SOUND = [
     Model(terms=3, entries=4, restarts=5),
@@ -636,6 +685,10 @@ SOUND = [
     Model(terms=1, restarts=2, grown_from=1, old_settings=True, others_run=True),
     Model(size=5, terms=1, restarts=1, grown_from=2, old_settings=True),
     Model(size=5, terms=1, restarts=1, grown_from=2, old_settings=True, others_run=True),
+    *(Model(restarts=3, mishap="frozen", passes_over=disks) for disks in ("sound", "emptied")),
+    *(Model(size=size, terms=1, restarts=3, mishap="frozen", passes_over="sound") for size in (4, 5)),
+    Model(terms=1, restarts=2, mishap="frozen", passes_over="dated copy"),
+    Model(terms=2, restarts=2, mishap="frozen", passes_over="dated copy"),
 ]
 
 if __name__ == "__main__":

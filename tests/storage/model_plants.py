@@ -3,7 +3,7 @@
 from unittest.mock import patch
 
 from layerfold.storage.listing import Listing
-from layerfold.storage.node.etcd import hearing, joining, outgrown, running
+from layerfold.storage.node.etcd import hearing, joining, outgrown, running, silence
 from layerfold.storage.node.etcd.hands import Hands
 
 
@@ -20,6 +20,15 @@ def unaware_of_damage(watch):
     return watch._turn.me._replace(has_damaged_folder=False)
 
 
+def noting_only(is_kept, objection=silence.objection):
+    def with_fewer_notes(voters, survivors):
+        urls = [url for name, url in voters.items() if is_kept(name, survivors)]
+        fewer = {n: one._replace(reached={u: one.reached[u] for u in urls}) for n, one in survivors.items()}
+        return objection(voters, fewer)
+
+    return [patch.object(silence, "objection", with_fewer_notes)]
+
+
 PLANTS = {
     "deaf to new names": [
         patch.object(hearing, "ask", ask_as_0_4_0),
@@ -34,4 +43,7 @@ PLANTS = {
     "no fence": [patch.object(joining._Start, "_fence", lambda *_: False)],
     # No release did this. It shows that the fence is needed.
     "an idle fence": [patch.object(joining._Start, "_fence", lambda *_: True)],
+    # Nor these, which are weaker forms of `start_without_silent_s`.
+    "no notes": noting_only(lambda *_: False),
+    "no notes of the silent": noting_only(lambda name, survivors: name in survivors),
 }

@@ -58,8 +58,8 @@ def url(j, port=7400):
 
 
 def position_of(node):
-    """The view has only the order of the logs. No real one is of term 0."""
-    return node.position._replace(term=1)
+    """A view's log gives only its rank. No real log is of term 0, or has no entry."""
+    return Position(len(node.log) + 1, node.length + 1)
 
 
 class World:
@@ -75,7 +75,9 @@ class World:
         listed = self._list(OLD if self.node.has_old_settings or model.renames else NEW).map.nodes
         name = self._name(i)
         listed = {other: at for other, at in listed.items() if at != url(i)} | {name: url(i)}
-        self._settings = StorageSettings(name=name, data_dir="", nodes=listed)
+        self._settings = StorageSettings(
+            name=name, data_dir="", nodes=listed, start_without_silent_s=1.0 if model.passes_over else None
+        )
         self._memory, self._listing = self._memory_of(self.node), self._heard_by(self.node)
         self._report = None
 
@@ -166,10 +168,14 @@ class World:
             unlisted_callers={
                 n: at for n, at in calling.items() if listed.get(n) != at and at != url(self._i)
             },
+            reached=self._reached(self.node),
             serving=self.node.serving,
             is_doubted=self.node.knows_of_damage,
             has_damaged_folder=self.node.knows_of_damage,
         )
+
+    def _reached(self, node):
+        return {url(j): node.reached[one.tag - 1] + 1 for j, one in enumerate(self._nodes) if one.tag}
 
     def _has_quorum(self, j):
         if self._nodes[j].phase != "running":
@@ -186,7 +192,7 @@ class World:
         is_spared = node.standing == "learner" and (node.phase == "running" or not node.blank)
         is_learner = node.has_no_vote if is_empty and node.phase != "running" else is_spared
         is_damaged = node.record.is_outgrown or (node.phase == "running" and node.says_damaged)
-        position = None if is_empty else position_of(node)._replace(term=int(not node.ranks_last))
+        position = None if is_empty else Position(0, 1) if node.ranks_last else position_of(node)
         return Report(node.phase, node.formed, position, is_learner, damaged=is_damaged, is_spared=is_spared)
 
     def _info(self, j):
@@ -212,6 +218,7 @@ class World:
             cluster=self._memory_of(node).cluster,
             formed=node.formed,
             report=self._report_of(node),
+            reached=self._reached(node),
             **newness._asdict(),
         )
 

@@ -88,6 +88,11 @@ def test_the_steps_hold_where_earlier_decisions_failed(model, planted, how_it_fa
     assert how_it_fails in model._replace(rule=planted).check()[1][-1]
 
 
+@pytest.mark.parametrize("disks", ["sound", "emptied", "dated copy"])
+def test_a_start_without_a_silent_node_forgets_nothing_that_a_survivor_could_know(disks):
+    assert Model(terms=1, restarts=2, mishap="frozen", passes_over=disks).check()[1] is None
+
+
 def test_a_node_holds_no_place_while_it_looks_for_a_quorum_among_half_of_four():
     nodes = Node(phase="waiting"), Node(((1, 0),), phase="waiting"), Node(), Node()
     (world := World(Model(size=4), nodes, 0, Ledger())).run()

@@ -37,7 +37,9 @@ class EvaluationWatch(Struct, frozen=True):
 Fault = Literal["down", "stranger", "empty", "disk", "ledger_full"]
 """Those that call for different help. An "empty" node has no ledger, and waits for the others."""
 
-Cause = Literal["silent", "full", "mending", "rescue", "unreadable", "damaged", "disputed", "parted"]
+Cause = Literal[
+    "silent", "full", "mending", "rescue", "forgot", "unreadable", "damaged", "disputed", "parted"
+]
 """What a node's `detail` is about, where anything is decided by that. The last four are of its ledger."""
 
 

@@ -56,6 +56,8 @@ ABSENT, SURELY_ABSENT = 404, 410
 """A node gives the second once it has refilled."""
 
 Phase = Literal["waiting", "starting", "running"]
+Reached = dict[str, int]
+"""By URL, the last entry that each voter's member was seen to have applied."""
 
 
 def majority(count: int) -> int:
@@ -161,6 +163,8 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     etcd_version: str = ""
     follows: frozenset[str] = frozenset()
     """The rescues that its ledger has marked."""
+    reached: Reached | None = None
+    """Only under `start_without_silent_s`."""
 
     @property
     def map(self) -> StorageMap:

@@ -133,6 +133,11 @@ def _no_majority(nodes: Sequence[NodeHealth]) -> str:
         return f"No {kind} has a ledger. If this lasts, `layerfold nodes list` says why."
     if len(down) + len(empty) == len(nodes):
         return f"The {kind}s that answer are empty, and wait for the others. Start {', '.join(down)}."
+    if down and not empty and (knowing := [node for node in nodes if node.cause == "forgot"]):
+        return (
+            f"Rounds have stopped, and {kind} {knowing[0].name} says: {knowing[0].detail}. "
+            f"Start {', '.join(down)}, since going on without could lose receipts."
+        )
     if lost == sorted(down) and len(down) < majority(len(nodes)):
         return (
             f"Once the ledger has stopped, it waits for every {kind}. Start {', '.join(down)}, or go "

@@ -63,6 +63,12 @@ class StorageSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     etcd_quota_mb: Annotated[int, Meta(ge=16, le=1 << 20)] = 8192
     untested_etcd: bool = False
     """Allows etcd 3.6 and later. It is for a cluster that already runs one, since its data cannot go back."""
+    start_without_silent_s: Annotated[float, Meta(gt=0)] | None = None
+    """After this long, a majority that is back from a full stop starts without the silent nodes.
+
+    Off, since an old disk that no survivor can recognise would then lose writes. Turn it on where no disk is
+    ever put back from a copy while a node is silent. See journal/start-without-silent.md.
+    """
     private_network: bool = False
     cluster_tls: tls.Identity | None = None
     scrub_mb_per_s: Annotated[float, Meta(gt=0)] = 10.0

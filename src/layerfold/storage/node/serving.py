@@ -19,7 +19,7 @@ from layerfold.storage.listing import Listing
 from layerfold.storage.node import frozen, herald, scrub, server
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.disk import Disk
-from layerfold.storage.node.etcd import child
+from layerfold.storage.node.etcd import child, progress
 from layerfold.storage.node.etcd.leadership import resign_when_slow
 from layerfold.storage.node.etcd.member import Member
 from layerfold.storage.node.etcd.upkeep import keep_up
@@ -99,6 +99,7 @@ async def _serve_once(settings: StorageSettings, listed: Listing | None) -> Node
         except (OSError, sqlite3.Error) as error:
             raise LayerfoldError(f"cannot use data_dir {data.path}: {error}") from None
         state = NodeState(settings, data, disk)
+        progress.recall(state)
         if listed and settings.name != name:  # It may only have heard of its new name.
             state.learn_nodes(listed)
         peers = Peers(
@@ -124,6 +125,8 @@ async def _serve_once(settings: StorageSettings, listed: Listing | None) -> Node
             loops["the calls to the first nodes"] = partial(herald.keep_telling, state, peers)
             loops["the upkeep of etcd"] = partial(keep_up, state, peers)
             loops["the watch on etcd's leader"] = partial(resign_when_slow, state, peers)
+            if settings.start_without_silent_s:
+                loops["noting the members' progress"] = partial(progress.keep_noted, state, peers)
         await _supervise(state, loops | {"trimming the heap": heap.keep_trimmed})
     return state
 

@@ -99,6 +99,7 @@ class NodeState:
         self.takes_writes = False
         self.synced_epoch = 0
         self.word = messages.Word()
+        self.reached: messages.Reached | None = None
         self.lost_blobs = self.stranded_blobs = 0
         self.mending_blobs = 0
         """Those that it has had, and has found damaged or gone."""
@@ -368,4 +369,5 @@ class NodeState:
             date=time.time(),
             etcd_version=self.etcd_version,
             follows=memory.follows,
+            reached=self.reached,
         )

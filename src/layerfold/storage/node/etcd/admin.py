@@ -64,6 +64,7 @@ class Status(Struct):
     header: _Header
     leader: int = 0
     committed: int = field(name="raftIndex", default=0)
+    applied: int = field(name="raftAppliedIndex", default=0)
     term: int = field(name="raftTerm", default=0)
     size_bytes: int = field(name="dbSize", default=0)
     used_bytes: int = field(name="dbSizeInUse", default=0)

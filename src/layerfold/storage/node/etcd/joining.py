@@ -8,7 +8,7 @@ from layerfold.protocol import records
 from layerfold.storage import listing, messages, roles
 from layerfold.storage.interfaces import Snapshot
 from layerfold.storage.messages import NodeInfo, Obstacle, Position, Report, majority
-from layerfold.storage.node.etcd import folder, hearing, history, outgrown, startup
+from layerfold.storage.node.etcd import folder, hearing, history, outgrown, silence, startup
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember, own_member
 from layerfold.storage.node.etcd.hands import Hands
 from layerfold.storage.node.etcd.hearing import listed
@@ -290,6 +290,8 @@ class _Start:
         turn, others = self._turn, hearing.survey(self._turn)
         if self._decide(others) == "rescue":
             return self._begin_rescue()
+        if silent := self._me.voters.keys() - {self._name, *others}:
+            turn.say(f"starting without {listed(silent)}")
         current = hearing.generation(self._me, others)
         running = {name: info.launched_in for name, info in others.items() if info.running}
         stale = startup.to_stop(len(self._me.voters), running, current)
@@ -357,13 +359,25 @@ class _Start:
 
     @property
     def _excused(self) -> frozenset[str]:
-        """The nodes whose logs need not be waited for. Only an operator's word excuses one."""
+        """The nodes whose logs may be given up. Only an operator's word excuses one."""
         return self._me.lost
 
     def _decision(self, others: Survey) -> startup.Decision:
         reports = {name: info.report for name, info in others.items() if info.report}
         reports[self._name] = self._report("waiting")
-        return startup.decide(self._name, self._me.voters, reports, self._excused)
+        me, limit_s = self._me, self._me.settings.start_without_silent_s
+        decision = startup.decide(me.name, me.voters, reports, self._excused)
+        is_due = limit_s and me.memory.formed and me.now_s - self._wait.since_s >= limit_s
+        if not (is_due and me.voters.keys() - reports.keys() - self._excused):
+            return decision
+        survivors = {
+            name: silence.Survivor(reports[name], one.serving, one.reached)
+            for name in me.voters.keys() & reports.keys()
+            for one in [others.get(name) or me]
+        }
+        if why := silence.objection(me.voters, survivors):
+            return decision._replace(reason=f"{decision.reason}, since {why.words}", cause=why.cause)
+        return startup.decide(me.name, me.voters, reports, self._excused, passes_over=True)
 
     def _decide(self, others: Survey) -> str:
         if (log := self._wait.log).position and log.judged_by != (newness := self._me.listing.newness):
@@ -374,7 +388,7 @@ class _Start:
         if decision.action == "stop others":
             self._stop([info for info in others.values() if info.running])
         if decision.reason:
-            raise Blocked(decision.reason)
+            raise Blocked(decision.reason, decision.cause)
         for name, info in others.items() if self._own_position else ():
             # Its etcd would tell this member that it was removed.
             if info.in_rescue and (

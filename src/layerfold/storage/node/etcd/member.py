@@ -80,6 +80,7 @@ class Member:
             chance=random.random(),
             lost=node.lost,
             unlisted_callers=node.unlisted_callers,
+            reached=node.reached,
             serving=node.serving,
             is_guest=node.is_guest,
             is_settled=node.is_settled,

@@ -27,6 +27,7 @@ and join as learners, and none serves until they are enough. A rescue that is cu
 from collections.abc import Collection, Mapping
 from typing import Literal, NamedTuple
 
+from layerfold.protocol.operator import Cause
 from layerfold.storage.messages import Position, Report, majority
 
 STALE_CAMPAIGNS_FROM = 5
@@ -36,16 +37,26 @@ NO_LEDGER = "no node has a readable ledger: restore a disk, or a backup into new
 class Decision(NamedTuple):
     action: Literal["found", "start", "wait", "stop others", "rescue", "join"]
     reason: str = ""
+    cause: Cause | None = None
 
 
-def decide(me: str, nodes: Collection[str], reports: Mapping[str, Report], lost: Collection[str]) -> Decision:
-    """`reports` has one from each node that answered, `me` included. `lost` is an operator's word."""
+def decide(
+    me: str,
+    nodes: Collection[str],
+    reports: Mapping[str, Report],
+    lost: Collection[str],
+    passes_over: bool = False,
+) -> Decision:
+    """`reports` has one from each node that answered, `me` included. `lost` is an operator's word.
+
+    `passes_over` is the word of `silence.py`, that the silent need not be waited for. It allows nothing else.
+    """
     silent = sorted(name for name in nodes if name not in reports)
     if not any(report.formed for report in reports.values()):
         # Nothing is stored until every node has recorded that the cluster formed.
         awaited_words = f"a new cluster needs every node: waiting for {_listed(silent)}"
         return Decision("wait", awaited_words) if silent else Decision("found")
-    if awaited := [name for name in silent if name not in lost]:
+    if not passes_over and (awaited := [name for name in silent if name not in lost]):
         return Decision("wait", f"no ledger majority: waiting for {_listed(awaited)}")
     if may_go_back(len(nodes), reports.values()):
         return _rescue(me, nodes, reports, lost)

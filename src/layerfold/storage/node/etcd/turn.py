@@ -10,7 +10,7 @@ from typing import Any, Concatenate, Literal, NamedTuple, ParamSpec, TypeVar, ca
 from layerfold.errors import Unavailable
 from layerfold.protocol.operator import Cause
 from layerfold.storage.listing import Listing
-from layerfold.storage.messages import Obstacle
+from layerfold.storage.messages import Obstacle, Reached
 from layerfold.storage.node.datadir import DataDir, Memory
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.etcd.hands import Ending, Hands
@@ -34,6 +34,7 @@ class Me(NamedTuple):
     """Random, from 0 to 1."""
     lost: frozenset[str] = frozenset()
     unlisted_callers: Mapping[str, str] = {}
+    reached: Reached | None = None
     serving: bool = False
     is_guest: bool = False
     is_settled: bool = False

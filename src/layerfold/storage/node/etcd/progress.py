@@ -1,0 +1,63 @@
+"""Notes on this node's disk how far each member has come, for `silence.py`."""
+
+import asyncio
+import contextlib
+
+import msgspec
+
+from layerfold.errors import Unavailable
+from layerfold.storage.client.peers import Peers
+from layerfold.storage.messages import Reached
+from layerfold.storage.node.etcd.admin import EtcdAdmin
+from layerfold.storage.node.state import NodeState
+from layerfold.support import files
+from layerfold.support.sharing import tick
+
+FILE_NAME = "reached.json"
+EVERY_S = 1.0
+
+
+class _Note(msgspec.Struct):
+    follows: frozenset[str]
+    """Entries are numbered anew after a rescue."""
+    reached: Reached
+
+
+def recall(state: NodeState) -> None:
+    """Call before the node answers. Without a note it vouches for nobody."""
+    path = state.data.path / FILE_NAME
+    with contextlib.suppress(OSError, ValueError):
+        if not state.settings.start_without_silent_s:
+            return path.unlink()  # It would be stale by the time that the setting came back.
+        if (note := msgspec.json.decode(path.read_bytes(), type=_Note)).follows == state.data.memory.follows:
+            state.reached = note.reached
+
+
+async def keep_noted(state: NodeState, peers: Peers) -> None:
+    """Each look is noted a tick later, when a sound member that was a moment behind has caught up."""
+    last = _Note(state.data.memory.follows, {})
+    while True:
+        await tick(EVERY_S)
+        if last.follows != (follows := state.data.memory.follows):
+            last, state.reached = _Note(follows, {}), None
+        if not state.serving:
+            continue
+        urls = list(state.map.voters.values())
+        known = {**(state.reached or {}), **last.reached}
+        if last.reached and (reached := {url: known[url] for url in urls if url in known}) != state.reached:
+            note, state.reached = msgspec.json.encode(_Note(follows, reached)), reached
+            try:
+                await asyncio.to_thread(files.write, state.data.path / FILE_NAME, note)
+            except OSError as error:
+                state.disk_failed(error)
+        applied = await asyncio.gather(*(_applied(peers, url, follows) for url in urls))
+        last = _Note(follows, {url: entry for url, entry in zip(urls, applied, strict=True) if entry})
+
+
+async def _applied(peers: Peers, url: str, follows: frozenset[str]) -> int:
+    """0 unless it serves: only then has an old disk caught up."""
+    with contextlib.suppress(Unavailable, TimeoutError):
+        async with asyncio.timeout(0.9 * EVERY_S):
+            if (info := await peers.info(url)).serving and info.follows == follows:
+                return (await EtcdAdmin(peers, info.ledger_url).status()).applied
+    return 0
