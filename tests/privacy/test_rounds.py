@@ -18,6 +18,7 @@ from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.tickets import Ticket
 from layerfold.protocol.update import UpdateFormat
+from layerfold.support import pages
 from layerfold.trust.seal import SealKey
 from tests.kit.bodies import encode_update
 
@@ -115,7 +116,8 @@ def resident_bytes():
         ("float32", np.nan),
     ],
 )
-def test_a_fold_takes_the_same_memory_whatever_the_values(wire, value):
+def test_a_fold_takes_the_same_memory_whatever_the_values(monkeypatch, wire, value):
+    monkeypatch.setattr(pages, "_pool", pages._Pool())  # None of its pages is resident yet.
     size = 1 << 22
     layout = Layout((Layer("l", (TensorSpec("w", (2048, 2048)),)),))
     base = replace(BASE, layout=layout, layers=(None,))
