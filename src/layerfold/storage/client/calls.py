@@ -19,12 +19,13 @@ import aiohappyeyeballs
 from layerfold.storage import protobuf
 from layerfold.storage.client.line import Line
 from layerfold.storage.client.talk import Answer, Grpc, Http, Request, Talk
+from layerfold.storage.client.transfer import prepare_to_keep
 from layerfold.storage.settings import origin
 from layerfold.support.sharing import Memo
 from layerfold.support.wire.credentials import Credentials
 
-IDLE_S = 50.0
-"""Less than a node keeps an idle connection. A new one costs four round trips."""
+IDLE_S, LAST_ONES_SPELLS = 50.0, 12
+"""A port's last connection is kept that many times as long, and still less than a node keeps it."""
 _NEXT_ADDRESS_S = 0.25
 _READ_BYTES = 256 << 10
 
@@ -115,14 +116,14 @@ class Calls:
             why = os.strerror(number) if number and number > 0 else error
             raise CannotConnect(number, f"cannot connect to {to.host}:{to.port}: {why}") from None
         try:
-            connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            prepare_to_keep(connected)
             return Line(connected, credentials, to.host, to.talk(), self._buffer)
         except BaseException:
             connected.close()
             raise
 
     def _take(self, to: _Target) -> _Kept | None:
-        idle, oldest_s = self._idle[to], asyncio.get_running_loop().time() - IDLE_S
+        idle, oldest_s = self._idle[to], asyncio.get_running_loop().time() - LAST_ONES_SPELLS * IDLE_S
         while idle:
             if (kept := idle.pop()).line.is_open and (kept.used_at_s or 0) > oldest_s:
                 return kept
@@ -139,6 +140,8 @@ class Calls:
     def _close_unused(self) -> None:
         loop = asyncio.get_running_loop()
         for idle in self._idle.values():
-            while idle and (idle[0].used_at_s or 0) <= loop.time() - IDLE_S:
+            while idle and (spells := (loop.time() - (idle[0].used_at_s or 0)) / IDLE_S) >= 1:
+                if len(idle) == 1 and spells < LAST_ONES_SPELLS:
+                    break
                 idle.pop(0).line.close()
         self._sweep = loop.call_later(IDLE_S, self._close_unused) if any(self._idle.values()) else None

@@ -176,10 +176,7 @@ class Link:
 
         def connect() -> None:
             connected = socket.create_connection(self._address, CONNECT_TIMEOUT_S)
-            connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            connected.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-            for option, value in KEEPALIVE.items():
-                connected.setsockopt(socket.IPPROTO_TCP, option, value)
+            prepare_to_keep(connected)
             opened.append(Channel(stream := Stream(connected, self._credentials, self._address[0])))
             stream.settimeout(SILENCE_TIMEOUT_S)
 
@@ -213,6 +210,13 @@ class Link:
                         stream.shutdown(socket.SHUT_RDWR)  # wakes the thread
                 work.add_done_callback(close)
             del work  # Its error refers to this frame, and that cycle would keep the blobs' memory.
+
+
+def prepare_to_keep(connected: socket.socket) -> None:
+    connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    connected.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option, value in KEEPALIVE.items():
+        connected.setsockopt(socket.IPPROTO_TCP, option, value)
 
 
 class _Broken(Unavailable):

@@ -35,10 +35,11 @@ def _inverses() -> Row:
 
 
 def _folded(row: Row) -> Row:
+    """As bytes, since a row may begin anywhere, and NumPy copies words that are not aligned."""
     whole_bytes = len(row) - len(row) % _STEP_BYTES
-    words = np.bitwise_xor.reduce(row[:whole_bytes].view(np.uint64).reshape(-1, _STEP_BYTES // 8))
-    words.view(np.uint8)[: len(row) - whole_bytes] ^= row[whole_bytes:]
-    folded: Row = np.bitwise_xor.reduce(words.reshape(-1, FOLD_WORDS)).view(np.uint8)
+    step = np.bitwise_xor.reduce(row[:whole_bytes].reshape(-1, _STEP_BYTES))
+    step[: len(row) - whole_bytes] ^= row[whole_bytes:]
+    folded: Row = np.bitwise_xor.reduce(step.reshape(-1, _FOLD_BYTES))
     return folded
 
 

@@ -6,6 +6,7 @@ import logging
 import secrets
 import sqlite3
 import threading
+import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 
@@ -22,7 +23,7 @@ from layerfold.storage.node.disk import Disk
 from layerfold.storage.node.etcd import child, progress
 from layerfold.storage.node.etcd.leadership import resign_when_slow
 from layerfold.storage.node.etcd.member import Member
-from layerfold.storage.node.etcd.upkeep import keep_up
+from layerfold.storage.node.etcd.upkeep import SETTLED_POLL_S, keep_up
 from layerfold.storage.node.keeper import keep
 from layerfold.storage.node.sqlite import SqliteLedger
 from layerfold.storage.node.state import NodeState
@@ -65,7 +66,8 @@ async def _until_outdated(state: NodeState) -> None:
         while state.disk.is_in_place():
             if (name := _as_listed(state.settings, state.map).name) != state.settings.name:
                 return logs.event(log, "renamed", node=state.settings.name, to=name)
-            if is_over.wait(WATCH_S):
+            every_s = SETTLED_POLL_S if state.is_settled else WATCH_S  # Every write has a look of its own.
+            if is_over.wait(every_s - time.monotonic() % every_s):
                 return None
         logs.event(log, "data_dir_changed", logging.WARNING, node=state.settings.name)
 

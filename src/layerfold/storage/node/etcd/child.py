@@ -44,8 +44,8 @@ class Tuning(NamedTuple):
     """
 
 
-BESIDE_BLOBS = Tuning(1, 50_000_000)
-"""More threads than one would only spin. See journal/cost-of-waking.md."""
+BESIDE_BLOBS = Tuning(1, 100_000_000)
+"""More threads than one would only spin, and more slack would lose ticks. See journal/idle-cluster.md."""
 ON_ITS_OWN_MACHINE = Tuning(2, 2_000_000)
 """With one thread, a large read holds up Raft's heartbeats and every commit."""
 

@@ -23,6 +23,8 @@ CATCH_UP_S = 60.0
 """A member that can call a working cluster, and takes in nothing for this long, is replaced."""
 GLANCE_EVERY_S = 9.9
 """Between comparisons of the live keys with one other member's. Just under five looks."""
+CALM_AFTER_S, CALM_GLANCE_EVERY_S = 60.0, 29.9
+"""For a member that has served this long with no doubt. Every client's call compares members as well."""
 RECOMPARE_S = 3.0
 """The least time between comparisons of the whole ledger that end badly or that others ask for."""
 CATCHING_UP = "catching up with the ledger"
@@ -78,12 +80,17 @@ class _Watch:
                 if self._is_comparison_due(self.state):
                     self._compare(self.state, hearing.survey(self._turn))
                     return Next(self.state)
-        if self._me.now_s - self.state.glanced_s > GLANCE_EVERY_S:
+        if self._me.now_s - self.state.glanced_s > self._glance_every_s():
             self.state = replace(self.state, glanced_s=self._me.now_s)
             with contextlib.suppress(Unavailable):
                 self._glance()
         me = self._me
         return Next(self.state, SETTLED_WATCH_S if me.is_settled else WATCH_S if me.serving else JOINING_S)
+
+    def _glance_every_s(self) -> float:
+        state, me = self.state, self._me
+        is_calm = isinstance(state, Voting) and me.is_settled and me.now_s - state.compared_s > CALM_AFTER_S
+        return CALM_GLANCE_EVERY_S if is_calm else GLANCE_EVERY_S
 
     def _has_left(self) -> bool:
         """Have etcd drop this member, even as a learner, whose promotion may be under way."""
