@@ -22,8 +22,10 @@ def writers(count, was_full, arrived_bytes):
     """Gives those that were let in, and those that were told to wait. None ends before the block."""
     node, sending, told, may_end = turns.Turns(), set(), set(), threading.Event()
 
+    word = messages.LINK_WAS_FULL if was_full else messages.LINK_WAS_CLEAR
+
     def write(number):
-        with node.take(was_full, arrived_bytes, lambda: told.add(number)):
+        with node.take(word, arrived_bytes, lambda: told.add(number)):
             sending.add(number)
             may_end.wait()
 
@@ -60,6 +62,7 @@ def test_a_writer_asks_for_turns_only_while_its_share_is_too_small_to_pace_or_ot
 
     assert word(25e6 / 8 / 100, 0.25) == messages.LINK_WAS_FULL
     assert word(1e6, 0, waited_s=2) == messages.LINK_WAS_CLEAR
+    assert word(1e6, 0.25, waited_s=2) == pacing.Crowding().word == messages.LINK_IS_UNKNOWN
     assert word(30e3, 0.001) is word(10e6, 0.25) is None
 
 

@@ -39,7 +39,7 @@ DELETE_HEADER = "Layerfold-Delete"
 """NAME,NAME,... with a write: blobs to delete after it, which saves each commit a request a node."""
 TURN_HEADER = "Layerfold-Turn"
 """With a write whose body waits for GO_ON. It says how the sender's last write found the link."""
-LINK_WAS_FULL, LINK_WAS_CLEAR = "full", "clear"
+LINK_WAS_FULL, LINK_WAS_CLEAR, LINK_IS_UNKNOWN = "full", "clear", "unknown"
 GO_ON, KEEP_WAITING = 100, 102
 WANT_HEADER = "Layerfold-Want"
 """With "any", a node sends the blob or else all its pieces of it. With "pieces" it answers HAS_WHOLE for a

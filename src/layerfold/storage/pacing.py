@@ -110,7 +110,7 @@ class Crowding:
     """Whether a writer asks one node for a turn (`node/turns.py`). It does until it knows better."""
 
     def __init__(self) -> None:
-        self.word: str | None = messages.LINK_WAS_CLEAR
+        self.word: str | None = messages.LINK_IS_UNKNOWN
 
     def observe(self, before: Counts, after: Counts, waited_s: float) -> None:
         """Of one write, which waited so long for its turn."""
@@ -119,12 +119,14 @@ class Crowding:
         is_full = after.resent_bytes - before.resent_bytes > FULL_LOSS * sent_bytes or queue_s > LONG_QUEUE_S
         if is_full and sent_bytes < UNPACEABLE_BYTES_PER_S * busy_s:
             self.word = messages.LINK_WAS_FULL
+        elif waited_s > LONG_QUEUE_S + 2 * after.round_trip_us / 1e6:
+            has_room = not is_full and queue_s < SHORT_QUEUE_S
+            self.word = messages.LINK_WAS_CLEAR if has_room else messages.LINK_IS_UNKNOWN
         else:
-            has_queued = waited_s > LONG_QUEUE_S + 2 * after.round_trip_us / 1e6
-            self.word = messages.LINK_WAS_CLEAR if has_queued else None
+            self.word = None
 
     def doubt(self) -> None:
-        self.word = self.word or messages.LINK_WAS_CLEAR
+        self.word = self.word or messages.LINK_IS_UNKNOWN
 
 
 class _Pacer:

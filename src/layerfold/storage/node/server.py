@@ -193,7 +193,7 @@ class _Handler:
             yield
             return
         calls = partial(pacing.received_bytes, self.connection), partial(self._tell, messages.KEEP_WAITING)
-        with state.turns.take(word == messages.LINK_WAS_FULL, *calls):
+        with state.turns.take(word, *calls):
             self._tell(messages.GO_ON)
             yield
 

@@ -11,8 +11,10 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
-FEWEST = 4
-"""So many at once keep a link busy while one is between two files."""
+from layerfold.storage import messages
+
+FEWEST = 2
+"""One keeps the link busy while the other syncs. Four already slow the ledger."""
 CUT, GROWTH = 0.8, 0.25
 LOOK_S = 1.0
 STALLED_BYTES_PER_S = 8000
@@ -38,14 +40,16 @@ class Turns:
 
     @contextlib.contextmanager
     def take(
-        self, was_full: bool, arrived_bytes: Callable[[], int], keep_waiting: Callable[[], None]
+        self, word: str, arrived_bytes: Callable[[], int], keep_waiting: Callable[[], None]
     ) -> Iterator[None]:
         """Any thread may call `arrived_bytes` meanwhile. `keep_waiting` raises if the writer has gone."""
         turn = _Turn(arrived_bytes)
         try:
             with self._lock:
-                grown = self._at_once + GROWTH * bool(self._waiting)
-                self._at_once = max(FEWEST, CUT * self._at_once) if was_full else grown
+                if word == messages.LINK_WAS_FULL:
+                    self._at_once = max(FEWEST, CUT * self._at_once)
+                elif word == messages.LINK_WAS_CLEAR and self._waiting:
+                    self._at_once += GROWTH
                 self._waiting.append(turn)
                 self._let_in()
             while not turn.has_come.wait(LOOK_S):
