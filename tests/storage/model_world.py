@@ -200,7 +200,8 @@ class World:
         serving = (
             node.serving if self._model.is_watched else node.formed and not node.blank and self._has_quorum(j)
         )
-        everyone = dict.fromkeys(range(len(self._nodes) - 1), SimpleNamespace(life=LIFE))
+        passed_over = sum(one.phase in SILENT for one in self._nodes) if self._model.passes_over else 0
+        everyone = dict.fromkeys(range(len(self._nodes) - 1 - passed_over), SimpleNamespace(life=LIFE))
         generation = hearing.generation(SimpleNamespace(life=LIFE), everyone)
         return NodeInfo(
             name=self._name(j),
