@@ -128,7 +128,9 @@ def test_it_scores_as_the_python_client_does(version, kind):
 
 
 def test_a_private_body_has_the_asked_layers_and_one_size_whatever_the_text(version):
-    compare = Compare((VersionRef(3, "", ""), VersionRef(4, "", "")), "average")
+    compare = Compare(
+        (VersionRef(3, version.base.manifest, ""), VersionRef(4, version.base.manifest, "")), "average"
+    )
 
     def private(batches, **recipe):
         invitation = version.invitation(private_layers=(1, 6), **recipe)
