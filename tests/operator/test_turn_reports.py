@@ -3,8 +3,8 @@ from collections import Counter
 from layerfold.client import Client
 from layerfold.operator.client import OperatorClient
 from layerfold.protocol import tokens
-from layerfold.protocol.messages import Profile
-from layerfold.protocol.turn_reports import TurnReport, Turns, merged, since_yesterday
+from layerfold.protocol.messages import Profile, TurnReport
+from layerfold.protocol.turn_reports import Turns, merged, since_yesterday
 from tests.trust.callers import until
 
 DAY_S = 86_400

@@ -20,10 +20,9 @@ from layerfold.client.machine.phone import Phone
 from layerfold.client.machine.trust import Anchor
 from layerfold.client.machine.world import Answer, Broken, Sending, UnknownCertificate
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.protocol.messages import Invitation, Profile
+from layerfold.protocol.messages import Invitation, Profile, TurnReport
 from layerfold.protocol.privacy import Bound
 from layerfold.protocol.reasons import Refusal
-from layerfold.protocol.turn_reports import TurnReport
 
 RECORDED = Path(__file__).with_name("recorded")
 

@@ -8,7 +8,8 @@ from collections import Counter, defaultdict
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import records, turn_reports
-from layerfold.protocol.turn_reports import Day, TurnReport
+from layerfold.protocol.messages import TurnReport
+from layerfold.protocol.turn_reports import Day
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Ledger
 

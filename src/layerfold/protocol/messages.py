@@ -10,7 +10,6 @@ from layerfold.protocol.masking import Dropped
 from layerfold.protocol.privacy import Bound, Spending
 from layerfold.protocol.recipe import Precision as Precision
 from layerfold.protocol.recipe import Recipe
-from layerfold.protocol.turn_reports import TurnReport
 
 PROTOCOL_VERSION = 1
 MANIFEST_FORMAT = 1
@@ -27,6 +26,15 @@ class Profile(Struct, frozen=True, gc=False):
     """The lowest layer that it can train."""
     device_class: Annotated[int, Meta(ge=0, le=7)] = 0
     """Its hardware tier, 0 being the cheapest."""
+
+
+class TurnReport(Struct, frozen=True):
+    """A value that a server does not know counts as "other", and never costs the phone its check-in."""
+
+    outcome: str = "other"
+    stage: str = ""
+    app: str = ""
+    """The app's version."""
 
 
 class CheckIn(Struct, frozen=True):

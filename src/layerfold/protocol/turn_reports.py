@@ -5,6 +5,8 @@ from collections.abc import Iterable
 
 from msgspec import Struct
 
+from layerfold.protocol.messages import TurnReport
+
 OUTCOMES = (
     *("finished", "killed", "cancelled", "late", "refused", "unavailable", "unsound", "not_private"),
     *("not_masked", "no_kit", "unusable", "damaged", "disk", "no_memory", "runtime"),
@@ -15,15 +17,6 @@ _APP_CHARACTERS = 32
 _MOST_ROWS = 48
 """Of one maker in a day. Further reports lose their app, so that a flood of names cannot grow the record."""
 _DAY_S = 86_400
-
-
-class TurnReport(Struct, frozen=True):
-    """A value that a server does not know counts as "other", and never costs the phone its check-in."""
-
-    outcome: str = OTHER
-    stage: str = ""
-    app: str = ""
-    """The app's version."""
 
 
 class Turns(Struct, frozen=True):

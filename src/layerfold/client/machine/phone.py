@@ -30,12 +30,12 @@ from layerfold.protocol.messages import (
     Receipt,
     Release,
     ServerInfo,
+    TurnReport,
     VersionRef,
 )
 from layerfold.protocol.privacy import Bound
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.scores import BASE, Score
-from layerfold.protocol.turn_reports import TurnReport
 from layerfold.protocol.update import encode_update, for_private_round
 from layerfold.protocol.weights import Floats, decode_manifest
 
