@@ -291,6 +291,18 @@ async def test_fuzzed_check_ins_are_refused_or_within_their_limits():
 
 
 def test_a_fuzzed_request_is_left_to_aiohttp_or_read_as_llhttp_reads_it():
+    class Whole(Heard):
+        body, messages_begun, has_ended = b"", 0, False
+
+        def on_message_begin(self):
+            self.messages_begun += 1
+
+        def on_body(self, piece):
+            self.body += piece
+
+        def on_message_complete(self):
+            self.has_ended = True
+
     rng, taken = random.Random(0), 0
     starts = [b"POST /v1/check-in", b"GET /v1/versions/latest?seen=1", b"PUT /v1/updates/ab"]
     odd = [b"Content-Length: 4", b"content-length: +4", b"Content-Length : 1", b"Transfer-Encoding: chunked"]
@@ -307,11 +319,11 @@ def test_a_fuzzed_request_is_left_to_aiohttp_or_read_as_llhttp_reads_it():
         data = mangled(data, rng)
         with contextlib.suppress(plain_requests.Unusual):
             if call := plain_requests.parse(data):
-                heard, taken = Heard(data, is_request=True), taken + 1
+                heard, taken = Whole(data, is_request=True), taken + 1
                 assert (heard.method.decode(), heard.messages_begun) == (call.method, 1)
                 assert heard.target_pieces[0].partition(b"?")[0].decode() == call.path
                 assert {name.lower(): value.strip() for name, value in heard.headers.items()} == call.headers
-                assert b"".join(heard.body_pieces) == call.body
+                assert heard.body == call.body
                 assert call.method == "PUT" or (heard.has_ended and heard.keeps_alive == call.keeps_alive)
     assert taken > CASES / 10
 
