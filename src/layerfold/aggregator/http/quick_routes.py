@@ -14,6 +14,7 @@ from layerfold.aggregator.http.answers import as_refusal, note_refusal
 from layerfold.aggregator.http.door import Door
 from layerfold.aggregator.http.download import Found
 from layerfold.aggregator.http.phone_routes import PhoneRoutes, Work
+from layerfold.aggregator.state.tracker import is_paced
 from layerfold.protocol.messages import ComeBack
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.sharing import tick
@@ -23,7 +24,7 @@ SHUTDOWN_S = 1.0
 """For the requests that are under way."""
 _MOST_PIECES, _PIECES_S = 4, 1.0
 """Many clients send a head and its body apart."""
-_BATCHED_PER_S = range(8, 400)
+_BATCHED_PER_S, _BATCHED_IF_PACED_PER_S = range(8, 400), range(2, 400)
 """Phones turned away. With fewer, phones are scarce or a batch is empty. With more, the loop is warm."""
 
 
@@ -44,8 +45,9 @@ class QuickRoutes:
         """Has phones heard in batches while the round has more than it needs."""
         while True:
             await tick(1.0)
-            has_time = not self._aggregator.load.commits.are_long
-            door.batch(self._aggregator.settings.poll_s * (has_time and self._turned_away in _BATCHED_PER_S))
+            has_time, state = not self._aggregator.load.commits.are_long, self._aggregator.tracker.state
+            batched = _BATCHED_IF_PACED_PER_S if state and is_paced(state.book) else _BATCHED_PER_S
+            door.batch(self._aggregator.settings.poll_s * (has_time and self._turned_away in batched))
             self._date, self._turned_away = _date(), 0
 
     async def close(self) -> None:
