@@ -29,6 +29,28 @@ Makers' credits are never served, so it can check a step only as a blend of the 
 Seeds 0 to 19 passed, at 60 s each: 9,545 receipts, 264 versions and 213 faults. Of those, 93 struck holders, and 25 wiped four of nine in the middle of a close. Two runs at a time shared four busy cores, so rounds were few, and the longest time without a receipt was 28 s.
 The first run of all failed on the checker's rule that an unended round has a layer at Q. A bucket's fate shows only after the seal, so under masks that rule now counts makers with enough phones.
 
+## What it costs
+
+`layerfold bench --paced --tls --lean --processes 2`, with and without `--masked`: 5,000 phones, with an aggregator killed. Servers and phones shared four cores of an AMD EPYC whose load average was over 30.
+
+| | In turn: plain | Masked | Both at once, beside other work: plain | Masked |
+|---|---|---|---|---|
+| Server core-seconds | 199 | **306, or 1.54 times** | 242 | 399, or 1.65 times |
+| Of those: storage nodes | 26 | 59 | 29 | 71 |
+| Aggregators' hashing, sealing, coding and closing | 39 | 83 | 44 | 85 |
+| Holders | | 18 | | 22 |
+| An upload, MB | 4.2 | 7.6 | 4.2 | 7.5 |
+| Receipts' p99, s | 1.8 | **2.9** | 9.6 | 11.8 |
+| The close, s | 3.0 | 6.7 | 4.2 | 6.6 |
+| The round, s | 436 | 468 | 490 | 646 |
+| An aggregator's memory, GB | 1.4 | 2.8 | 1.6 | 3.3 |
+| A storage node's disk, GB | 1.7 | 2.7 | 1.8 | 3.3 |
+
+The aims were 1.6 times, a p99 of 2.5 s and a close 4 s longer. The p99 missed, and so did the crowded pair's cost. To spare the disk, the first masked column had `LOG_OVER_SUMS` at 5 and not 8, which stores more.
+Both are first rounds, so phones fetched the terms and no scales, and they sent no scores.
+
+Seven tenths of the extra cost is storing and the work around it. Masked sums do not shrink, and there are nine a layer, so a commit always holds its bodies: 38 GB a round. The holders are a sixth.
+
 ## What went wrong on the way
 
 - **With `learning.weights = "examples"`, a first round dropped every bucket as too faint.** Its step suited phones of 4,096 examples, and they had one. Masked rounds now bound a phone's weight at four usual ones under every rule.
