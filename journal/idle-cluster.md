@@ -3,7 +3,7 @@
 ## The problem
 
 Five nodes and two aggregators, with TLS, a model and no phone, took 49 core-s in ten minutes. That is a sixth of a busy round. The aim was a third of it, with no fault noticed later.
-**It was missed: we reached 0.80.** etcd alone takes half of the old figure, and no setting that we tried moves it.
+**It was missed: a first pass reached 0.80, and [a second](#the-second-pass) 0.47.** Five etcd members that nobody calls take 0.3 of the old figure by themselves.
 
 ## The roofline
 
@@ -63,6 +63,70 @@ So what is left to gain is in fewer calls, of which two in three are [confirmati
 
 The first script summed each live thread's time. A thread that ended took its whole life's time out of the sum, and one spell showed the nodes at 5.2 where they cost 15. It now reads each process's clock.
 
-## Not measured
+## The second pass
 
-Off loopback, `storage/pacing.py` has a thread that wakes five times a second in every server that has sent a blob. At 0.27 ms that is 6 core-s more for seven servers.
+### The floor
+
+`experiments/etcd_floor.py`: bare members with no call at all, side by side on three cores. Two runs, of 20 and 16 s:
+
+| | Core-s in ten minutes | Wake-ups a second |
+|---|---|---|
+| Five, as a node starts them | 16.2, 14.7 | 247, 238 |
+| Three | 6.8 | 123 |
+| Without TLS | 10.4, 9.4 | 236, 220 |
+| TLS 1.2 | 14.1 | 236 |
+| `GOGC=400`, and then with no shrinking of stacks or preemption either | 15.5, 14.3 | 247, 226 |
+| **Timer slack of 100 ms**, from 50 | 14.0 | 178 |
+| 200 ms, which is a whole tick, so ticks could be lost | 11.8 | 105 |
+| `raft-read-timeout=30s`, which leaves a dead stream unnoticed six times as long | 14.5 | 232 |
+| A heartbeat every second | 12.3 | 201 |
+
+So **the floor was the whole target.** A third of it is TLS, most of that the prober's handshakes. We guessed that those used Go's post-quantum key exchange, but Debian's build has it off already.
+
+### What each change gained
+
+Each row adds to the one above. Means of three spells of 30 s, from three runs side by side with 0.4.0, which took 47.2, 47.0 and 43.3:
+
+| | Run | All | Aggregators | Nodes | etcd |
+|---|---|---|---|---|---|
+| After the first pass | 1 | 38.5 | 5.2 | 10.3 | 23.1 |
+| [gRPC](grpc-to-etcd.md), and [confirming at once](confirming-at-once.md) | 1 | 36.0 | 5.4 | 10.2 | 20.4 |
+| **Dozing**, and no check of nodes that were just heard from | 1, 2 | 28.0, 27.9 | 1.7, 1.7 | 9.2, 8.2 | 17.2, 18.0 |
+| A calm member glances every 30 s, not 10 | 2 | 26.4 | 1.7 | 7.4 | 17.2 |
+| The watch on `data_dir` every 2 s, on the node's tick | 2 | 25.7 | 1.6 | 6.2 | 17.9 |
+| Timer slack of 100 ms | 2, 3 | 23.2, 21.6 | 1.7, 1.5 | 6.0, 6.0 | 15.5, 14.1 |
+| The last connection to a port is kept for ten minutes | 3 | **20.3** | 1.5 | 4.8 | 13.9 |
+
+The rarer glance gained a third of what its profile had promised. It asks one of four others by chance, so connections now timed out between uses, and each glance paid for handshakes. The last row mends that.
+
+Off loopback, the pacer's thread also woke five times a second for ever. It now sleeps once all is acknowledged. That gain was not measured.
+
+### Dozing
+
+90 s after its last request, an aggregator polls every 6 s, if its round is open and nothing is about to fall due. Its beat says so.
+
+| What could go wrong | Answer |
+|---|---|
+| A round fills at one server while the leader dozes. | One that has work greets each whose beat says that it dozes, and that one polls at once. |
+| They keep each other awake. | A greeting carries the time that its sender has left, and not a new 90 s. |
+| A greeting cannot arrive. | One that is cut off from the others does not doze. If the cut is newer than the last greeting, it may be fenced once, holding no claim, and joins again. |
+| One has died. | Alone, that takes up to 20 s to see. From a request on, it has the usual 3 s. |
+| A key was revoked, or the round has moved. | An upload's first look waits for a read. Invitations always did. |
+| `/readyz` within 12 s | That is what sets the 6 s, since a call may take 5. |
+
+etcd's watch would do without greetings. But it is one member's word, needs a stream on our connections, and leaves the beats, which are the cost.
+We first dozed after 60 s. A test that fences within 5 s after 70 s of silence then failed, and we chose 90 s and left that test alone. So that bound holds for 90 s after a request, and no longer.
+
+### What is noticed later
+
+| | Before | Now |
+|---|---|---|
+| A dead aggregator, with no request for 90 s | 5 s | 20 s |
+| A member whose live keys differ, where no client's call has shown it. Or a second host at a calm member's address. | 10 s | 30 s |
+| A disk mounted over an idle node's `data_dir`. Every write still looks for itself. | 0.5 s | 2 s |
+| A member's other work behind a slow `fsync` | 0.1 s | 0.2 s |
+
+### What is left
+
+etcd is at its floor, and is two thirds of the rest. Only a change to its source would lower that: the prober, and the watchers' loop.
+Several models would each poll every 6 s, which by the figures above is about 0.3% of a core each. They need to share one poll and one doze.

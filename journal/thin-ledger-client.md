@@ -35,6 +35,8 @@ The three changes were measured only together. That is still three times the flo
 
 ## Not built
 
+The first two came later: [confirming at once](confirming-at-once.md), and [gRPC](grpc-to-etcd.md).
+
 | Option | Why not |
 |---|---|
 | Fewer or weaker confirmations | Each is a linearizable read, which wakes all five members, so this is the largest lever left: up to 24 core-s a round in a prototype. It needs an argument, a model check and the drills with damaged members. |
