@@ -78,4 +78,5 @@ What a watcher learns is sizes and times, as before, and that the bytes are not 
 ## Firewalls
 
 One that checks TLS's framing will cut or drop such a write. So after a bare write breaks, that node gets TLS for 10 s, then 5 minutes, 2.5 hours and a day, until one succeeds.
+So does a write whose tag is refused, since a firewall that changes bytes would otherwise stop every commit for good. A forger gains only TLS by it. A straggler whose buffer was reused can set it off too.
 A false alarm costs a fifth more for a while. Behind a firewall that drops in silence, each try holds up a commit until its writes time out, at 15 s. We had only a proxy to try this with.

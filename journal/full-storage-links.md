@@ -95,7 +95,36 @@ The eager pacer saves the ledger, and stores a quarter of what the link can. It 
 A connection that is opened on a full link takes the queue for its least round trip, so from the third run of that row the least is kept for each host.
 
 **None was kept.** The last but one is the way to go on, but it misses the limit of 2 s, and has an untried cost: `SO_RCVBUF` ends the kernel's tuning of that connection for good, unless `SO_BUF_LOCK` undoes it.
-It must also leave loopback and jumbo frames alone, and not mistake many small writes between sites for a full link. `tests/known_issues/test_storage.py` shows the pacer's blindness.
+It must also leave loopback and jumbo frames alone, and not mistake many small writes between sites for a full link.
+
+## Turns
+
+Both tries above slowed a hundred connections. But TCP keeps four packets in flight on each whatever is lost, and 96 connections then have three times what this link's queue holds. **There must be fewer connections, and not slower ones.**
+
+A writer whose last write was under 500 kB/s on a full link sends only its head, and the node says when to go on (`node/turns.py`). The node lets in two at a time, in order, and more while those who queued say that the link was clear.
+Each then has enough of the link for the pacer to work. One that stalls stops counting after a second. On a sound link only a writer's first writes ask, which costs them a round trip.
+
+`benchmarks.links`, on three cores, some runs beside other work:
+
+| `crowd` | Stored, MB/s | Ledger p50, s | Ledger p99, s | Complaints |
+|---|---|---|---|---|
+| Before, from the table above. One more run did not end in 200 s. | 0.7, 0.8 | | 101, 50 | |
+| At least four at once, and a first write counts as word of a clear link | 6.4, 3.6 | 1.3, 0.5 | 3.6, 22 | 1, 7 |
+| The same with two | 5.5 | 0.2 | 13 | 2 |
+| Four, and only a short queue counts as clear | 7.2 | 0.7 | 2.1 | 0 |
+| **The same with two** | 8.3, 7.7, 7.4 | 0.4, 0.4, 0.5 | **1.4, 1.4, 1.7** | 0, 1, 1 |
+
+The links can carry about 9 MB/s. Our mistake in the second row was that a hundred first writes, which knew nothing, raised the number to 27 at once.
+
+| One run each: MB/s, commit p99 s, ledger p99 s | Before | With turns |
+|---|---|---|
+| `full` | 25.8, 16.2, 1.8 | 31.7, 10.3, 0.8 |
+| `thin` | 5.0, 3.1, 0.7 | 4.8, 3.7, 0.5 |
+| `lossy` | 15.2, 1.7, 1.6 | 14.8, 2.8, 2.0 |
+
+The slowest commits of the last two were slower, and we did not find out whether by chance. The new side also calls etcd by gRPC, which has fewer bytes.
+
+**Reads take no turns.** Every run ends with all writers reading at once, for up to 7 s. That may be where the last complaints come from. A reader asks another node when one is late, so a queue there needs its own study.
 
 ## Giving up too soon
 

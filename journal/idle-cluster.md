@@ -130,3 +130,23 @@ We first dozed after 60 s. A test that fences within 5 s after 70 s of silence t
 
 etcd is at its floor, and is two thirds of the rest. Only a change to its source would lower that: the prober, and the watchers' loop.
 Several models would each poll every 6 s, which by the figures above is about 0.3% of a core each. They need to share one poll and one doze.
+
+## In a real round
+
+`layerfold bench --paced --tls --lean --cdn --seed 1`, once, side by side on three cores that tests also used. Both verified, in 435 and 437 s, with a receipt p99 of 3.4 and 3.2 s. The new side has every other change since 0.4.0 too.
+
+| Core-s | 0.4.0 | Now |
+|---|---|---|
+| Nodes | 39.6 | 20.0 |
+| etcd | 29.5 | 20.2 |
+
+**That is 0.58, and the aim was a third.** Half of etcd's is its floor. The other half is a claim and a commit from each aggregator every 1.5 s, which five members sync.
+
+What is left of a blob's cost is flat. Shares in %, from `perf` on `benchmarks.storage logs`:
+
+| | The socket | Python | GMAC | XXH3 | The code, and its proof | Write, truncate and sync |
+|---|---|---|---|---|---|---|
+| The sender | 42 | 16 | 9 | 8 | 7, 9 | |
+| The nodes, with their chores | 24 | 32 | 9 | 6 | | 11 |
+
+The proof read rows as 64-bit words, and NumPy copies those that are not aligned. As bytes it takes 0.022 core-s a GB, from 0.037.
