@@ -32,6 +32,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [One interface for every kind of round](schemes.md)
 - [Committing early on a slow link](early-commits.md)
 - [An upload as one attempt](one-attempt.md)
+- [A lighter event loop](lighter-loop.md)
 - [Downloads that are encrypted once](sealed-downloads.md)
 - [A release in 8 bits, and downloads that a CDN will cache](release-in-8-bits.md)
 - [Receipts in columns, and claims in buckets](receipts-in-columns.md)
