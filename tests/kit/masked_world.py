@@ -121,7 +121,17 @@ class MaskedWorld(plain.World):
                 assert self.opened.setdefault(place, roll) == roll, f"{phone} is in two opened buckets"
         return 200, msgspec.msgpack.encode(answer)
 
-    def update(self, phone, layers=(0,), number=None, maker="acme", deltas=None, report=None, compare=None):
+    def update(
+        self,
+        phone,
+        layers=(0,),
+        number=None,
+        maker="acme",
+        deltas=None,
+        report=None,
+        compare=None,
+        examples=8,
+    ):
         """For a round without terms, it is a late one for the last that had them."""
         number = max(one for one in self.rounds if one <= (number or self.history.round.number))
         round, base = self.rounds[number], self.history.manifests[number - 1]
@@ -132,7 +142,7 @@ class MaskedWorld(plain.World):
         invitation = Invitation(tickets.issue(ticket, bytes(32)), number, None, 0, [], 3, "", compare=compare)
         gains = {at: self.storage.find(one.scales.name) for at, one in enumerate(base.layers) if one.scales}
         gains = self._gains.setdefault(number, gains)  # Retention may have taken them since.
-        given = invitation, round, self.layout, gains, deltas, 8, report or {BASE: Score(2, 0, 0)}
+        given = invitation, round, self.layout, gains, deltas, examples, report or {BASE: Score(2, 0, 0)}
         body = Masking(self.pins, plain.KEY, voucher).encode(*given)
         update = plain.Update(ticket, body, names.digest(body))
         self.history.sent[number, phone, update.digest], self.bodies[update.digest] = deltas, body
@@ -141,7 +151,7 @@ class MaskedWorld(plain.World):
     def check_version(self, manifest, before, counted, weights_of, ended, reverted_to, **_):
         """In place of the twin. Every counted layer is in the total, or in a bucket that the record names."""
         record = manifest.round
-        assert (record.phones, record.ended) == (len(counted), ended)
+        assert (record.phones, record.ended) == (len(counted), ended or not counted)
         for index, outcome in enumerate(record.layers):
             own = [(r, one, deltas[index]) for r, deltas in counted for one in r.layers if one.layer == index]
             assert (outcome.phones, outcome.weight) == (len(own), sum(one.weight for _, one, _ in own))

@@ -128,6 +128,38 @@ async def test_a_round_stays_open_while_no_bucket_could_be_opened(world):
 
 
 @simulated
+async def test_a_round_stays_open_while_one_phone_outweighs_its_bucket(world):
+    await world.start()
+    await fill(world)
+    await world.published(1)
+    await fill(world, 1, "heavy", examples=32)
+    await fill(world, 7)
+    await asyncio.sleep(30)
+    assert 2 not in world.history.manifests
+    await fill(world, 1, "last")
+    assert fates(await world.published(2)) == (True, 9, [])
+
+
+@pytest.mark.parametrize("change", ["seats", "keys"])
+@pytest.mark.parametrize("phones", [0, 1])
+@simulated
+async def test_outdated_terms_end_an_empty_round_and_are_named_in_any_other(world, change, phones):
+    [server] = await world.start(servers=1)
+    await fill(world, phones)
+    seats = dict(list(world.config.holders.items())[1:])
+    world.configure(**{"holders": seats} if change == "seats" else {"makers": {"acme": {"new": "0" * 64}}})
+    await asyncio.sleep(30)
+    assert (1 in world.history.manifests) == (not phones)
+    if phones:
+        status = await server.process.start(
+            Reporter(server.core).status(await server.core.tracker.fresh(), 0)
+        )
+        assert any("have changed since" in warning for warning in status.warnings)
+    elif change == "seats":
+        assert list(world.rounds[2].positions) == list(seats)
+
+
+@simulated
 async def test_once_the_votes_are_stored_a_bare_majority_finishes_under_any_leader(world):
     [server] = await world.start(servers=1, holders=9)
     for holder in world.holders.values():

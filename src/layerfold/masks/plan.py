@@ -17,6 +17,8 @@ from layerfold.errors import LayerfoldError
 from layerfold.masks.envelope import MARK_BYTES, NOISE
 from layerfold.masks.terms import Round, Terms
 
+EVEN_PHONES = 3
+"""A bucket must weigh so many times its heaviest phone."""
 Flaw = Literal["too_small", "too_large", "lopsided", "no_noise"]
 
 
@@ -84,7 +86,7 @@ def flaw_of(terms: Terms, slot: int, phones: Sequence[str], weights: Sequence[in
         return "too_small"
     if slot >= 0 and len(phones) > terms.most_phones:
         return "too_large"
-    if 3 * max(weights) > sum(weights):
+    if EVEN_PHONES * max(weights) > sum(weights):
         return "lopsided"
     return "no_noise" if terms.budget and len(weights) == len(phones) else None
 

@@ -113,7 +113,7 @@ def version_files(
             outcomes,
             listing.shards,
             listing.list_hashes,
-            ended=view.is_ended or book.is_spent or book.is_idle,
+            ended=view.is_ended or book.is_spent or book.is_idle or (scheme.has_terms and not book.receipts),
             unhonoured=add("receipts", msgspec.json.encode(lost)) if lost else None,
             scores=add("scores", msgspec.json.encode(scored)) if scored else None,
             failed=tuple(failed),

@@ -69,6 +69,9 @@ class SealedCache:
     async def _list_once(self, manifests: tuple[str, ...]) -> None:
         parts: dict[str, list[str]] = {}
         for name in manifests:
+            if "-terms." in name:
+                parts[name] = [name]
+                continue
             try:
                 (file,) = await self._files.get(name)
             except Refusal as refusal:
@@ -97,4 +100,5 @@ class SealedCache:
 
 
 def _manifests(state: State) -> tuple[str, ...]:
-    return tuple(filter(None, bundled(state)))
+    """And a masked round's terms."""
+    return tuple(filter(None, [*bundled(state), state.view.terms]))

@@ -69,6 +69,15 @@ def offers(
     return tuple(known[name] for name in sorted(seats))
 
 
+def is_outdated(
+    holders: Sequence[Offer], maker_keys: Mapping[str, Mapping[str, str]], config: Config
+) -> bool:
+    """The terms have other seats than the cluster now does, or every key that could vouch is revoked."""
+    pins = {name: seat.keys for name, seat in config.holders.items()}
+    has_key = any(keys.keys() & config.makers.get(maker, ()) for maker, keys in maker_keys.items())
+    return not (has_key and len(holders) == len(pins) and all(offer.is_sound(pins) for offer in holders))
+
+
 def draw_up(
     view: View,
     start: Start,

@@ -166,6 +166,7 @@ class Reporter:
             + distrust
             + of_holders
             + mask_reports.warnings(history)
+            + [mask_reports.OUTDATED] * book.scheme.is_outdated
             + ([useless] if useless else [])
             + diagnosis.warnings(layers, history[-_WARNING_HISTORY:])
             + evaluations.warnings(evaluated_rises)

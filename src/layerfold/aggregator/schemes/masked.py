@@ -23,7 +23,7 @@ from layerfold.learning.cohort import Cohort, Reals
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.rates import Rule
 from layerfold.learning.state import LearningState
-from layerfold.masks import arithmetic, body, opening, scales, terms
+from layerfold.masks import arithmetic, body, opening, plan, scales, terms
 from layerfold.masks.figures import Scores
 from layerfold.protocol import names, records
 from layerfold.protocol.masking import MaskSettings, Opening
@@ -65,8 +65,9 @@ class MaskedScheme(Scheme[CellTotals]):
         self._drawn: _Terms | None = None
         self._keys: Keys | None = None
         self._cohort = Cohort.of([], len(self.layers))
-        self._phones: dict[str, Reals] = {}
-        """By maker and layer."""
+        self._groups: dict[str, Reals] = {}
+        """A maker's phones, their weight and the heaviest's, each by layer."""
+        self._judged: object = None
         self._rules: dict[int, Rule] = {}
         """Of the layers that this aggregator has released."""
         self._scores: dict[int, dict[str, Scores | None]] = {}
@@ -113,6 +114,9 @@ class MaskedScheme(Scheme[CellTotals]):
             self._services.holders.flush()
         self._view = view
         self._services.holders.seat(view.config.holders)
+        if (drawn := self._drawn) and self._judged != (now := (drawn, view.revision_of(records.CONFIG))):
+            self._judged, offers = now, drawn.round.terms.holders
+            self.is_outdated = drawing.is_outdated(offers, drawn.maker_keys, view.config)
 
     def end(self, leads: bool) -> None:
         if self._drawn:
@@ -168,11 +172,16 @@ class MaskedScheme(Scheme[CellTotals]):
             self._services.holders.flush()
 
     def toward_quorum(self, commit: Table) -> list[int]:
+        """Those whose maker's phones on the layer would make a bucket without a flaw."""
         cohort, found = Cohort.of(commit, len(self.layers)), np.zeros(len(self.layers))
-        for maker, phones in zip(cohort.makers, cohort.by_maker_and_layer(), strict=True):
-            self._phones[maker] = phones + self._phones.get(maker, 0)
-        for phones in self._phones.values():
-            found += phones * (phones >= self._masks.least_phones)
+        for at, maker in enumerate(cohort.makers):
+            phones, weights, heaviest = self._groups.setdefault(maker, np.zeros((3, len(found))))
+            layers, own = (each[cohort.maker[cohort.phone] == at] for each in (cohort.layer, cohort.weight))
+            np.add.at(phones, layers, 1)
+            np.add.at(weights, layers, own)
+            np.maximum.at(heaviest, layers, own)
+        for phones, weights, heaviest in self._groups.values():
+            found += phones * (phones >= self._masks.least_phones) * (plan.EVEN_PHONES * heaviest <= weights)
         return list(map(int, found))
 
     # Release

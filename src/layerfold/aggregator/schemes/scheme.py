@@ -135,6 +135,8 @@ class Scheme(ABC, Generic[TotalT]):
         """Those that phones may train."""
         self.is_spent = False
         """The round takes no update, until its settings change."""
+        self.is_outdated = False
+        """Phones may refuse its terms, or not be invited under them. It then closes if it is empty."""
         self.least_phones = 0
         """With fewer it waits, and if it is ended it is withheld."""
         self.gap, self.resting = 1, 0
