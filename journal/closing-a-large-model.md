@@ -57,10 +57,14 @@ Holding them at a gate instead would not do: a layer that waits for a dead peer'
 |---|---|---|---|---|
 | Two aggregators and one node, 22 layers: before | 3, shared with tests | 23.3 | 43 | 6.8 |
 | After, with no bound | 3 | 14.8 | 36 | 6.0 |
-| Three of each and 6 GB: two layers at once | 3 | 22.1, 26.3 | 50, 46 | 3.3 |
+| Three of each: before | 24 | 18.0 | 52 | 7.6 |
+| Within 6 GB, two layers at once | 3 | 22.1, 26.3 | 50, 46 | 3.3 |
 | The same | 24 | 16.5 | 45 | 3.4 |
-| **With borrowed room** | 24 | 14.5 | 58 | 4.6 |
+| **With borrowed room** | 24 | 11.4, 14.5 | 61, 58 | 4.7 |
 | That, with one killed at the seal | 24 | 25.4 | 46 | 4.8 |
 | 1,008M: two aggregators of 16 GB, one node, and a first close | 24 | 35.9 | 87 | 11.5 |
 
-In a profile of that close, 18% was Muon's products, 13% the first touch of the pool's pages, which later rounds do not pay, 8% BLAKE3 and 5% copies.
+The large close is shorter, and no cheaper. The bound may cost receipts too: flat out, their p99 was 3.6 s in the run before, and 4.5 to 13.3 s in those within 6 GB, whose commits are small.
+The load varied too much to say how much of that is the bound.
+
+In a profile of a close on three cores, 18% was Muon's products, 13% the first touch of the pool's pages, which later rounds do not pay, 8% BLAKE3 and 5% copies.
