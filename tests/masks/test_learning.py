@@ -10,13 +10,14 @@ from layerfold.learning.cohort import Cohort
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.policy import Policy
 from layerfold.learning.state import initial_state
-from layerfold.masks import scales
+from layerfold.masks import opening, scales
+from layerfold.masks.terms import SCORES
 from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.messages import CountedLayer
 from layerfold.protocol.settings import RoundSettings
 from layerfold.sim import shapes
 from layerfold.sim.phones.population import MAKER_SHARES, MAKERS
-from tests.kit.masked import LAYOUT
+from tests.kit.masked import LAYOUT, Operator, Parties
 
 
 def dropped_share(masks, goal=1000):
@@ -69,3 +70,13 @@ def test_thousands_of_cells_are_stored_in_few_parts():
     for part in stored.values():
         total.add(part)
     assert len(stored) < 100 and (total.phones(range(1, 3001)), total.phones([7])) == (3001, 2)
+
+
+@pytest.mark.parametrize("score", [(-5, 0, 0), (2, -0.5, 0), (2, 0, -1)])
+def test_a_negative_score_is_shown_only_as_a_difference(score):
+    operator = Operator(parties := Parties(3), parties.round()).play("acme", 10, score=score)
+    [bucket] = operator.plan().buckets[SCORES]
+    assert opening.open_scores(operator.round, bucket, operator.shares(SCORES)) is None
+    assert (
+        opening.open_scores(operator.round, bucket, operator.shares(SCORES), is_difference=True).phones == 10
+    )

@@ -65,7 +65,9 @@ def test_scores_are_summed_exactly_and_apart_from_comparisons():
         contents |= {COMPARED: body.of_score((-0.5, 0, 0))} if at > 1 else {}
         operator.count("acme", f"p{at}", body.encode(operator.round, sender, contents))
     scores, compared = (
-        opening.open_scores(operator.round, operator.plan().buckets[slot][0], operator.shares(slot))
+        opening.open_scores(
+            operator.round, operator.plan().buckets[slot][0], operator.shares(slot), slot == COMPARED
+        )
         for slot in (SCORES, COMPARED)
     )
     assert scores == (11, (66, 2.75, 5.5), (506, 0.6875, 2.75))

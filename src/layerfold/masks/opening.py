@@ -93,11 +93,14 @@ def _require_settled(shares: Shares, buckets: Iterable[Bucket]) -> None:
         raise Shut(shares, marks)
 
 
-def open_scores(round: Round, bucket: Bucket, shares: Shares) -> figures.Scores | None:
+def open_scores(
+    round: Round, bucket: Bucket, shares: Shares, is_difference: bool = False
+) -> figures.Scores | None:
     own, needed = shares.of(bucket), round.thresholds.shares
     best = None if bucket.flaw else next(_ranked(own, needed), None)
     if best and _is_borne_out(best, own, needed):
-        return figures.scores(sharing.signed(best.row).tolist(), bucket.size)
+        found = figures.scores(sharing.signed(best.row).tolist(), bucket.size)
+        return found if found and (is_difference or min(found.sums) >= 0) else None
     _require_settled(shares, [] if bucket.flaw else [bucket])
     return None
 

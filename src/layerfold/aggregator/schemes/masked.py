@@ -251,8 +251,8 @@ class MaskedScheme(Scheme[CellTotals]):
 
         async def gather(slot: int) -> None:
             async def read(shares: opening.Shares) -> dict[str, Scores | None]:
-                buckets = keys.plan.buckets[slot]
-                return {one.maker: opening.open_scores(self._terms.round, one, shares) for one in buckets}
+                buckets, given = keys.plan.buckets[slot], (shares, slot <= terms.COMPARED)
+                return {one.maker: opening.open_scores(self._terms.round, one, *given) for one in buckets}
 
             self._scores[slot] = await keys.open(slot, self._view.is_ended, read)
 
