@@ -126,6 +126,9 @@ We first dozed after 60 s. A test that fences within 5 s after 70 s of silence t
 | A disk mounted over an idle node's `data_dir`. Every write still looks for itself. | 0.5 s | 2 s |
 | A member's other work behind a slow `fsync` | 0.1 s | 0.2 s |
 
+In 20 trials each, writes resumed 1.5 s after etcd's leader was killed and 1.7 s after it was paused, on average, and 3.0 s at worst. 0.4.0 took 1.6, 1.6 and 2.9.
+In one real doze, a request had both aggregators awake in 0.03 s. In the next, both failed `/readyz` 10.4 s after most members were paused.
+
 ### What is left
 
 etcd is at its floor, and is two thirds of the rest. Only a change to its source would lower that: the prober, and the watchers' loop.
