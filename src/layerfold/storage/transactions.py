@@ -162,9 +162,10 @@ def lead(seen: Seen, me: Guards, my_id: str) -> Transaction:
     return Transaction("lead", guards, {records.LEADER: encode(my_id)}, witness=records.LEADER)
 
 
-def seats(seen: Seen, me: Guards, requests: Seen, key: str, wanted: int) -> Transaction:
-    guards = me | unchanged(seen, records.ROUND) | unchanged(requests, key)
-    return Transaction("seats", guards, {key: encode(wanted)})
+def seats(seen: Seen, me: Guards, changes: Mapping[str, tuple[int, int]]) -> Transaction:
+    """`changes` gives each request's revision and its new count, by its key."""
+    guards = me | unchanged(seen, records.ROUND) | {key: revision for key, (revision, _) in changes.items()}
+    return Transaction("seats", guards, {key: encode(count) for key, (_, count) in changes.items()})
 
 
 def claim(seen: Seen, me: Guards, holder: tuple[str, int], replaces: Mapping[str, int]) -> Transaction:

@@ -1,13 +1,15 @@
 """Holds each maker to its share of a round, across all aggregators.
 
 An aggregator folds an update only into a seat. It asks for a block of a maker's seats in a ledger key of its
-own, and has them if all the requests that it reads afterwards fit the share. The last to ask sees all the
+own, and has as many as fit the share beside the requests that it reads then. The last to ask sees all the
 others, so the share holds, and nobody waits for a turn at a common key.
 Blocks shrink as the share fills, so few are left unused. A fenced incarnation's empty seats are free again.
 """
 
-import asyncio
+import contextlib
 from collections import Counter, defaultdict
+from collections.abc import Sequence
+from typing import NamedTuple
 
 from layerfold.aggregator.state import digest
 from layerfold.aggregator.state.book import Book
@@ -18,9 +20,11 @@ from layerfold.protocol import records
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Snapshot, under
+from layerfold.support.sharing import SharedRead
 
 _BLOCKS_A_MEMBER = 4
 _ATTEMPTS = 10
+_MAKERS_A_CALL = 32
 
 
 def maker_full() -> Refusal:
@@ -31,63 +35,102 @@ def _prefix(maker: str) -> str:
     return f"{records.SEATS}{maker}/"
 
 
+class _Seen(NamedTuple):
+    """What the last call showed of one maker."""
+
+    requests: Snapshot = Snapshot(0, {})
+    others: int = 0
+
+
 class Seats:
     def __init__(self, tracker: Tracker, me: Incarnation, book: Book) -> None:
         self._tracker, self._me, self._book = tracker, me, book
-        self._held: Counter[str] = Counter()
-        self._used: Counter[str] = Counter()
-        self._turns: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._held, self._used, self._waiting = Counter[str](), Counter[str](), Counter[str]()
+        self._limits: dict[str, int] = {}
+        self._seen = defaultdict[str, _Seen](_Seen)
+        self._unsettled: set[str] = set()
+        self._next_call = SharedRead(self._settle, 0.0)
 
     async def take(self, maker: str, limit: int | None) -> None:
-        async with self._turns[maker]:
-            for _ in range(_ATTEMPTS):
-                if limit is None or self._used[maker] < self._held[maker]:
-                    self._used[maker] += 1
-                    return
-                await self._ask_for_block(maker, limit)
+        is_full = False
+        for _ in range(_ATTEMPTS):
+            if limit is None or self._used[maker] < self._held[maker]:
+                self._used[maker] += 1
+                return
+            if is_full:
+                raise maker_full()
+            self._limits[maker] = limit
+            self._waiting[maker] += 1
+            try:
+                is_full = await self._ask(maker)
+            finally:
+                self._waiting[maker] -= 1
         raise Refusal(Reason.OVERLOADED, "other servers keep taking this maker's seats first")
 
     async def give_back(self, maker: str) -> None:
-        """The end of a block goes back to everyone, or a retry of a counted update would keep a last seat."""
+        """More than a block goes back to everyone, or retries of counted updates would keep the last seats."""
         self._used[maker] -= 1
-        async with self._turns[maker]:
-            if self._held[maker] != self._used[maker] + 1:
-                return
-            self._held[maker] -= 1
-            ledger, key, state = self._tracker.ledger, self._key(maker), await self._tracker.recent()
-            if self._can_count(state):
-                before, held = await ledger.read(key), self._held[maker]
-                await ledger.write(transactions.seats(state.view, self._me.guard, before, key, held))
+        if maker in self._limits and self._wanted(maker, await self._tracker.recent()) < self._held[maker]:
+            with contextlib.suppress(Refusal):
+                await self._ask(maker)
+
+    async def _ask(self, maker: str) -> bool:
+        """Return whether this server now has all the seats that it can get."""
+        self._unsettled.add(maker)
+        return maker in await self._next_call()
+
+    async def _settle(self) -> set[str]:
+        """One call serves every update that waits. With one each, a close would wait for their queue."""
+        asked, self._unsettled = sorted(self._unsettled), set()
+        for at in range(0, len(asked), _MAKERS_A_CALL):
+            await self._request(makers := asked[at : at + _MAKERS_A_CALL])
+            if unfit := [one for one in makers if self._requested(one) > max(self._room(one), self._used[one])]:
+                await self._request(unfit)
+        return {maker for maker in asked if self._room(maker) <= max(self._held[maker], self._used[maker])}
 
     def _key(self, maker: str) -> str:
         return _prefix(maker) + self._me.id
 
-    def _can_count(self, state: State) -> bool:
-        return state.book is self._book and state.view.round.phase != "sealed"
+    def _requested(self, maker: str) -> int:
+        return self._seen[maker].requests.decoded(self._key(maker), int) or 0
 
-    async def _ask_for_block(self, maker: str, limit: int) -> None:
-        """The request also covers the seats that were used while the maker had no limit."""
-        ledger, held = self._tracker.ledger, max(self._held[maker], self._used[maker])
-        requests, key = under(_prefix(maker)), self._key(maker)
+    def _room(self, maker: str) -> int:
+        return max(self._held[maker], self._limits[maker] - self._seen[maker].others)
+
+    def _wanted(self, maker: str, state: State) -> int:
+        """It also covers the seats that were used while the maker had no limit."""
+        free = max(0, self._room(maker) - self._used[maker])
+        block = free // (_BLOCKS_A_MEMBER * max(1, len(state.view.members)))
+        return self._used[maker] + min(free, max(self._waiting[maker], block))
+
+    async def _request(self, makers: Sequence[str]) -> None:
+        """Ask by what was last seen, and keep as much as fits what is seen now.
+
+        Only a write that is known to have landed gives seats, since no earlier one can land after it.
+        """
         view, book = state = await self._tracker.recent()
-        before = await ledger.read(requests, *(() if view.is_booked else [records.SEATED]))
-        if not self._can_count(state):
+        if book is not self._book or view.round.phase == "sealed":
             raise Refusal(Reason.ROUND_CLOSING, f"round {self._book.number} takes no new updates")
-        seated = book.seated(view) if view.is_booked else self._told(before)
-        free = limit - held - self._others(before, seated, maker)
-        wanted = held + max(1, free // (_BLOCKS_A_MEMBER * max(1, len(view.members)))) if free > 0 else held
-        # With none free, this withdraws a request that did not fit.
-        if free > 0 or (before.decoded(key, int) or 0) > held:
-            after = await ledger.read(
-                requests, after=transactions.seats(view, self._me.guard, before, key, wanted)
-            )
-            if not after.applied:
-                await self._tracker.fresh()
-                return
-            if wanted + self._others(after, seated, maker) <= limit:
-                self._held[maker] = wanted
-        if free <= 0:
-            raise maker_full()
+        wanted = {maker: self._wanted(maker, state) for maker in makers}
+        changes = {
+            self._key(maker): (self._seen[maker].requests.revision_of(self._key(maker)), count)
+            for maker, count in wanted.items()
+            if not count == self._requested(maker) == self._held[maker]
+        }
+        for maker, count in wanted.items():
+            self._held[maker] = min(self._held[maker], count)
+        after = await self._tracker.ledger.read(
+            *(under(_prefix(maker)) for maker in makers),
+            *(() if view.is_booked else [records.SEATED]),
+            after=transactions.seats(view, self._me.guard, changes) if changes else None,
+        )
+        seated = book.seated(view) if view.is_booked else self._told(after)
+        for maker, count in wanted.items():
+            self._seen[maker] = _Seen(after, self._others(after, seated, maker))
+            if after.applied:
+                self._held[maker] = min(count, self._room(maker))
+        if changes and not after.applied:
+            await self._tracker.fresh()
 
     def _told(self, snapshot: Snapshot) -> Seated:
         told = digest.decoded(snapshot, records.SEATED, Seated)
