@@ -44,5 +44,5 @@ class Sender:
         yield self.body
 
 
-async def upload(aggregator, credential, digest, body, **how):
-    return await aggregator.uploads.take(Attempt(credential, digest, None, Sender(body, **how), now_s()))
+async def upload(aggregator, credential, digest, body, offset=None, **how):
+    return await aggregator.uploads.take(Attempt(credential, digest, offset, Sender(body, **how), now_s()))

@@ -283,6 +283,23 @@ def a_server_freezes_under_an_upload(stage, phone):
 
 
 @scene
+def a_frozen_server_that_was_given_up_is_not_asked_again(stage, phone):
+    phone("check_in")
+    stage.cue("a.test", BEGAN | SILENT)
+    stage.cue("b.test", refused("not_received", {"Upload-Offset": "0", "Layerfold-Server-Lost": "1"}))
+    assert phone("upload", **UPDATE) == "counted in 2"
+    assert (stage.count("a.test/v1/updates"), stage.count("PATCH https://b.test")) == (1, 1)
+
+
+@scene
+def a_silence_of_the_phones_own_link_costs_no_bytes(stage, phone):
+    phone("check_in")
+    stage.cue("a.test/v1/updates", BEGAN | SILENT, refused("in_progress"), holding(50_000))
+    assert phone("upload", **UPDATE) == "counted in 2"
+    assert stage.count("PATCH") == stage.count("PATCH https://a.test") == 1
+
+
+@scene
 def a_lost_receipt(stage, phone):
     phone("check_in")
     stage.cue("updates", lambda _: BEGAN | CUT, refused("in_progress"), refused("bad_ticket"))

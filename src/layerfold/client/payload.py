@@ -12,20 +12,20 @@ from aiohttp.http_writer import StreamWriter
 from layerfold.client.machine.world import Limits, Sending
 
 _LOOKS_IN_A_LIMIT = 8
-_TCP_INFO = struct.Struct("24xI92xQ16xI")
-"""Of Linux's `tcp_info`: segments not acknowledged, bytes acknowledged, and bytes not sent."""
+_TCP_INFO = struct.Struct("24xI28xI60xQ16xI")
+"""Of Linux's `tcp_info`: segments not acknowledged, ms since the last was, bytes acknowledged, and bytes not sent."""
 
 
-def _acknowledged(transport: asyncio.Transport) -> tuple[int, bool] | None:
-    """How many bytes the other end has taken, and whether that is all. Only Linux tells."""
+def _acknowledged(transport: asyncio.Transport) -> tuple[int, float, bool] | None:
+    """How many bytes the other end has taken, how long ago, and whether that is all. Only Linux tells."""
     try:
         info = transport.get_extra_info("socket").getsockopt(
             socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size
         )
-        in_flight, taken_bytes, unsent_bytes = _TCP_INFO.unpack(info)
+        in_flight, ago_ms, taken_bytes, unsent_bytes = _TCP_INFO.unpack(info)
     except (AttributeError, OSError, struct.error):
         return None
-    return taken_bytes, not (in_flight or unsent_bytes)
+    return taken_bytes, ago_ms / 1000, not (in_flight or unsent_bytes)
 
 
 class Payload(aiohttp.Payload):
@@ -66,9 +66,9 @@ class Payload(aiohttp.Payload):
             self._next_look.cancel()
         if self.is_over or (seen := _acknowledged(transport)) is None:
             return False
-        taken_bytes, is_all = seen
+        taken_bytes, ago_s, is_all = seen
         if is_all and self._is_written:
-            self._allow(self._receipt_s)
+            self._allow(self._receipt_s - min(ago_s, self._idle_s / _LOOKS_IN_A_LIMIT))
             return True
         if taken_bytes > self._taken_bytes or is_all:  # then it is the caller that holds the next piece back
             self._allow(self._idle_s)

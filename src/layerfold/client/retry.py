@@ -93,7 +93,7 @@ def judge(status: int, problem: Problem | None) -> Setback | LayerfoldError:
 
 
 class Silences:
-    """A phone's recent time-outs. One dead server costs two: the transfer, and then the look-up."""
+    """A phone's recent time-outs. One dead server can cost two: the transfer, and then the look-up."""
 
     def __init__(self) -> None:
         self._times_s: deque[float] = deque(maxlen=30)

@@ -84,7 +84,9 @@ class Seats:
         asked, self._unsettled = sorted(self._unsettled), set()
         for at in range(0, len(asked), _MAKERS_A_CALL):
             await self._request(makers := asked[at : at + _MAKERS_A_CALL])
-            if unfit := [one for one in makers if self._requested(one) > max(self._room(one), self._used[one])]:
+            if unfit := [
+                one for one in makers if self._requested(one) > max(self._room(one), self._used[one])
+            ]:
                 await self._request(unfit)
         return {maker for maker in asked if self._room(maker) <= max(self._held[maker], self._used[maker])}
 

@@ -91,6 +91,8 @@ class PhoneRoutes:
         if isinstance(found := await self._aggregator.uploads.look_up(token, digest), Receipt):
             return found
         held = {"Upload-Offset": str(self._bodies.spools.offset((*found, digest)))}
+        if self._aggregator.tracker.has_lost_a_member:
+            held["Layerfold-Server-Lost"] = "1"
         raise WithHeaders(Reason.NOT_RECEIVED, "the round does not have this update", held, 0)
 
     async def _info(self) -> ServerInfo:

@@ -46,6 +46,8 @@ _PACED_S = 60.0
 _GAP_S = 10.0
 AWAKE_S = 90.0
 """After the last request."""
+_LOST_FOR_S = 12.0
+"""By then the phones of a member that has gone have noticed its silence, and come to the others."""
 _PATIENT_CROWD = 100
 """So many phones may wait for a poll. Their claims fit in it, and their answers in a turn of the loop."""
 _PROMPT_READS, _POLLS_A_PROMPT_READ = 8, 20
@@ -101,7 +103,7 @@ class Tracker:
         self.awake_until_s, self.is_dozing = now_s() + AWAKE_S, False
         self._has_dozed, self._stirred = False, asyncio.Event()
         """Since the last read."""
-        self._prompt_spent_s = -math.inf
+        self._prompt_spent_s = self._lost_member_s = -math.inf
         self._claims_asked: deque[str] = deque(maxlen=MAX_OPERATIONS)
         self._roster: Snapshot | None = None
         self._digest_revision, self._digest_after_s, self._keeps_books_until_s = 0, -math.inf, -math.inf
@@ -140,7 +142,13 @@ class Tracker:
     async def fresh_soon(self) -> State:
         """As `fresh` for a request, which can wait `poll_s`, so that any number share it."""
         self.rouse()
-        return self._own(await self.fresh(0.0 if self._take_prompt_read() else self._settings.poll_s))
+        spacing_s = self._settings.poll_s / (4 if self.has_lost_a_member else 1)
+        return self._own(await self.fresh(0.0 if self._take_prompt_read() else spacing_s))
+
+    @property
+    def has_lost_a_member(self) -> bool:
+        """Just now. Its phones have waited long already, so what is put off to save work is done sooner."""
+        return now_s() < self._lost_member_s + _LOST_FOR_S
 
     async def fresh_in_time(self, phone: str | None = None) -> State:
         """The same for a phone. In a round that spreads its invitations over minutes, it causes no read.
@@ -295,6 +303,8 @@ class Tracker:
             self.blobs.use(view.storage)
             if self.state:
                 view.keep_newer_clock(self.state.view)
+                if self.state.view.members.keys() - view.members.keys():
+                    self._lost_member_s = now_s()
             same_round = self.state and self.state.book.number == view.round.number
             book = self.state.book if self.state and same_round else await self._open(view)
             if self.is_bookkeeper(view) and not await self._catch_up(book, view, reply.snapshot.entries):

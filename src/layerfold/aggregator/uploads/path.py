@@ -202,7 +202,7 @@ class Uploads:
             and not self.verdicts.obstacle(state, ticket)
             and (tally := self._tally_for(state))
         ):
-            await tally.add(checked)
+            await tally.add(checked, attempt.offset is not None and self._tracker.has_lost_a_member)
             if not (tally.settling(attempt.key[1]) or tally.task.done() or tally.me.retired.is_set()):
                 self._awaited.decided(attempt.key)  # another server has it
 

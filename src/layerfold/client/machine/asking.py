@@ -67,6 +67,9 @@ class Failover:
         self._urls, self._current, self._clock = [url.rstrip("/") for url in urls], 0, clock
         self.silences = Silences()
 
+    def go_back_to(self, url: str) -> None:
+        self._current = self._urls.index(url)
+
     async def persist(self, attempt: Callable[[str], Awaitable[T]], patience_s: float) -> T:
         """Call `attempt(url)` until it raises no `Setback`."""
         backoff, causes, unsound = Backoff(len(self._urls), patience_s), {}, {}
@@ -100,6 +103,7 @@ class Aggregators:
         """Is given the address, and may change `authorities`."""
         # Each phone has its own order, so that a dead server's phones spread over all the others.
         self._failover = Failover(world.shuffled(urls), world)
+        self.go_back_to = self._failover.go_back_to
 
     def limit_s(self, longest_s: float, scale: float = 1.0) -> float:
         """How long a silence may last now. `longest_s` is its limit in `timeouts`."""

@@ -1,9 +1,8 @@
 """Sends one update until it has a receipt or a final refusal."""
 
-import contextlib
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
-from typing import cast
+from typing import NamedTuple, cast
 
 from layerfold.client.body import Body
 from layerfold.client.machine.asking import Aggregators, bearer, doubting, read_answer, read_problem
@@ -19,8 +18,14 @@ _ABOUT_THE_REQUEST = (Reason.BAD_TICKET, Reason.BAD_REQUEST, Reason.NOT_FOUND, R
 """A counted update gets these too, if its request was spoiled on the way or reached another cluster."""
 
 
-async def _look_up(servers: Aggregators, url: str, ticket: str, digest: str) -> Receipt | int:
-    """Return the receipt, or else how many bytes of the upload this server holds."""
+class _NotReceived(NamedTuple):
+    held_bytes: int = 0
+    """The start of the upload that this server holds."""
+    is_a_server_lost: bool = False
+    """The cluster has just given one up."""
+
+
+async def _look_up(servers: Aggregators, url: str, ticket: str, digest: str) -> Receipt | _NotReceived:
     limits = Limits(whole_s=servers.limit_s(servers.timeouts.answer_s))
     async with servers.exchange(
         Request("GET", f"{url}/v1/updates/{digest}", bearer(ticket), limits)
@@ -31,7 +36,8 @@ async def _look_up(servers: Aggregators, url: str, ticket: str, digest: str) -> 
         if problem is None or problem.reason != Reason.NOT_RECEIVED.value:
             raise judge(answer.status, problem)
         offset = answer.headers.get("Upload-Offset", "")
-        return int(offset) if offset.isdecimal() and len(offset) <= 18 else 0
+        held_bytes = int(offset) if offset.isdecimal() and len(offset) <= 18 else 0
+        return _NotReceived(held_bytes, "Layerfold-Server-Lost" in answer.headers)
 
 
 async def _send(
@@ -63,8 +69,13 @@ async def _send(
 
 
 async def _checked(
-    servers: Aggregators, anchor: Anchor, url: str, ticket: str, digest: str, asking: Awaitable[Receipt | int]
-) -> Receipt | int:
+    servers: Aggregators,
+    anchor: Anchor,
+    url: str,
+    ticket: str,
+    digest: str,
+    asking: Awaitable[Receipt | _NotReceived],
+) -> Receipt | _NotReceived:
     """Lets out only a receipt that is signed for this update, and a refusal that is about it."""
     try:
         known = await asking
@@ -73,7 +84,7 @@ async def _checked(
             raise
         with doubting():
             await anchor.check_server(url)
-        if isinstance(known := await _look_up(servers, url, ticket, digest), int):
+        if isinstance(known := await _look_up(servers, url, ticket, digest), _NotReceived):
             raise Setback(f"{refusal}, and then not_received", hopeless=True) from None
     if isinstance(known, Receipt):
         # A private round's receipt is signed over a blinded digest, so only these tie it to the update.
@@ -105,21 +116,24 @@ async def upload(
     `new_ticket` is tried once, after `key_revoked`. Without one, the old ticket still gets the final answer.
     """
     attempted, may_renew, has_begun = False, True, False
-    gains, cut_at = Gains(body.size_bytes), ""
+    gains, cut_at, fell_silent = Gains(body.size_bytes), "", False
 
     def note_begun() -> None:
         nonlocal has_begun
         has_begun = True
 
     async def attempt(url: str) -> Receipt:
-        nonlocal cut_at
+        nonlocal cut_at, fell_silent
         was_begun, gained = has_begun, gains.count
         try:
             return await under_a_live_ticket(url)
         except Setback as setback:
             # The long waits of a queue at a full door must not delay a resend, which has precedence.
             setback.progressed |= (has_begun and not was_begun) or gains.count > gained
-            cut_at = "" if setback.silent or setback.reason or setback.hopeless else cut_at
+            if setback.silent and setback.stay:  # The next server knows if it was the link or the server.
+                setback.stay, fell_silent = False, True
+            elif not fell_silent and (setback.silent or setback.reason or setback.hopeless):
+                cut_at = ""
             raise
 
     async def under_a_live_ticket(url: str) -> Receipt:
@@ -139,19 +153,27 @@ async def upload(
         return cast(Receipt, await _checked(servers, anchor, url, ticket, body.digest, ask_and_send(url)))
 
     async def ask(url: str) -> tuple[str, Receipt | int]:
-        """A phone that was offline for a moment has moved on from the server that holds its start."""
-        known = await _look_up(servers, url, ticket, body.digest)
-        if known == 0 and cut_at not in ("", url):
-            with contextlib.suppress(Setback, LayerfoldError):
-                there = await _look_up(servers, cut_at, ticket, body.digest)
-                if isinstance(there, int) and gains.is_further(cut_at, there):
-                    return cut_at, there
-        return url, known
+        """After a silence or a moment offline, a phone has moved on from the server that holds its start."""
+        if isinstance(known := await _look_up(servers, url, ticket, body.digest), Receipt):
+            return url, known
+        if known.held_bytes or cut_at in ("", url) or (fell_silent and known.is_a_server_lost):
+            return url, known.held_bytes
+        try:
+            if isinstance(there := await _look_up(servers, cut_at, ticket, body.digest), Receipt):
+                return cut_at, there
+            if gains.is_further(cut_at, there.held_bytes):
+                return cut_at, there.held_bytes
+        except (Setback, LayerfoldError) as error:
+            if isinstance(error, Setback) and error.reason == Reason.IN_PROGRESS.value:
+                raise
+        return url, 0
 
     async def ask_and_send(url: str) -> Receipt:
-        nonlocal attempted, cut_at
-        url, known = await ask(url) if attempted else (url, 0)
-        attempted, cut_at = True, url
+        nonlocal attempted, cut_at, fell_silent
+        asked, (url, known) = url, await ask(url) if attempted else (url, 0)
+        if url != asked:
+            servers.go_back_to(url)
+        attempted, cut_at, fell_silent = True, url, False
         if isinstance(known, Receipt):
             return known
         gains.sending_from(url, known)
