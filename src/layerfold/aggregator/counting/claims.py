@@ -56,6 +56,10 @@ class Claims:
         self._batch.gathering.join(0.0 if now or self.waiting >= _MAX_BATCH else self.patience_s)
         return phone in await asyncio.shield(self._batch.claimed)
 
+    async def is_free(self, phone: str) -> bool:
+        fate = await self._finder.find(await self._tracker.recent(), phone)
+        return bool(fate and not (fate.receipt or fate.holder))
+
     async def _claim_together(self, phones: list[str], gathering: Gathering) -> set[str]:
         """Nearly every phone is unclaimed, so many share one transaction."""
         await gathering.wait(now_s())

@@ -46,6 +46,7 @@ class Seats:
     def __init__(self, tracker: Tracker, me: Incarnation, book: Book) -> None:
         self._tracker, self._me, self._book = tracker, me, book
         self._held, self._used, self._waiting = Counter[str](), Counter[str](), Counter[str]()
+        self.given_back = Counter[str]()
         self._limits: dict[str, int] = {}
         self._seen = defaultdict[str, _Seen](_Seen)
         self._unsettled: set[str] = set()
@@ -68,8 +69,9 @@ class Seats:
         raise Refusal(Reason.OVERLOADED, "other servers keep taking this maker's seats first")
 
     async def give_back(self, maker: str) -> None:
-        """More than a block goes back to everyone, or retries of counted updates would keep the last seats."""
+        """More than a block goes back to everyone, or retries of counted updates would keep last seats."""
         self._used[maker] -= 1
+        self.given_back[maker] += 1
         if maker in self._limits and self._wanted(maker, await self._tracker.recent()) < self._held[maker]:
             with contextlib.suppress(Refusal):
                 await self._ask(maker)
