@@ -119,8 +119,14 @@ def waits(record: Record, times: Times) -> figures.Figures:
     uploads = [(one.began_at, min(one.ended_at, times.full_at) - one.began_at) for one in before]
 
     def near(at: float) -> figures.Figures:
-        some = [seconds for began_at, seconds in uploads if at - seconds < began_at < at + 5]
-        return {"p99": figures.percentile(some, 0.99), "longest": max(some, default=None)}
+        """Of the uploads that were open then, and of those begun in the next five seconds."""
+        caught = [seconds for began_at, seconds in uploads if at - seconds < began_at < at]
+        later = [seconds for began_at, seconds in uploads if at <= began_at < at + 5]
+        return {
+            "open_p99": figures.percentile(caught, 0.99),
+            "open_longest": max(caught, default=None),
+            "later_longest": max(later, default=None),
+        }
 
     anew = [one.ended_at for one in counted if one.first_byte_at > times.dead_at]
     return {

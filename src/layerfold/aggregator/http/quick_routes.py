@@ -46,6 +46,7 @@ class QuickRoutes:
         while True:
             await tick(1.0)
             has_time, state = not self._aggregator.load.commits.are_long, self._aggregator.tracker.state
+            has_time &= not self._aggregator.tracker.has_lost_a_member
             batched = _BATCHED_IF_PACED_PER_S if state and is_paced(state.book) else _BATCHED_PER_S
             door.batch(self._aggregator.settings.poll_s * (has_time and self._turned_away in batched))
             self._date, self._turned_away = _date(), 0
