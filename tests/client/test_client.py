@@ -198,7 +198,8 @@ async def test_no_byte_that_arrived_is_sent_again(serve, in_order, fault):
         assert await client.receipt("ticket", receipt.digest) == receipt
         assert await client.receipt("ticket", "0" * 64) is None
     assert receipt.digest == xxh3_128_hexdigest(BODY)
-    assert (fake.body_bytes, other.requests) == (len(BODY), [])
+    asked = [("GET", f"/v1/updates/{receipt.digest}", None)] * (fault == "silence")
+    assert (fake.body_bytes, other.requests) == (len(BODY), asked)
 
 
 async def test_an_upload_that_was_begun_elsewhere_says_so(serve, in_order):

@@ -123,3 +123,12 @@ async def test_seats_that_were_used_without_a_limit_do_not_overload_a_server_whe
     await asyncio.gather(*(counted(server, world.update(f"p{number}")) for number in range(195)))
     await counted(server, world.update("newcomer", maker=MAKERS[1]))
     assert isinstance(await server.upload(world.update("next")), Receipt)
+
+
+@simulated
+async def test_updates_that_wait_for_seats_share_their_calls(world):
+    """With a call or two for each, in turn, a close waited for the whole queue."""
+    server, *_ = await world.start(servers=3, makers=MAKERS, goal=50, max_maker_share=0.5)
+    updates = [world.update(f"{maker}{i}", maker=maker) for maker in MAKERS[:2] for i in range(20)]
+    await asyncio.gather(*(counted(server, update) for update in updates))
+    assert server.link.calls["seats"] <= 5
