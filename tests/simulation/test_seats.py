@@ -130,5 +130,10 @@ async def test_updates_that_wait_for_seats_share_their_calls(world):
     """With a call or two for each, in turn, a close waited for the whole queue."""
     server, *_ = await world.start(servers=3, makers=MAKERS, goal=50, max_maker_share=0.5)
     updates = [world.update(f"{maker}{i}", maker=maker) for maker in MAKERS[:2] for i in range(20)]
-    await asyncio.gather(*(counted(server, update) for update in updates))
-    assert server.link.calls["seats"] <= 5
+    first = server.link.trap("seats")
+    sending = [watched(counted(server, update)) for update in updates]
+    await first.sprung.wait()
+    await asyncio.sleep(0.5)
+    await first.release()
+    await asyncio.gather(*sending)
+    assert server.link.calls["seats"] <= 2

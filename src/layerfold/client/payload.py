@@ -13,7 +13,7 @@ from layerfold.client.machine.world import Limits, Sending
 
 _LOOKS_IN_A_LIMIT = 8
 _TCP_INFO = struct.Struct("24xI28xI60xQ16xI")
-"""Of Linux's `tcp_info`: segments not acknowledged, ms since the last was, bytes acknowledged, and bytes not sent."""
+"""Of Linux's `tcp_info`: segments in flight, ms since an acknowledgement, and bytes taken and unsent."""
 
 
 def _acknowledged(transport: asyncio.Transport) -> tuple[int, float, bool] | None:
