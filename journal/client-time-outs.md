@@ -21,3 +21,28 @@ After a silence the phone asks the same server first, since more often its own l
 | Frozen | 10.7, 10.7, 10.9 | 14.8, 15.7, 14.7 |
 
 A frozen process's kernel goes on acknowledging until its buffer is full, which is the extra time. We did not shrink that buffer, because fast links need it.
+
+## From 11 s toward 6
+
+A phone on a frozen server paid for two silences there, 5 s and 4 s, and then for a poll and a commit interval at the next. The cluster had fenced that server after 3.
+
+| Option | Verdict |
+|---|---|
+| Shorter limits | A healthy receipt may take 3 s. |
+| Ask a second server while the first request stays open | The quickest. But two requests at once would double the states of a protocol that is written in two languages. |
+| Never go back if every byte was acknowledged | Our first plan. A proxy on the phone acknowledges everything at once, so a slow link behind one would lose its start at each time-out. |
+| Go back with a short limit | A busy server would cost its phones their starts. |
+| **Ask the next server first, and let it say whether one was lost** | Chosen, and the only one built. In a healthy cluster a silence costs one more look-up, and no bytes. |
+
+For 12 s after a member has gone, a server sets `Layerfold-Server-Lost` on `not_received`, hears requests without batches, reads the ledger four times as soon for them, and commits five times as soon while a resend waits.
+A phone whose own link falls silent in those 12 s sends its start again. The client also dated the receipt's limit from when it noticed the last acknowledgement, up to 0.5 s late. It now asks the kernel when that was.
+
+From [the large round](large-round.md): seconds from an upload's start to its receipt, for those open when the leader froze. Each is one run.
+
+| | p99 | Longest |
+|---|---|---|
+| Before, at half the pace. This row also has the uploads of the next 5 s. | 13.7 | 14.1 |
+| Now, privacy off | 6.3 | 6.6 |
+| Now, privacy on | 8.1 | 9.0 |
+
+So the slowest still miss 6 s, on eight crowded cores. Commits became more frequent between the rows too, and the parts were not timed apart. Phones of 0.4.0 still wait out both silences.

@@ -18,9 +18,17 @@ and most updates make two ledger calls for a seat before their claim. Four cores
 
 A maker's cap in a round of thousands gives blocks of dozens of seats, so few updates there make those calls.
 
-**Fix.** None. Confirming is what keeps one damaged member from changing the ledger, so it stays, and so does the fault's limit.
+**Fix.** Confirming stays, and the chain goes. All updates that wait, of every maker, share one call. It asks by what the last call showed, with no read first, and keeps as many seats as fit. Refusals share it too, where each had made a read of its own.
+Retries of counted updates again left a maker short, by two of 100. So a refusal now waits for the claims under way, and an unclaimed phone tries once more if any gave its seat back.
 
-**Test.** An expected failure in `tests/known_issues/test_servers.py`, which CI does not run, since it depends on the machine's speed.
+The same seed with the nodes that it draws, on four cores, twice each in turns, before that last rule. All four passed, so the stall itself did not show that day.
+
+| Median, and longest | From `closing` to `sealed`, s | A round, s |
+|---|---|---|
+| Before | 0.86 (1.11), 0.72 (1.25) | 2.62 (2.92), 2.48 (2.93) |
+| After | 0.61 (1.05), 0.46 (0.91) | 2.34 (3.43), 2.12 (2.54) |
+
+**Test.** `test_updates_that_wait_for_seats_share_their_calls` in `tests/simulation/test_seats.py`.
 
 **Tries that failed.** [One request for the seats of every waiting update](../experiments/seats_together.patch) halved those calls. Rounds still took 3.4 to 5.4 s, and the seed still stalled.
 It also left a maker three short of its share in a test: all who waited were refused together, while retries of counted updates held the last seats for a moment. We undid it.

@@ -1,8 +1,5 @@
 """Bugs of the aggregators that are still open."""
 
-import subprocess
-import sys
-
 import pytest
 
 from benchmarks import soak
@@ -37,11 +34,3 @@ async def test_readers_that_stall_in_turn_after_megabytes_leave_others_a_tenth_o
 @pytest.mark.xfail(run=False, reason="the C heap grows: `python benchmarks/soak.py --rounds 1500`")
 async def test_an_aggregators_memory_levels_off(tmp_path):
     assert soak.kb_per_round(await soak.soak(tmp_path, 1500))["aggregator"] < 1
-
-
-@pytest.mark.xfail(
-    run=False, reason="confirming the ledger's answers slows seats. It shows on four cores: use --runxfail"
-)
-def test_rounds_keep_their_pace_while_a_minority_keeps_restarting():
-    chaos = "chaos", "--seed", "16", "--seconds", "5", "--fault", "minority_keeps_restarting"
-    subprocess.run([sys.executable, "-m", "layerfold", *chaos], check=True)
