@@ -52,6 +52,10 @@ void Aggregators::persist(const Take& attempt, double patience_s) {
     throw Verdict(is_unsound ? LF_UNSOUND : LF_UNAVAILABLE, told);
 }
 
+void Aggregators::go_back_to(const std::string& url) {
+    current_ = std::find(urls.begin(), urls.end(), url) - urls.begin();
+}
+
 void Aggregators::exchange(Request request, const Reader& reader) {
     if (!is_address(request.url)) throw Setback("an address that is not of the web", Setback::hopeless);
     request.authorities = authorities;

@@ -29,6 +29,7 @@ class Aggregators {
     double limit_s(double longest_s, double scale = 1) const;
     /// Gives `attempt` a server's address until it throws no `Setback`.
     void persist(const Take& attempt, double patience_s);
+    void go_back_to(const std::string& url);
     void exchange(Request, const Reader&);
     Answer ask(const Request&);
     /// POSTs the JSON, or GETs if there is none.

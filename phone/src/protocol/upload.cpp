@@ -8,14 +8,18 @@
 namespace layerfold {
 namespace {
 
-/// The receipt, or else how many bytes of the upload a server holds.
-using Known = std::variant<uint64_t, Receipt>;
+struct NotReceived {
+    uint64_t held_bytes;
+    bool is_a_server_lost;
+};
+using Known = std::variant<NotReceived, Receipt>;
 
 Known look_up(Aggregators& servers, const std::string& url, const Update& update) {
     Answer answer = servers.ask(url + "/v1/updates/" + update.digest, update.ticket);
     if (auto problem = problem_in(answer.body);
         answer.status != 200 && problem && problem->reason == "not_received")
-        return number_in(answer["upload-offset"]).value_or(0);
+        return NotReceived{number_in(answer["upload-offset"]).value_or(0),
+                           answer.headers.count("layerfold-server-lost") > 0};
     return receipt_in(answer.accepted());
 }
 
@@ -61,7 +65,10 @@ class Upload {
           gains_(size_bytes_),
           cut_at_(update.sent_to),
           is_attempted_(!cut_at_.empty()),
-          has_begun_(is_attempted_) {}
+          has_begun_(is_attempted_) {
+        // The app may have dropped that address since.
+        if (!std::count(servers.urls.begin(), servers.urls.end(), cut_at_)) cut_at_.clear();
+    }
 
     Receipt attempt(const std::string& url) {
         bool was_begun = has_begun_;
@@ -70,7 +77,11 @@ class Upload {
             return under_a_live_ticket(url);
         } catch (Setback& setback) {
             if (has_begun_ != was_begun || gains_.count > gained) setback.marks |= Setback::progressed;
-            if (setback.is(Setback::silent) || setback.is(Setback::hopeless) || !setback.reason.empty())
+            if (setback.is(Setback::silent |
+                           Setback::stay))  // The next server knows if it was the link or the server.
+                setback.marks &= ~Setback::stay, fell_silent_ = true;
+            else if (!fell_silent_ && (setback.is(Setback::silent) || setback.is(Setback::hopeless) ||
+                                       !setback.reason.empty()))
                 cut_at_.clear();
             throw;
         }
@@ -94,15 +105,20 @@ class Upload {
         return std::get<Receipt>(checked(servers_, anchor_, url, update_, [&] { return ask_and_send(url); }));
     }
 
-    /// A phone that was offline for a moment has moved on from the server that holds its start.
+    /// After a silence or a moment offline, a phone has moved on from the server that holds its start.
     Known ask(std::string& url) {
         Known known = look_up(servers_, url, update_);
-        if (known.index() || std::get<uint64_t>(known) || cut_at_.empty() || cut_at_ == url) return known;
+        auto* here = std::get_if<NotReceived>(&known);
+        if (!here || here->held_bytes || cut_at_.empty() || cut_at_ == url ||
+            (fell_silent_ && here->is_a_server_lost))
+            return known;
         try {
-            Known there = look_up(servers_, cut_at_, update_);
-            if (!there.index() && gains_.is_further(cut_at_, std::get<uint64_t>(there)))
-                return url = cut_at_, there;
-        } catch (const Setback&) {
+            Known other = look_up(servers_, cut_at_, update_);
+            auto* there = std::get_if<NotReceived>(&other);
+            if (!there || gains_.is_further(cut_at_, there->held_bytes))
+                return servers_.go_back_to(url = cut_at_), other;
+        } catch (const Setback& setback) {
+            if (setback.reason == "in_progress") throw;
         } catch (const Verdict&) {
         }
         return known;
@@ -110,9 +126,9 @@ class Upload {
 
     Known ask_and_send(std::string url) {
         Known known = is_attempted_ ? ask(url) : Known();
-        is_attempted_ = true, cut_at_ = url;
+        is_attempted_ = true, cut_at_ = url, fell_silent_ = false;
         if (std::holds_alternative<Receipt>(known)) return known;
-        uint64_t held_bytes = std::get<uint64_t>(known);
+        uint64_t held_bytes = std::get<NotReceived>(known).held_bytes;
         gains_.sending_from(url, held_bytes);
         if (std::exchange(update_.sent_to, url) != url) hooks_.on_change();
         try {
@@ -157,7 +173,7 @@ class Upload {
     uint64_t size_bytes_;
     Gains gains_;
     std::string cut_at_;
-    bool is_attempted_, has_begun_, may_renew_ = true;
+    bool is_attempted_, has_begun_, may_renew_ = true, fell_silent_ = false;
 };
 
 }  // namespace
