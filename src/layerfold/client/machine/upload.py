@@ -97,7 +97,7 @@ async def _checked(
 
 
 async def find(servers: Aggregators, anchor: Anchor, ticket: str, digest: str) -> Receipt | None:
-    def attempt(url: str) -> Awaitable[Receipt | int]:
+    def attempt(url: str) -> Awaitable[Receipt | _NotReceived]:
         return _checked(servers, anchor, url, ticket, digest, _look_up(servers, url, ticket, digest))
 
     known = await servers.persist(attempt, servers.timeouts.call_patience_s)
