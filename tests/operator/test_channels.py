@@ -108,6 +108,17 @@ async def test_retention_and_a_restore_keep_what_a_maker_holds(cli, start_cluste
     assert after.number > before.number
 
 
+async def test_an_older_backup_keeps_a_hold_that_a_newer_one_shows(cli, start_cluster):
+    cli.use(await start_cluster())
+    older = (await cli.json("backup", "safe"))["index"]
+    await cli.text("channel", "approve", 0, *OWN)
+    await cli.text("backup", "safe")
+    cli.use(cluster := await start_cluster(checkpoint=None))
+    await cli.text("restore", older)
+    await cli.text("release", 0)
+    assert (await cluster.status()).held["maker-1"].target is None
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_holding_changes_no_phones_version_and_any_change_raises_its_number(seed):
     rng, operators, channel = random.Random(seed), Shipping(), Channel()

@@ -5,13 +5,16 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from layerfold.protocol import records
+from layerfold.aggregator.admission import checkin
+from layerfold.protocol import records, tokens
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.messages import Invitation, Release
+from layerfold.protocol.privacy import Loss
+from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.scores import Comparison
 from layerfold.protocol.settings import Retention
 from layerfold.support.clock import now_s
-from tests.simulation.world import counted, simulated, why_late
+from tests.simulation.world import KEY, KEY_ID, counted, simulated, why_late
 
 DAY_S = 86_400
 
@@ -273,3 +276,17 @@ async def test_a_crowd_that_checks_in_at_once_has_its_first_phones_compare(world
     world.configure(comparison=Comparison(1, base, base, 2, "float32"))
     invitations = await asyncio.gather(*(server.check_in(f"p{number}") for number in range(5)))
     assert sum(each.compare is not None for each in invitations) == 2
+
+
+@pytest.mark.parametrize("role", tokens.MAKERS_ROLES)
+@simulated
+async def test_a_rescued_ledger_takes_no_makers_token_on_its_word(world, role):
+    [server] = await world.start(servers=1)
+    world.configure(
+        operators={},
+        makers={"acme": {KEY_ID: tokens.public_hex(KEY)}},
+        loss=Loss(version=0, manifest="", open_budget=None, next_budget=None, is_rescue=True),
+    )
+    token = tokens.sign(KEY, role, maker="acme", subject="p")
+    with pytest.raises(Refusal, match="may not know that a key was revoked"):
+        checkin.authenticate(await server.core.tracker.fresh(), token)

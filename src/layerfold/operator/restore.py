@@ -156,6 +156,7 @@ async def _restore_one(
         return ref
 
     shipping = (index.release or Shipping()).withdrawn(number, time.time())
+    held_since = {maker: one for maker, one in backup.of_this_cluster()[-1].channels.items() if one.is_held}
     return await FirstRound(
         replace(
             index.config,
@@ -174,7 +175,7 @@ async def _restore_one(
         restore_revision=await _write_history(ledger, index),
         more_records={
             records.RELEASE: json.encode(shipping),
-            records.CHANNELS: json.encode(channels.withdrawn(index.channels, time.time())),
+            records.CHANNELS: json.encode(channels.withdrawn(index.channels | held_since, time.time())),
         },
     ).open(ledger, blobs, patience_s)
 

@@ -51,7 +51,7 @@ def authenticate(state: State, token: str, *roles: tokens.Role) -> tokens.Caller
     config, secrets = state.view.config, state.view.secrets
     cluster = keyring.cluster_id(secrets.keyring, secrets.first_key)
     caller = tokens.verify(token, config.makers, config.operators, cluster)
-    if caller.role in ("phone", "maker") and lost_rounds.holds_the_round(state.view.config.loss):
+    if caller.role in tokens.MAKERS_ROLES and lost_rounds.holds_the_round(state.view.config.loss):
         raise Refusal(
             Reason.UNAVAILABLE, "the ledger was rescued, and may not know that a key was revoked", 30
         )
