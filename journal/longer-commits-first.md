@@ -53,3 +53,72 @@ A commit starts 2 s less the last one's duration after the last began, or after 
 | Fully open whenever bytes are at the ceiling | If time still grows with updates, commits reached 22 s. While commits are long, the rate is now held to what would take 8 s even then. |
 
 We had guessed that the link's door had a part in the two failures. No trace showed it shut.
+
+## Results
+
+With a site of three dark, old and new in turn on seeds 1 to 3, all verified. The goal is 3,125. The new runs have own sums too.
+
+| | Counted | Wait p99, s | Longest, s | Uploads kept out | Close, s |
+|---|---|---|---|---|---|
+| 0.4.0 | 1,744; 1,498; 1,694 | 3.1; 3.4; 3.6 | 4.7 | 8,582 at least | 6.8; 5.5; 6.2 |
+| **Now** | 3,128; 3,126; 3,143 | 2.97; 3.02; **5.02** | 6.3 | 0; 14; 254 | 4.8; 4.7; 5.4 |
+| Now, with storage links of 25 Mbit/s and not 82 | 3,153 | 11.5 | 13.1 | 667 | 17.1 |
+| 0.4.0 with all sites up | 2,830 | 3.4 | 4.5 | 9,296 | 3.6 |
+
+So the goal and the close are met, and **the p99 of 3 s in only one run of three**. The machine's load average was 45 as the worst one ended, and that run was not traced. The same seed, traced later, had 3.06 s.
+There is little room. At a wave's crest a commit is 4.3 MB, and with a third of the nodes down it is sent three times over, which is 1.1 s of the aggregator's link. A phone may wait for two.
+In a traced run the p99 was 2.5 s at the server and 2.97 s at the phone. Requests are therefore no longer heard in batches while commits are long, and the median went from 1.7 or 1.8 s to 1.6 in two runs of the three.
+
+The study's short round now counts 3,606 of 3,600, at 11, 46 and 57 a second in its first three ten seconds. With commits padded to 1.25 s, 8,015 of 8,000 are counted, at 10, 97 and 105 a second, with a p99 of 2.5 s.
+
+The cases of `benchmarks.admission_links`, first rounds, side by side, once each. Cells are phones counted of 1,500, and the p99 in seconds. A first try ran four clusters beside tests on the same cores. It had p99s of 6 to 9 s, old and new, and was set aside.
+
+| | `storage` | `slow-aggregator` | `shared-link` | `link` |
+|---|---|---|---|---|
+| 0.4.0 | 1,501 at 9.1 a second, 4.3 | 1,504, 2.5 | 894, 4.4 | 194, 2.0 |
+| Now | 1,501 at 12.4 a second, 3.8 | 1,502, **3.2** | 1,372, **4.9** | 195, 1.7 |
+
+Under `layerfold bench --flood 3000`, two rounds of 1,000 counted 968 and 976, with a p99 of 2.1 and 2.0 s. 0.4.0 counted 995 with 3.0 s, and 638 with 14.5 s in a run that shared its cores.
+The case `minority`, and the benchmark's overload of float32 downloads, were not run again.
+
+The door and the commits' timing by themselves, in the model, with sums under both rules. Cells are first rounds: counted, and the p99.
+
+| Storage carries, of the bodies | 2/3 | 1/2 | 1/3 | 1/5 | 1/10 | 1/3, float32 | All, in commits of 2.5 s; goal 30,000 |
+|---|---|---|---|---|---|---|---|
+| Old | 5,004, 3.0 | 3,771, 3.0 | 2,289, 3.5 | 1,441, 4.5 | 817, 8.6 | 2,940, 3.2 | 4,207, 5.0 |
+| New | 5,002, 4.8 | 5,004, 8.3 | 3,538, 10.5 | 1,592, 7.1 | 800, 10.4 | 5,001, 4.7 | 30,047, 4.5 |
+
+## Costs
+
+- Receipts wait longer wherever that fills a round. At a third of the storage the door swings between open and rationed, and a tenth of on-time phones work in vain.
+- Where longer commits save nothing, the p99 is worse, since commits no longer come early: 5.5 s for 3.5 on a third of the storage, and 13.8 for 10.2 on a tenth. A resend after a server's loss takes 4.8 s on average, for 3.3.
+  In the second such round with float32 bodies, phones wait 68 s at the door, for 3, because the last round's limit is forgotten sooner.
+- On a half-full link the p99 is about 2 s, where early commits gave 0.9.
+- The ceiling is taken to be 0.45 of the running sums in every kind of round. Float32 commits pass that, and the door then finds out a commit or two later. Masked rounds were not measured.
+- With half the storage needed and no sums, the first round's p99 in virtual time was 5.3 s in one seed of seven. Its test asks for 5, on one seed.
+
+## It is not smaller
+
+Admission and the measure of commits are 1,831 lines, and were 1,768. A third of them keep promises about lots, makers and come-back times. We took each of the other large rules out in turn
+(`experiments/admission_without.py`), and every one was missed:
+
+| Without | Case | With it | Without it |
+|---|---|---|---|
+| The flight | A third of the CDN needed | 2,210 counted | 494 |
+| The next round's aim | The same behind an unnamed cache, second round | 1,554 | 133 |
+| The link's test for slow phones | Float32 phones three times as slow | 3,769 | 199 |
+| The pace | A third of the upload link | 100% of on-time phones counted | 27% |
+| The fit of trips | A round of three minutes | 99% of them | 91% |
+
+The flight is a slow start behind a CDN. Behind a sound one it cost nothing: rounds took 452 and 449 s with it, and 454 and 460 s without.
+
+## After every server restarts
+
+A round that was a few phones short could run to its deadline. The only trips that new processes saw had the outage in them, so the median passed `phone_s`, and vanished phones were taken for a queue.
+Those processes also dated the round's invitations as if the last had just gone out. Such a trip now counts as half of `phone_s` at most, and a finished schedule is dated from the round's start.
+In the model, after outages of 5, 40 and 100 s, the worst of three rounds needed 83, 137 and 613 s more, and now 54, 29 and 26 s.
+
+## Several models
+
+`Commits` needs no estimate of a shared link, only its own commits' bytes and times. So each model can have its own, with its own `Pace`, and a busy model lengthens its own commits and has at most one under way.
+`Link` and `Headroom` belong to the process. None of that has been tried.

@@ -18,8 +18,14 @@ _FILLING_UPDATES = 32
 _RATION_S = 0.7
 """What rationed updates may add to the part of a commit that fewer would not shorten."""
 _OVER_OTHERS, _QUICK_S = 2, 0.9
-_STALLED, _OF_INTERVAL = 1.3, 0.6
-_BURST_S, _LEAST_PER_S, _LINE_S = 0.5, 0.1, 10.0
+"""A server is slow if its commits take so many times the others', and longer than this."""
+_STALLED = 1.3
+"""Times what a commit should take."""
+_OF_INTERVAL = 0.6
+"""A commit that takes only this share of the time between two is never too long."""
+_BURST_S, _LEAST_PER_S = 0.5, 0.1
+_LINE_S = 10.0
+"""For so long after a refusal, phones are taken to be waiting outside."""
 
 
 class Commits:
