@@ -113,6 +113,7 @@ class Version:
             logits_of,
             precision,
         )
+        self.checkpoint = checkpoint
         self.manifest = asyncio.run(write_version_0(blobs := _Blobs(), None, checkpoint))
         files = self.manifest.layer_files(precision)
         folder.mkdir(parents=True, exist_ok=True)

@@ -6,9 +6,12 @@ A turn scores four batches of 128 tokens, chooses six layers by gradient importa
 four steps, and packs. Each run has other text and another draw, and the two sides alternate. Only the
 library's time includes starting, checking hashes, loading and syncing its body. The `Trainer` computes no
 block twice. `time_over_trainer` is a model's median, and the other figures are the worst run's.
+
+Each model then takes two whole turns through a cluster, with a first download. `peak_mb` covers those too.
 """
 
 import argparse
+import asyncio
 import json
 import os
 import statistics
@@ -24,6 +27,7 @@ import torch
 import transformers
 
 from benchmarks.phone_task import Task, Version, deltas_in, distance
+from benchmarks.phone_whole import whole_turns
 from layerfold.models.layers import Patterns
 from layerfold.models.sources import open_checkpoint
 from layerfold.protocol.messages import Profile
@@ -82,11 +86,17 @@ def runs_of(name, folder, options):
     every = version.trainer.train(next(sets), range(len(version.layout.layers)))
     usual = [np.linalg.norm(every.pop(index)) for index in sorted(every)]
     invitation = version.invitation(usual_norms=usual, wire="int4", factors=True)
+    runs, cores = [], os.sched_getaffinity(0)
+    os.sched_setaffinity(0, [min(cores)])
     for seed in range(options.runs):
         task = Task(invitation, Profile(LAYERS), next(sets), next(sets), seed=seed)
-        result = measure(version, replace(task, spare_memory_bytes=options.spare_mb << 20), usual)
+        task.spare_memory_bytes = options.spare_mb << 20
+        runs.append(result := measure(version, task, usual))
         print(name, *(f"{key} {value:.4g}" for key, value in result.items()), sep="  ", file=sys.stderr)
-        yield result
+    os.sched_setaffinity(0, cores)
+    whole = asyncio.run(whole_turns(version, task, folder))
+    print(name, whole, file=sys.stderr)
+    return runs, whole
 
 
 def main():
@@ -95,21 +105,22 @@ def main():
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--spare-mb", type=int, default=Task.spare_memory_bytes >> 20)
     parser.add_argument("--json", action="store_true")
-    options, runs = parser.parse_args(), {}
-    os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+    options, runs, whole = parser.parse_args(), {}, {}
     torch.set_num_threads(1)
     transformers.logging.disable_progress_bar()
     for name in options.models:
         with tempfile.TemporaryDirectory() as folder:
-            runs[name] = list(runs_of(name, Path(folder), options))
+            runs[name], whole[name] = runs_of(name, Path(folder), options)
 
     def worst(key, of_runs=max):
         return max(of_runs(run[key] for run in each) for each in runs.values())
 
     summary = {key: worst(key) for key in ("peak_mb", "delta_error", "read_mb", "written_mb")}
+    peaks = (turn["peak_mb"] for turns in whole.values() for turn in turns.values())
+    summary["peak_mb"] = max(summary["peak_mb"], *peaks)
     summary["time_over_trainer"] = worst("time_over_trainer", statistics.median)
     if options.json:
-        print(json.dumps(summary | {"runs": runs}))
+        print(json.dumps(summary | {"runs": runs, "whole_turns": whole}))
     else:
         print(*(f"{key} {value:.4g}" for key, value in summary.items()), sep="\n")
 

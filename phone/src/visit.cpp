@@ -23,6 +23,13 @@ std::shared_ptr<File> locked(const std::string& folder) {
     return File::locked(folder + "/lock");
 }
 
+/// A whole layer is masked at once.
+uint64_t masking_bytes(const Terms& terms) {
+    uint64_t most_values = 0;
+    for (const Terms::Layer& layer : terms.layers) most_values = std::max(most_values, layer.values);
+    return sizeof(float) * most_values;
+}
+
 bool may_pass(lf_status status) {
     return std::set{LF_CANCELLED, LF_UNAVAILABLE, LF_UNSOUND, LF_DAMAGED, LF_DISK, LF_NO_MEMORY}.count(
         status);
@@ -124,8 +131,7 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
     notes_.training_files.insert(invited.kit->name);
     enter("download");
     phone_.download(invited.base, manifest, invited.source, kept_files());
-    FileSource unsealed = invited.source;
-    unsealed.sealed_url.clear();
+    FileSource unsealed = invited.source.unsealed();
     fetch(phone_.servers, folder_, unsealed, *invited.kit);
 
     enter("training");
@@ -141,6 +147,7 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
             write_masked_body(trained..., *terms,
                               {*masking_, notes_.profile.device_class, invited.compared, scales_of});
         };
+    if (terms) task.spare_memory_bytes -= std::min<uint64_t>(task.spare_memory_bytes, masking_bytes(*terms));
     task.kit = invited.kit->name.c_str(), task.body_path = body_path_.c_str();
     train(task, invited, folder_, runtime, cancellation_, hooks);
     auto body = File::if_there(body_path_);

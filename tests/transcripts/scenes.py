@@ -226,6 +226,14 @@ def spoiled_downloads(stage, phone):
 
 
 @scene
+def an_error_page_is_not_kept_as_the_start_of_a_file(stage, phone):
+    phone("check_in")
+    stage.cue("-asset", *[sent(b"<p>", 200, {"Content-Length": "3"})] * 3)
+    assert phone("download") == "unavailable"
+    assert len(phone("download")) == 4 and stage.count("-asset") == 4
+
+
+@scene
 def a_damaged_cache(stage, phone):
     phone("check_in")
     for name, size_bytes in (whole := phone("download")).items():

@@ -13,6 +13,7 @@ struct FileSource {
     std::string sealed_url;  ///< Tried first, and forgotten after one failure.
     uint64_t part_bytes = 0;
 
+    FileSource unsealed() const { return {url, suffix, "", part_bytes}; }
     bool splits(uint64_t size_bytes) const { return 1024 <= part_bytes && part_bytes < size_bytes; }
 };
 

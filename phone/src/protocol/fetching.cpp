@@ -157,7 +157,7 @@ class Download {
 
   private:
     [[noreturn]] void start_afresh(const char* why, unsigned marks = 0) {
-        held_bytes_ = 0;
+        held_bytes_ = 0, folder_.remove(file_.name);
         throw Setback(file_.name + " " + why, marks);
     }
 

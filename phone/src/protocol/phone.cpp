@@ -85,7 +85,8 @@ void Phone::require_masks(const Invited& invited) const {
 
 Terms Phone::terms(Invited& invited) {
     try {
-        fetch(servers, folder_, invited.source, {invited.terms, LONGEST_TERMS_BYTES}, true);
+        FileSource unsealed = invited.source.unsealed();
+        fetch(servers, folder_, unsealed, {invited.terms, LONGEST_TERMS_BYTES}, true);
     } catch (const Verdict& verdict) {
         if (verdict.reason != "not_found") throw;
         throw Verdict(LF_REFUSED, "the round's terms are no longer served", "stale");
