@@ -12,8 +12,8 @@
 | **The config names it, and each version's entry copies that** | Chosen. |
 
 The blob is named as a file of the open round. No node sweeps that number until the round is published, and the transaction that publishes it, which already compares the config, lists the kit in the entry.
-From there it is an ordinary file of the two newest versions: nodes copy it whole, mend it, and sweep it two rounds after it is replaced. Storage gained two lines.
-Setting it compares the round, so a kit that takes longer to store than a round lasts needs a pause. Until the round ends it survives any minority, but is not mended.
+From there it is an ordinary file of the two newest versions: nodes copy it whole, mend it, and sweep it two rounds after it is replaced.
+Setting it compares the round, so a kit that takes longer to store than a round lasts needs a pause. I first left it unmended until its round ended, which [lost it](bugs/a-new-kit-was-not-refilled.md).
 A rescue drops a kit that the disks no longer hold, since it can be made again. It must not count toward whether a version is whole, or a lost kit would cost the optimiser's state.
 
 The signature is made when it is asked for, so a change of keys rewrites nothing. I first planned a rising number, as a release has. Signing the base manifest's name with the kit does as well with no state in the phone, because versions already never go back.

@@ -17,7 +17,7 @@ Transcripts are recorded against a function that plays the servers, and not agai
 They hold each request's headers and time limits, and each wait. Each scene asserts its point as it is recorded, or recording again would bless any mistake.
 
 Scenes show only what someone thought of. So the Python machine is also run through seeded storms, in which a third of the exchanges fail, and the C++ must repeat each line.
-The first build differed in one scene: it remembered a checked manifest by its name, where Python includes the signature. The storms found no other difference. Parts and 8-bit releases, which came to the Python client meanwhile, were ported from their scenes.
+The first build differed in one scene: it remembered a checked manifest by its name, where Python includes the signature. The first 300 storms found nothing more, and I wrote that they had found nothing. Storm 487 showed that the C++ kept an error page on disk as the start of a file. Storm 1,083 shows the Python client doing the like, which costs it one request and is not mended. Parts and 8-bit releases, which came to the Python client meanwhile, were ported from their scenes.
 
 The C++ machine has no network or clock, but it writes downloads straight to a folder. A phone cannot hold a file in memory as the Python client does, and a pretend disk would have tested less.
 
@@ -61,7 +61,14 @@ Debian's libcrypto has no HPKE, which came in 3.2, so its key schedule is a doze
 
 My first test held the published step to 15% of the `Trainer`'s, and it was 18% off. I took that for the rounding of a small bucket. But the step's projection on the `Trainer`'s, which rounding leaves alone, was 0.857. The servers cut a first bucket whose phones all agree to 0.855, by design. In later rounds it is 0.999 to 1.001, and the test now holds the projection to 1%.
 
-The rotation mixes a whole layer, so one layer is in memory as float32, where every other step goes in pieces.
+The rotation mixes a whole layer, so one layer is in memory as float32, where every other step goes in pieces. That took distilgpt2's turn to 154 MB. The layer now comes out of the spare memory, which gives 124 MB, for 351 MB more read and 117 MB more written.
+
+## Cost
+
+[The manual](../docs/phone.md#cost) has the figures. Training alone peaks at 91, 118 and 112 MB, with deltas within 1.6e-3 of the `Trainer`'s. A whole turn with TLS adds about 9 MB on the two larger models, which leaves distilgpt2 only 2 MB under the goal of 130.
+The ratios to the `Trainer` are higher than [before](phone-trainer.md), up to 0.77 against 0.68. The library's seconds are no worse, and the `Trainer`'s are better.
+
+`make phone-demo` ran once, in 145 s on three shared cores. Three rounds took the held-out loss from 3.426 to 3.402. The phone that was killed after 6.0 MB sent the rest in 1.4 s.
 
 ## Still open
 

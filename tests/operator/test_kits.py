@@ -1,6 +1,7 @@
 """A kit in a running cluster. The servers never look inside one, so these are any bytes."""
 
 import asyncio
+import shutil
 
 import pytest
 
@@ -59,6 +60,18 @@ async def test_a_kit_is_kept_by_every_node_until_it_is_replaced(cluster, train_r
     assert (await cluster.status()).kit == second.name
 
 
+async def test_a_new_kit_outlasts_the_replacement_of_every_disk_in_its_round(start_cluster):
+    cluster = await start_cluster(storage_nodes=3)
+    kit = await publish(cluster, data := b"kit" * 100_000)
+    for node in cluster.storage:
+        await node.kill()
+        shutil.rmtree(node.data_dir)
+        await node.start()
+        await cluster.ready()
+        assert any(node.data_dir.glob(f"blobs/*/{kit.name}"))
+    assert await offered(cluster, "a") == data
+
+
 async def test_a_restore_brings_back_a_kit_that_no_version_lists_yet(cli, start_cluster, tmp_path):
     old, new = await asyncio.gather(start_cluster(), start_cluster(checkpoint=None))
     await publish(old, b"kit")
@@ -77,11 +90,13 @@ async def test_a_rescue_keeps_the_kit_if_the_disks_have_it(cli, start_cluster, t
     cli.use(cluster := await start_cluster())
     await publish(cluster, b"kit")
     await train_round(cluster)
-    await cluster.aggregators[0].kill()
     await (node := cluster.storage[0]).kill()
     for path in node.data_dir.glob("blobs/*/*-kit.*") if is_lost else ():
         path.unlink()
     await node.start()
+    await cluster.ready()
+    await cli.text("backup", "backup")
+    await cluster.aggregators[0].kill()
     async with connect(cluster.storage_urls) as nodes:
         assert await nodes.ledger.write(transactions.rescue("an id"))
     await cli.text("nodes", "declare-lost", node.name)

@@ -190,6 +190,13 @@ class _Copier:
         self._sizes: dict[str, int] = {}
 
     async def copy(self, index: Index) -> Summary:
+        versions = [
+            replace(entry, kit=await self._if_kept(entry.kit if entry.has_state else None))
+            for entry in index.versions
+        ]
+        index = replace(
+            index, versions=versions, config=replace(index.config, kit=await self._if_kept(index.config.kit))
+        )
         wanted: dict[str, None] = {index.config.kit.name: None} if index.config.kit else {}
 
         async def list_files(entry: records.VersionEntry) -> None:
@@ -207,6 +214,14 @@ class _Copier:
         files.sync_directory(self._folder.files)  # A run that was killed may have left names unsynced.
         index = replace(index, files=sorted(wanted))
         return summary(self._folder.write_index(index), index, sum(self._sizes[name] for name in wanted))
+
+    async def _if_kept(self, kit: records.Kit | None) -> records.Kit | None:
+        """A kit can be made again, so a lost one must not stop backups."""
+        with contextlib.suppress(Missing):
+            if kit and kit.name not in self._sizes:
+                await self._fetch(kit.name)
+            return kit
+        return None
 
     async def _fetch(self, name: str) -> names.Bytes:
         try:

@@ -10,6 +10,7 @@ from layerfold.storage.interfaces import Snapshot, under
 
 SUM_KEYS = (
     records.ROUND,
+    records.CONFIG,
     under(records.MEMBER),
     under(records.SEQUENCE),
     under(records.SUMS),
@@ -49,6 +50,16 @@ def published(snapshot: Snapshot) -> int:
     if (entry := snapshot.entries.get(records.ROUND)) is None:
         return -1
     return formats.decode(entry.value, _RoundNumber, records.LEDGER_FORMAT, "the ledger").base.version
+
+
+class _WithKit(msgspec.Struct):
+    kit: records.Kit | None = None
+
+
+def unlisted_kit(snapshot: Snapshot) -> list[str]:
+    """One that was set in the open round, so that no version's entry names it yet."""
+    kit = (snapshot.decoded(records.CONFIG, _WithKit) or _WithKit()).kit
+    return [kit.name] if kit and number_in(kit.name) > published(snapshot) else []
 
 
 def garbage_sums(held: Iterable[str], snapshot: Snapshot) -> list[str]:

@@ -49,6 +49,7 @@ class Shelf:
         self._renewal = Renewal(state.settings.name)
         self._wanted: set[str] = set()
         """Version files that are needed and not here."""
+        self._unlisted: set[str] = set()
         self.due_at = 0.0
         """When it needs a turn even with no news."""
         self._news, self._reread_at = 0, 0.0
@@ -94,6 +95,7 @@ class Shelf:
             await self._read_entries(snapshot.revision_of(records.ROUND), pruned_revision)
         if sums is not None:
             progress |= await self._match_sums(self._stored(names.within(self._scope, sums)), snapshot)
+            self._want_unlisted(self._stored(garbage.unlisted_kit(snapshot)))
         if records.ROUND in snapshot.entries:
             progress |= await self._match_versions()
         self._take_stock()
@@ -103,6 +105,14 @@ class Shelf:
 
     def _stored(self, own: Collection[str]) -> set[str]:
         return {names.scoped(name, self._scope) for name in own}
+
+    def _want_unlisted(self, files: set[str]) -> None:
+        self._wanted -= self._unlisted - files
+        self.catalogue.changed.update(map(garbage.number_in, self._unlisted - files))
+        self._unlisted = files
+        for name in files:
+            held = self._disk.names(Folder(garbage.number_in(name), self._scope))
+            self._wanted |= {name} - (held - self._disk.set_aside)
 
     async def _match_sums(self, sums: set[str], snapshot: Snapshot) -> set[str]:
         if dead := garbage.garbage_sums(names.within(self._scope, map(pieces.blob_of, sums)), snapshot):
@@ -214,6 +224,7 @@ class Shelf:
         files, sums = self._wanted.union(catalogue.unread_manifests()), self._renewal.owed
         self.refill.keep_only(files | sums)
         owed = sums | {name for name in files if garbage.number_in(name) <= self._latest_at_epoch}
+        owed |= files & self._unlisted
         if not files - lost:
             state.whole_through[self._scope] = catalogue.latest
         whole_through = state.whole_through.get(self._scope, -1)
