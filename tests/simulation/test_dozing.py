@@ -3,8 +3,12 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
-from layerfold.protocol import records
+from layerfold.operator.rekey import with_new_keys
+from layerfold.protocol import records, tickets
+from layerfold.protocol.reasons import Refusal
+from tests.kit import senders
 from tests.simulation.world import counted, simulated
 
 MOMENTS_S = [100, 102, 104]
@@ -98,3 +102,19 @@ async def test_silent_nodes_show_within_twelve_seconds(world, at_s):
         {"health", "put"}.__contains__,
     )
     await world.until(lambda: server.core.why_unready, 12)
+
+
+@pytest.mark.parametrize("at_s", MOMENTS_S)
+@simulated
+async def test_a_ticket_key_that_was_replaced_in_a_doze_counts_no_update(world, at_s):
+    [server] = await dozing(world, at_s, servers=1)
+    update, old = world.update("a"), world.ledger.get(records.SECRETS, records.Secrets)
+    world.ledger.set(records.SECRETS, with_new_keys(old, 1))
+    await asyncio.sleep(2)
+    with pytest.raises(Refusal, match="revoked"):
+        await senders.upload(
+            server.core,
+            tickets.issue(replace(update.ticket, layers=()), old.ticket_key),
+            update.digest,
+            update.body,
+        )

@@ -7,6 +7,7 @@ Blocks shrink as the share fills, so few are left unused. A fenced incarnation's
 """
 
 import contextlib
+import weakref
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -44,7 +45,9 @@ class _Seen(NamedTuple):
 
 class Seats:
     def __init__(self, tracker: Tracker, me: Incarnation, book: Book) -> None:
-        self._tracker, self._me, self._book = tracker, me, book
+        self._tracker, self._me, self._number = tracker, me, book.number
+        self._book = weakref.ref(book)
+        """Weak, since the shared call keeps this object in a cycle, and a book is large."""
         self._held, self._used, self._waiting = Counter[str](), Counter[str](), Counter[str]()
         self.given_back = Counter[str]()
         self._limits: dict[str, int] = {}
@@ -113,8 +116,8 @@ class Seats:
         Only a write that is known to have landed gives seats, since no earlier one can land after it.
         """
         view, book = state = await self._tracker.recent()
-        if book is not self._book or view.round.phase == "sealed":
-            raise Refusal(Reason.ROUND_CLOSING, f"round {self._book.number} takes no new updates")
+        if book is not self._book() or view.round.phase == "sealed":
+            raise Refusal(Reason.ROUND_CLOSING, f"round {self._number} takes no new updates")
         wanted = {maker: self._wanted(maker, state) for maker in makers}
         changes = {
             self._key(maker): (self._seen[maker].requests.revision_of(self._key(maker)), count)
@@ -138,7 +141,7 @@ class Seats:
 
     def _told(self, snapshot: Snapshot) -> Seated:
         told = digest.decoded(snapshot, records.SEATED, Seated)
-        return told if told and told.round == self._book.number else Seated()
+        return told if told and told.round == self._number else Seated()
 
     def _others(self, requests: Snapshot, seated: Seated, maker: str) -> int:
         """The most of the maker's phones that other incarnations have counted or may yet count.

@@ -80,7 +80,7 @@ class Notary:
 
     async def ticket(self, text: str) -> tickets.Ticket:
         try:
-            return self._verified(text, await self._tracker.recent())
+            return self._verified(text, await self._tracker.lately())
         except Refusal:
             # The refusal may be final, and another aggregator may have seen a new key or round first.
             return self._verified(text, await self._tracker.fresh_soon())
