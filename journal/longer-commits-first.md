@@ -1,6 +1,6 @@
 # Longer commits before a smaller round
 
-Release 0.4.0 held every commit to 1.3 s, by [a rate at the door](door-of-commits.md). A study of scale found two failures. With nothing wrong, short rounds counted
+Release 0.4.0 held every commit to 1.3 s, by [a rate at the door](door-of-commits.md). A model testing at scale found two failures. With nothing wrong, short rounds counted
 1,726 of 3,600 phones. And one run of a prototype in which commits store their own sums stayed near 6 updates a second for 50 s, where 100 were offered.
 
 Real runs here had four cores of a busy machine. *Model* figures are single runs of `python -m benchmarks.admission`, and `experiments/short_commits.py` plays the old rules in that model.
@@ -9,12 +9,12 @@ Real runs here had four cores of a busy machine. *Model* figures are single runs
 
 The door's rate was what the last commits had stored, times the root of 1.3 s over their duration. That measures the door itself, and not storage.
 
-**The slow start.** The study's run counted 2,339 of 3,600 here, at 4, 13, 17, 25, 26, 30, 32, 33 and 40 a second in successive ten seconds. Traces of the door in like runs showed why.
+**The slow start.** That short round counted 2,339 of 3,600 here, at 4, 13, 17, 25, 26, 30, 32, 33 and 40 a second in successive ten seconds. Traces of the door in like runs showed why.
 A round's first commit holds the one quickest phone. If that takes 0.39 s, the door, which had no limit, falls to 1.2 a second. It then grows by a root a commit, through an average over four.
 With commits of 0.4 s and idle storage it took 36 s to reach 50 a second. Meanwhile the pace of invitations took the refusals for overload and fell to 11 a second, and the line made trips look so long that invitations stopped early.
 
 **The collapse** is the same rule with a commit that takes about 1.3 s whatever it holds, as on a machine with a load average of 60. The root is then 1, so the rate stays wherever the first commits left it.
-Eight busy loops on the same cores did not show it, since commits took only 0.6 s. Padding every commit to 1.25 s did: 1,686 of 8,000 were counted, at 2, 5, 6, 8, 10 and 10 a second. The study's run had counted 1,903.
+Eight busy loops on the same cores did not show it, since commits took only 0.6 s. Padding every commit to 1.25 s did: 1,686 of 8,000 were counted, at 2, 5, 6, 8, 10 and 10 a second. The prototype's run had counted 1,903.
 The allowance for a commit's fixed part did come on, and gave a growth of about 4% a commit.
 
 **Own sums alone do not help,** because the door keeps commits too small for sums to be worth it. With a site dark (`python -m benchmarks.dark_site`, goal 3,125, single runs):
@@ -69,7 +69,7 @@ So the goal and the close are met, and **the p99 of 3 s in only one run of three
 There is little room. At a wave's crest a commit is 4.3 MB, and with a third of the nodes down it is sent three times over, which is 1.1 s of the aggregator's link. A phone may wait for two.
 In a traced run the p99 was 2.5 s at the server and 2.97 s at the phone. Requests are therefore no longer heard in batches while commits are long, and the median went from 1.7 or 1.8 s to 1.6 in two runs of the three.
 
-The study's short round now counts 3,606 of 3,600, at 11, 46 and 57 a second in its first three ten seconds. With commits padded to 1.25 s, 8,015 of 8,000 are counted, at 10, 97 and 105 a second, with a p99 of 2.5 s.
+The short round that showed the slow start now counts 3,606 of 3,600, at 11, 46 and 57 a second in its first three ten seconds. With commits padded to 1.25 s, 8,015 of 8,000 are counted, at 10, 97 and 105 a second, with a p99 of 2.5 s.
 
 The cases of `benchmarks.admission_links`, first rounds, side by side, once each. Cells are phones counted of 1,500, and the p99 in seconds. A first try ran four clusters beside tests on the same cores. It had p99s of 6 to 9 s, old and new, and was set aside.
 
