@@ -66,14 +66,14 @@ async def test_a_close_waits_for_a_body_that_was_turned_away_unread_by_a_server_
 @simulated
 async def test_an_upload_that_waited_for_a_seat_until_its_round_was_published_is_stale(world):
     leader, other = await world.start(goal=2, makers=("acme", "other"), max_maker_share=0.5)
-    asking, ask_for_block = asyncio.Event(), Seats._ask_for_block
+    asking, ask_for_block = asyncio.Event(), Seats._request
 
     async def late(seats, *arguments):
         if seats._me is other.core.me:
             await asking.wait()
         await ask_for_block(seats, *arguments)
 
-    with mock.patch.object(Seats, "_ask_for_block", late):
+    with mock.patch.object(Seats, "_request", late):
         sending = watched(other.upload(world.update("late"), patience_s=200))
         await asyncio.sleep(1)
         other.pause()

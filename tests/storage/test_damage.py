@@ -50,7 +50,7 @@ async def damage_until_it_shows(node, old, new, shows):
             return True
         await node.rig.set({"later": b"1"})
 
-    await until(lambda: old in path.read_bytes())
+    await until(lambda: any(text in path.read_bytes() for text in (old, new)))
     await until(has_shown)
 
 
@@ -128,7 +128,10 @@ async def test_a_damaged_database_that_was_copied_is_replaced_on_both_nodes(tmp_
 async def test_a_copy_of_a_database_without_checksums_does_not_outvote_the_original(tmp_path):
     async with Rig(tmp_path, 3) as rig:
         await write_as_an_older_release(rig, "x", KEPT)
-        await damage_the_value(await miss_a_snapshot(rig, away := rig.nodes[2]))
+        await flip_a_bit(rotten := await miss_a_snapshot(rig, away := rig.nodes[2]), KEPT)
+        # etcd 3.5 can answer from a buffer until its next write. Both originals would then be right.
+        await rig.set({"later": b"1"})
+        await damage_the_value(rotten)
         away.start()
         for node in rig.nodes:
             await node.says("no other node's can decide")
