@@ -72,7 +72,8 @@ async def versions(
 
     def entry_for(name: str) -> records.VersionEntry:
         # The ledger may also have forgotten a change of keys.
-        ref = VersionRef(number_in(name), name, signing_key(secrets).sign(data[name]).hex())
+        signature = signing_key(secrets).sign(data[name]).hex()
+        ref = VersionRef(number_in(name), name, signature, manifests[name].model or "")
         return records.VersionEntry(
             ref=ref,
             published_at=time.time(),

@@ -42,7 +42,13 @@ def first_spending(checkpoint: Checkpoint) -> Spending | None:
 
 
 async def initialise(
-    ledger: Ledger, blobs: Blobs, checkpoint: Checkpoint, config: records.Config, *, patience_s: float = 10.0
+    ledger: Ledger,
+    blobs: Blobs,
+    checkpoint: Checkpoint,
+    config: records.Config,
+    *,
+    patience_s: float = 10.0,
+    model: str = "",
 ) -> VersionRef:
     """Publish version 0 and open round 1, or refuse if the cluster has a model. Safe to run again."""
     await asyncio.to_thread(checkpoint.check, config.settings.max_layers)
@@ -50,7 +56,9 @@ async def initialise(
 
     async def write_files(storage: records.StorageMap) -> VersionRef:
         manifest = await write_version_0(blobs, storage, checkpoint)
-        ref, data = weights.sign_manifest(msgspec.structs.replace(manifest, salt=secrets.salt), secrets)
+        ref, data = weights.sign_manifest(
+            msgspec.structs.replace(manifest, salt=secrets.salt, model=model or msgspec.UNSET), secrets
+        )
         await blobs.put({ref.manifest: data}, storage)
         return ref
 

@@ -43,10 +43,11 @@ async def delete(ledger: Ledger, scope: str) -> None:
             return
         if scope not in (*listed.scopes.values(), *listed.lost):
             raise LayerfoldError(f"no model that can be deleted has the scope {scope!r}")
-        shorter = records.Models(
-            {name: other for name, other in listed.scopes.items() if other != scope},
-            (*listed.deleted, scope),
-            {other: name for other, name in listed.lost.items() if other != scope},
+        shorter = replace(
+            listed,
+            scopes={name: other for name, other in listed.scopes.items() if other != scope},
+            deleted=(*listed.deleted, scope),
+            lost={other: name for other, name in listed.lost.items() if other != scope},
         )
         await ledger.write(transactions.models(seen, shorter, scope))
     raise Unavailable(_CHANGING)

@@ -21,11 +21,17 @@ _CLUSTER_DIGITS = 16
 _PURPOSE = b"layerfold keyring\n"
 
 
-class EarlierKey(msgspec.Struct, frozen=True):
+class EarlierKey(msgspec.Struct, frozen=True, omit_defaults=True):
     """Good for the receipts of its own rounds, and for nothing else."""
 
     key: str
     last_round: int
+    """Of the first model."""
+    last_rounds: dict[str, int] = {}
+    """By scope, of each other model that the cluster had then."""
+
+    def last_round_in(self, scope: str) -> int:
+        return self.last_rounds.get(scope, -1) if scope else self.last_round
 
 
 class Keyring(msgspec.Struct, frozen=True, kw_only=True):
@@ -46,8 +52,8 @@ class Keyring(msgspec.Struct, frozen=True, kw_only=True):
         first = self.earlier_keys[0].key if self.earlier_keys else self.manifest_key
         return self.cluster or first[:_CLUSTER_DIGITS]
 
-    def receipt_key(self, round_number: int) -> str:
-        earlier = (old.key for old in self.earlier_keys if round_number <= old.last_round)
+    def receipt_key(self, round_number: int, scope: str = names.FIRST_SCOPE) -> str:
+        earlier = (old.key for old in self.earlier_keys if round_number <= old.last_round_in(scope))
         return next(earlier, self.manifest_key)
 
 

@@ -7,6 +7,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType, field, structs
 
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.masking import Dropped
+from layerfold.protocol.model_ids import MOST_OFFERED
 from layerfold.protocol.privacy import Bound, Spending
 from layerfold.protocol.recipe import Precision as Precision
 from layerfold.protocol.recipe import Recipe
@@ -37,20 +38,34 @@ class TurnReport(Struct, frozen=True):
     """The app's version."""
 
 
+class Offer(Struct, frozen=True, omit_defaults=True):
+    """A model that the phone has text for."""
+
+    model: str
+    """Its name, or its id if the phone has seen a version. That of a deleted model stands for its name."""
+    seen_version: Annotated[int, Meta(ge=0)] = 0
+    profile: Profile | None = None
+    """If it is not the check-in's."""
+
+
 class CheckIn(Struct, frozen=True):
     profile: Profile
     seen_version: Annotated[int, Meta(ge=0)] = 0
     masks: bool = False
     """It can take part in a masked round."""
     last_turn: TurnReport | None = None
+    models: Annotated[tuple[Offer, ...], Meta(max_length=MOST_OFFERED)] | UnsetType = UNSET
+    """With none, it offers the first model."""
 
 
-class VersionRef(Struct, frozen=True):
+class VersionRef(Struct, frozen=True, omit_defaults=True):
     version: int
     manifest: str
     """A file name. Every file's name ends in "." and the BLAKE3 hash of its bytes."""
     signature: str
     """Ed25519 over the manifest's bytes, in hex."""
+    model: str = ""
+    """As in the manifest, which alone vouches for it."""
 
 
 ComeBackReason = Literal["not_sampled", "already_counted", "maker_full", "round_closing", "paused"]
@@ -147,6 +162,8 @@ class Receipt(Struct, frozen=True, omit_defaults=True, gc=False):
     envelope: bytes = b""
     mark: bytes = b""
     """The same of a masked update: its sealed keys, and what a plan must know of them."""
+    model: str = ""
+    """See `model_ids.in_receipts`. Only answers have it."""
 
 
 class FileRef(Struct, frozen=True):
@@ -271,6 +288,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     """Drawn whenever weights are loaded or restored, so that no two histories share noise or blinding."""
     began_unprotected: bool = False
     """Version 0 came from another cluster's rounds without privacy. They are listed as round 0."""
+    model: str | UnsetType = UNSET
+    """Its id, unless that is empty."""
 
     @property
     def is_private(self) -> bool:

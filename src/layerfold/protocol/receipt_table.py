@@ -139,10 +139,12 @@ class Table:
         names, places = self.makers
         return self.taken(np.flatnonzero(places == (names.index(maker) if maker in names else -1)))
 
-    def statements(self) -> Iterable[list[str]]:
+    def statements(self, model: str = "") -> Iterable[list[str]]:
         """Each maker's."""
         layers, ends = self.cells["layer"].astype("<u2").tobytes(), (2 * self._ends).tolist()
-        text_of = functools.cache(lambda some: signed.layers_text(np.frombuffer(some, "<u2").tolist()))
+        text_of = functools.cache(
+            lambda some: signed.in_model(signed.layers_text(np.frombuffer(some, "<u2").tolist()), model)
+        )
         texts = (text_of(layers[start:end]) for start, end in zip([0, *ends], ends, strict=False))
         by_maker, examples = defaultdict[str, list[str]](list), self.rows["examples"].tolist()
         for key, digest, count, text in zip(self.phones, self.digests, examples, texts, strict=True):

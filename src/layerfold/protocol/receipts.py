@@ -9,7 +9,7 @@ from typing import Protocol
 import msgspec
 
 from layerfold.errors import LayerfoldError
-from layerfold.protocol import names
+from layerfold.protocol import model_ids, names
 from layerfold.protocol.keyring import Keyring, is_signed
 from layerfold.protocol.messages import Receipt, SignedKeyring
 from layerfold.protocol.weights import decode_manifest
@@ -36,7 +36,12 @@ class Proof(msgspec.Struct, frozen=True, kw_only=True):
 def statement(receipt: Receipt) -> str:
     """The signed text. It has no norm, weight or float, so an answer may leave those out."""
     layers, digest = layers_text(part.layer for part in receipt.layers), receipt.blinded or receipt.digest
-    return statement_of(receipt.round, receipt.maker, receipt.phone, digest, receipt.examples, layers)
+    text = statement_of(receipt.round, receipt.maker, receipt.phone, digest, receipt.examples, layers)
+    return in_model(text, receipt.model)
+
+
+def in_model(text: str, model: str) -> str:
+    return f"{text} {model}" if model else text
 
 
 def layers_text(layers: Iterable[int]) -> str:
@@ -70,7 +75,7 @@ class Findings(msgspec.Struct, frozen=True, kw_only=True):
     not_held: int
     """Receipts of this maker that the record has, and that were not given."""
     of_others: int
-    """Given receipts of other rounds or makers, which this proof says nothing about."""
+    """Given receipts of other models, rounds or makers, which this proof says nothing about."""
     lost_layers: list[int]
     """Layers whose totals lack some phones' shares, which were lost with their disks."""
     in_doubt: list[str]
@@ -89,8 +94,9 @@ def check(proof: Proof, held: Sequence[Receipt], keyring: Keyring) -> Findings:
     lists = manifest.round.receipt_lists if manifest.round else ()
     if recorded and list_hash(proof.statements) not in lists:
         raise LayerfoldError(f"the proof's list of receipts is not in the record of round {manifest.version}")
-    own = [receipt for receipt in held if (receipt.round, receipt.maker) == (manifest.version, proof.maker)]
-    key = keyring.receipt_key(manifest.version)
+    covered = model_ids.in_receipts(manifest.model or ""), manifest.version, proof.maker
+    own = [receipt for receipt in held if (receipt.model, receipt.round, receipt.maker) == covered]
+    key = keyring.receipt_key(manifest.version, model_ids.scope_of(manifest.model or ""))
     signed: dict[str, str] = {}
     not_signed = []
     for receipt in own:

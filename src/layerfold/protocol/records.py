@@ -85,7 +85,7 @@ EARLY_MAKERS = "makers"  # as Config.makers: those admitted before the first rou
 RESCUED = "rescued"  # the id of the last rescue that has finished with this model. Not in the first scope.
 RESHAPED = "storage/reshaped"  # name -> URL of the last node to leave. Each change of the nodes writes it.
 CHANGING = "storage/changing"  # empty. A change of the nodes has begun, and no learner has asked for a vote.
-MODELS = "models"  # Models
+MODELS = "live/models"  # Models. Only the first model reads it with its live keys.
 SCOPES = "model/"  # + scope/key: the keys of the models beside the first
 
 SHARED = STORAGE, RESHAPED, CHANGING, RESCUE, MODELS, BACKUP, RESCUES, STARTS
@@ -173,6 +173,8 @@ class Models(Struct, frozen=True, omit_defaults=True):
     """Nodes sweep all of these scopes. One that is merely unknown may be newer than a rescued ledger."""
     lost: dict[str, str] = {}
     """Scope -> name, of those of which a rescue found no whole version. What is left of them stays."""
+    most_allowed: int = 1
+    """The most models that any invited phone's token has allowed. `MOST_MODELS` if one named none."""
 
     @property
     def every_scope(self) -> list[str]:

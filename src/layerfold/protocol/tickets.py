@@ -24,6 +24,8 @@ class Ticket(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """In a private round: see `privacy/proofs.py`."""
     invited_s: float | None = None
     """By the round's clock."""
+    scope: str = ""
+    """Its model's."""
 
 
 def phone_key(maker: str, phone: str) -> str:

@@ -5,7 +5,7 @@ import functools
 import json
 import re
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any, Literal, NamedTuple, get_args
 
 import jwt
@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 
+from layerfold.protocol import model_ids
 from layerfold.protocol.names import digest
 from layerfold.protocol.reasons import Reason, Refusal
 
@@ -36,6 +37,11 @@ class Caller(NamedTuple):
     maker: str
     subject: str
     key_id: str
+    models: tuple[str, ...] = ()
+    """The names of those that it is good for. With none, it is good for all."""
+
+    def may_use(self, model: str) -> bool:
+        return not self.models or model_ids.name_of(model) in self.models
 
 
 def public_hex(key: Ed25519PrivateKey) -> str:
@@ -54,13 +60,15 @@ def sign(
     subject: str = "",
     valid_s: float = 86_400,
     cluster: str = "",
+    models: Sequence[str] = (),
 ) -> str:
     """Make a token. A phone's has a maker and a subject, a maker's only a maker, the rest neither.
 
-    Without `cluster`, it is good on every cluster that trusts the key.
+    Without `cluster`, it is good on every cluster that trusts the key. Without `models`, for every model.
     """
     claims = {"aud": f"layerfold:{role}", "iss": maker, "sub": subject, "exp": int(time.time() + valid_s)}
     claims |= {"cluster": cluster} if cluster else {}
+    claims |= {"models": list(map(model_ids.checked_name, models))} if models else {}
     return jwt.encode(claims, jwt.Key.load(key, "EdDSA"), "EdDSA", {"kid": key_id(public_hex(key))})
 
 
@@ -125,6 +133,7 @@ def verify(
         if (makers.get(maker, {}) if role in MAKERS_ROLES else operators).get(kid) != public:
             raise jwt.InvalidKeyError(_UNKNOWN_KEY)
         _check_times(claims, time.time())
+        models = _models(claims["models"]) if "models" in claims else ()
         if claims.get("cluster", cluster) != cluster:
             raise jwt.InvalidAudienceError(f'its "cluster" is not this one, which is {cluster}')
     except (jwt.DecodeError, UnicodeError):
@@ -137,7 +146,14 @@ def verify(
     # Stored settings may hold such a key. Its phones train on, but nobody reads receipts or ships with it.
     if role in ("maker", "shipper") and kid in shared_keys(makers, operators):
         raise Refusal(Reason.BAD_TOKEN, "the token's key has more than one holder: replace it")
-    return Caller(role, maker, subject, kid)
+    return Caller(role, maker, subject, kid, models)
+
+
+def _models(claim: object) -> tuple[str, ...]:
+    names = tuple(claim) if isinstance(claim, list) else ()
+    if not (0 < len(names) <= model_ids.MOST_OFFERED and all(isinstance(name, str) for name in names)):
+        raise jwt.InvalidTokenError(f'"models" must be a list of 1 to {model_ids.MOST_OFFERED} names')
+    return names
 
 
 def _role(audience: object) -> Role:

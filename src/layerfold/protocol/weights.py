@@ -155,7 +155,9 @@ def signing_key(secrets: Secrets) -> Ed25519PrivateKey:
 def sign_manifest(manifest: Manifest, secrets: Secrets) -> tuple[VersionRef, bytes]:
     data = msgspec.json.encode(manifest)
     name = names.version_file(manifest.version, "manifest", data).name
-    return VersionRef(manifest.version, name, signing_key(secrets).sign(data).hex()), data
+    return VersionRef(
+        manifest.version, name, signing_key(secrets).sign(data).hex(), manifest.model or ""
+    ), data
 
 
 def decode_manifest(data: names.Bytes) -> Manifest:

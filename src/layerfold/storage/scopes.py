@@ -8,6 +8,7 @@ from layerfold.protocol.operator import NodeHealth
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot, Span, Transaction, under
 
 _SHARED = [under(key) if key.endswith("/") else Span(key, key + "\0") for key in records.SHARED]
+_IN_SPANS = [span for span in _SHARED if span.start != records.MODELS]
 
 
 def models(seen: Snapshot) -> records.Models:
@@ -67,7 +68,7 @@ class _ScopedLedger:
 
 def _shared_in(key: str | Span) -> Iterator[Span]:
     if isinstance(key, Span):
-        overlaps = (Span(max(key.start, one.start), min(key.end, one.end), key.limit) for one in _SHARED)
+        overlaps = (Span(max(key.start, one.start), min(key.end, one.end), key.limit) for one in _IN_SPANS)
         yield from (span for span in overlaps if span.start < span.end)
 
 

@@ -23,7 +23,7 @@ from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.turn_counts import TurnCounts
 from layerfold.privacy import lost_rounds
-from layerfold.protocol import keyring, tickets, tokens
+from layerfold.protocol import keyring, model_ids, tickets, tokens
 from layerfold.protocol.messages import CheckIn, ComeBack, ComeBackReason, Compare, Invitation
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.clock import now_s
@@ -57,6 +57,10 @@ def authenticate(state: State, token: str, *roles: tokens.Role) -> tokens.Caller
         )
     if roles and caller.role not in roles:
         raise Refusal(Reason.FORBIDDEN, f"this needs the token of: {' or '.join(roles)}")
+    if not caller.may_use(state.view.model):
+        raise Refusal(
+            Reason.FORBIDDEN, f"the token is not for the model {model_ids.name_of(state.view.model)}"
+        )
     return caller
 
 

@@ -16,7 +16,7 @@ from layerfold.aggregator.state.view import View
 from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Unavailable
 from layerfold.learning.state import LearningState
-from layerfold.protocol import names, records
+from layerfold.protocol import model_ids, names, records
 from layerfold.protocol.messages import FileRef
 from layerfold.protocol.receipts import list_hashes
 from layerfold.protocol.scores import RoundScores
@@ -51,7 +51,7 @@ def make(view: View, book: Book, key: SealKey, before: RoundScores, blobs: Blobs
     return Listing(
         shards,
         DurableBlobs(blobs, {file.name: data for file, data in zip(shards, encoded, strict=True)}),
-        list_hashes(table.statements()),
+        list_hashes(table.statements(model_ids.in_receipts(view.model))),
         scored[0] if scored else None,
         unless_passed(
             "advancing the learning state", view.is_ended, partial(book.scheme.advance, table), None

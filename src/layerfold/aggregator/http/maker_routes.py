@@ -12,7 +12,7 @@ from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import caller, json_answer
 from layerfold.aggregator.http.counts import with_counts
 from layerfold.aggregator.reports.score_reports import ScoreReports
-from layerfold.aggregator.state.notary import sign_receipt
+from layerfold.aggregator.state.notary import named, sign_receipt
 from layerfold.aggregator.state.tracker import State
 from layerfold.errors import Unavailable
 from layerfold.protocol import channels, records
@@ -78,9 +78,7 @@ class MakerRoutes:
     async def receipts(self, request: web.Request) -> web.Response:
         async with _deadline() as limit:
             state, _, _, own = await self._own(request, limit)
-        return json_answer(
-            await asyncio.to_thread(lambda: [sign_receipt(state.view.secrets, r) for r in own])
-        )
+        return json_answer(await asyncio.to_thread(lambda: [sign_receipt(state.view, r) for r in own]))
 
     async def unhonoured(self, request: web.Request) -> web.Response:
         """An operator gets every maker's."""
@@ -106,7 +104,7 @@ class MakerRoutes:
             keyring=view.secrets.keyring,
             manifest=data.decode(),
             signature=(await self._aggregator.notary.version(view, entry.ref)).signature,
-            statements=await asyncio.to_thread(lambda: sorted(map(statement, own))),
+            statements=await asyncio.to_thread(lambda: sorted(statement(named(view, one)) for one in own)),
             key_may_be_lost=view.secrets.was_lost(number),
         )
 

@@ -9,10 +9,10 @@ from nacl.bindings import crypto_sign, crypto_sign_BYTES, crypto_sign_seed_keypa
 from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.privacy import proofs
-from layerfold.protocol import receipts, tickets
+from layerfold.protocol import model_ids, receipts, tickets
 from layerfold.protocol.messages import Receipt, Release, SignedKit, VersionRef
-from layerfold.protocol.reasons import Refusal
-from layerfold.protocol.records import Kit, Secrets
+from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.records import Kit
 from layerfold.protocol.shipping import Shipping
 from layerfold.support.sharing import Memo
 from layerfold.trust.seal import SealKey
@@ -32,10 +32,14 @@ _key = functools.lru_cache(16)(_Key)
 """Loading a key costs as much as a signature."""
 
 
-def sign_receipt(secrets: Secrets, receipt: Receipt) -> Receipt:
+def named(view: View, receipt: Receipt) -> Receipt:
+    return replace(receipt, model=model) if (model := model_ids.in_receipts(view.model)) else receipt
+
+
+def sign_receipt(view: View, receipt: Receipt) -> Receipt:
     """A round keeps the key that it opened with, so a retry gets the same bytes after a change of keys."""
-    earlier = (old.manifest_key for old in secrets.retired if receipt.round <= old.last_round)
-    return receipts.sign(receipt, _key(next(earlier, secrets.manifest_key)))
+    earlier = (old.manifest_key for old in view.secrets.retired if receipt.round <= old.last_round)
+    return receipts.sign(named(view, receipt), _key(next(earlier, view.secrets.manifest_key)))
 
 
 @functools.lru_cache(64)
@@ -71,9 +75,11 @@ class Notary:
 
     def receipt(self, receipt: Receipt) -> Receipt:
         assert self._tracker.state  # The receipt came from it, so it is at least as new as the round.
-        return sign_receipt(self._tracker.state.view.secrets, receipt)
+        return sign_receipt(self._tracker.state.view, receipt)
 
     def issue(self, view: View, ticket: tickets.Ticket) -> str:
+        if scope := model_ids.scope_of(view.model):
+            ticket = replace(ticket, scope=scope)
         if ticket.layers:
             ticket = replace(ticket, proof=proofs.proof(ticket, self._seal_key, view.secrets.salt))
         return tickets.issue(ticket, view.secrets.ticket_key)
@@ -94,6 +100,8 @@ class Notary:
     def _verified(self, text: str, state: State) -> tickets.Ticket:
         view, book = state
         ticket, salt = tickets.verify_any(text, view.secrets), view.secrets.salt
+        if ticket.scope != model_ids.scope_of(view.model):
+            raise Refusal(Reason.BAD_TICKET, "the ticket is for another model")
         return proofs.checked(ticket, self._seal_key, salt, book.base, book.scheme.needs_proofs)
 
     async def _sign_manifest(self, wanted: tuple[str, bytes]) -> str:

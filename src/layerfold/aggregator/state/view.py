@@ -41,6 +41,7 @@ class View:
         self.revision = snapshot.revision
         self.revision_of = snapshot.revision_of
         self.round = records.decode_round(entries[records.ROUND].value)
+        self.model = self.round.base.model
         self.config = snapshot.required(records.CONFIG, records.Config)
         self.secrets = snapshot.required(records.SECRETS, records.Secrets)
         self.storage = snapshot.required(records.STORAGE, records.StorageMap)
