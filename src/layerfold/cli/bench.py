@@ -67,6 +67,7 @@ def _load(options: dict[str, Any], seed: int) -> "Load":
     """Read the options that a local run and a slice have in common."""
     from layerfold.sim.bench.load import Load
     from layerfold.sim.fleet import Churn, FleetSettings
+    from layerfold.sim.phones.arrivals import Waves
 
     phones, paced, speed = options["phones"], options["paced"], options["speed"]
     if options["population"] < 2 * phones:
@@ -80,6 +81,8 @@ def _load(options: dict[str, Any], seed: int) -> "Load":
         quota=None if paced else phones,
         check_ins_per_s=options["check_ins"] * speed if paced else None,
         speed=speed if paced else None,
+        waves=Waves(options.get("crest", 1.0)),
+        shares_lines=not options.get("reconnect"),
         downloads=precision if (paced or options["downloads"]) and not options["cdn"] else None,
     )
     return Load(
@@ -194,6 +197,8 @@ def one_slice(
     seed: Annotated[int, typer.Option(min=0)] = 0,
     cdn: Cdn = False,
     start_at: Annotated[float, typer.Option(help="Hold the load until this Unix time.")] = 0,
+    crest: Annotated[float, typer.Option(min=1, help="Come in waves of this times the mean rate.")] = 1,
+    reconnect: Annotated[bool, typer.Option("--reconnect", help="A connection for each request.")] = False,
 ) -> None:
     """Send one machine's share of a round to an existing test cluster, whose goal must be --phones.
 
