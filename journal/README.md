@@ -37,6 +37,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [A release in 8 bits, and downloads that a CDN will cache](release-in-8-bits.md)
 - [Receipts in columns, and claims in buckets](receipts-in-columns.md)
 - [A round of 200,000 phones](large-round.md)
+- [50,000 phones with a site dark, on half the servers](dark-site-on-machines.md)
 - [A scope for each model](model-scopes.md)
 
 ## Admission
