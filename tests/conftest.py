@@ -12,6 +12,8 @@ from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.settings import RoundSettings
 
+pytest.register_assert_rewrite("tests.kit")
+
 
 @pytest.fixture
 def tiny_checkpoint():
@@ -25,6 +27,14 @@ def tiny_checkpoint():
     specs = [spec for layer in layers for spec in layer.tensors] + list(layout.frozen)
     tensors = {spec.name: rng.standard_normal(spec.shape, np.float32) for spec in specs}
     return Checkpoint(layout, tensors, {"config.json": b"{}"})
+
+
+@pytest.fixture
+def tiny_gpt2(tmp_path):
+    """The model and its checkpoint."""
+    from tests.kit.tiny_gpt2 import save  # The servers' tests also run without PyTorch.
+
+    return save(tmp_path)
 
 
 @pytest.fixture

@@ -8,11 +8,19 @@ from pathlib import Path
 SOURCE = Path(__file__).parents[1] / "src/layerfold"
 
 
+def imported(path):
+    for node in ast.walk(ast.parse(path.read_text())):
+        if isinstance(node, ast.ImportFrom):
+            assert not node.level, f"{path} has a relative import"
+            yield from (f"{node.module}.{alias.name}".split(".") for alias in node.names)
+        elif isinstance(node, ast.Import):
+            yield from (alias.name.split(".") for alias in node.names)
+
+
 def imports(depth):
     found = defaultdict(set)
     for path in SOURCE.rglob("*.py"):
-        nodes = (node for node in ast.walk(ast.parse(path.read_text())) if isinstance(node, ast.ImportFrom))
-        names = (f"{node.module}.{alias.name}".split(".") for node in nodes for alias in node.names)
+        names = imported(path)
         own = ".".join(path.relative_to(SOURCE).with_suffix("").parts[:depth])
         found[own] |= {".".join(name[1 : depth + 1]) for name in names if name[0] == "layerfold"} - {own}
     return found
@@ -21,6 +29,16 @@ def imports(depth):
 def test_the_packages_form_no_circle():
     order = list(graphlib.TopologicalSorter(imports(1)).static_order())
     assert order.index("protocol") < order.index("aggregator") < order.index("cli")
+
+
+def test_nothing_imports_a_test_file():
+    """What tests share is in `tests/kit/`."""
+    assert not [
+        (path.name, ".".join(name))
+        for path in Path(__file__).parent.rglob("*.py")
+        for name in imported(path)
+        if name[0] == "tests" and any(part.startswith("test_") for part in name)
+    ]
 
 
 def test_only_commands_import_the_simulator():

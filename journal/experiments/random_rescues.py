@@ -16,8 +16,8 @@ from layerfold.errors import LayerfoldError
 from layerfold.protocol import records
 from layerfold.storage import membership
 from layerfold.storage.node.etcd.admin import EtcdAdmin
+from tests.kit.node_faults import value_at
 from tests.storage.rig import Rig, until
-from tests.storage.test_startup import value_at
 
 ENTRIES_OF_A_SNAPSHOT = 11_000
 

@@ -13,7 +13,7 @@ from layerfold.aggregator.http import door as doors
 from layerfold.aggregator.http.answers import connection_of
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.protocol.settings import RoundSettings
-from tests.aggregator.test_door import answer, ask
+from tests.kit.door import answer, ask
 
 LINK, STEP_S = 100e6, 0.05
 UPDATE_BYTES, UPDATES_PER_S, COPIES = 4e6, 2, 3

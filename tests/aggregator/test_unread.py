@@ -20,7 +20,7 @@ from layerfold.support.wire.connection import Connection
 from tests.aggregator.conftest import AGGREGATOR, LAYOUT, SETTINGS
 from tests.aggregator.connection import begun, connect
 from tests.aggregator.phones import Phones, until
-from tests.aggregator.test_door import ask
+from tests.kit.door import ask
 
 ROOM_FOR_ONE = AGGREGATOR | {"memory_mb": 2, "idle_s": 60}
 

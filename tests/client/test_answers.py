@@ -22,13 +22,12 @@ from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.receipts import statement
 from layerfold.trust.authority import Authority
 from tests.client.fake_aggregator import MANIFEST_KEY, answer, refuse, signed_receipt
+from tests.kit.fake_updates import ROOT, ROOT_KEY, deltas_for
 from tests.support.python_tls import server_context
 from tests.trust.callers import call
 
 BODY = b"an update"
 DIGEST = xxh3_128_hexdigest(BODY)
-ROOT = Ed25519PrivateKey.from_private_bytes(b"r" * 32)
-ROOT_KEY = tokens.public_hex(ROOT)
 BRIEF = Timeouts(call_patience_s=0.5, transfer_patience_s=0.5)
 
 
@@ -44,10 +43,6 @@ def answering(path, make):
         return make(request)
 
     return hook
-
-
-def deltas_for(fake):
-    return {i: np.ones(sum(a.size for a in arrays.values()), "f4") for i, (_, arrays) in fake.layers.items()}
 
 
 @pytest.mark.parametrize(

@@ -17,7 +17,7 @@ from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.receipts import statement
 from tests.client.front_end import front_end
-from tests.client.test_answers import ROOT, ROOT_KEY
+from tests.kit.fake_updates import ROOT, ROOT_KEY
 from tests.kit.links import FAULTS, Mischief, counted
 from tests.trust.callers import published
 

@@ -11,7 +11,7 @@ from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.scores import BASE, Score
 from layerfold.protocol.update import encode_update
 from tests.client.fake_aggregator import refuse
-from tests.client.test_answers import deltas_for
+from tests.kit.fake_updates import deltas_for
 
 LAYOUT = Layout(tuple(Layer(name, (TensorSpec(name, (2, 3)),)) for name in "ab"))
 ONES, SCORE = np.ones(6, "f4"), Score(3.9, 0.2, 0.4)

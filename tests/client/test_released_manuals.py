@@ -19,8 +19,8 @@ from layerfold.protocol.privacy import BudgetSettings
 from layerfold.protocol.settings import RoundSettings
 from layerfold.support import config
 from layerfold.trust.keys import create_key
-from tests.examples.test_distilgpt2 import WORDS, tiny_gpt2  # noqa: F401
 from tests.kit.releases import LAST, RELEASES, ROOT
+from tests.kit.tiny_gpt2 import WORDS
 from tests.trust.callers import layerfold
 
 
@@ -68,7 +68,7 @@ async def test_the_first_program(privacy, start_cluster, tiny_settings, tmp_path
     assert (receipt.phone, len(receipt.layers), receipt.examples) == ("a", 2, 16 if privacy == "off" else 1)
 
 
-async def test_training_and_planning(start_cluster, tiny_settings, tiny_gpt2, folder):  # noqa: F811
+async def test_training_and_planning(start_cluster, tiny_settings, tiny_gpt2, folder):
     (module, checkpoint), (_, training, planning) = tiny_gpt2, programs()
     cluster = await start_cluster(tiny_settings, checkpoint)
     tokenizer = transformers.AutoTokenizer.from_pretrained(folder.with_name("model"))
@@ -82,7 +82,7 @@ async def test_training_and_planning(start_cluster, tiny_settings, tiny_gpt2, fo
     assert (planned["answer"].round, planned["plan"].profile.budget) == (1, 3)
 
 
-async def test_the_example(start_cluster, tiny_gpt2, folder):  # noqa: F811
+async def test_the_example(start_cluster, tiny_gpt2, folder):
     example = await run(released("examples/distilgpt2/phones.py"), __name__="phones")
     (path := folder.with_name("settings.toml")).write_text(released("examples/distilgpt2/settings.toml"))
     cluster = await start_cluster(config.load(RoundSettings, path, {}), tiny_gpt2[1])

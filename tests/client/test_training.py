@@ -18,16 +18,7 @@ from layerfold.learning.choice import choose, corrections, importance
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.recipe import Recipe
 from layerfold.sim.standin import model as standin
-
-SHAPE = standin.Shape(width=32, blocks=8, words=50, context=16)
-LAYOUT = standin.layout(SHAPE)
-BATCHES = list(torch.randint(50, (4, 8, 17), generator=torch.Generator().manual_seed(0)))
-FREE = [0.0] * 9
-
-
-def make_trainer(dtype=torch.float32, rate=0.1, recompute=False):
-    model = standin.StandIn(SHAPE).to(dtype)
-    return Trainer(model, LAYOUT, model.loss, rate=rate, recompute=recompute)
+from tests.kit.trainers import BATCHES, FREE, LAYOUT, SHAPE, assert_untouched, make_trainer
 
 
 def flat(model, layer, attribute="data"):
@@ -45,11 +36,6 @@ def plain_sgd(layers, rate=0.1):
         model.loss(batch).backward()
         optimiser.step()
     return {layer: (flat(model, layer) - flat(start, layer)).numpy() for layer in layers}
-
-
-def assert_untouched(model):
-    for mine, fresh in zip(model.parameters(), standin.StandIn(SHAPE).parameters(), strict=True):
-        assert torch.equal(mine, fresh) and mine.grad is None
 
 
 @pytest.mark.parametrize("recompute", [False, True])

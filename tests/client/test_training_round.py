@@ -17,7 +17,7 @@ from layerfold.errors import LayerfoldError
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.recipe import Recipe
 from tests.client.fake_aggregator import FakeAggregator
-from tests.client.test_training import BATCHES, FREE, LAYOUT, assert_untouched, make_trainer
+from tests.kit.trainers import BATCHES, FREE, LAYOUT, assert_untouched, make_trainer
 from tests.models.tiny import TOKENS, opened, saved
 
 INVITATION = replace(FakeAggregator().invitation(), prices=FREE, recipe=Recipe(rate=0.1))

@@ -7,38 +7,17 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
-import tokenizers
 import torch
-import transformers
 
 from examples.distilgpt2 import phones
 from layerfold.client import Client
 from layerfold.client.training import Trainer
-from layerfold.models.layers import Patterns
-from layerfold.models.sources import open_checkpoint
 from layerfold.operator.evaluator import Evaluator
 from layerfold.protocol.settings import RoundSettings
 from layerfold.support import config
+from tests.kit.tiny_gpt2 import WORDS
 
-WORDS = ["<end>", *"the cat sat on a mat and then it slept".split()]  # noqa: SIM905
 SENTENCE = " ".join(WORDS[1:]) + " "
-
-
-@pytest.fixture
-def tiny_gpt2(tmp_path):
-    torch.manual_seed(0)
-    shape = transformers.GPT2Config(
-        vocab_size=len(WORDS), n_positions=256, n_embd=16, n_layer=3, n_head=2, bos_token_id=0, eos_token_id=0
-    )
-    model = transformers.GPT2LMHeadModel(shape).eval()
-    model.save_pretrained(tmp_path / "model")
-    words = tokenizers.Tokenizer(
-        tokenizers.models.WordLevel({word: i for i, word in enumerate(WORDS)}, "<end>")
-    )
-    words.pre_tokenizer = tokenizers.pre_tokenizers.Whitespace()
-    tokenizer = transformers.PreTrainedTokenizerFast(tokenizer_object=words, eos_token="<end>")
-    tokenizer.save_pretrained(tmp_path / "model")
-    return model, open_checkpoint(str(tmp_path / "model"), Patterns(), {})
 
 
 def test_recomputing_gives_the_same_update_on_gpt2_with_dropout(tiny_gpt2):

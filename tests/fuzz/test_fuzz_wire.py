@@ -18,7 +18,7 @@ from layerfold.aggregator.http.full_routes import start_of_body
 from layerfold.protocol.reasons import Refusal
 from layerfold.support.tls import Identity
 from layerfold.trust.authority import Authority
-from tests.aggregator.test_door import serving
+from tests.kit.door import serving
 from tests.support.by_hand import ByHand
 
 RUNS = int(os.environ.get("LAYERFOLD_FUZZ_RUNS", 40))

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.learning.test_makers import ANY, Crowd
+from tests.kit.quadratic import ANY, Crowd
 
 
 @pytest.mark.xfail(reason="a push of 0.3% of the clip looks like honest text", strict=True)

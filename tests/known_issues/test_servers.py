@@ -5,8 +5,8 @@ import pytest
 from benchmarks import soak
 from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
-from tests.simulation.test_capacity import SMALL
-from tests.support.test_hostile_peers import share_held_by_stalled_readers
+from tests.kit.arrivals import SMALL
+from tests.kit.wire import share_held_by_stalled_readers
 
 
 def known(reason):

@@ -7,8 +7,8 @@ import pytest
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.records import StorageMap
 from layerfold.storage import membership, roles
-from tests.storage.test_changes import named, risks, walk
-from tests.storage.test_full_cluster import heir, only_node_with_little_room
+from tests.kit.node_faults import heir, only_node_with_little_room
+from tests.kit.node_lists import named, risks, walk
 
 
 @pytest.mark.xfail(reason="two minorities are half of the voters at a step that no order avoids", strict=True)

@@ -10,15 +10,14 @@ from layerfold.learning.policy import Policy
 from layerfold.learning.state import initial_state
 from layerfold.learning.votes import Concern
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
-from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.messages import CountedLayer, Profile, Receipt
 from layerfold.protocol.recipe import RecipeSettings
 from layerfold.protocol.settings import RoundSettings
+from tests.kit.quadratic import ANY, Crowd
 
 LAYOUT = Layout(tuple(Layer(f"blocks.{index}", (TensorSpec(f"w{index}", (4, 8)),)) for index in range(3)))
 THIN = 0
 WANTED = np.linspace(-1, 1, 32, dtype=np.float32) / 100
-ANY = Profile(2)
 
 
 class Story:
@@ -92,33 +91,6 @@ def test_inflated_examples_in_an_unused_device_class_do_not_reverse_a_step(hones
     assert all(is_honest(story.round(phones, layer, -1, unused, 10**9)) for _ in range(20))
     assert Concern("odd", "examples") in story.server.policy.concerns()
     assert story.server.state.median_examples == 10
-
-
-class Crowd:
-    """Nine makers of 20 phones learn a quadratic loss on one layer, through much noise."""
-
-    def __init__(self, shape=(16, 64), spread=0.1, **learning):
-        settings = RoundSettings(quorum=4, learning=LearningSettings(**learning))
-        layout = Layout((Layer("only", (TensorSpec("w", shape),)),))
-        self.server = Server(layout, [np.zeros(1024, np.float32)], settings)
-        self._rng = np.random.default_rng(0)
-        self._best = spread * self._rng.standard_normal(1024, np.float32)
-
-    def play(self, rounds, push=0.0, noise=0, adds=0.0):
-        """The first maker adds `push` times the clip along the trace and `adds`, or sends `noise`.
-
-        Returns the others' gain.
-        """
-        server = self.server
-        for _ in range(rounds):
-            deltas = (self._best - server.weights[0]) + self._rng.standard_normal((180, 1024), np.float32)
-            deltas[:20] += adds
-            if noise:
-                deltas[:20] = noise * self._rng.standard_normal((20, 1024), np.float32)
-            if (trace := server.optimiser_states[0].get("trace")) is not None:
-                deltas[:20] += push * server.policy.clip(0) * trace / np.linalg.norm(trace)
-            server.close([server.count(f"m{i // 20}", ANY, 1, {0: each}) for i, each in enumerate(deltas)])
-        return 1 - np.sum((self._best - server.weights[0]) ** 2) / np.sum(self._best**2)
 
 
 @pytest.mark.parametrize("push", [-1, -0.05, 0.05, 1])

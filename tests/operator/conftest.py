@@ -4,6 +4,7 @@ import sys
 
 import numpy as np
 import pytest
+from safetensors.numpy import save_file
 
 from layerfold.cli import main
 from layerfold.client import Client
@@ -75,3 +76,10 @@ def train_round():
         return results
 
     return train
+
+
+@pytest.fixture
+def off_loopback(cli):
+    """The operator's own addresses stay on loopback, so only the aggregator knows."""
+    save_file({f"blocks.{i}.weight": np.ones((8, 9), np.float32) for i in range(4)}, "m.safetensors")
+    return "init", "m.safetensors", "--set=quorum=2", "--set=invite_s=0", "--set=goal=500"

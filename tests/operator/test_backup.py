@@ -14,14 +14,10 @@ from layerfold.operator.restore import fresh_number, restore
 from layerfold.protocol import tokens
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.reasons import Refusal
-from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import connect
 from tests.aggregator.phones import until
+from tests.kit.operating import manifest_of
 from tests.trust.callers import call
-
-
-async def manifest_of(cluster, version=None):
-    return decode_manifest(await cluster.operator.file((await cluster.operator.version(version)).manifest))
 
 
 async def test_a_restore_never_reuses_a_version_or_release_number(

@@ -1,10 +1,9 @@
 """A choice of privacy that is corrected before anyone is invited."""
 
 from tests.aggregator.phones import until
-from tests.operator.test_private import off_loopback  # noqa: F401
 
 
-async def test_a_choice_that_is_corrected_before_resume_costs_nothing(cli, start_cluster, off_loopback):  # noqa: F811
+async def test_a_choice_that_is_corrected_before_resume_costs_nothing(cli, start_cluster, off_loopback):
     cli.use(cluster := await start_cluster(checkpoint=None, aggregator_settings={"proxy_ends_tls": True}))
     await cli.text(*off_loopback)
     await cluster.ready()

@@ -8,7 +8,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from safetensors.numpy import save_file
 
 from layerfold.client import Client, NotPrivate
 from layerfold.operator.backup import Backup
@@ -18,7 +17,7 @@ from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.protocol.reasons import Refusal
 from layerfold.storage import membership
-from tests.operator.test_backup import manifest_of
+from tests.kit.operating import manifest_of
 from tests.storage.rig import until
 from tests.trust.callers import call
 
@@ -248,13 +247,6 @@ async def test_status_states_what_is_spent_at_the_budgets_own_delta(cli, start_c
     await cli.text("end-round")
     spent = (await cluster.status()).privacy
     assert spent.rho > 0 and (spent.epsilon, spent.delta) == (epsilon_of(spent.rho, 1e-10), 1e-10)
-
-
-@pytest.fixture
-def off_loopback(cli):
-    """The operator's own addresses stay on loopback, so only the aggregator knows."""
-    save_file({f"blocks.{i}.weight": np.ones((8, 9), np.float32) for i in range(4)}, "m.safetensors")
-    return "init", "m.safetensors", "--set=quorum=2", "--set=invite_s=0", "--set=goal=500"
 
 
 @pytest.mark.parametrize("is_private", [True, False])

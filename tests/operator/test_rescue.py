@@ -21,8 +21,7 @@ from layerfold.storage import connect, membership, messages, salvage, transactio
 from layerfold.storage.interfaces import Transaction
 from layerfold.storage.node.datadir import DataDir, read_memory
 from layerfold.storage.settings import StorageSettings
-from tests.operator.test_backup import manifest_of
-from tests.operator.test_stuck import status_says, upload
+from tests.kit.operating import manifest_of, status_says, upload
 from tests.storage.rig import until
 from tests.trust.callers import call
 

@@ -28,10 +28,10 @@ from layerfold.storage.interfaces import Transaction
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.settings import StorageSettings
 from layerfold.support import config
-from tests.operator.test_stuck import upload
+from tests.kit.forwarder import Forwarder
+from tests.kit.node_faults import flip_a_bit
+from tests.kit.operating import upload
 from tests.storage.rig import until
-from tests.storage.test_connections import Forwarder
-from tests.storage.test_damage import flip_a_bit
 
 ROOT = Path(__file__).parents[2]
 THREE = {"storage_nodes": 3}

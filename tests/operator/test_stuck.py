@@ -5,28 +5,8 @@ import json
 from pathlib import Path
 
 import msgspec
-import numpy as np
 
-from layerfold.client import Client
-from layerfold.protocol import tokens
-from layerfold.protocol.messages import Invitation, Profile
-from layerfold.protocol.update import encode_update
-
-
-async def upload(cluster, phone, layer):
-    token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject=phone)
-    async with Client(cluster.urls, token) as client, asyncio.timeout(120):
-        while not isinstance(invitation := await client.check_in(Profile(2)), Invitation):
-            await asyncio.sleep(0.05)
-        layout = (await client.manifest(invitation)).layout
-        delta = np.full(layout.layers[layer].size, 0.01, np.float32)
-        return await client.upload(invitation, encode_update(layout, {layer: delta}, 1))
-
-
-async def status_says(cli, words):
-    async with asyncio.timeout(120):
-        while words not in (await cli.run("status"))[1]:
-            await asyncio.sleep(0.2)
+from tests.kit.operating import status_says, upload
 
 
 async def test_a_quorum_above_the_goal_is_refused(cli, start_cluster):

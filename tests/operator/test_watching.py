@@ -19,7 +19,7 @@ from layerfold.operator import survey
 from layerfold.operator.settings import load
 from layerfold.protocol import tokens
 from layerfold.storage.node.listener import MAX_CONNECTIONS
-from tests.operator.test_stuck import status_says
+from tests.kit.operating import status_says
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
 

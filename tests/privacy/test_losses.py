@@ -17,7 +17,7 @@ from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.tickets import Ticket
 from layerfold.protocol.update import UpdateFormat, encode_update
 from layerfold.trust.seal import SealKey
-from tests.privacy.test_rounds import BASE, LAYOUT, SIZE
+from tests.kit.small_manifest import BASE, LAYOUT, SIZE
 
 BUDGET = BudgetSettings(epsilon=8, rounds=12, turns=3)
 OTHER = BudgetSettings(epsilon=10, rounds=5, turns=1)

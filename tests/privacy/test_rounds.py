@@ -12,7 +12,7 @@ from layerfold.learning.total import Total
 from layerfold.privacy import worth
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
-from layerfold.protocol.messages import Manifest, Profile, Receipt
+from layerfold.protocol.messages import Profile, Receipt
 from layerfold.protocol.privacy import Budget, BudgetSettings
 from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.settings import RoundSettings
@@ -21,20 +21,14 @@ from layerfold.protocol.update import UpdateFormat
 from layerfold.support import pages
 from layerfold.trust.seal import SealKey
 from tests.kit.bodies import encode_update
+from tests.kit.small_manifest import BASE, LAYOUT, SIZE
 
-LAYOUT = Layout(
-    tuple(Layer(f"l{i}", (TensorSpec(f"w{i}", (129, 257)), TensorSpec(f"b{i}", (7,)))) for i in range(3))
-)
-SIZE = LAYOUT.layers[0].size
 SHAPES = {
     "random": np.random.default_rng(0).standard_normal(SIZE),
     "even": np.ones(SIZE),
     "one value": np.eye(1, SIZE, 5)[0],
     "many magnitudes": 10.0 ** -np.linspace(0, 30, SIZE),
 }
-BASE = Manifest(
-    version=0, previous=None, layout=LAYOUT, layers=(None,) * 3, frozen=None, learning=None, round=None
-)
 
 
 def private_round():

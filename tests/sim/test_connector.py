@@ -11,7 +11,7 @@ from aiohttp.test_utils import TestServer
 
 from layerfold.sim.phones.connector import open_session
 from layerfold.sim.phones.line import Dialler
-from tests.support.test_wire import issue
+from tests.kit.wire import issue
 
 
 async def echo(request):

@@ -10,24 +10,9 @@ from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.protocol.reasons import Refusal
 from layerfold.support.clock import now_s
 from tests.kit import senders
+from tests.kit.scenes import close_round, lose_a_folded_body
 from tests.simulation.loop import watched
 from tests.simulation.world import counted, simulated
-
-
-async def close_round(world, leader):
-    await counted(leader, world.update("reaches the goal"))
-    await world.until(lambda: world.history.round.phase == "closing")
-
-
-async def lose_a_folded_body(world, leader, other):
-    """Its aggregator cannot store it, gives up during the close, and joins again."""
-    update, incarnation = world.update("arrived"), other.core.me
-    other.link.refuses = lambda label: label == "put"
-    assert await other.upload(update, patience_s=2) == "no_answer"
-    await close_round(world, leader)
-    await world.until(lambda: other.core.me is not incarnation)
-    other.link.refuses = lambda label: False
-    return update
 
 
 @simulated

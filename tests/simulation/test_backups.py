@@ -8,7 +8,6 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import json
 from msgspec.structs import replace
 
@@ -28,10 +27,8 @@ from layerfold.protocol.scores import Comparison, Score
 from layerfold.protocol.settings import Retention
 from layerfold.storage import salvage
 from layerfold.trust.keys import trusted
-from tests.simulation.test_recovery import BUDGET, HOUR_S, OPERATOR, Holdings, Operator
+from tests.kit.recovery import BUDGET, HOUR_S, OPERATOR, ROOT, Holdings, Operator
 from tests.simulation.world import counted, simulate
-
-ROOT = Ed25519PrivateKey.from_private_bytes(bytes([2] * 32))
 
 
 def with_operator(test):

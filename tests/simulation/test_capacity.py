@@ -15,8 +15,8 @@ from layerfold.aggregator.counting.speed import CommitSpeed
 from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.protocol.settings import RoundSettings
 from layerfold.support.clock import now_s
+from tests.kit.arrivals import SMALL, invited_update
 from tests.simulation.loop import watched
-from tests.simulation.test_admission import invited_update
 from tests.simulation.world import simulate
 
 ROUND = {"goal": 600, "deadline_s": 100, "invite_s": 60, "phone_s": 30, "return_rate": 1}
@@ -214,9 +214,6 @@ def test_invitations_are_remembered_when_the_only_aggregator_is_restarted():
         )
 
     simulate(main)
-
-
-SMALL = RoundSettings(goal=1000, quorum=4, deadline_s=300, invite_s=180, phone_s=90, quorum_wait_s=30)
 
 
 def model(settings=SMALL, servers=2, **changes):

@@ -13,7 +13,7 @@ from layerfold.protocol import records, tokens
 from layerfold.protocol.messages import CheckIn, Invitation, Profile
 from layerfold.protocol.reasons import Refusal
 from layerfold.support.clock import now_s
-from tests.simulation.test_admission import PACED, Crowd
+from tests.kit.arrivals import PACED, Crowd
 from tests.simulation.world import PROFILE, SEAL_KEY, counted, simulate, token
 
 

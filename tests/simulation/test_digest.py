@@ -14,9 +14,9 @@ from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.storage.interfaces import under
 from layerfold.support.clock import now_s
+from tests.kit.scenes import lose_a_folded_body
 from tests.simulation.loop import watched
 from tests.simulation.storm import MAKERS
-from tests.simulation.test_arrived import lose_a_folded_body
 from tests.simulation.world import counted, simulate, simulated
 
 ONE = {"bookkeepers": 1}

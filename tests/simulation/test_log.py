@@ -19,8 +19,8 @@ from layerfold.protocol.operator import Absence
 from layerfold.storage import garbage, transactions
 from layerfold.storage.interfaces import under
 from layerfold.trust.seal import SealKey
+from tests.kit.scenes import wipe_a_holder
 from tests.simulation.storm import run_seed
-from tests.simulation.test_races import wipe_a_holder
 from tests.simulation.world import SEAL_KEY, counted, simulate, simulated, why_late
 
 

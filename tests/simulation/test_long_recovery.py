@@ -19,8 +19,7 @@ from layerfold.protocol.scores import Comparison
 from layerfold.protocol.settings import Retention
 from layerfold.protocol.shipping import EVERYONE
 from layerfold.storage import garbage
-from tests.simulation.test_backups import ROOT
-from tests.simulation.test_recovery import BUDGET, Operator, no_syncs  # noqa: F401
+from tests.kit.recovery import BUDGET, ROOT, Operator, no_syncs  # noqa: F401
 from tests.simulation.world import simulate
 
 

@@ -26,7 +26,7 @@ from layerfold.learning.total import Total
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol import records
 from layerfold.protocol.messages import Invitation
-from tests.simulation.test_privacy import BUDGET
+from tests.kit.scenes import BUDGET
 from tests.simulation.world import counted, simulate, simulated, why_late
 
 

@@ -23,7 +23,7 @@ from layerfold.privacy.rounds import PrivateRound
 from layerfold.privacy.turns import Turns
 from layerfold.protocol import names, records, tickets
 from layerfold.protocol.messages import Invitation, Profile
-from layerfold.protocol.privacy import UNCHOSEN, BudgetSettings
+from layerfold.protocol.privacy import UNCHOSEN
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.scores import BASE, Estimate, Figures, RoundScores, Score
@@ -32,12 +32,12 @@ from layerfold.protocol.weights import sign_manifest
 from layerfold.storage import garbage, transactions
 from layerfold.storage.interfaces import under
 from layerfold.trust.seal import SealKey
+from tests.kit.scenes import BUDGET
 from tests.simulation import world as worlds
 from tests.simulation.peers import PeerLink
 from tests.simulation.storm import run_seed
 from tests.simulation.world import counted, simulate, simulated, why_late
 
-BUDGET = BudgetSettings(epsilon=8, rounds=6, turns=2, layers=3)
 """A phone may count every third round."""
 
 

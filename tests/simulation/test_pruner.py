@@ -5,7 +5,7 @@ import gc
 
 from layerfold.aggregator.closing.retention import Pruner
 from layerfold.protocol.settings import Retention
-from tests.simulation.test_rulings import run_round
+from tests.kit.scenes import run_round
 from tests.simulation.world import simulated
 
 RECEIPTS_S = 60

@@ -12,6 +12,7 @@ from layerfold.protocol.messages import Receipt
 from layerfold.storage import garbage
 from layerfold.storage.interfaces import under
 from layerfold.support.clock import now_s
+from tests.kit.scenes import wipe_a_holder
 from tests.simulation.loop import watched
 from tests.simulation.world import SETTINGS, counted, simulate, simulated
 
@@ -23,13 +24,6 @@ def live_sums(world):
 async def fenced(world, server):
     key = records.MEMBER + server.core.me.id
     await world.until(lambda: key not in world.ledger.entries, what="the fence")
-
-
-async def wipe_a_holder(world, name):
-    node = next(node for node in world.storage.nodes if name in node.disk)
-    node.wipe(down_s=0)
-    await world.until(lambda: node.refilled)
-    assert name not in node.disk
 
 
 @simulated

@@ -9,7 +9,7 @@ from layerfold.aggregator.reports import forecast
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.operator import NodeHealth, VersionSummary
 from layerfold.protocol.settings import Retention
-from tests.simulation.test_rulings import run_round
+from tests.kit.scenes import run_round
 from tests.simulation.world import simulated
 
 THIN = Retention(versions=8, thin=True)

@@ -7,7 +7,7 @@ import pytest
 from layerfold.protocol import records
 from layerfold.protocol.settings import Retention
 from layerfold.storage import transactions
-from tests.simulation.test_rulings import run_round
+from tests.kit.scenes import run_round
 from tests.simulation.world import counted, simulated
 
 

@@ -14,16 +14,10 @@ from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.scores import Comparison
 from layerfold.protocol.settings import Retention
 from layerfold.support.clock import now_s
+from tests.kit.scenes import run_round
 from tests.simulation.world import KEY, KEY_ID, counted, simulated, why_late
 
 DAY_S = 86_400
-
-
-async def run_round(world, server, *layer_sets):
-    number = world.history.round.number
-    updates = [world.update(f"p{i}", layers) for i, layers in enumerate(layer_sets)]
-    await asyncio.gather(*(counted(server, update) for update in updates))
-    return await world.published(number)
 
 
 @simulated

@@ -4,27 +4,16 @@ import asyncio
 import functools
 
 import msgspec
-import numpy as np
 import pytest
 
 from layerfold.aggregator.counting import sealed_scores
 from layerfold.aggregator.reports.score_reports import ScoreReports
-from layerfold.protocol import names, receipt_table, records, scores
+from layerfold.protocol import receipt_table, records, scores
 from layerfold.protocol.privacy import BudgetSettings, Loss
 from layerfold.protocol.scores import BASE, RoundScores, Score
 from layerfold.protocol.settings import Retention
-from layerfold.protocol.tickets import Ticket
-from layerfold.protocol.update import encode_update
-from tests.simulation.world import KEY_ID, PROFILE, SEAL_KEY, Update, counted, simulate, simulated
-
-
-def scored(world, phone, loss, maker="acme"):
-    deltas, number = {2: np.ones(4, np.float32)}, world.history.round.number
-    report = {BASE: Score(loss, 0.25, 0.5)} if loss else {}
-    body = encode_update(world.layout, deltas, 1, report=report)
-    world.history.reports[names.digest(body)] = {version: scores.bounded(s) for version, s in report.items()}
-    world.history.sent[number, phone, names.digest(body)] = deltas
-    return Update(Ticket(number, maker, phone, KEY_ID, PROFILE, (2,)), body, names.digest(body))
+from tests.kit.scenes import scored
+from tests.simulation.world import SEAL_KEY, counted, simulate, simulated
 
 
 def watch_commits(world):

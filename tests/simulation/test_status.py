@@ -24,7 +24,7 @@ from layerfold.protocol.settings import Retention
 from layerfold.storage import transactions
 from layerfold.storage.client import peers
 from layerfold.support.clock import now_s
-from tests.simulation.test_scores import scored
+from tests.kit.scenes import scored
 from tests.simulation.world import KEY, counted, simulated
 
 

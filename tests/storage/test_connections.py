@@ -14,42 +14,11 @@ from layerfold.local.ports import Ports
 from layerfold.storage import connect
 from layerfold.storage.client import transfer
 from layerfold.storage.node.listener import Listener
-from layerfold.storage.settings import address
 from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.stream import Stream
 from layerfold.trust.authority import Authority
+from tests.kit.forwarder import Forwarder
 from tests.storage.rig import Rig, a_sum, until
-
-
-class Forwarder:
-    def __init__(self, to_url):
-        self._to, self._writers, self._forgotten = address(to_url), [], set()
-
-    @contextlib.asynccontextmanager
-    async def at(self, url):
-        server = await asyncio.start_server(self._join, *address(url))
-        try:
-            yield self
-        finally:
-            server.close()
-            for writer in self._writers:
-                writer.close()
-
-    def forget(self):
-        """Drop in silence all that comes on the connections that are open."""
-        self._forgotten.update(self._writers)
-
-    async def _join(self, reader, writer):
-        far_reader, far_writer = await asyncio.open_connection(*self._to)
-        self._writers += [writer, far_writer]
-        await asyncio.gather(self._pipe(reader, far_writer), self._pipe(far_reader, writer))
-
-    async def _pipe(self, reader, writer):
-        with contextlib.suppress(OSError):
-            while data := await reader.read(1 << 16):
-                if writer not in self._forgotten:
-                    writer.write(data)
-        writer.close()
 
 
 async def test_an_address_that_leads_to_another_of_our_nodes_counts_as_down(tmp_path):

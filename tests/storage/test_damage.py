@@ -19,25 +19,10 @@ from layerfold.storage.interfaces import Transaction
 from layerfold.storage.node.etcd import database, inspection, wal
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.etcd.comparison import Copy, Witness, judge
+from tests.kit.node_faults import flip_a_bit, flipped, write_over
 from tests.storage.rig import Node, Rig, until
 
 KEPT = b'"a value to keep"'
-
-
-def flipped(text):
-    return text[:3] + bytes([text[3] ^ 1]) + text[4:]
-
-
-def write_over(path, old, new):
-    """In place, so that the running member sees it."""
-    with path.open("r+b") as file:
-        for found in re.finditer(re.escape(old), file.read()):
-            os.pwrite(file.fileno(), new, found.start())
-
-
-async def flip_a_bit(node, text, database="etcd/member/snap/db"):
-    await until(lambda: text in (node.data / database).read_bytes())
-    write_over(node.data / database, text, flipped(text))
 
 
 async def damage_until_it_shows(node, old, new, shows):

@@ -1,6 +1,5 @@
 import errno
 import fcntl
-import io
 import mmap
 import os
 import re
@@ -15,6 +14,7 @@ from layerfold.storage.node import disk
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.settings import StorageSettings
 from layerfold.support.files import write
+from tests.kit.node_faults import put
 from tests.storage.rig import a_sum
 
 
@@ -28,12 +28,6 @@ def store(tmp_path):
 @pytest.fixture(autouse=True)
 def spares_last(monkeypatch):
     monkeypatch.setattr(disk, "SPARE_S", 600)
-
-
-def put(store, data, name=None):
-    name = name or a_sum(data)
-    store.write([(name, len(data))], io.BytesIO(data).readinto)
-    return name
 
 
 def files(store):

@@ -8,13 +8,14 @@ from pathlib import Path
 import pytest
 
 from layerfold.aggregator.reports import server_warnings
-from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.errors import LayerfoldError
 from layerfold.storage import connect
 from layerfold.storage.interfaces import Transaction
 from layerfold.storage.node.etcd import certificates, child, database
 from layerfold.storage.settings import StorageSettings
 from layerfold.support import tls
 from layerfold.trust.authority import Authority
+from tests.kit.node_faults import fill
 from tests.storage.rig import Rig, until
 
 needs_etcd = pytest.mark.skipif(not child.find_etcd(), reason="needs etcd")
@@ -111,17 +112,6 @@ def test_certificates_are_guarded_in_a_python_without_memfd(tmp_path, monkeypatc
     identity = Authority.open_or_create(tmp_path).issue("node", [])
     with certificates.copies_of(certificates.follow(identity).current()) as copies:
         assert Path(copies.identity.key).read_bytes() == Path(identity.key).read_bytes()
-
-
-async def fill(rig, key_of):
-    with pytest.raises(Unavailable, match="space exceeded"):
-        for number in range(1000):
-            transaction = Transaction("fill", {}, {key_of(number): os.urandom(1 << 20)})
-            try:
-                await rig.ledger.write(transaction)
-            except Unavailable as error:
-                if "space exceeded" in str(error):
-                    raise
 
 
 @needs_etcd

@@ -11,9 +11,13 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import records
 from layerfold.storage import membership, roles
 from layerfold.storage.node import disk, refill
+from tests.kit.node_faults import (
+    heir,
+    one_node_in_this_process,
+    only_node_with_little_room,
+    run_killed_at_each_step,
+)
 from tests.storage.rig import Node, Rig, until
-from tests.storage.test_holding import one_node_in_this_process
-from tests.storage.test_membership import run_killed_at_each_step
 from tests.storage.versions import History, encode
 
 
@@ -116,26 +120,6 @@ async def test_no_second_node_is_added_to_full_ones_while_the_first_has_copied_n
             with pytest.raises(Unavailable, match="too few pieces"):
                 await membership.add(rig.cluster, "s4", (await larger(rig, "s4")).url, 25)
             assert await rig.storage() == storage
-
-
-@contextlib.asynccontextmanager
-async def only_node_with_little_room(tmp_path, monkeypatch):
-    async with Rig(tmp_path, 1) as rig, one_node_in_this_process(rig, rig.nodes[0]):
-        await rig.ready()
-        await History(rig).publish()
-        monkeypatch.setattr(disk.Disk, "free_bytes", lambda _: 100 << 20)
-        await rig.nodes[0].says("the disk is full")
-        yield rig
-
-
-async def heir(rig):
-    """Of the only node."""
-    rig.nodes[0].name = roles.leaving("s0")
-    rig.nodes.append(new := Node(rig, "s0"))
-    new.data = rig.directory / "heir"
-    new.start()
-    await until(new.info)
-    return new
 
 
 async def test_the_only_node_is_replaced_under_another_name_when_it_might_not_restart(tmp_path, monkeypatch):

@@ -13,27 +13,11 @@ import pytest
 
 from layerfold.protocol import records
 from layerfold.storage import membership
-from layerfold.storage.node import disk, refill, scrub, serving, state
+from layerfold.storage.node import disk, refill, scrub, state
 from layerfold.storage.node.disk import Disk
-from layerfold.storage.settings import StorageSettings
+from tests.kit.node_faults import one_node_in_this_process, run_killed_at_each_step
 from tests.storage.rig import Node, Rig, until
-from tests.storage.test_membership import run_killed_at_each_step
 from tests.storage.versions import History
-
-
-@contextlib.asynccontextmanager
-async def one_node_in_this_process(rig, node):
-    """So that its disk can be given faults."""
-    node.kill()
-    nodes = {other.name: other.url for other in rig.nodes}
-    settings = StorageSettings(name=node.name, data_dir=str(node.data), nodes=nodes, **rig.settings)
-    running = asyncio.create_task(serving.serve(settings))
-    try:
-        yield running
-    finally:
-        running.cancel()
-        with contextlib.suppress(asyncio.CancelledError):
-            await running
 
 
 @contextlib.asynccontextmanager

@@ -11,8 +11,8 @@ from layerfold.storage.messages import Report
 from layerfold.storage.node.datadir import read_memory
 from layerfold.storage.node.etcd import startup
 from layerfold.storage.node.etcd.admin import EtcdAdmin
+from tests.kit.node_faults import one_node_in_this_process
 from tests.storage.rig import Node, Rig, a_sum, until
-from tests.storage.test_holding import one_node_in_this_process
 from tests.storage.versions import History, encode
 
 

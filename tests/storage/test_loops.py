@@ -12,8 +12,8 @@ from layerfold.storage.node.etcd import leadership
 from layerfold.storage.node.etcd.inspection import Inspection
 from layerfold.storage.node.keeper import Keeper
 from layerfold.storage.node.listener import Listener
+from tests.kit.node_faults import one_node_in_this_process
 from tests.storage.rig import Rig, until
-from tests.storage.test_holding import one_node_in_this_process
 from tests.storage.versions import History
 
 FAILURES = 3

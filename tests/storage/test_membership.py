@@ -12,7 +12,7 @@ import pytest
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import records
 from layerfold.storage import connect, membership, messages, roles
-from layerfold.storage.node.etcd.admin import EtcdAdmin
+from tests.kit.node_faults import run_killed_at_each_step
 from tests.storage.rig import Node, Rig, until
 from tests.storage.versions import History, encode
 
@@ -75,41 +75,6 @@ async def test_every_original_node_can_leave_and_nothing_is_lost(tmp_path):
             await node.says("not in the cluster")
             node.kill()
         await history.publish()
-
-
-class Killed(BaseException):
-    pass
-
-
-async def run_killed_at_each_step(monkeypatch, rig, command, after_each=None):
-    """Each run dies just after it changes the lists or etcd's members, until one has nothing left to do."""
-    lists, write, remove = [await rig.storage()], rig.ledger.write, EtcdAdmin.remove
-
-    async def write_and_die(transaction):
-        revision = await write(transaction)
-        if (storage := await rig.storage()) != lists[-1]:
-            lists.append(storage)
-            if after_each:
-                await after_each(storage)
-            raise Killed
-        return revision
-
-    async def remove_and_die(admin, member):
-        await remove(admin, member)
-        if admin._peers is rig.peers and member.name not in removed:  # and not a node in this process
-            removed.add(member.name)
-            raise Killed
-
-    removed = set()
-    with monkeypatch.context() as patched:
-        patched.setattr(rig.ledger, "write", write_and_die)
-        patched.setattr(EtcdAdmin, "remove", remove_and_die)
-        while True:
-            try:
-                await command()
-            except Killed:
-                continue
-            return lists
 
 
 async def test_a_node_that_works_is_replaced_under_its_name_without_a_step_down(tmp_path, monkeypatch):

@@ -2,7 +2,7 @@ import sys
 
 from layerfold.protocol import names
 from layerfold.storage.node.disk import Disk
-from tests.storage.test_disk import put
+from tests.kit.node_faults import put
 
 
 def test_storing_and_loading_a_version_interns_no_name(tmp_path, monkeypatch):

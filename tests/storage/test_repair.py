@@ -9,8 +9,8 @@ from layerfold.storage import garbage, paging, salvage
 from layerfold.storage.coding.pieces import blob_of
 from layerfold.storage.interfaces import Entry, Snapshot
 from layerfold.storage.node.index import Catalogue
+from tests.kit.node_faults import one_node_in_this_process
 from tests.storage.rig import Rig, a_sum, until
-from tests.storage.test_holding import one_node_in_this_process
 from tests.storage.versions import History, encode, make_version, round_after
 
 NAMED = a_sum(b"named", sequence=1, round=8)

@@ -20,10 +20,8 @@ from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.etcd.history import is_lost
 from layerfold.storage.node.etcd.member import Member
 from layerfold.storage.node.etcd.running import _Watch
+from tests.kit.node_faults import fill, one_node_in_this_process, overwrite, value_at
 from tests.storage.rig import Node, Rig, until
-from tests.storage.test_etcd import fill
-from tests.storage.test_sound_nodes import one_node_in_this_process
-from tests.storage.test_startup import overwrite, value_at
 
 
 async def declared(rig, lost, condition):

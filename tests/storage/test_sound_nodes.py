@@ -29,9 +29,8 @@ from layerfold.storage.node.serving import serve
 from layerfold.storage.node.state import NodeState
 from layerfold.storage.settings import StorageSettings
 from layerfold.support.config import load
+from tests.kit.node_faults import commit_on_two_then_forget_on_one, one_node_in_this_process, value_at
 from tests.storage.rig import Rig, until
-from tests.storage.test_holding import one_node_in_this_process
-from tests.storage.test_startup import commit_on_two_then_forget_on_one, value_at
 from tests.storage.versions import encode
 
 RUNNING, EMPTY = Report("running", True), Report("waiting", True)

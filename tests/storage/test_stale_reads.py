@@ -10,7 +10,7 @@ from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.interfaces import Snapshot, under
 from layerfold.storage.node import serving as process
 from layerfold.storage.settings import StorageSettings
-from tests.test_stored_clusters import FIRST_SQLITE, unpack
+from tests.kit.stored_clusters import FIRST_SQLITE, unpack
 
 
 def before_the_last_version(keys, snapshot):

@@ -12,32 +12,14 @@ import pytest
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import records
 from layerfold.storage import connect, gateway, membership, messages
-from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.node.disk import Disk
 from layerfold.storage.node.etcd import child, wal
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.serving import serve
 from layerfold.storage.settings import StorageSettings
 from layerfold.support.config import load
+from tests.kit.node_faults import commit_on_two_then_forget_on_one, overwrite, value_at
 from tests.storage.rig import Rig, until
-
-
-async def value_at(node, key):
-    """What this node's own member says."""
-    ledger = LedgerClient(node.rig.peers, only=node.url)
-    return (await until(lambda: ledger.read(key))).entries[key].value
-
-
-async def commit_on_two_then_forget_on_one(rig):
-    """Leaves every node down, with the value 2 on `knows` alone."""
-    knows, forgets, lags = rig.nodes
-    await rig.set({"x": b"1"})
-    assert [await value_at(node, "x") for node in rig.nodes] == [b"1"] * 3
-    put_back = forgets.copy_disk()
-    lags.kill()
-    await rig.set({"x": b"2"})
-    knows.kill()
-    put_back()
 
 
 async def test_plain_etcd_loses_a_committed_write_to_an_old_disk(tmp_path):
@@ -74,12 +56,6 @@ async def test_the_same_disks_keep_the_write_under_the_start_up_rule(tmp_path):
         await rig.start(knows)
         await rig.ready()
         assert [await value_at(node, "x") for node in rig.nodes] == [b"2"] * 3
-
-
-def overwrite(path, old, new):
-    data = path.read_bytes()
-    assert old in data
-    path.write_bytes(data.replace(old, new))
 
 
 async def test_a_node_comes_back_by_itself_from_any_disk(tmp_path):

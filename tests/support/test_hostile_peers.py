@@ -25,7 +25,8 @@ from layerfold.support.wire.lanes import Job, Lane
 from layerfold.support.wire.stream import Stream
 from layerfold.trust.authority import Authority
 from tests.aggregator.phones import until
-from tests.aggregator.test_door import serving
+from tests.kit.door import serving
+from tests.kit.wire import share_held_by_stalled_readers
 from tests.support.by_hand import ByHand
 
 JUNK = {
@@ -216,25 +217,6 @@ async def test_downloads_that_nobody_reads_share_a_fixed_amount_of_the_kernels_m
         last, got_bytes = pairs[-1][0], 0
         while got_bytes < size_bytes:
             got_bytes += len(last.recv(1 << 20))
-
-
-async def share_held_by_stalled_readers(reading_bytes):
-    """Of the default budget, by a hundred that come one after another."""
-    budget_bytes, file, loop = 144 << 20, bytes(64 << 20), asyncio.get_running_loop()
-    lane = Lane(Hearing(), "downloads", 1, 0, gathering_bytes=budget_bytes)
-    with (
-        socket.create_server(("127.0.0.1", 0)) as listener,
-        contextlib.ExitStack() as sockets,
-        contextlib.closing(lane),
-    ):
-        for _ in range(100):
-            phone = sockets.enter_context(socket.socket())
-            phone.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
-            phone.connect(listener.getsockname())
-            (own := sockets.enter_context(listener.accept()[0])).setblocking(False)
-            lane.start(Link(own.fileno(), 0, True), Job.SEND, [file], 0, 3600, lambda _: None)
-            await loop.run_in_executor(None, phone.recv, reading_bytes, socket.MSG_WAITALL)
-        return lane.figures().gathering_bytes / budget_bytes
 
 
 async def test_a_reader_gets_no_more_of_the_kernels_budget_than_it_has_earned():

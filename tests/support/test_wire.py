@@ -25,11 +25,7 @@ from layerfold.support import tls
 from layerfold.support.heard import NotHttp
 from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.stream import Stream
-from layerfold.trust.authority import Authority
-
-
-def issue(folder):
-    return Authority.open_or_create(folder).issue("node", ["localhost", "127.0.0.1"])
+from tests.kit.wire import issue
 
 
 @pytest.fixture

@@ -17,7 +17,7 @@ from layerfold.protocol import keyring, names, records, tickets, tokens, weights
 from layerfold.protocol.messages import Profile, Release, ServerInfo, SignedKeyring, VersionRef
 from layerfold.protocol.receipts import statement
 from layerfold.trust import keys
-from tests.test_stored_clusters import FIRST_SQLITE, opened, unpack
+from tests.kit.stored_clusters import FIRST_SQLITE, opened, unpack
 from tests.trust.callers import call, layerfold, phone_of, published
 
 REF = VersionRef(3, names.version_file(3, "manifest", b"").name, "")
