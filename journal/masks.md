@@ -61,6 +61,19 @@ of five holders needs only about 10 kB, but each holder would expand 70 of them 
 - **A holder's certificate can only serve.** With a cluster certificate it could change the ledger, and ask other holders for votes.
 - **Makers' noise** is an envelope that the maker's holder signs. With a budget in the terms, no holder adds up a bucket without it. Nothing draws that noise yet.
 
+## Several models
+
+Models share holders, makers, round numbers and phones. The terms name the model and its scope, and every envelope, box, vote and plan is bound to the terms' hash. So an upload that is called another model's opens no box,
+and a vote for it opens nothing (`tests/holder/test_models.py`). The name itself guards nothing, since the operator writes it. What had to change was the sharing of a holder, all found by reading:
+
+| One model could | Now |
+|---|---|
+| Queue 256 releases ahead of another's close | Rounds take turns at the shares' thread. |
+| Keep every place for requests | A round keeps at most half. |
+| Be paused or deleted in mid-round, and keep its shares while a larger model was refused memory for ever | Shares that nobody has used for a minute go first. They are only a cache. |
+
+Each model's aggregator keeps its own links, and so its own queue of envelopes. An idle link has no timer.
+
 ## What it costs
 
 `python -m benchmarks.masks parts`, in turns with the prototype. Each range is of three medians, on one core of an AMD EPYC whose load average was over 50. A phone has four layers of 1,875,000 values, at 8 bits.

@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple, TypeVar
+from weakref import WeakValueDictionary
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -59,6 +60,7 @@ class Holder:
         self._disk = Disk(Path(trust.settings.data_dir), self._name)
         self._voter, self._shelves = Voter(self._disk), Shelves(trust.settings.memory_mb << 20)
         self._disk_thread, self._shares_thread = Pool(1, "disk"), Pool(1, "shares")
+        self._queues = WeakValueDictionary[bytes, asyncio.Lock]()
         self._key_made_s = -float("inf")
         self._keys = self._disk.keys()
         self._tend()
@@ -127,6 +129,11 @@ class Holder:
         self._shelves.add(shelf)
         return shelf
 
+    async def _in_turn(self, request: messages.Request, work: Callable[[], T]) -> T:
+        """Rounds take turns at the shares' thread, so a small close does not queue behind a large one."""
+        async with self._queues.setdefault(request.terms_digest, asyncio.Lock()):
+            return await _on(self._shares_thread, work)
+
     async def hear(self, request: messages.Hear) -> messages.Heard:
         def work() -> messages.Heard:
             shelf, trust, refused = self._shelf(request), self.trust, {}
@@ -140,7 +147,7 @@ class Holder:
             metrics.envelopes.labels("refused").inc(len(refused))
             return messages.Heard(refused)
 
-        return await _on(self._shares_thread, work)
+        return await self._in_turn(request, work)
 
     def _commit(self, round: Round, digest: bytes) -> bool:
         try:
@@ -186,17 +193,17 @@ class Holder:
                 raise Refusal(Reason.BAD_REQUEST, "`wanted` must be rising places among the buckets")
             return shelf
 
-        shelf = await _on(self._shares_thread, check)
+        shelf = await self._in_turn(request, check)
         await _on(self._disk_thread, lambda: self._commit(shelf.round, digest))
         rolls = [request.rolls[at] for at in request.wanted]
-        answer = await _on(self._shares_thread, lambda: shelf.release(request.slot, rolls, self.trust.makers))
+        answer = await self._in_turn(request, lambda: shelf.release(request.slot, rolls, self.trust.makers))
         given = sum(share is not None for share in answer.shares)
         metrics.buckets.labels("released").inc(given)
         metrics.buckets.labels("withheld").inc(len(rolls) - given)
         return answer
 
     async def finish(self, request: messages.Request) -> None:
-        await _on(self._shares_thread, lambda: self._shelves.drop(request.terms_digest))
+        await self._in_turn(request, lambda: self._shelves.drop(request.terms_digest))
 
 
 async def _on(thread: Pool, work: Callable[[], T]) -> T:

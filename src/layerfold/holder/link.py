@@ -84,7 +84,7 @@ class Link:
         self.trouble: str | None = None
         self._waiting: deque[tuple[Round, bytes]] = deque()
         self._waiting_bytes = 0
-        self.is_due = asyncio.Event()
+        self.is_due, self._has_parts = asyncio.Event(), asyncio.Event()
 
     def note(self, trouble: str | None) -> None:
         if trouble and not self.trouble:
@@ -139,6 +139,7 @@ class Link:
         if self._waiting_bytes < _MOST_WAITING_BYTES:
             self._waiting.append((round, part))
             self._waiting_bytes += len(part)
+            self._has_parts.set()
         if len(self._waiting) >= messages.MOST_PARTS:
             self.is_due.set()
 
@@ -149,10 +150,12 @@ class Link:
     async def keep_telling(self) -> None:
         """In batches, since a request costs as much as a few envelopes. What fails is sent in the close."""
         while True:
+            await self._has_parts.wait()  # An idle model wakes nothing.
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_LINGER_S):
                     await self.is_due.wait()
             self.is_due.clear()
+            self._has_parts.clear()
             rounds: dict[Round, list[bytes]] = {}
             for round, part in self._waiting:
                 rounds.setdefault(round, []).append(part)

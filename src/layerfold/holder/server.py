@@ -6,6 +6,7 @@ import functools
 import logging
 import math
 import ssl
+from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
@@ -38,6 +39,19 @@ class _Room:
 
     def __init__(self, most: int) -> None:
         self._places, self._bytes = most, 4 * messages.MOST_BYTES
+        self._bytes_a_place, self._by_round = self._bytes // most, Counter[bytes]()
+
+    @contextlib.contextmanager
+    def kept(self, terms: bytes, size_bytes: int) -> Iterator[None]:
+        """Once a request has been read. One round's may keep half of the room, so others' always get in."""
+        own = Counter({terms: max(size_bytes, self._bytes_a_place)})
+        if self._by_round[terms] + own[terms] > 2 * messages.MOST_BYTES:
+            raise Refusal(Reason.OVERLOADED, "this holder has too many such requests of this round under way")
+        self._by_round += own
+        try:
+            yield
+        finally:
+            self._by_round -= own
 
     @contextlib.contextmanager
     def taken(self, size_bytes: int) -> Iterator[None]:
@@ -71,7 +85,8 @@ def _route(kind: type[R], answer: Callable[[R], Awaitable[object]], most: int) -
                 raise Refusal(Reason.SHORT_BODY, "the request's body did not arrive") from None
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
                 raise Refusal(Reason.BAD_REQUEST, str(error)[:200]) from None
-            return _packed(await answer(asked))
+            with room.kept(asked.terms_digest, request.content_length):
+                return _packed(await answer(asked))
 
     return handle
 

@@ -3,6 +3,7 @@
 It is only a cache: aggregators keep every envelope until its round is published, and send it again.
 """
 
+import time
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 
@@ -11,12 +12,14 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from layerfold.holder.messages import Released
 from layerfold.masks import committee, plan, sharing, vouchers
 from layerfold.masks.envelope import MARK_BYTES, Head, split_marks
-from layerfold.masks.terms import Round
+from layerfold.masks.terms import Model, Round
 from layerfold.protocol.reasons import Reason, Refusal
 
 _ENVELOPE_BYTES, _ROW_BYTES, _TERMS_GROWTH = 250, 220, 12
 """What Python's objects take: for an envelope, beside each of its rows, and over the terms' own bytes."""
 _ROUNDS_A_MODEL = 3
+_UNUSED_S = 60.0
+"""A round that has been quiet so long may be paused or deleted, and so never finish."""
 
 _Entry = tuple[tuple[str, str | None], str, int, int, bytes]
 """The maker with its key's id, the phone, its weight, the row's place, and its share or seed or nothing."""
@@ -31,6 +34,7 @@ class Shelf:
         self._slots: dict[int, dict[bytes, _Entry]] = defaultdict(dict)
         self._signers: dict[tuple[str, str | None], tuple[str, str | None]] = {}
         self.size_bytes = _TERMS_GROWTH * len(round.data)
+        self.used_s = time.monotonic()
 
     def hear(self, part: bytes, makers: vouchers.MakerKeys, holders: committee.Pins) -> None:
         round, head = self.round, Head(self.round, part)
@@ -91,7 +95,7 @@ def require_apart(rolls: Sequence[plan.Roll]) -> None:
 
 
 class Shelves:
-    """Of all models, within one limit. The model that has most gives way, so a flood delays no other."""
+    """Of all models, within one limit. Unused rounds give way, and then the model that has most."""
 
     def __init__(self, most_bytes: int) -> None:
         self._most_bytes = most_bytes
@@ -104,12 +108,12 @@ class Shelves:
 
     def get(self, terms: bytes) -> Shelf | None:
         if shelf := self._shelves.pop(terms, None):
-            self._shelves[terms] = shelf
+            self._shelves[terms], shelf.used_s = shelf, time.monotonic()
         return shelf
 
     def add(self, shelf: Shelf) -> None:
         self._shelves[shelf.round.digest] = shelf
-        for old in self._of(_model(shelf))[:-_ROUNDS_A_MODEL]:
+        for old in self._of(shelf.round.model)[:-_ROUNDS_A_MODEL]:
             self.drop(old.round.digest)
         self.make_room(shelf, 0)
 
@@ -118,17 +122,14 @@ class Shelves:
 
     def make_room(self, shelf: Shelf, wanted_bytes: int) -> None:
         while self.size_bytes + wanted_bytes > self._most_bytes:
-            sizes = Counter[tuple[str, str]]()
+            sizes, oldest = Counter[Model](), next(iter(self._shelves.values()))
             for each in self._shelves.values():
-                sizes[_model(each)] += each.size_bytes
-            oldest = self._of(sizes.most_common(1)[0][0])[0]
+                sizes[each.round.model] += each.size_bytes
+            if time.monotonic() - oldest.used_s < _UNUSED_S:
+                oldest = self._of(sizes.most_common(1)[0][0])[0]
             if oldest is shelf:
                 raise Refusal(Reason.OVERLOADED, "this round's shares do not fit in the holder's memory_mb")
             self.drop(oldest.round.digest)
 
-    def _of(self, model: tuple[str, str]) -> list[Shelf]:
-        return [shelf for shelf in self._shelves.values() if _model(shelf) == model]
-
-
-def _model(shelf: Shelf) -> tuple[str, str]:
-    return shelf.round.terms.cluster, shelf.round.terms.model
+    def _of(self, model: Model) -> list[Shelf]:
+        return [shelf for shelf in self._shelves.values() if shelf.round.model == model]

@@ -34,6 +34,7 @@ LAYER_FIGURES, SCORE_FIGURES = 3, 7
 WHOLE_FACTOR = 256
 DEVICE_CLASSES = 8
 
+Model = tuple[str, str, str]
 _Factor = Annotated[int, Meta(ge=1, le=16 * WHOLE_FACTOR)]
 
 
@@ -72,6 +73,8 @@ class Terms(Struct, frozen=True, kw_only=True):
     format: int = FORMAT
     cluster: Name
     model: Name
+    scope: Annotated[str, Meta(max_length=64)] = ""
+    """Tells the model from any other that has had its name."""
     round: Annotated[int, Meta(ge=0)]
     salt: Annotated[str, Meta(max_length=64)]
     """Random, so that a round that is opened again after a restore has other terms."""
@@ -123,6 +126,8 @@ class Round:
         self.positions = {offer.holder: position for position, offer in enumerate(terms.holders)}
         self.date_s = statistics.median_low(offer.date_s for offer in terms.holders)
         """By the holders' clocks. Vouchers are judged by it, so that everyone judges alike, at any time."""
+        self.model: Model = terms.cluster, terms.model, terms.scope
+        """Holders share out memory by it. Nothing secret may rest on it, since the operator writes it."""
 
     @classmethod
     def of(cls, terms: Terms) -> "Round":
