@@ -24,7 +24,7 @@ def of_model(round, name, scope):
 async def test_two_models_close_at_once_and_nothing_of_one_counts_in_the_other(tmp_path):
     async with running(tmp_path, holders=3) as three, three.connect() as holders:
         first = await three.operator()
-        second = Operator(three.parties, of_model(first.round, "de", "1" * 16))
+        second = Operator(three.parties, of_model(first.round, "pt-BR", "1" * 16))
         for at in range(12):
             sender = three.parties.sender("acme", f"p{at}")
             for operator in first, second:

@@ -72,7 +72,7 @@ class Portion(Struct, frozen=True, omit_defaults=True):
 class Terms(Struct, frozen=True, kw_only=True):
     format: int = FORMAT
     cluster: Name
-    model: Name
+    model: Annotated[str, Meta(max_length=64)]
     scope: Annotated[str, Meta(max_length=64)] = ""
     """Tells the model from any other that has had its name."""
     round: Annotated[int, Meta(ge=0)]

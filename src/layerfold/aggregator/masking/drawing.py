@@ -16,11 +16,10 @@ from layerfold.learning.state import Bucketing
 from layerfold.masks import sizes
 from layerfold.masks.committee import Offer, Thresholds
 from layerfold.masks.terms import WHOLE_FACTOR, LayerTerms, Portion, Terms
-from layerfold.protocol import keyring
+from layerfold.protocol import keyring, model_ids
 from layerfold.protocol.masking import MaskSettings, Seat
 from layerfold.protocol.records import Config
 
-_MODEL = "main"
 _MOST_BYTES = 1_400_000
 """One transaction's."""
 
@@ -123,7 +122,8 @@ def draw_up(
     asked = view.comparison
     terms = Terms(
         cluster=cluster_of(view),
-        model=_MODEL,
+        model=model_ids.name_of(view.model),
+        scope=model_ids.scope_of(view.model),
         round=view.round.number,
         salt=os.urandom(16).hex(),
         base=view.round.base.manifest,
