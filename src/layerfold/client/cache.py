@@ -60,6 +60,9 @@ class Cache:
                 if path.name not in wanted:
                     path.unlink(missing_ok=True)
 
+    def of_model(self, name: str) -> "Cache":
+        return Cache(self._directory / "models" / name)
+
     def read_only(self) -> "Cache":
         return _ReadOnly(self._directory)
 

@@ -10,6 +10,7 @@ import aiohttp
 from layerfold.client.cache import Cache
 from layerfold.client.machine.asking import Aggregators
 from layerfold.client.machine.phone import Phone, wait_s
+from layerfold.client.machine.seen import Seen
 from layerfold.client.machine.trust import Anchor
 from layerfold.client.masking import Masking
 from layerfold.client.retry import Timeouts
@@ -29,6 +30,7 @@ class Client(Phone):
     Ship `root_key` (hex) with the app. It vouches for the cluster's signing key and certificate authority,
     so both can change. `manifest_key` pins one signing key instead. Only on loopback may both be left out.
     Save `seen_version`, `seen_release` and `keyring` between runs, so that none goes backward.
+    An app that names models saves `seen_models` in place of the first two.
     With `max_epsilon`, a round whose privacy budget is looser, or that has none, raises `NotPrivate`.
     With `masking` it takes part in masked rounds, and any other raises `NotMasked`.
     """
@@ -48,6 +50,7 @@ class Client(Phone):
         timeouts: Timeouts | None = None,
         seen_version: int = 0,
         seen_release: int = 0,
+        seen_models: str | None = None,
         next_check_in_at: float = 0.0,
         max_epsilon: float | None = None,
         max_delta: float = DEFAULT_DELTA,
@@ -66,7 +69,9 @@ class Client(Phone):
         cache = Cache(Path(cache_dir)) if cache_dir is not None else None
         required = None if max_epsilon is None else Bound(max_epsilon, max_delta)
         super().__init__(servers, anchor, cache, token, required, use_cdn)
-        self.seen_version, self.seen_release = seen_version, seen_release
+        self._seen = Seen.of_text(seen_models)
+        self.seen_version = max(self.seen_version, seen_version)
+        self.seen_release = max(self.seen_release, seen_release)
         self.next_check_in_at = next_check_in_at
         self.masking = masking
 

@@ -7,7 +7,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType, field, structs
 
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.masking import Dropped
-from layerfold.protocol.model_ids import MOST_OFFERED
+from layerfold.protocol.model_ids import MOST_OFFERED, in_receipts, name_of
 from layerfold.protocol.privacy import Bound, Spending
 from layerfold.protocol.recipe import Precision as Precision
 from layerfold.protocol.recipe import Recipe
@@ -129,6 +129,11 @@ class Invitation(Struct, frozen=True, tag_field="status", tag="invited"):
     terms: str = ""
     """In a masked round: the name of the file of its terms."""
     kit: SignedKit | None = None
+
+    @property
+    def model(self) -> str:
+        """Its name."""
+        return name_of(self.base.model)
 
 
 class CountedLayer(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -318,7 +323,8 @@ class Release(Struct, frozen=True, omit_defaults=True):
     def statement(self, token: str) -> bytes:
         """It names who asked, because during a trial one number has two targets."""
         asker, target = hashlib.sha256(token.encode()).hexdigest(), self.target
-        return f"layerfold release 1 {self.number} {target.version} {target.manifest} {asker}".encode()
+        text = f"layerfold release 1 {self.number} {target.version} {target.manifest} {asker}"
+        return (f"{text} {target.model}" if in_receipts(target.model) else text).encode()
 
 
 class SignedKeyring(Struct, frozen=True):

@@ -14,7 +14,7 @@ from layerfold.client.machine.asking import Aggregators, read_problem, silence
 from layerfold.client.machine.world import Answer, Broken, Limits, Request, Store, World
 from layerfold.client.retry import PROGRESS_BYTES, Setback, judge
 from layerfold.errors import LayerfoldError
-from layerfold.protocol import names, sealed_files
+from layerfold.protocol import model_ids, names, sealed_files
 from layerfold.protocol.messages import FileRef, Invitation, Release, ServerInfo
 from layerfold.support.pages import uncleared_buffer
 
@@ -23,6 +23,7 @@ logger = logging.getLogger(__name__)
 _STEP_BYTES = 256 << 10
 """The most of each file that a killed app fetches again."""
 _LEAST_PART_BYTES = 1024
+_OWN_URL = "v1/files/"
 _FRESH_STARTS = 3
 """After this many, going over the same bytes again no longer counts as getting further."""
 
@@ -53,14 +54,21 @@ class Source(NamedTuple):
     sealed: SealedPlace | None = None
     """Tried first."""
     part_bytes: int = 0
+    own_url: str = _OWN_URL
+    """Where the servers themselves have this model's files."""
 
     @classmethod
-    def of(cls, answer: Invitation | Release | ServerInfo) -> "Source":
-        url = (answer.files_url or SERVERS_OWN.url).rstrip("/") + "/"
+    def own(cls, model_id: str) -> "Source":
+        return cls(url := _OWN_URL + model_ids.folder_of(model_id), "", own_url=url)
+
+    @classmethod
+    def of(cls, answer: Invitation | Release | ServerInfo, model_id: str) -> "Source":
+        own_url = cls.own(model_id).url
+        url = (answer.files_url or own_url).rstrip("/") + "/"
         # A server does not know the path under which a front end shows it.
-        url = SERVERS_OWN.url if url == "/" + SERVERS_OWN.url else url
+        url = own_url if url == "/" + own_url else url
         sealed = SealedPlace(answer.sealed_url) if answer.sealed_url else None
-        return cls(url, answer.files_suffix, sealed, answer.part_bytes)
+        return cls(url, answer.files_suffix, sealed, answer.part_bytes, own_url)
 
     def address(self, name: str, part: range | None = None) -> str:
         return self.url + names.part_of(name, part) + self.suffix
@@ -73,7 +81,7 @@ class Source(NamedTuple):
         return None if self.sealed is None or self.sealed.has_failed else self.sealed
 
 
-SERVERS_OWN = Source("v1/files/", "")
+SERVERS_OWN = Source.own("")
 
 
 class Begun(NamedTuple):
@@ -278,8 +286,10 @@ async def fetch(
             is_whole = await download.try_sealed(sealed, servers.timeouts.first_s if may_fall_back else None)
         if not is_whole:
             attempt: Callable[[str], Awaitable[None]] = download.attempt
-            if may_fall_back and source.url != SERVERS_OWN.url:
-                own = _Download(servers, SERVERS_OWN, name, Begun(uncleared_buffer(most_bytes), 0))
+            if may_fall_back and source.url != source.own_url:
+                own = _Download(
+                    servers, Source(source.own_url, ""), name, Begun(uncleared_buffer(most_bytes), 0)
+                )
                 attempt = partial(download.attempt_either, own)
             await servers.persist(attempt, servers.timeouts.transfer_patience_s)
     finally:

@@ -1,15 +1,17 @@
 """The calls that a phone makes in a round."""
 
 import contextlib
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from functools import partial
 from typing import Any, NamedTuple
 
+from msgspec import UNSET
 from numpy.typing import NDArray
 
 from layerfold.client.body import Body, Piece
 from layerfold.client.machine import fetching, upload
 from layerfold.client.machine.asking import Aggregators
+from layerfold.client.machine.seen import Marks, Seen, name_in, require_among
 from layerfold.client.machine.trust import Anchor
 from layerfold.client.machine.world import Store
 from layerfold.client.masking import Masking, bound, fingerprint
@@ -17,7 +19,7 @@ from layerfold.client.retry import Setback
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.masks import terms
 from layerfold.models.tensor_files import decode as decode_tensors
-from layerfold.protocol import names, tickets, weights
+from layerfold.protocol import model_ids, names, tickets, weights
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import (
     CheckIn,
@@ -25,6 +27,7 @@ from layerfold.protocol.messages import (
     FileRef,
     Invitation,
     Manifest,
+    Offer,
     Precision,
     Profile,
     Receipt,
@@ -47,6 +50,9 @@ _TIMES_ASKED_AGAIN = 2
 _NO_DIGEST = "0" * 32
 _LONGEST_WAIT_S = 8 * 86_400
 """Longer than any server asks for. The phone's date may have been wrong when it was told."""
+
+Models = Collection[str] | Mapping[str, Profile]
+"""Names, or names with a profile for each."""
 
 
 class NotPrivate(LayerfoldError):
@@ -79,21 +85,24 @@ class Phone:
     ) -> None:
         self._servers, self._world, self._anchor, self._cache = servers, servers.world, anchor, cache
         self.token, self._required, self._use_cdn = token, required, use_cdn
-        self.seen_version = self.seen_release = 0
-        self._files_source: fetching.Source | None = None
+        self._seen = Seen()
+        self._files_sources: dict[str, fetching.Source] = {}
+        """By the model's id, as are releases, profiles, deadlines and masked bodies."""
         self._invited_source: tuple[Invitation | None, fetching.Source] = None, fetching.SERVERS_OWN
         self.next_check_in_at = 0.0
         """The Unix time at which the phone is wanted next, often hours away. Save it too."""
         self.last_turn: TurnReport | None = None
         """Goes with each check-in, until one is invited."""
         self._manifests: dict[VersionRef, Manifest] = {}
-        self._released: dict[VersionRef, Precision] = {}
-        self._profile: Profile | None = None
-        self._deadline = "", 0.0
+        self._compared: dict[VersionRef, str] = {}
+        """The model that invited the phone to compare it, which serves its files."""
+        self._released: dict[str, dict[VersionRef, Precision]] = {}
+        self._profiles: dict[str, Profile] = {}
+        self._deadlines: dict[str, tuple[str, float]] = {}
         """The last invitation's ticket, and the Unix time at which its round is due to close."""
         self.masking: Masking | None = None
         self._terms: dict[str, terms.Round] = {}
-        self._masked: dict[str, bytes] = {}
+        self._masked: dict[str, dict[str, bytes]] = {}
         """The last masked body, by a hash of what went into it. Masking again would give other bytes."""
 
     @property
@@ -109,25 +118,64 @@ class Phone:
         """The newest that `root_key` has signed, as text to save."""
         return self._anchor.saved
 
-    async def check_in(self, profile: Profile) -> Invitation | ComeBack:
+    @property
+    def seen_version(self) -> int:
+        """This and `seen_release` are of the first model."""
+        return self._seen.of("").version
+
+    @seen_version.setter
+    def seen_version(self, version: int) -> None:
+        self._seen.marks[""] = Marks(version, self.seen_release)
+
+    @property
+    def seen_release(self) -> int:
+        return self._seen.of("").release
+
+    @seen_release.setter
+    def seen_release(self, release: int) -> None:
+        self._seen.marks[""] = Marks(self.seen_version, release)
+
+    @property
+    def seen_models(self) -> str:
+        """The highest version and release of every model, as text to save."""
+        return self._seen.text
+
+    def _offers(self, models: Models) -> tuple[Offer, ...]:
+        names = [models] if isinstance(models, str) else models
+        own = models if isinstance(models, Mapping) else {}
+        offers = {name_in(name): own.get(name) for name in names if name}
+        if len(offers) > model_ids.MOST_OFFERED:
+            raise LayerfoldError(f"a phone may offer up to {model_ids.MOST_OFFERED} models")
+        return tuple(self._seen.offer(*offer) for offer in offers.items())
+
+    async def check_in(self, profile: Profile, models: Models = ()) -> Invitation | ComeBack:
+        """Offer these models, or else the first. An invitation's `model` is the one that wants the phone."""
+
         async def check(got: Invitation | ComeBack) -> None:
             if isinstance(got, Invitation):
                 ticket = tickets.peek(got.ticket)
                 if {got.round, ticket.round if ticket else got.round} != {got.base.version + 1}:
                     raise LayerfoldError(f"the invitation is not for the round after {got.base.version}")
+                require_among(got.base.model, *(offer.model for offer in offers))
+                if ticket and ticket.scope != model_ids.scope_of(got.base.model):
+                    raise LayerfoldError("the invitation's ticket is for another model")
                 arrived_at = self._world.unix_s()
-                await self._check_newest(got, got.base.version)
+                await self._check_newest(got)
                 self._note_deadline(got, arrived_at)
 
         self._anchor.require_key()
-        request = CheckIn(
-            profile, self.seen_version, masks=self.masking is not None, last_turn=self.last_turn
-        )
+        offers = self._offers(models)
+        seen_version = 0 if offers else self.seen_version
+        request = CheckIn(profile, seen_version, self.masking is not None, self.last_turn, offers or UNSET)
         answer: Invitation | ComeBack = await self._servers.call(
             "/v1/check-in", Invitation | ComeBack, self.token, request, check
         )
         if isinstance(answer, Invitation):
-            self._profile, self.last_turn = profile, None
+            own = (offer.profile for offer in offers if model_ids.name_of(offer.model) == answer.model)
+            self._profiles[answer.base.model], self.last_turn = next(own, None) or profile, None
+            self._compared = dict.fromkeys(
+                answer.compare.versions if answer.compare else (), answer.base.model
+            )
         self.next_check_in_at = self._world.unix_s() + wait_s(answer, self._world.draw)
         self._require_privacy(answer)
         if isinstance(answer, ComeBack) or not self._needs_masks(answer):
@@ -162,11 +210,11 @@ class Phone:
     def seconds_left(self, invitation: Invitation) -> float:
         """Until the round's deadline, reckoned from when this client first saw the invitation."""
         self._note_deadline(invitation, self._world.unix_s())
-        return self._deadline[1] - self._world.unix_s()
+        return self._deadlines[invitation.base.model][1] - self._world.unix_s()
 
     def _note_deadline(self, invitation: Invitation, seen_at: float) -> None:
-        if self._deadline[0] != invitation.ticket:
-            self._deadline = invitation.ticket, seen_at + invitation.deadline_s
+        if self._deadlines.get(model := invitation.base.model, ("",))[0] != invitation.ticket:
+            self._deadlines[model] = invitation.ticket, seen_at + invitation.deadline_s
 
     def _require_privacy(self, given: Invitation | ComeBack | str) -> None:
         if self._required and isinstance(given, str) and not _is_private(given):
@@ -182,26 +230,29 @@ class Phone:
                 f"at {most.delta:g}"
             )
 
-    async def invitation(self, profile: Profile) -> Invitation:
+    async def invitation(self, profile: Profile, models: Models = ()) -> Invitation:
         """Check in at the times that the servers name, until invited."""
         while True:
             await self._world.sleep(min(self.next_check_in_at - self._world.unix_s(), _LONGEST_WAIT_S))
-            if isinstance(answer := await self.check_in(profile), Invitation):
+            if isinstance(answer := await self.check_in(profile, models), Invitation):
                 return answer
 
-    async def latest(self) -> VersionRef:
+    async def latest(self, model: str = "") -> VersionRef:
+        async def check(got: VersionRef) -> None:
+            require_among(got.model, model)
+            await self._check_newest(got)
+
+        offer = self._seen.offer(name_in(model))
+        query = f"seen={offer.seen_version}&model={offer.model}" if model else f"seen={self.seen_version}"
         ref: VersionRef = await self._servers.call(
-            f"/v1/versions/latest?seen={self.seen_version}",
-            VersionRef,
-            self.token,
-            check=lambda got: self._check_newest(got, got.version),
+            f"/v1/versions/latest?{query}", VersionRef, self.token, check=check
         )
         return ref
 
-    async def _check_newest(self, source: Invitation | VersionRef, version: int) -> None:
-        if version >= self.seen_version:
+    async def _check_newest(self, source: Invitation | VersionRef) -> None:
+        if (ref := _ref(source)).version >= self._seen.of(ref.model).version:
             await self._check(source)
-        _require_no_older(version, self.seen_version)
+        _require_no_older(ref.version, self._seen.of(ref.model).version)
 
     async def _check(self, source: Invitation | VersionRef) -> None:
         timeouts = self._servers.timeouts
@@ -211,33 +262,38 @@ class Phone:
         except TimeoutError:
             raise Setback(f"version {_ref(source).version}'s manifest did not come", is_last=True) from None
 
-    async def version(self, number: int) -> VersionRef:
+    async def version(self, number: int, model: str = "") -> VersionRef:
         async def check(got: VersionRef) -> None:
+            require_among(got.model, model)
             if got.version != number:
                 raise LayerfoldError(f"version {got.version} came in place of {number}")
             await self._check(got)
 
         ref: VersionRef = await self._servers.call(
-            f"/v1/versions/{number}", VersionRef, self.token, check=check
+            f"/v1/versions/{number}{_query(model)}", VersionRef, self.token, check=check
         )
         return ref
 
-    async def release(self) -> Release:
+    async def release(self, model: str = "") -> Release:
         """The version that the operator wants phones to use. Raises `not_found` before the first."""
         token = self.token
 
         async def check(got: Release) -> None:
+            require_among(got.target.model, model)
             if not await self._anchor.believes(got.signature, got.statement(token)) or (
                 got.int8_signature
                 and not await self._anchor.believes(got.int8_signature, got.int8_statement(token))
             ):
                 raise LayerfoldError(f"release {got.number} is not signed by manifest_key")
-            _require_no_older(got.number, self.seen_release)
+            _require_no_older(got.number, self._seen.of(got.target.model).release)
 
-        release: Release = await self._servers.call("/v1/release", Release, token, check=check)
-        self._files_source = fetching.Source.of(release)
-        self._released = {release.target: "int8" if release.int8_signature else "average"}
-        self.seen_release, self.seen_version = release.number, max(self.seen_version, release.target.version)
+        release: Release = await self._servers.call(
+            f"/v1/release{_query(model)}", Release, token, check=check
+        )
+        self._compared.pop(target := release.target, None)
+        self._files_sources[target.model] = fetching.Source.of(release, target.model)
+        self._released[target.model] = {target: "int8" if release.int8_signature else "average"}
+        self._seen.note(target.model, target.version, release.number)
         return release
 
     async def manifest(self, source: Invitation | VersionRef) -> Manifest:
@@ -257,23 +313,31 @@ class Phone:
             raise LayerfoldError(
                 f"version {ref.version} came with the manifest of version {manifest.version}"
             )
+        if (manifest.model or "") != ref.model:
+            raise LayerfoldError(f"version {ref.version} came with the manifest of another model")
         self._manifests = dict([*self._manifests.items(), (ref, manifest)][-_MANIFESTS_KEPT:])
-        self.seen_version = max(self.seen_version, ref.version)
+        self._seen.note(ref.model, ref.version)
         return manifest
 
     async def _unchecked(self, source: Invitation | VersionRef) -> memoryview:
         name, origin = _ref(source).manifest, await self._origin(source)
         try:
             return await fetching.fetch(
-                self._servers, self._cache, origin, name, _LONGEST_MANIFEST_BYTES, may_fall_back=True
+                self._servers,
+                self._cache_of(source),
+                origin,
+                name,
+                _LONGEST_MANIFEST_BYTES,
+                may_fall_back=True,
             )
         except LayerfoldError:
-            self._files_source = None  # Nothing signs it, so it may have been spoiled.
+            self._files_sources.clear()  # Nothing signs it, so it may have been spoiled.
             raise
 
     async def _signed_anew(self, ref: VersionRef) -> VersionRef:
+        path = f"/v1/versions/{ref.version}{_query(ref.model)}"
         try:
-            anew: VersionRef = await self._servers.call(f"/v1/versions/{ref.version}", VersionRef, self.token)
+            anew: VersionRef = await self._servers.call(path, VersionRef, self.token)
         except Refusal:
             return ref
         return anew
@@ -286,12 +350,13 @@ class Phone:
         The target of the last `release` comes by default with its averaged weights. Without `keep`, the cache
         is left as it is.
         """
-        cache = self._cache.read_only() if self._cache and not keep else self._cache
+        if (cache := self._cache_of(source)) and not keep:
+            cache = cache.read_only()
         if isinstance(source, Invitation):
             self._note_deadline(source, self._world.unix_s())
         if precision is None and isinstance(source, Invitation):
             precision = source.recipe.known_precision
-        precision = precision or self._released.get(_ref(source), "float32")
+        precision = precision or self._released.get(_ref(source).model, {}).get(_ref(source), "float32")
         ref, manifest, origin = _ref(source), await self.manifest(source), await self._origin(source)
         if precision == "average" and not any(layer.average for layer in manifest.layers):
             precision = "float32"  # The same files, under a bundle's name that every server knows.
@@ -338,7 +403,7 @@ class Phone:
         try:
             await self._world.together(jobs)
         except LayerfoldError:
-            self._files_source = None
+            self._files_sources.clear()
             raise
         model.tensors.update({alias: model.tensors[name] for alias, name in manifest.layout.tied.items()})
         return model
@@ -392,7 +457,7 @@ class Phone:
         scores: Mapping[int, Score | None],
     ) -> bytes:
         key = await self._world.aside(fingerprint, invitation, deltas, examples, scores)
-        if key not in self._masked:
+        if key not in self._masked.setdefault(model := invitation.base.model, {}):
             round, manifest = await self.terms(invitation), await self.manifest(invitation)
             gains = {
                 index: await self._small_file(invitation, files.scales.name, files.scales.size_bytes)
@@ -402,8 +467,8 @@ class Phone:
             assert self.masking
             given = invitation, round, manifest.layout, gains, deltas, examples, scores
             body = await self._world.aside(self.masking.encode, *given)
-            self._masked = {key: self._masked.get(key, body)}
-        return self._masked[key]
+            self._masked[model] = {key: self._masked[model].get(key, body)}
+        return self._masked[model][key]
 
     async def _earlier_receipt(
         self, invitation: Invitation, encode: Callable[[Layout], bytes] | None, why: LayerfoldError
@@ -447,10 +512,10 @@ class Phone:
 
     async def _new_ticket(self, old: Invitation | str) -> str | None:
         """One under which the same bytes can count."""
-        if isinstance(old, str) or self._profile is None:
+        if isinstance(old, str) or (model := old.base.model) not in self._profiles:
             return None
         try:
-            new = await self.check_in(self._profile)
+            new = await self.check_in(self._profiles[model], [model])
         except LayerfoldError:
             return None
         if not isinstance(new, Invitation) or new.base.manifest != old.base.manifest:
@@ -469,16 +534,28 @@ class Phone:
                 "that `encode` did not make: upload the body again to get its receipt"
             ) from None
 
+    def _served_by(self, source: Invitation | VersionRef) -> str:
+        return (
+            source.base.model if isinstance(source, Invitation) else self._compared.get(source, source.model)
+        )
+
+    def _cache_of(self, source: Invitation | VersionRef) -> Store | None:
+        if self._cache and model_ids.scope_of(model := self._served_by(source)):
+            return self._cache.of_model(name_in(model))
+        return self._cache
+
     async def _origin(self, source: Invitation | VersionRef) -> fetching.Source:
+        model = self._served_by(source)
         if not self._use_cdn:
-            return fetching.SERVERS_OWN
+            return fetching.Source.own(model)
         if isinstance(source, Invitation):
             if self._invited_source[0] is not source:  # Its sealed place fails once, and not for each call.
-                self._invited_source = source, fetching.Source.of(source)
+                self._invited_source = source, fetching.Source.of(source, model)
             return self._invited_source[1]
-        if self._files_source is None:
-            self._files_source = fetching.Source.of(await self._servers.call("/v1/info", ServerInfo))
-        return self._files_source
+        if model not in self._files_sources:
+            info = await self._servers.call(f"/v1/info{_query(model)}", ServerInfo)
+            self._files_sources[model] = fetching.Source.of(info, model)
+        return self._files_sources[model]
 
 
 def _encode(
@@ -505,6 +582,10 @@ def _is_private(invitation: Invitation | str) -> bool:
 def _require_no_older(number: int, seen: int) -> None:
     if number < seen:
         raise Setback("an answer older than one already seen")
+
+
+def _query(model: str) -> str:
+    return model and f"?model={name_in(model)}"
 
 
 def _ref(source: Invitation | VersionRef) -> VersionRef:

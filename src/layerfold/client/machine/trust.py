@@ -9,7 +9,7 @@ import msgspec
 
 from layerfold.client.machine.asking import Aggregators, doubting
 from layerfold.errors import LayerfoldError
-from layerfold.protocol import keyring, names, receipts
+from layerfold.protocol import keyring, model_ids, names, receipts
 from layerfold.protocol.messages import PROTOCOL_VERSION, Receipt, ServerInfo, SignedKeyring
 from layerfold.support.tls import is_loopback
 
@@ -74,21 +74,22 @@ class Anchor:
                 "off loopback a server's word on its own key is not believed: pass the cluster's root_key"
             )
 
-    async def believes(self, signature_hex: str, data: names.Bytes, of_round: int | None = None) -> bool:
-        """By today's key, or by the one that signs the receipts `of_round`."""
+    async def believes(self, signature_hex: str, data: names.Bytes, of: Receipt | None = None) -> bool:
+        """By today's key, or by the one that signs the receipts of that round and model."""
 
         def holds() -> bool:
-            key = self._ring.manifest_key if of_round is None else self._ring.receipt_key(of_round)
+            ring = self._ring
+            key = ring.receipt_key(of.round, model_ids.scope_of(of.model)) if of else ring.manifest_key
             return keyring.is_signed(key, signature_hex, data)
 
         if holds():
             return True
-        if of_round is not None or not self._pinned:
+        if of or not self._pinned:
             await self._refresh(self._servers)
         return holds()
 
     async def check_receipt(self, receipt: Receipt) -> None:
-        if not await self.believes(receipt.signature, receipts.statement(receipt).encode(), receipt.round):
+        if not await self.believes(receipt.signature, receipts.statement(receipt).encode(), receipt):
             raise LayerfoldError(
                 "the receipt is not signed by manifest_key, so the update may or may not have been counted"
             )

@@ -10,7 +10,7 @@ from layerfold.client.machine.trust import Anchor
 from layerfold.client.machine.world import Broken, Limits, Request, Sending
 from layerfold.client.retry import Gains, Setback, judge
 from layerfold.errors import LayerfoldError
-from layerfold.protocol import tickets
+from layerfold.protocol import model_ids, tickets
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal
 
@@ -88,8 +88,9 @@ async def _checked(
             raise Setback(f"{refusal}, and then not_received", hopeless=True) from None
     if isinstance(known, Receipt):
         # A private round's receipt is signed over a blinded digest, so only these tie it to the update.
-        ours, theirs = tickets.peek(ticket), (known.round, known.maker, known.phone)
-        if known.digest != digest or (ours and (ours.round, ours.maker, ours.phone) != theirs):
+        ours = tickets.peek(ticket)
+        theirs = model_ids.scope_of(known.model), known.round, known.maker, known.phone
+        if known.digest != digest or (ours and (ours.scope, ours.round, ours.maker, ours.phone) != theirs):
             raise Setback("a receipt for another update", hopeless=True)
         with doubting():
             await anchor.check_receipt(known)

@@ -108,5 +108,8 @@ class Store(Protocol):
     def make_room(self, wanted: Collection[str]) -> None:
         """Delete every other version's files."""
 
+    def of_model(self, name: str) -> "Store":
+        """A store of its own, for a model beside the first."""
+
     def read_only(self) -> "Store":
         """For a version that is wanted once, and must not push out the one that will be wanted again."""

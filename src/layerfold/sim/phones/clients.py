@@ -58,5 +58,5 @@ class _Sharing(Client):
                 if ref not in shared.manifests:
                     newest = ref, await super().manifest(source)
                     shared.manifests = dict([*shared.manifests.items(), newest][-_MANIFESTS_KEPT:])
-        self.seen_version = max(self.seen_version, ref.version)
+        self._seen.note(ref.model, ref.version)
         return shared.manifests[ref]

@@ -121,7 +121,7 @@ class Visit:
         outcome, phone = self.outcome, self._phone
         training_s = self._rng.lognormvariate(math.log(_MEDIAN_TRAINING_S), 0.4)
         if download:
-            await download.run(fetching.Source.of(self._invitation))
+            await download.run(fetching.Source.of(self._invitation, self._invitation.base.model))
             outcome.downloaded_bytes, outcome.sealed_bytes = download.received_bytes, download.sealed_bytes
         if self._speed:
             busy_s = training_s / self._speed

@@ -1,0 +1,54 @@
+"""What must not go backward, for each model."""
+
+import msgspec
+
+from layerfold.errors import LayerfoldError
+from layerfold.protocol import model_ids
+from layerfold.protocol.messages import Offer, Profile
+
+
+class Marks(msgspec.Struct):
+    version: int = 0
+    release: int = 0
+
+
+class Seen(msgspec.Struct):
+    marks: dict[str, Marks] = {}
+    """By scope. A model that takes a deleted one's name starts again at version 0."""
+    ids: dict[str, str] = {}
+    """By name, the last that was signed."""
+
+    @classmethod
+    def of_text(cls, saved: str | None) -> "Seen":
+        try:
+            return msgspec.json.decode(saved, type=cls) if saved else cls()
+        except msgspec.DecodeError as error:
+            raise LayerfoldError(f"the saved seen_models is damaged: {error}") from None
+
+    @property
+    def text(self) -> str:
+        return msgspec.json.encode(self).decode()
+
+    def of(self, model_id: str) -> Marks:
+        return self.marks.get(model_ids.scope_of(model_id), Marks())
+
+    def note(self, model_id: str, version: int, release: int = 0) -> None:
+        old, self.ids[model_ids.name_of(model_id)] = self.of(model_id), model_id
+        self.marks[model_ids.scope_of(model_id)] = Marks(max(old.version, version), max(old.release, release))
+
+    def offer(self, name: str, profile: Profile | None = None) -> Offer:
+        if name not in self.ids:
+            return Offer(name, 0, profile)
+        return Offer(self.ids[name] or name, self.of(self.ids[name]).version, profile)
+
+
+def name_in(name_or_id: str) -> str:
+    """It is safe in an address or a path."""
+    return model_ids.checked_name(model_ids.name_of(name_or_id))
+
+
+def require_among(model_id: str, *names: str) -> None:
+    """With no name, the first model is meant."""
+    asked = [model_ids.name_of(name) for name in names if name]
+    if model_ids.name_of(model_id) not in asked if asked else model_ids.scope_of(model_id):
+        raise LayerfoldError(f"the answer is of the model {model_id!r:.60}, which was not asked for")
