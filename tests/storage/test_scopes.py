@@ -13,7 +13,7 @@ from layerfold.operator.backup import Backup, back_up
 from layerfold.operator.catalogue import find_version
 from layerfold.operator.initialise import first_config, initialise
 from layerfold.operator.restore import restore
-from layerfold.protocol import names, records
+from layerfold.protocol import model_ids, names, records
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import connect, garbage, membership, salvage, scopes
 from layerfold.storage.client.ledger import LedgerClient
@@ -36,9 +36,9 @@ class Pair:
         return scopes.of(self.storage.ledger, self.storage.blobs, scope)
 
     async def add(self, name):
-        scope = await models.add(self.storage.ledger, name)
-        await initialise(*self.of(scope), self.checkpoint, self.config)
-        return scope
+        return model_ids.scope_of(
+            (await self.cluster.add_model(name, self.checkpoint, self.config.settings)).model
+        )
 
     async def count(self, server, layer_sets, prefix="p"):
         return await self.phones.count(
@@ -123,9 +123,9 @@ async def test_only_a_deleted_models_files_are_swept(pair):
     await initialise(*pair.of(unknown := "f" * 16), pair.checkpoint, pair.config)
     strays = {path for node in pair.cluster.storage for path in node.data_dir.glob(f"blobs/*{unknown}/*")}
 
-    await models.delete(pair.storage.ledger, pair.scope)
+    await models.delete(pair.storage.ledger, pair.storage.blobs, pair.scope)
     again = await pair.add("de")
-    await models.delete(pair.storage.ledger, pair.scope)
+    await models.delete(pair.storage.ledger, pair.storage.blobs, pair.scope)
     await until(lambda: not any(pair.cluster.directory.glob(f"storage-*/data/blobs/**/*{pair.scope}*")))
     assert not (await pair.storage.ledger.read(under(records.prefix_of(pair.scope)))).entries
     assert strays and all(path.exists() for path in strays)
@@ -133,7 +133,7 @@ async def test_only_a_deleted_models_files_are_swept(pair):
         path.unlink()
     await pair.hold_exactly(await pair.needed("") | await pair.needed(again))
     with pytest.raises(LayerfoldError, match="no model that can be deleted"):
-        await models.delete(pair.storage.ledger, "")
+        await models.delete(pair.storage.ledger, pair.storage.blobs, "")
 
 
 async def test_a_node_that_leaves_takes_no_models_last_copy(pair):
@@ -150,7 +150,7 @@ async def test_a_node_that_leaves_takes_no_models_last_copy(pair):
 
 async def test_a_backup_brings_every_model_back(pair, start_cluster, tmp_path):
     trained = {"": (await pair.play(0, 1)).layers, pair.scope: (await pair.play(1, 1)).layers}
-    await models.add(pair.storage.ledger, "still being added")
+    await models.add(pair.storage.ledger, "half-added")
     await back_up(pair.storage.ledger, pair.storage.blobs, folder := tmp_path / "backup")
     fresh = await start_cluster(checkpoint=None)
     async with connect(fresh.storage_urls) as storage:

@@ -19,10 +19,12 @@ from layerfold.errors import LayerfoldError
 from layerfold.local.node import START_S, Node
 from layerfold.local.ports import Ports
 from layerfold.models import Checkpoint
+from layerfold.operator import models
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.initialise import first_config, initialise
+from layerfold.operator.new_model import add_model
 from layerfold.operator.settings import FILE_NAME, OperatorSettings
-from layerfold.protocol import records, tokens
+from layerfold.protocol import model_ids, records, tokens
 from layerfold.protocol.masking import Seat
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.operator import Status
@@ -156,6 +158,18 @@ class LocalCluster:
         await self.ready()
         return ref
 
+    async def add_model(self, name: str, checkpoint: Checkpoint, settings: RoundSettings) -> VersionRef:
+        """Beside the first. The answer's `model` is its id."""
+        config = records.Config(settings=settings)
+        async with connect(self.storage_urls, self.identity) as cluster:
+            return await add_model(
+                cluster.ledger, cluster.blobs, name, checkpoint, config, patience_s=START_S
+            )
+
+    async def delete_model(self, model_id: str) -> None:
+        async with connect(self.storage_urls, self.identity) as cluster:
+            await models.delete(cluster.ledger, cluster.blobs, model_ids.scope_of(model_id))
+
     async def seat_holders(self) -> None:
         """For those that were added after `init`."""
         if not self._new_seats:
@@ -171,8 +185,11 @@ class LocalCluster:
 
     @property
     def operator(self) -> OperatorClient:
+        return self.operator_of(None)
+
+    def operator_of(self, model: str | None) -> OperatorClient:
         urls = [node.url for node in self.aggregators if node.running]
-        return OperatorClient(urls, self.operator_token, self.ssl_context, patience_s=60)
+        return OperatorClient(urls, self.operator_token, self.ssl_context, patience_s=60, model=model)
 
     async def status(self) -> Status:
         return await self.operator.status()

@@ -15,17 +15,18 @@ from layerfold.client.machine.asking import Failover, read_problem
 from layerfold.client.retry import judge
 from layerfold.client.servers import ProxiedRequest, RealClock, guarded
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.protocol import commands
+from layerfold.protocol import commands, model_ids
 from layerfold.protocol.channels import Order, Standing
 from layerfold.protocol.makers import MakerFigures
 from layerfold.protocol.masking import Seat
-from layerfold.protocol.messages import Receipt, Release, ServerInfo, Unhonoured, VersionRef
+from layerfold.protocol.messages import Manifest, Receipt, Release, ServerInfo, Unhonoured, VersionRef
 from layerfold.protocol.operator import REACHES_HEADER, Deletions, Evaluation, Status
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.receipts import Proof
 from layerfold.protocol.recipe import Precision, ReleasePrecision
 from layerfold.protocol.scores import Comparison, ComparisonResult
 from layerfold.protocol.shipping import Shipping
+from layerfold.protocol.weights import decode_manifest
 
 T = TypeVar("T")
 
@@ -56,7 +57,10 @@ class OperatorClient:
         *,
         patience_s: float = 10.0,
         timeout_s: float = 15.0,
+        model: str | None = None,
     ) -> None:
+        """`model` is a name or an id. Without one, every call is about the cluster's first model."""
+        self._query = {"model": model} if model else {}
         self._urls, self._token, self._ssl_context = list(urls), token, ssl_context
         self._failover: Failover | None = None
         self._patience_s, self._timeout_s = patience_s, timeout_s
@@ -210,9 +214,13 @@ class OperatorClient:
         info = await self._get("/v1/info", ServerInfo)
         return {"root_key": info.keyring.root_key} if info.keyring else {"manifest_key": info.manifest_key}
 
-    async def file(self, name: str) -> bytes:
+    async def file(self, name: str, model_id: str = "") -> bytes:
         """The caller checks the bytes against the name."""
-        return await self._call("GET", f"/v1/files/{quote(name, safe='')}")
+        return await self._call("GET", f"/v1/files/{model_ids.folder_of(model_id)}{quote(name, safe='')}")
+
+    async def manifest(self, version: int | None = None) -> Manifest:
+        ref = await self.version(version)
+        return decode_manifest(await self.file(ref.manifest, ref.model))
 
     async def _get(self, path: str, kind: type[T]) -> T:
         return _decoded(await self._call("GET", path), kind, path)
@@ -256,7 +264,12 @@ class OperatorClient:
                 async with (
                     self._unless_frozen(session, url) if is_long else contextlib.nullcontext(),
                     session.request(
-                        method, url + path, data=body, ssl=self._ssl_context or True, allow_redirects=False
+                        method,
+                        url + path,
+                        params=self._query,
+                        data=body,
+                        ssl=self._ssl_context or True,
+                        allow_redirects=False,
                     ) as response,
                 ):
                     if response.status >= 300:

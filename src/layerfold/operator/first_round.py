@@ -57,28 +57,34 @@ class FirstRound:
         raise Unavailable("the storage nodes kept changing while the model was written: try again")
 
     def _transaction(self, snapshot: Snapshot, config: records.Config, ref: VersionRef) -> Transaction:
-        now, age_s = time.time(), self.service_age_s
-        puts = {
-            records.ROUND: records.Round(
-                base=ref,
-                settings=config.settings,
-                maker_count=max(1, len(config.makers)),
-                opened_at=now,
-                service_age_s=age_s,
-                seal_salt=new_salt(),
-            ),
-            records.CONFIG: config,
-            records.SECRETS: self.secrets,
-            records.version_key(ref.version): records.VersionEntry(
-                ref=ref,
-                published_at=now,
-                service_age_s=age_s,
-                first_version=self.first_version,
-                kit=config.kit,
-            ),
-        }
-        encoded = {key: json.encode(record) for key, record in puts.items()}
-        return transactions.init(snapshot, {**encoded, **self.more_records})
+        puts = first_records(config, self.secrets, ref, self.service_age_s, self.first_version)
+        return transactions.init(snapshot, {**puts, **self.more_records})
+
+
+def first_records(
+    config: records.Config,
+    secrets: records.Secrets,
+    ref: VersionRef,
+    age_s: float = 0.0,
+    first_version: int = 0,
+) -> dict[str, bytes]:
+    now = time.time()
+    puts = {
+        records.ROUND: records.Round(
+            base=ref,
+            settings=config.settings,
+            maker_count=max(1, len(config.makers)),
+            opened_at=now,
+            service_age_s=age_s,
+            seal_salt=new_salt(),
+        ),
+        records.CONFIG: config,
+        records.SECRETS: secrets,
+        records.version_key(ref.version): records.VersionEntry(
+            ref=ref, published_at=now, service_age_s=age_s, first_version=first_version, kit=config.kit
+        ),
+    }
+    return {key: json.encode(record) for key, record in puts.items()}
 
 
 def refuse_if_it_has_a_model(snapshot: Snapshot) -> None:

@@ -1,53 +1,94 @@
-"""Changes the list of the models beside the first. `storage/scopes.py` then reaches each one."""
+"""Finds a model by its name, and changes the list of those beside the first."""
 
 import secrets
 
 from msgspec.structs import replace
 
-from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.protocol import records
-from layerfold.storage import scopes, transactions
-from layerfold.storage.interfaces import Ledger, Snapshot
+from layerfold.errors import LayerfoldError, Missing, Unavailable
+from layerfold.operator.catalogue import current_round
+from layerfold.privacy import across_models
+from layerfold.protocol import model_ids, records
+from layerfold.protocol.names import FIRST_SCOPE
+from layerfold.protocol.weights import decode_manifest
+from layerfold.storage import every_model, scopes, transactions
+from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 
-_ATTEMPTS = 10
-_CHANGING = "the list of models kept changing: try again"
+ATTEMPTS = 3 * records.MOST_MODELS
+"""Each model that is added beside this one writes the list twice."""
+CHANGING = "the list of models kept changing: try again"
 
 
-async def _read(ledger: Ledger) -> tuple[Snapshot, records.Models]:
-    seen = await ledger.read(records.MODELS, records.RESCUE)
+async def read(ledger: Ledger, *more: str) -> tuple[Snapshot, records.Models]:
+    seen = await ledger.read(records.MODELS, records.RESCUE, records.ROUND, *more)
     if records.is_being_rescued(seen.decoded(records.RESCUE, records.Rescue)):
         raise LayerfoldError(records.UNFINISHED_RESCUE)
     return seen, scopes.models(seen)
 
 
+def _scopes(seen: Snapshot) -> dict[str, str]:
+    first = {every_model.name_in(seen): FIRST_SCOPE} if records.ROUND in seen.entries else {}
+    return first | scopes.models(seen).scopes
+
+
+async def find(ledger: Ledger, name: str | None, or_lost: bool = False) -> str:
+    """The scope of that model. None is the first."""
+    if name is None:
+        return FIRST_SCOPE
+    seen = await ledger.read(records.MODELS, records.ROUND)
+    current_round(seen)
+    known = {its: scope for scope, its in scopes.models(seen).lost.items() if or_lost} | _scopes(seen)
+    if name not in known:
+        raise LayerfoldError(f"there is no model {name!r:.60}, only: {', '.join(known)}")
+    return known[name]
+
+
 async def add(ledger: Ledger, name: str, scope: str | None = None) -> str:
-    """Return the scope of the model of that name. Unless it is listed already, that is `scope` or new."""
-    for _ in range(_ATTEMPTS):
-        seen, listed = await _read(ledger)
-        if name in listed.scopes:
-            return listed.scopes[name]
+    """List that name, and return its scope. A restore gives the `scope` that the model's manifests name."""
+    for _ in range(ATTEMPTS):
+        seen, listed = await read(ledger)
+        if scope and (listed.scopes.get(name, scope) != scope or scope in (*listed.deleted, *listed.lost)):
+            raise LayerfoldError(f"this cluster has had a model {name} that is not that of this backup")
+        if name in (known := _scopes(seen)):
+            return known[name]
+        if twins := [one for one in known if one.lower() == name.lower()]:
+            raise LayerfoldError(f"{name} differs from the model {twins[0]} only in case")
+        if model_ids.checked_name(name).lower() == model_ids.UNNAMED:
+            raise LayerfoldError(f"only a cluster's first model can be called {model_ids.UNNAMED}")
         if len(listed.every_scope) >= records.MOST_MODELS:
             raise LayerfoldError(f"a cluster has at most {records.MOST_MODELS} models")
-        if scope in (*listed.scopes.values(), *listed.deleted, *listed.lost):
-            scope = None
         longer = replace(listed, scopes=listed.scopes | {name: scope or secrets.token_hex(8)})
         await ledger.write(transactions.models(seen, longer))
-    raise Unavailable(_CHANGING)
+    raise Unavailable(CHANGING)
 
 
-async def delete(ledger: Ledger, scope: str) -> None:
+async def delete(ledger: Ledger, blobs: Blobs, scope: str) -> None:
     """By its scope, so that a second try cannot take a newer model of the same name."""
-    for _ in range(_ATTEMPTS):
-        seen, listed = await _read(ledger)
+    keys = [scopes.key_in(scope, key) for key in (records.ROUND, records.CONFIG)]
+    for _ in range(ATTEMPTS):
+        seen, listed = await read(ledger, records.STORAGE, *keys)
         if scope in listed.deleted:
             return
         if scope not in (*listed.scopes.values(), *listed.lost):
             raise LayerfoldError(f"no model that can be deleted has the scope {scope!r}")
+        blobs.use(seen.required(records.STORAGE, records.StorageMap))
+        spent = await last_account(scopes.narrowed(seen, scope), scopes.of(ledger, blobs, scope)[1])
         shorter = replace(
-            listed,
+            across_models.merged(listed, spent),
             scopes={name: other for name, other in listed.scopes.items() if other != scope},
             deleted=(*listed.deleted, scope),
             lost={other: name for other, name in listed.lost.items() if other != scope},
         )
-        await ledger.write(transactions.models(seen, shorter, scope))
-    raise Unavailable(_CHANGING)
+        await ledger.write(transactions.models(seen, shorter, scope, keys))
+    raise Unavailable(CHANGING)
+
+
+async def last_account(own: Snapshot, blobs: Blobs) -> records.Models:
+    """Of a model that publishes no more."""
+    if records.ROUND not in own.entries:
+        return records.Models()
+    opened, config = current_round(own), own.required(records.CONFIG, records.Config)
+    try:
+        base = decode_manifest(await blobs.get(opened.base.manifest))
+    except Missing:
+        return across_models.unknown(every_model.name_in(own))
+    return across_models.account(base, across_models.at_its_end(base, opened, config))

@@ -293,6 +293,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     """Drawn whenever weights are loaded or restored, so that no two histories share noise or blinding."""
     began_unprotected: bool = False
     """Version 0 came from another cluster's rounds without privacy. They are listed as round 0."""
+    inherited: dict[str, float] | UnsetType = UNSET
+    """Another model's id -> the part of the account's rho that came from its rounds."""
     model: str | UnsetType = UNSET
     """Its id, unless that is empty."""
 

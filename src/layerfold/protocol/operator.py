@@ -159,6 +159,19 @@ class Deletions(Struct, frozen=True):
     receipt_rounds: int
 
 
+class OverallPrivacy(Struct, frozen=True, kw_only=True):
+    """What the private rounds of all models, deleted ones included, can tell of one phone."""
+
+    epsilon: float
+    """If it took part in the `most_allowed` dearest."""
+    epsilon_in_all: float
+    delta: float
+    most_allowed: int
+    """The most names that any invited phone's token has allowed."""
+    unprotected: tuple[str, ...]
+    """The models that had, or may have had, rounds without privacy. No figure covers those rounds."""
+
+
 class Status(Struct, frozen=True, kw_only=True):
     version: int
     layers: list[str]

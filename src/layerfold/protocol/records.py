@@ -175,6 +175,10 @@ class Models(Struct, frozen=True, omit_defaults=True):
     """Scope -> name, of those of which a rescue found no whole version. What is left of them stays."""
     most_allowed: int = 1
     """The most models that any invited phone's token has allowed. `MOST_MODELS` if one named none."""
+    spent: dict[str, float] = {}
+    """A model's id -> the rho of its own rounds, so that the account outlasts the model."""
+    unprotected: tuple[str, ...] = ()
+    """The names of such models that had, or may have had, rounds without privacy."""
 
     @property
     def every_scope(self) -> list[str]:

@@ -30,7 +30,8 @@
 | rescue | no such rescue | the mark that the ledger may have gone back; fences every model's members |
 | recall | round; the rescue's mark | versions' entries, as the storage nodes have them |
 | jump | round; config; storage; the mark | a version under a new number, and its round; deletes the work |
-| models | the list of models; the rescue's mark | that list; deletes the records of one that is deleted |
+| models | the list of models; the rescue's mark; a deleted one's round | that list; deletes its records |
+| add | that list and mark; storage; the first model's config and secrets | another model's first records |
 | admit | no round; the early makers | the early makers |
 | init | no round; storage; the restore's mark; the early makers | the first records; deletes those two |
 | epoch, nodes | storage | the list of storage nodes; notes the node's start |
@@ -88,7 +89,10 @@ def nothing() -> Transaction:
 
 def together(first: Transaction, rider: Transaction) -> Transaction:
     return dataclasses.replace(
-        first, guards={**rider.guards, **first.guards}, puts={**rider.puts, **first.puts}
+        first,
+        guards={**rider.guards, **first.guards},
+        puts={**rider.puts, **first.puts},
+        deletes=[*first.deletes, *rider.deletes],
     )
 
 
@@ -385,10 +389,21 @@ def jump(
     return Transaction("jump", guards, puts, [*deletes, *gone], records.version_key(entry.ref.version))
 
 
-def models(seen: Seen, listed: records.Models, deleted_scope: str = "") -> Transaction:
+def models(
+    seen: Seen, listed: records.Models, deleted_scope: str = "", its_keys: Iterable[str] = ()
+) -> Transaction:
     deletes = [under(records.prefix_of(deleted_scope))] if deleted_scope else []
-    guards = unchanged(seen, records.MODELS, records.RESCUE)
+    guards = unchanged(seen, records.MODELS, records.RESCUE, *its_keys)
     return Transaction("models", guards, {records.MODELS: encode(listed)}, deletes)
+
+
+def add_model(first: Snapshot, scope: str, own: Mapping[str, bytes]) -> Transaction:
+    """It has copied the first model's makers and keys. The list is written again, so that servers notice."""
+    shared = records.MODELS, records.RESCUE, records.STORAGE, records.CONFIG, records.SECRETS
+    puts = {records.prefix_of(scope) + key: value for key, value in own.items()}
+    return Transaction(
+        "add", unchanged(first, *shared), puts | {records.MODELS: first.entries[records.MODELS].value}
+    )
 
 
 def admit_early(seen: Seen, makers: Mapping[str, Mapping[str, str]]) -> Transaction:

@@ -1,0 +1,136 @@
+"""Adds a model to a cluster that has one."""
+
+import asyncio
+import os
+import time
+from collections.abc import Awaitable, Callable
+
+from msgspec.structs import replace
+
+from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.models import Checkpoint
+from layerfold.operator import models
+from layerfold.operator.catalogue import current_round
+from layerfold.operator.first_round import first_records
+from layerfold.operator.initialise import write_version_0
+from layerfold.privacy import across_models, choice, worth
+from layerfold.privacy.blinding import new_salt
+from layerfold.protocol import model_ids, records, weights
+from layerfold.protocol.messages import Manifest, VersionRef
+from layerfold.protocol.settings import check_seated
+from layerfold.storage import every_model, scopes, transactions
+from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
+
+WriteFiles = Callable[[Blobs, records.StorageMap], Awaitable[Manifest]]
+"""Stores all that version 0 names."""
+
+
+class ModelExists(LayerfoldError):
+    """An earlier try may have added it, although it heard no answer."""
+
+
+async def add_model(
+    ledger: Ledger,
+    blobs: Blobs,
+    name: str,
+    source: Checkpoint | WriteFiles,
+    config: records.Config,
+    *,
+    patience_s: float = 10.0,
+) -> VersionRef:
+    """Publish its version 0, and open its round 1. Safe to run again.
+
+    It takes the cluster's makers, operators and holders in place of those in `config`.
+    """
+    if isinstance(source, Checkpoint):
+        await asyncio.to_thread(source.check, config.settings.max_layers)
+
+    async def write_files(own: Blobs, storage: records.StorageMap) -> Manifest:
+        if isinstance(source, Checkpoint):
+            return await write_version_0(own, storage, source)
+        return await source(own, storage)
+
+    adding, deadline_s, conflicts = _Adding(ledger, blobs, name, write_files, config), None, 0
+    while conflicts < models.ATTEMPTS:
+        try:
+            if ref := await adding.attempt():
+                return ref
+            conflicts += 1
+        except Unavailable:
+            deadline_s = deadline_s or time.monotonic() + patience_s
+            if time.monotonic() >= deadline_s:
+                raise
+            await asyncio.sleep(0.2)
+    raise Unavailable(models.CHANGING)
+
+
+def _shared_config(own: records.Config, first: records.Config) -> records.Config:
+    if first.loss and not choice.is_about_choice(first.loss):
+        raise LayerfoldError("the cluster's keys may be old ones until `layerfold resume`, so run that first")
+    check_seated(own.settings, len(first.holders))
+    own = replace(own, makers=first.makers, operators=first.operators, holders=first.holders)
+    own = replace(own, is_public=own.is_public or first.is_public)
+    return choice.waiting(own) if own.is_public and own.privacy_choice == "none" else own
+
+
+class _Adding:
+    def __init__(
+        self, ledger: Ledger, blobs: Blobs, name: str, write_files: WriteFiles, config: records.Config
+    ) -> None:
+        self._ledger, self._blobs, self._name = ledger, blobs, name
+        self._write_files, self._config = write_files, config
+        self._ticket_key, self._salt = os.urandom(32), new_salt()
+        self._scope: str | None = None
+        self._written: dict[int, Manifest] = {}
+        """By the storage epoch that was read before its files were written."""
+        self._ref: VersionRef | None = None
+
+    async def attempt(self) -> VersionRef | None:
+        """None if something that it rested on has changed."""
+        if self._scope is None:
+            seen, _ = await models.read(self._ledger, records.CONFIG)
+            current_round(seen)
+            first = seen.required(records.CONFIG, records.Config)
+            every_model.require_room(_shared_config(self._config, first), len(scopes.models(seen).scopes) + 2)
+            self._scope = await models.add(self._ledger, self._name)
+        scope = self._scope
+        own_secrets = scopes.key_in(scope, records.SECRETS)
+        seen, listed = await models.read(
+            self._ledger, records.CONFIG, records.STORAGE, *{records.SECRETS, own_secrets}
+        )
+        if scope not in listed.every_scope:
+            raise LayerfoldError(f"the model {self._name} was deleted while it was being added")
+        if found := seen.decoded(own_secrets, records.Secrets):
+            if found.salt == self._salt:
+                return self._ref
+            raise ModelExists(f"this cluster already has a model {self._name}. Nothing was changed")
+        config = _shared_config(self._config, seen.required(records.CONFIG, records.Config))
+        secrets = self._secrets(seen.required(records.SECRETS, records.Secrets))
+        manifest = await self._stored(seen, scope, secrets)
+        if config.is_public and (why := worth.refusal(config.settings, manifest.privacy, manifest.layout)):
+            raise LayerfoldError(why)
+        self._ref, _ = weights.sign_manifest(manifest, secrets)
+        change = transactions.add_model(seen, scope, first_records(config, secrets, self._ref))
+        return self._ref if await self._ledger.write(change) else None
+
+    def _secrets(self, first: records.Secrets) -> records.Secrets:
+        """The earlier keys signed none of its rounds, but the oldest names the cluster."""
+        retired = tuple(replace(old, ticket_key=os.urandom(32), last_round=-1) for old in first.retired)
+        return replace(first, ticket_key=self._ticket_key, salt=self._salt, retired=retired, lost_rounds=())
+
+    async def _stored(self, seen: Snapshot, scope: str, secrets: records.Secrets) -> Manifest:
+        if (epoch := seen.revision_of(records.STORAGE)) not in self._written:
+            blobs = scopes.of(self._ledger, self._blobs, scope)[1]
+            blobs.use(storage := seen.required(records.STORAGE, records.StorageMap))
+            manifest = across_models.carrying(
+                replace(
+                    await self._write_files(blobs, storage),
+                    salt=self._salt,
+                    model=model_ids.of(self._name, scope),
+                ),
+                across_models.of_namesakes(scopes.models(seen), self._name),
+            )
+            ref, data = weights.sign_manifest(manifest, secrets)
+            await blobs.put({ref.manifest: data}, storage)
+            self._written = {epoch: manifest}
+        return self._written[epoch]

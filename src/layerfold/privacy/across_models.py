@@ -1,0 +1,104 @@
+"""What several models together can tell of one phone. No I/O. See journal/operating-several-models.md.
+
+A version's account has a part for each model whose rounds went into it. Those rounds are always that model's
+first so many, so of two versions' parts for one model the larger covers both. Parts of different models add.
+"""
+
+from collections import defaultdict
+from collections.abc import Mapping
+
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from layerfold.privacy import accounting, choice, record
+from layerfold.protocol import model_ids
+from layerfold.protocol.messages import Manifest
+from layerfold.protocol.operator import OverallPrivacy
+from layerfold.protocol.privacy import DEFAULT_DELTA, Budget
+from layerfold.protocol.records import Config, Models, Round
+
+Parts = dict[str, float]
+"""A model's id -> the rho of its own rounds."""
+_ROUNDING = 1e-12
+
+
+def largest(*accounts: Mapping[str, float]) -> Parts:
+    return {model: max(one.get(model, 0.0) for one in accounts) for each in accounts for model in each}
+
+
+def _rho(manifest: Manifest) -> float:
+    return manifest.privacy.rho if manifest.privacy else 0.0
+
+
+def parts_of(manifest: Manifest, at_least: float = 0.0) -> Parts:
+    inherited, whole = manifest.inherited or {}, max(_rho(manifest), at_least)
+    own = whole - sum(inherited.values())
+    return inherited | {manifest.model or "": own if own > whole * _ROUNDING else 0.0}
+
+
+def after_a_round(base: Manifest, budget: Budget | None) -> float:
+    """The most that is spent once the round after `base` has let anything out."""
+    period = budget and accounting.plan(budget, base.privacy, base.layout, base.version + 1)
+    return max(_rho(base), period.rho_before) + accounting.round_rho(period) if period else _rho(base)
+
+
+def at_its_end(base: Manifest, opened: Round, config: Config) -> float:
+    """The most that a model can have spent, if it is deleted now."""
+    if config.loss and not choice.is_about_choice(config.loss):  # Its lost rounds are not paid for.
+        budgets = config.loss.open_budget, config.loss.next_budget, config.settings.budget
+        return max([_rho(base), *(accounting.rho_of(one.epsilon, one.delta) for one in budgets if one)])
+    return after_a_round(base, opened.settings.budget if opened.phase == "sealed" else None)
+
+
+def merged(listed: Models, *others: Models) -> Models:
+    """`listed`, with all that the others remember of privacy."""
+    every = listed, *others
+    return replace(
+        listed,
+        spent={model: rho for model, rho in largest(*(one.spent for one in every)).items() if rho},
+        unprotected=tuple(sorted({name for one in every for name in one.unprotected})),
+        most_allowed=max(one.most_allowed for one in every),
+    )
+
+
+def account(manifest: Manifest, at_least: float = 0.0) -> Models:
+    names = (model_ids.name_of(manifest.model or ""),) if record.unprotected(manifest) else ()
+    return Models(spent=parts_of(manifest, at_least), unprotected=names)
+
+
+def unknown(name: str) -> Models:
+    """The account of a model whose manifests are gone."""
+    return Models(unprotected=(name,))
+
+
+def of_namesakes(listed: Models, name: str) -> Parts:
+    """A token that allowed those allows a new model of their name, so that begins with what they spent."""
+    return {model: rho for model, rho in listed.spent.items() if model_ids.name_of(model) == name}
+
+
+def carrying(manifest: Manifest, parts: Parts, delta: float = DEFAULT_DELTA) -> Manifest:
+    """With those in its account. A rise ends its period, which was planned on what was left before."""
+    own, spent = manifest.model or "", manifest.privacy
+    after = largest(parts_of(manifest), parts)
+    if (rho := sum(after.values())) > _rho(manifest) * (1 + _ROUNDING):
+        risen = accounting.spending(
+            rho, spent.delta if spent else delta, spent.private_since if spent else None
+        )
+        spent = replace(risen, unprotected=record.unprotected(manifest), salt=spent.salt if spent else "")
+    inherited = {model: rho for model, rho in after.items() if model != own}
+    return replace(manifest, privacy=spent, inherited=inherited or UNSET)
+
+
+def overall(known: Models, delta: float) -> OverallPrivacy:
+    """A token allows a name, and so every model that ever had it."""
+    by_name = defaultdict[str, float](float)
+    for model, rho in known.spent.items():
+        by_name[model_ids.name_of(model)] += rho
+    dearest = sorted(by_name.values(), reverse=True)
+    return OverallPrivacy(
+        epsilon=accounting.epsilon_of(sum(dearest[: known.most_allowed]), delta),
+        epsilon_in_all=accounting.epsilon_of(sum(dearest), delta),
+        delta=delta,
+        most_allowed=known.most_allowed,
+        unprotected=known.unprotected,
+    )
