@@ -1,0 +1,5 @@
+apiVersion: v2
+name: layerfold
+description: A Layerfold cluster, or one maker's key holder
+version: 0.1.0
+kubeVersion: ">=1.30.0-0"

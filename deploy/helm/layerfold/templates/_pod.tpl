@@ -1,0 +1,57 @@
+{{/* Each of these takes a dict with `top`, the chart's context, and `role`. */}}
+
+{{- define "layerfold.labels" -}}
+app.kubernetes.io/name: layerfold
+app.kubernetes.io/instance: {{ .top.Release.Name | quote }}
+app.kubernetes.io/component: {{ .role }}
+{{- with .name }}
+layerfold/server: {{ quote . }}
+{{- end }}
+{{- end }}
+
+{{- define "layerfold.claim" -}}
+{{- $disk := (get .top.Values .role).disk -}}
+accessModes: [ReadWriteOnce]
+resources: {requests: {storage: {{ quote $disk.size }}}}
+{{- with $disk.class }}
+storageClassName: {{ quote . }}
+{{- end }}
+{{- end }}
+
+{{- define "layerfold.pod" -}}
+{{- $own := get .top.Values .role -}}
+automountServiceAccountToken: false
+enableServiceLinks: false
+imagePullSecrets: {{ toJson .top.Values.imagePullSecrets }}
+nodeSelector: {{ toJson $own.nodeSelector }}
+tolerations: {{ toJson $own.tolerations }}
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 10001
+  runAsGroup: 10001
+  fsGroup: 10001
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: {type: RuntimeDefault}
+{{- end }}
+
+{{/* Also takes `data`, the path of the volume of that name. */}}
+{{- define "layerfold.container" -}}
+name: {{ .role }}
+image: {{ required "set `image` to one built from deploy/Dockerfile" .top.Values.image | quote }}
+{{- /* A core file would hold updates and keys, and a pod has no field for that limit. */}}
+command: [tini, --, prlimit, --core=0]
+{{- if not .program }}
+env: [{name: LAYERFOLD_CONFIG, value: /etc/layerfold/operator.toml}]
+{{- end }}
+workingDir: {{ quote .data }}
+resources: {{ toJson (get .top.Values .role).resources }}
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+volumeMounts:
+  {{- /* With a subPath, renewed certificates would never arrive. */}}
+  - {name: keys, mountPath: /etc/layerfold, readOnly: true}
+  - {name: data, mountPath: {{ quote .data }}}
+  - {name: tmp, mountPath: /tmp}
+{{- end }}

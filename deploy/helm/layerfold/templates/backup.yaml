@@ -1,0 +1,42 @@
+{{- if and .Values.hosts .Values.backup.enabled }}
+{{- $own := dict "top" $ "role" "backup" "data" "/var/lib/layerfold" -}}
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: layerfold-backup
+  annotations: {helm.sh/resource-policy: keep}
+spec: {{- include "layerfold.claim" $own | nindent 2 }}
+---
+apiVersion: batch/v1
+kind: CronJob
+metadata:
+  name: layerfold-backup
+spec:
+  schedule: {{ quote .Values.backup.schedule }}
+  suspend: {{ ne .Values.stop "none" }}
+  concurrencyPolicy: Forbid
+  jobTemplate:
+    spec:
+      backoffLimit: 2
+      template:
+        metadata:
+          labels: {{- include "layerfold.labels" $own | nindent 12 }}
+        spec:
+          {{- include "layerfold.pod" $own | nindent 10 }}
+          restartPolicy: Never
+          containers:
+            - {{- include "layerfold.container" $own | nindent 14 }}
+              args: [layerfold, backup, backups]
+          volumes:
+            - name: keys
+              secret:
+                secretName: layerfold-operator
+                defaultMode: 0440
+                {{- /* Neither the operator's key nor the seal key. */}}
+                items:
+                  {{- range list "operator.toml" "ca.crt" "cluster.crt" "cluster.key" }}
+                  - {key: {{ . }}, path: {{ . }}}
+                  {{- end }}
+            - {name: tmp, emptyDir: {}}
+            - {name: data, persistentVolumeClaim: {claimName: layerfold-backup}}
+{{- end }}

@@ -1,0 +1,15 @@
+{{- /* Servers of two releases must never meet. A pod that is still draining counts, and so does one yet to be made. */}}
+{{- if ne .Values.stop "all" }}
+  {{- $pods := (lookup "v1" "Pod" .Release.Namespace "").items | default list }}
+  {{- range (lookup "apps/v1" "StatefulSet" .Release.Namespace "").items }}
+    {{- if .spec.replicas }}
+      {{- $pods = append $pods .spec.template }}
+    {{- end }}
+  {{- end }}
+  {{- range $pods }}
+    {{- $image := dig "metadata" "annotations" "layerfold/image" $.Values.image . }}
+    {{- if ne $image $.Values.image }}
+      {{- fail (printf "%s still runs %s, and an upgrade stops every server first. With that image, --set stop=aggregators and then stop=all, and wait until the pods are gone" (get .metadata.labels "layerfold/server") $image) }}
+    {{- end }}
+  {{- end }}
+{{- end }}

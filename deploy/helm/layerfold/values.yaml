@@ -1,0 +1,76 @@
+# Built from deploy/Dockerfile. Give each build a tag of its own: the chart knows an upgrade by this text.
+image: ""
+imagePullSecrets: []
+
+# The servers: --set-file hosts=certs/hosts.toml. Each host is NAME or NAME.NAMESPACE.svc, and gets a Service NAME.
+# Its folder is the Secret layerfold-NAME, which ../secrets.sh makes. A namespace takes one cluster.
+hosts: ""
+
+# none, aggregators or all. The image can change only once all have stopped.
+stop: none
+
+sites:
+  label: topology.kubernetes.io/zone
+  # With fewer sites than this, storage and ledger nodes stay Pending, so that no site gets a majority.
+  least: 3
+
+# A disk's class should have volumeBindingMode: WaitForFirstConsumer, or the disk chooses the site.
+# Kubernetes refuses a later change of `disk`. To grow one, edit its claim.
+storage:
+  disk: {size: 500Gi, class: ""}
+  resources: {requests: {cpu: 2, memory: 4Gi}}
+  nodeSelector: {}
+  tolerations: []
+
+ledger:
+  disk: {size: 50Gi, class: ""}
+  resources: {requests: {cpu: 1, memory: 4Gi}}
+  nodeSelector: {}
+  tolerations: []
+
+aggregator:
+  # `memory_gb` follows the limit. The ephemeral storage is for `spool_mb`.
+  resources: {requests: {cpu: 4, ephemeral-storage: 34Gi}, limits: {memory: 8Gi}}
+  nodeSelector: {}
+  tolerations: []
+
+# In a maker's own Kubernetes, in place of `hosts`. Its folder is the Secret layerfold-holder.
+holder:
+  enabled: false
+  port: 7500
+  # Keep this disk out of snapshots and backups.
+  disk: {size: 1Gi, class: ""}
+  # A pod whose request for memory equals its limit is never swapped.
+  resources: {requests: {cpu: 1}, limits: {memory: 3Gi}}
+  nodeSelector: {}
+  tolerations: []
+
+# The Service `layerfold`: the way in for phones, or to a holder for aggregators. It passes TCP.
+service:
+  type: LoadBalancer
+  port: 443  # A holder's is holder.port.
+  annotations: {}
+
+backup:
+  enabled: true
+  schedule: "17 */6 * * *"
+  # It holds the cluster's secret keys, and outlives `helm uninstall`. Copy it to another site.
+  disk: {size: 500Gi, class: ""}
+  resources: {requests: {cpu: 500m, memory: 1Gi}}
+  nodeSelector: {}
+  tolerations: []
+
+# A pod for the operator's commands, some of which must reach the storage nodes by name.
+# Off, since whoever can exec into it has the operator's key. Turn it on while you need it. See journal/helm-chart.md.
+operator:
+  enabled: false
+  withBackups: false  # Gives it the folder `backups`, to restore or copy. The job may wait for its disk meanwhile.
+  resources: {}
+  nodeSelector: {}
+  tolerations: []
+
+# A PodMonitor and the alert rules. Off, since they need the Prometheus Operator, and this Secret:
+#   kubectl create secret generic layerfold-viewer --from-file viewer.token --from-file certs/operator/ca.crt
+prometheus:
+  enabled: false
+  labels: {}
