@@ -175,6 +175,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [gRPC to etcd, by hand](grpc-to-etcd.md)
 - [Confirming a write without a barrier](confirming-at-once.md)
 - [What an idle cluster costs, and why not a third](idle-cluster.md)
+- [A Helm chart, tested without a pod](helm-chart.md)
 
 ## Checking
 

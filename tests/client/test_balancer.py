@@ -1,4 +1,4 @@
-"""The manual's settings for nginx, before two aggregators with TLS."""
+"""The manual's settings for nginx, as a load balancer and as a CDN, before two aggregators with TLS."""
 
 import asyncio
 import contextlib
@@ -30,6 +30,7 @@ from tests.aggregator.phones import until
 NGINX = shutil.which("nginx", path=os.environ["PATH"] + ":/usr/sbin")
 pytestmark = pytest.mark.skipif(not NGINX, reason="nginx is not installed")
 MANUAL = Path(__file__).parents[2] / "docs/operations.md"
+CDN = MANUAL.parents[1] / "deploy/nginx-cdn.conf"
 AROUND = """daemon off; master_process off; pid nginx.pid; events {{}}
 http {{ access_log off; client_body_temp_path a; proxy_temp_path b; fastcgi_temp_path c;
 uwsgi_temp_path d; scgi_temp_path e; {} }}"""
@@ -37,11 +38,12 @@ VALUES, CUT_BYTES = 1 << 20, 1 << 20
 
 
 @contextlib.asynccontextmanager
-async def balancing(cluster, folder, without=None):
+async def balancing(cluster, folder, without=None, settings=None):
     """Gives its port, and the authority of its own certificate."""
     public, ports = Authority.open_or_create(folder / "public"), Ports()
     identity, port = public.issue("nginx", []), ports.reserve()
-    (settings,) = re.findall(r"```nginx\n(.*?)```", MANUAL.read_text(), re.DOTALL)
+    if not settings:
+        (settings,) = re.findall(r"```nginx\n(.*?)```", MANUAL.read_text(), re.DOTALL)
     for example, ours in {
         **{f"aggregator-{n}:8443": url.removeprefix("https://") for n, url in enumerate(cluster.urls, 1)},
         "listen 443": f"listen 127.0.0.1:{port}",
@@ -112,3 +114,34 @@ async def test_a_phone_names_the_default_limit_on_bodies(cluster, tmp_path):
     ):
         with pytest.raises(Unavailable, match="load balancer: the update is over its limit"):
             await client.upload(invitation, body)
+
+
+async def test_the_cdn_passes_only_files_and_outlives_the_aggregators(cluster, tmp_path):
+    settings = CDN.read_text().replace("/var/cache/layerfold", "cache")
+    async with (
+        balancing(cluster, tmp_path, settings=settings) as (port, ca),
+        aiohttp.ClientSession(f"https://127.0.0.1:{port}") as session,
+    ):
+
+        async def get(path, **headers):
+            with contextlib.suppress(aiohttp.ClientConnectorError):
+                trust = ssl.create_default_context(cafile=ca)
+                async with session.get(path, headers=headers, ssl=trust) as answer:
+                    return answer.status, await answer.read()
+
+        assert (await until(lambda: get("/healthz")))[0] == 404
+        both = tmp_path / "both.crt"
+        both.write_text(Path(ca).read_text() + Path(cluster.identity.ca).read_text())
+        token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject="a")
+        async with Client(cluster.urls, token, ca=str(both), cache_dir=tmp_path / "phone") as client:
+            invitation = await client.invitation(Profile(2))
+            invitation = replace(invitation, files_url=f"https://127.0.0.1:{port}/v1/files/")
+            for aggregator in cluster.aggregators:
+                await aggregator.kill()
+                assert (await client.download(invitation, "float32")).tensors[
+                    "blocks.1.weight"
+                ].sum() == VALUES
+                for path in (tmp_path / "phone").iterdir():
+                    path.unlink()
+        status, whole = await get(path := f"/v1/files/{invitation.base.manifest}.float32")
+        assert status == 200 and await get(path, Range="bytes=5-") == (206, whole[5:])

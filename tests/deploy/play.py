@@ -14,11 +14,11 @@ from layerfold.errors import Unavailable
 from layerfold.masks import vouchers
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import Profile
-from layerfold.trust.keys import create_key, load_key
+from layerfold.trust.keys import load_key
 from tests.kit.pods import Pods
 
 SETTINGS = "goal=10 quorum=10 invite_s=0 max_maker_share=1 privacy=off learning.optimiser=mean"
-SETTINGS += " learning.weights=examples"
+SETTINGS += " learning.weights=examples return_rate=0.1"
 DELTAS = np.random.default_rng(0).normal(0.001, 0.002, (10, 72)).astype(np.float32)
 DELTAS *= np.float32(0.02) / np.linalg.norm(DELTAS, axis=1, keepdims=True)
 
@@ -42,10 +42,10 @@ async def main(folder):
     def operate(command, given=b""):
         return pods.finish("operator", "layerfold", *command.split(), given=given)
 
-    async def start(hosts):
+    async def start(hosts, ready=servers):
         for host in hosts:
             pods.start(host)
-        await asyncio.gather(*map(pods.pass_probes, servers))
+        await asyncio.gather(*map(pods.pass_probes, ready))
 
     def phone(name):
         key = Ed25519PrivateKey.generate()
@@ -59,17 +59,24 @@ async def main(folder):
             await patiently(client.submit, invitation, {0: DELTAS[number], 1: DELTAS[number]}, 1)
             return invitation.round
 
-    await start(servers)
+    async def weights(version):
+        async with phone("reader") as client, asyncio.timeout(180):
+            while (latest := await patiently(client.latest)).version < version:
+                await asyncio.sleep(0.1)
+            return (await patiently(client.download, latest)).tensors["blocks.0.weight"].ravel()
+
+    await start(servers, ready=nodes)  # No aggregator is ready without a model.
     save_file({f"blocks.{n}.weight": np.ones((8, 9), "f4") for n in range(2)}, folder / "model.safetensors")
-    create_key(folder / "root.key")
     operate(f"init {folder}/model.safetensors --yes --set {' --set '.join(SETTINGS.split())}")
-    operate("keys endorse /dev/stdin", (folder / "root.key").read_bytes())
+    await asyncio.gather(*map(pods.pass_probes, servers))
+    pods.finish("operator", "sh", "-c", "layerfold keys generate root.key && layerfold keys endorse root.key")
     operate("makers add acme /dev/stdin", (folder / "acme.pem.pub").read_bytes())
     for name in pins:
         public = (folder / f"certs/holders/{name}.example/identity.key.pub").read_bytes()
         operate(f"holders add {name} https://{name}.example:7500 /dev/stdin", public)
-    print(operate("settings --set masks.bits=8"))
-    print(operate("end-round --yes"))
+    operate("settings --set masks.bits=8")
+    operate("end-round 1")
+    await weights(1)
     rounds = await asyncio.gather(*map(take_turn, range(3)))
 
     # A drain: the others must find these at their new addresses.
@@ -84,16 +91,13 @@ async def main(folder):
     await start(aggregators + nodes)
     rounds += await asyncio.gather(*map(take_turn, range(6, 10)))
 
-    (number,) = set(rounds)
-    async with phone("reader") as client, asyncio.timeout(180):
-        while (latest := await patiently(client.latest)).version < number:
-            await asyncio.sleep(0.1)
-        step = (await patiently(client.download, latest)).tensors["blocks.0.weight"].ravel() - 1
+    assert rounds == [2] * 10
+    step = await weights(2) - 1
     # The rounding has a length of 0.00036, give or take 8%. One phone's part has 0.002.
     assert np.linalg.norm(step - DELTAS.mean(axis=0)) < 0.0008
     print(np.linalg.norm(step - DELTAS.mean(axis=0)))
     pods.finish("backup")
-    print(operate("restore backups --check"))
+    print(operate("restore /var/lib/layerfold/backups --check"))
 
 
 if __name__ == "__main__":

@@ -14,7 +14,7 @@ from layerfold.operator import deployment
 from layerfold.protocol import tokens
 from layerfold.sim.chaos import network
 from layerfold.support.config import read_toml
-from layerfold.trust.keys import create_key, load_key
+from layerfold.trust.keys import load_key
 from tests.kit.kubernetes import PATH, ROOT, TOOLS, control_plane, eventually
 from tests.kit.pods import files_of
 
@@ -229,7 +229,7 @@ def test_each_pod_has_only_its_own_keys_and_the_rules_are_the_projects(kubernete
 
 
 def new_public_key(path):
-    create_key(path)
+    subprocess.run([sys.executable, "-m", "layerfold", "keys", "generate", path], check=True)
     return tokens.public_hex(load_key(path))
 
 

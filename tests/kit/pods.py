@@ -78,7 +78,8 @@ class Pods:
                 env.append(f"TMPDIR={place}")
                 mount = {"mountPath": place}
             steps.append(["mount", "-o", mode, place, mount["mountPath"]])
-        steps += [["mount", "-o", "remount,bind,ro", "/"], ["cd", container["workingDir"]]]
+        start_in = container["workingDir"].replace("/tmp", str(places["tmp"]), 1)
+        steps += [["mount", "-o", "remount,bind,ro", "/"], ["cd", start_in]]
         steps.append(["exec", "env", *env, *(instead or container["command"] + container["args"])])
         return [*enter, "unshare", "--mount", "sh", "-ec", "\n".join(map(shlex.join, steps))]
 

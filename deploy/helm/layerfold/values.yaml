@@ -64,7 +64,7 @@ backup:
 # Off, since whoever can exec into it has the operator's key. Turn it on while you need it. See journal/helm-chart.md.
 operator:
   enabled: false
-  withBackups: false  # Gives it the folder `backups`, to restore or copy. The job may wait for its disk meanwhile.
+  withBackups: false  # Gives it /var/lib/layerfold/backups, to restore or copy. The job may wait for its disk meanwhile.
   resources: {}
   nodeSelector: {}
   tolerations: []

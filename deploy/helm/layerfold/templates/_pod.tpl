@@ -43,7 +43,7 @@ command: [tini, --, prlimit, --core=0]
 {{- if not .program }}
 env: [{name: LAYERFOLD_CONFIG, value: /etc/layerfold/operator.toml}]
 {{- end }}
-workingDir: {{ quote .data }}
+workingDir: /tmp
 resources: {{ toJson (get .top.Values .role).resources }}
 securityContext:
   allowPrivilegeEscalation: false

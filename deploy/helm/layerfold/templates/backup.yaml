@@ -26,7 +26,7 @@ spec:
           restartPolicy: Never
           containers:
             - {{- include "layerfold.container" $own | nindent 14 }}
-              args: [layerfold, backup, backups]
+              args: [layerfold, backup, {{ $own.data }}/backups]
           volumes:
             - name: keys
               secret:
