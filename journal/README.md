@@ -152,6 +152,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Where the commands spent their time](operator-timings.md)
 - [Local clusters that leave nothing behind](local-cluster-processes.md)
 - [Commands that ask first, trials, and what phones may read](safe-shipping.md)
+- [A Helm chart, tested without a pod](helm-chart.md)
 
 ## Cost
 
@@ -175,7 +176,6 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [gRPC to etcd, by hand](grpc-to-etcd.md)
 - [Confirming a write without a barrier](confirming-at-once.md)
 - [What an idle cluster costs, and why not a third](idle-cluster.md)
-- [A Helm chart, tested without a pod](helm-chart.md)
 
 ## Checking
 

@@ -51,7 +51,8 @@ async def main(folder):
         key = Ed25519PrivateKey.generate()
         masking = Masking(pins, key, vouchers.sign(maker, "acme", name, key.public_key()))
         token = tokens.sign(maker, "phone", maker="acme", subject=name)
-        return Client([f"https://{host}:8443" for host in aggregators], token, ca=ca, masking=masking)
+        urls = [f"https://{host}:8443" for host in aggregators]
+        return Client(urls, token, ca=ca, root_key=root, masking=masking)
 
     async def take_turn(number):
         async with phone(f"p{number}") as client:
@@ -69,7 +70,8 @@ async def main(folder):
     save_file({f"blocks.{n}.weight": np.ones((8, 9), "f4") for n in range(2)}, folder / "model.safetensors")
     operate(f"init {folder}/model.safetensors --yes --set {' --set '.join(SETTINGS.split())}")
     await asyncio.gather(*map(pods.pass_probes, servers))
-    pods.finish("operator", "sh", "-c", "layerfold keys generate root.key && layerfold keys endorse root.key")
+    endorse = "layerfold keys generate root.key >&2; layerfold keys endorse root.key --json"
+    root = json.loads(pods.finish("operator", "sh", "-ec", endorse))["root_key"]
     operate("makers add acme /dev/stdin", (folder / "acme.pem.pub").read_bytes())
     for name in pins:
         public = (folder / f"certs/holders/{name}.example/identity.key.pub").read_bytes()
@@ -95,7 +97,6 @@ async def main(folder):
     step = await weights(2) - 1
     # The rounding has a length of 0.00036, give or take 8%. One phone's part has 0.002.
     assert np.linalg.norm(step - DELTAS.mean(axis=0)) < 0.0008
-    print(np.linalg.norm(step - DELTAS.mean(axis=0)))
     pods.finish("backup")
     print(operate("restore /var/lib/layerfold/backups --check"))
 

@@ -263,5 +263,4 @@ def test_the_pods_commands_play_a_masked_round_through_a_drain_and_a_full_stop(k
     (tmp_path / "pods.json").write_text(json.dumps({"pods": pods, "pins": pins}))
     play = [*network.ENTER, sys.executable, "-m", "tests.deploy.play", tmp_path]
     said = subprocess.check_output(play, cwd=ROOT, env=os.environ | {"PATH": PATH}, text=True, timeout=500)
-    print(said)
     assert "The backup is whole" in said

@@ -106,5 +106,5 @@ async def control_plane(folder):
         eventually(lambda: kubernetes.attempt("kubectl", "get", "--raw=/readyz").returncode == 0)
         client = {"kubeconfig": kubernetes.kubeconfig, "secure_port": 0, "leader_elect": "false"}
         start("kube-controller-manager", controllers=CONTROLLERS, kube_api_qps=500, **client)
-        start("kube-scheduler", **client)
+        start("kube-scheduler", pod_max_in_unschedulable_pods_duration="5s", **client)
         yield kubernetes
