@@ -2,7 +2,7 @@
 
 ## The problem
 
-A model trying the product as a new operator found no way onto Kubernetes, and saw that the usual one would deadlock: a storage node is unready until its own name resolves,
+A model trying the product as a new operator found no way onto Kubernetes, and inferred that the usual one would deadlock: a storage node is unready until its own name resolves,
 and a headless Service publishes only ready pods. We had no container runtime, so the second question was how much of a chart can be checked without one.
 
 ## One StatefulSet a host
@@ -43,6 +43,8 @@ The API server, scheduler and controller manager run without a kubelet. The test
 
 In the middle of that round three servers move to new addresses, and then all eight do. The step was 0.00038 from the true mean, where one phone's part is 0.002. The job's backup verifies.
 Names there change at once, and a cluster's DNS caches them, so real moves will be slower. The processes do not run as user 10001, so `fsGroup` is untried.
+
+Each of four planted faults failed its test: no `publishNotReadyAddresses`, a guard blind to draining pods, the operator's key in the backup job, and keys mounted in the wrong place.
 
 ## Wrong guesses
 
