@@ -4,7 +4,7 @@ TEST_WORKERS ?= $(shell echo $$(($$(nproc 2>/dev/null || getconf _NPROCESSORS_ON
 FUZZ_RUNS ?= 300
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 
-.PHONY: setup demo test test-floors test-sanitized test-newest-tls lint transcripts phone phone-demo test-phone-sanitized test-phone-arm64
+.PHONY: setup demo test test-floors test-sanitized test-newest-tls lint lint-chart transcripts phone phone-demo test-phone-sanitized test-phone-arm64
 
 setup: .venv/.installed
 	@scripts/install-etcd.sh .venv
@@ -59,3 +59,8 @@ lint: setup
 	.venv/bin/ruff check .
 	.venv/bin/ruff format --check .
 	.venv/bin/mypy
+
+# The chart's tests skip until this has been made once.
+lint-chart:
+	scripts/install-kubernetes.sh
+	.tools/kubernetes/bin/helm lint deploy/helm/layerfold
